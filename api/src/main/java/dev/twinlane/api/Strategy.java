@@ -1,0 +1,4 @@
+package dev.twinlane.api;
+
+/** A trading strategy. */
+public interface Strategy {}

@@ -1,0 +1,2 @@
+/** All that a strategy author sees. */
+package dev.twinlane.api;

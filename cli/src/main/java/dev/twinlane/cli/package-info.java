@@ -1,0 +1,2 @@
+/** The twinlane command. */
+package dev.twinlane.cli;

@@ -1,0 +1,2 @@
+/** Replays log entries into strategies. */
+package dev.twinlane.engine;

@@ -1,0 +1,2 @@
+/** Reads, writes and judges the evidence of a run. */
+package dev.twinlane.evidence;

@@ -1,0 +1,2 @@
+/** Example strategies, written against the API alone. */
+package dev.twinlane.examples;

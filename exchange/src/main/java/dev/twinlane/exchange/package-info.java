@@ -1,0 +1,2 @@
+/** The simulated exchange and its markets. */
+package dev.twinlane.exchange;

@@ -1,0 +1,2 @@
+/** A seeded fake clock, network and disk. */
+package dev.twinlane.fakes;

@@ -1,0 +1,2 @@
+/** Runs an agent on real sockets, threads and disks. */
+package dev.twinlane.host;

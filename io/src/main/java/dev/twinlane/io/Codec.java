@@ -1,0 +1,88 @@
+package dev.twinlane.io;
+
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes Java records as a one-byte tag followed by their components, little-endian. It allocates,
+ * so it serves control messages and not ticks or orders. Safe for any thread.
+ *
+ * <p>A record's tag is its place in the list given, so new types go last. See {@link Shape} for the
+ * component types.
+ */
+public final class Codec<T> {
+  private static final ThreadLocal<ExpandableArrayBuffer> SCRATCH =
+      ThreadLocal.withInitial(ExpandableArrayBuffer::new);
+
+  private final Class<T> family;
+  private final int firstTag;
+  private final List<Class<? extends T>> types;
+  private final List<Shape> shapes;
+
+  public Codec(Class<T> family, int firstTag, List<Class<? extends T>> types) {
+    this.family = family;
+    this.firstTag = firstTag;
+    this.types = List.copyOf(types);
+    this.shapes = types.stream().map(Shape::of).toList();
+  }
+
+  /** Returns the tag that starts every message. */
+  public static int tag(DirectBuffer buffer, int offset) {
+    return buffer.getByte(offset) & 0xff;
+  }
+
+  /** Returns the tag that messages of {@code type} carry. */
+  public int tagOf(Class<?> type) {
+    int index = types.indexOf(type);
+    if (index < 0) {
+      throw new IllegalArgumentException(type + " is not a listed " + family.getSimpleName());
+    }
+    return firstTag + index;
+  }
+
+  public boolean knows(int tag) {
+    return tag >= firstTag && tag < firstTag + types.size();
+  }
+
+  /** Writes a message and returns its length. */
+  public int encode(T message, MutableDirectBuffer buffer, int offset) {
+    int tag = tagOf(message.getClass());
+    buffer.putByte(offset, (byte) tag);
+    return shapes.get(tag - firstTag).write(message, buffer, offset + 1) - offset;
+  }
+
+  public byte[] toBytes(T message) {
+    ExpandableArrayBuffer scratch = SCRATCH.get();
+    int length = encode(message, scratch, 0);
+    return Arrays.copyOf(scratch.byteArray(), length);
+  }
+
+  /** Sends a message, unless there is no link. */
+  public void send(@Nullable Link link, T message) {
+    if (link != null) {
+      ExpandableArrayBuffer scratch = SCRATCH.get();
+      link.send(scratch, 0, encode(message, scratch, 0));
+    }
+  }
+
+  /** Reads a message that fills the range exactly, or throws {@link MalformedException}. */
+  public T decode(DirectBuffer buffer, int offset, int length) {
+    Shape.Input input = new Shape.Input(buffer, offset, offset + length);
+    int tag = tag(buffer, input.take(1));
+    if (!knows(tag)) {
+      throw new MalformedException("no " + family.getSimpleName() + " has the tag " + tag);
+    }
+    Object message = shapes.get(tag - firstTag).read(input);
+    MalformedException.check(input.remaining() == 0, "a message has bytes left over");
+    return family.cast(message);
+  }
+
+  public T fromBytes(byte[] bytes) {
+    return decode(new UnsafeBuffer(bytes), 0, bytes.length);
+  }
+}

@@ -1,0 +1,46 @@
+package dev.twinlane.io;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import org.agrona.BufferUtil;
+
+/**
+ * One flat directory. Calls block, so they belong in a {@link Job} or an agent's constructor. A
+ * create, rename or delete is durable only after {@link #sync}.
+ */
+public interface Disk {
+  /** The alignment of positions, lengths and buffer addresses for {@link #openDirect}. */
+  int BLOCK_BYTES = 4096;
+
+  /** Returns the file names, sorted. */
+  List<String> list() throws IOException;
+
+  boolean exists(String name) throws IOException;
+
+  /** Opens a file, creating it if need be. */
+  DiskFile open(String name) throws IOException;
+
+  /** Like {@link #open}, but past the page cache: all access is in aligned, whole blocks. */
+  DiskFile openDirect(String name) throws IOException;
+
+  /** Renames atomically, replacing any file named {@code to}. */
+  void rename(String from, String to) throws IOException;
+
+  /** Moves a synced file to {@code other}, where it is durable before it leaves this disk. */
+  void moveTo(String name, Disk other) throws IOException;
+
+  /** Deletes a file if it exists. */
+  void delete(String name) throws IOException;
+
+  /** Returns the wall-clock time of a file's last write. */
+  long modifiedMs(String name) throws IOException;
+
+  void sync() throws IOException;
+
+  /** Allocates a buffer fit for {@link #openDirect} files. */
+  static ByteBuffer alignedBuffer(int bytes) {
+    return BufferUtil.allocateDirectAligned(bytes, BLOCK_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+  }
+}

@@ -1,0 +1,21 @@
+package dev.twinlane.io;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** An open file. Until {@link #sync}, a power loss may keep any subset of the sectors written. */
+public interface DiskFile extends Closeable {
+  /** Fills {@code into}, or stops at the end of the file. Returns the number of bytes read. */
+  int read(long position, ByteBuffer into) throws IOException;
+
+  /** Writes all that remains in {@code from}. */
+  void write(long position, ByteBuffer from) throws IOException;
+
+  long size() throws IOException;
+
+  void truncate(long size) throws IOException;
+
+  /** Runs {@code fdatasync}. */
+  void sync() throws IOException;
+}

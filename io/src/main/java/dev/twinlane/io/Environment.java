@@ -1,0 +1,35 @@
+package dev.twinlane.io;
+
+import java.util.random.RandomGenerator;
+
+/** All that an {@link Agent} may touch. Real hosts and the simulator each implement it. */
+public interface Environment {
+  /** Returns monotonic time, always positive. It cannot be compared between processes. */
+  long nowNs();
+
+  /** Returns the wall clock, which may jump. Nothing that affects an order may depend on it. */
+  long wallClockMs();
+
+  Network network();
+
+  /** Returns this agent's directory on the node's data disk. */
+  Disk disk();
+
+  /** Returns this agent's directory on storage that outlives the node's data disk. */
+  Disk archive();
+
+  /** Returns a directory in memory, which survives a crash of the process but not a reboot. */
+  Disk scratch();
+
+  /** Starts a thread for blocking work. */
+  Background background(String name);
+
+  /** Returns randomness that differs in every life of the process. */
+  RandomGenerator random();
+
+  /** Tells the operator of a normal event. */
+  void note(String message);
+
+  /** Tells the operator of something that needs attention. */
+  void alarm(String message);
+}

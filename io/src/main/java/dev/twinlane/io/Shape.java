@@ -1,0 +1,239 @@
+package dev.twinlane.io;
+
+import java.lang.reflect.Array;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * How one Java type is laid out for a {@link Codec}: {@code int}, {@code long}, {@code boolean},
+ * enums, strings, records, and arrays, lists and sorted maps of those, each after its length.
+ */
+final class Shape {
+  private final Writer writer;
+  private final Function<Input, Object> reader;
+
+  private Shape(Writer writer, Function<Input, Object> reader) {
+    this.writer = writer;
+    this.reader = reader;
+  }
+
+  /** Writes a value and returns the offset after it. */
+  int write(Object value, MutableDirectBuffer buffer, int offset) {
+    return writer.write(value, buffer, offset);
+  }
+
+  Object read(Input input) {
+    return reader.apply(input);
+  }
+
+  static Shape of(Type type) {
+    if (type instanceof ParameterizedType generic) {
+      Type[] arguments = generic.getActualTypeArguments();
+      return arguments.length == 1 ? list(of(arguments[0])) : map(arguments);
+    }
+    Class<?> raw = (Class<?>) type;
+    if (raw == int.class || raw == Integer.class) {
+      return new Shape(
+          (value, buffer, at) -> putInt(buffer, at, (Integer) value),
+          input -> input.buffer.getInt(input.take(Integer.BYTES)));
+    } else if (raw == long.class || raw == Long.class) {
+      return new Shape(
+          (value, buffer, at) -> {
+            buffer.putLong(at, (Long) value);
+            return at + Long.BYTES;
+          },
+          input -> input.buffer.getLong(input.take(Long.BYTES)));
+    } else if (raw == boolean.class) {
+      return choice(List.of(false, true));
+    } else if (raw.isEnum()) {
+      return choice(Arrays.asList(raw.getEnumConstants()));
+    } else if (raw == byte[].class) {
+      return bytes();
+    } else if (raw == String.class) {
+      return bytes()
+          .as(
+              text -> ((String) text).getBytes(StandardCharsets.UTF_8),
+              bytes -> new String((byte[]) bytes, StandardCharsets.UTF_8));
+    } else if (raw.isArray()) {
+      return array(raw.getComponentType(), of(raw.getComponentType()));
+    } else if (raw.isRecord()) {
+      return record(raw);
+    }
+    throw new IllegalArgumentException("cannot encode " + type);
+  }
+
+  private Shape as(UnaryOperator<Object> toStored, UnaryOperator<Object> fromStored) {
+    return new Shape(
+        (value, buffer, at) -> write(toStored.apply(value), buffer, at),
+        input -> fromStored.apply(read(input)));
+  }
+
+  private static Shape choice(List<?> values) {
+    return new Shape(
+        (value, buffer, at) -> {
+          buffer.putByte(at, (byte) values.indexOf(value));
+          return at + 1;
+        },
+        input -> {
+          int index = Codec.tag(input.buffer, input.take(1));
+          MalformedException.check(index < values.size(), "a choice is out of range");
+          return values.get(index);
+        });
+  }
+
+  private static Shape bytes() {
+    return new Shape(
+        (value, buffer, at) -> {
+          byte[] bytes = (byte[]) value;
+          int start = putInt(buffer, at, bytes.length);
+          buffer.putBytes(start, bytes);
+          return start + bytes.length;
+        },
+        input -> {
+          byte[] bytes = new byte[input.count()];
+          input.buffer.getBytes(input.take(bytes.length), bytes);
+          return bytes;
+        });
+  }
+
+  private static Shape array(Class<?> elementType, Shape element) {
+    return new Shape(
+        (value, buffer, at) -> {
+          int length = Array.getLength(value);
+          int next = putInt(buffer, at, length);
+          for (int i = 0; i < length; i++) {
+            next = element.write(Array.get(value, i), buffer, next);
+          }
+          return next;
+        },
+        input -> {
+          int length = input.count();
+          Object array = Array.newInstance(elementType, length);
+          for (int i = 0; i < length; i++) {
+            Array.set(array, i, element.read(input));
+          }
+          return array;
+        });
+  }
+
+  private static Shape list(Shape element) {
+    return array(Object.class, element)
+        .as(list -> ((List<?>) list).toArray(), array -> List.of((Object[]) array));
+  }
+
+  private static Shape map(Type[] arguments) {
+    Shape key = of(arguments[0]);
+    Shape value = of(arguments[1]);
+    return new Shape(
+        (map, buffer, at) -> {
+          Map<?, ?> sorted = new TreeMap<>((Map<?, ?>) map);
+          int next = putInt(buffer, at, sorted.size());
+          for (Map.Entry<?, ?> entry : sorted.entrySet()) {
+            next = value.write(entry.getValue(), buffer, key.write(entry.getKey(), buffer, next));
+          }
+          return next;
+        },
+        input -> {
+          Map<Object, Object> map = new TreeMap<>();
+          for (int i = input.count(); i > 0; i--) {
+            map.put(key.read(input), value.read(input));
+          }
+          return map;
+        });
+  }
+
+  private static Shape record(Class<?> type) {
+    RecordComponent[] components = type.getRecordComponents();
+    Method[] accessors = new Method[components.length];
+    Shape[] shapes = new Shape[components.length];
+    Class<?>[] types = new Class<?>[components.length];
+    for (int i = 0; i < components.length; i++) {
+      accessors[i] = components[i].getAccessor();
+      accessors[i].setAccessible(true);
+      shapes[i] = of(components[i].getGenericType());
+      types[i] = components[i].getType();
+    }
+    Constructor<?> constructor = reflect(() -> type.getDeclaredConstructor(types));
+    constructor.setAccessible(true);
+    return new Shape(
+        (value, buffer, at) -> {
+          int next = at;
+          for (int i = 0; i < shapes.length; i++) {
+            Method accessor = accessors[i];
+            next = shapes[i].write(reflect(() -> accessor.invoke(value)), buffer, next);
+          }
+          return next;
+        },
+        input -> {
+          Object[] values = new Object[shapes.length];
+          Arrays.setAll(values, i -> shapes[i].read(input));
+          return reflect(() -> constructor.newInstance(values));
+        });
+  }
+
+  private static <T> T reflect(Reflection<T> call) {
+    try {
+      return call.get();
+    } catch (InvocationTargetException refused) {
+      throw new MalformedException("a message is invalid: " + refused.getCause());
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static int putInt(MutableDirectBuffer buffer, int offset, int value) {
+    buffer.putInt(offset, value);
+    return offset + Integer.BYTES;
+  }
+
+  private interface Writer {
+    int write(Object value, MutableDirectBuffer buffer, int offset);
+  }
+
+  private interface Reflection<T> {
+    T get() throws ReflectiveOperationException;
+  }
+
+  /** A range of bytes that is read from the front. */
+  static final class Input {
+    private final DirectBuffer buffer;
+    private final int limit;
+    private int offset;
+
+    Input(DirectBuffer buffer, int offset, int limit) {
+      this.buffer = buffer;
+      this.offset = offset;
+      this.limit = limit;
+    }
+
+    int remaining() {
+      return limit - offset;
+    }
+
+    /** Consumes {@code bytes} and returns where they start. */
+    int take(int bytes) {
+      MalformedException.check(bytes <= remaining(), "a message is cut short");
+      offset += bytes;
+      return offset - bytes;
+    }
+
+    private int count() {
+      int count = buffer.getInt(take(Integer.BYTES));
+      MalformedException.check(count >= 0 && count <= remaining(), "a length is impossible");
+      return count;
+    }
+  }
+}

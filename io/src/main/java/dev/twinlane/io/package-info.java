@@ -1,0 +1,2 @@
+/** The clock, network and disk as protocol code sees them. */
+package dev.twinlane.io;

@@ -1,0 +1,2 @@
+/** Runs scenarios on real processes. */
+package dev.twinlane.lab;

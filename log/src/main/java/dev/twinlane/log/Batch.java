@@ -1,0 +1,18 @@
+package dev.twinlane.log;
+
+import org.agrona.DirectBuffer;
+
+/** A view of one stored batch, valid until its reader or its member is next called. */
+public interface Batch {
+  long firstPosition();
+
+  long lastPosition();
+
+  DirectBuffer buffer();
+
+  /** Returns where the payload starts in {@link #buffer}. */
+  int offset();
+
+  /** Returns the payload's length. A leader's first batch has one position and no payload. */
+  int length();
+}

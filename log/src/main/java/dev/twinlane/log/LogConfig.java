@@ -1,0 +1,20 @@
+package dev.twinlane.log;
+
+import dev.twinlane.io.Site;
+import java.util.List;
+
+/**
+ * Settings of the replicated log.
+ *
+ * @param preferredLeaders for each lane, the site that leads it when all is well
+ * @param failureTimeoutNs how long a silent member is trusted; heartbeats take a tenth of it
+ * @param memoryBytes how much of a lane's newest log is served from memory
+ */
+public record LogConfig(
+    int clusterId,
+    List<Site> preferredLeaders,
+    long failureTimeoutNs,
+    int segmentBytes,
+    int memoryBytes,
+    long witnessQuotaBytes,
+    long archiveRetentionMs) {}

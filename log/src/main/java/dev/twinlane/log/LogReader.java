@@ -1,0 +1,14 @@
+package dev.twinlane.log;
+
+import org.jspecify.annotations.Nullable;
+
+/** Reads committed batches in order, from memory or, without blocking, from disk. */
+public interface LogReader {
+  /** Returns the next batch, or null if it is not committed or not loaded yet. */
+  @Nullable Batch next();
+
+  /** Returns whether the next batch lies below {@link ReplicatedLog#firstPosition} for good. */
+  boolean trimmed();
+
+  void close();
+}

@@ -1,0 +1,80 @@
+package dev.twinlane.log;
+
+import dev.twinlane.io.Agent;
+import java.io.IOException;
+import org.agrona.DirectBuffer;
+
+/** One lane's log at one site. Positions count from 1. Its owner polls it. */
+public interface ReplicatedLog extends Agent {
+  /** Returns whether recovery has ended, so that committed entries may be read and served. */
+  boolean serving();
+
+  /** Returns whether this member leads, and all that earlier leaders wrote is committed. */
+  boolean leading();
+
+  long term();
+
+  /** Returns the lowest position that a reader can start from. */
+  long firstPosition();
+
+  long lastPosition();
+
+  /** Returns the highest position known here to be committed and readable. It never falls. */
+  long commitPosition();
+
+  /**
+   * Returns whether a leader should take more input. False while too much is uncommitted or while
+   * it hands the lane over; what was already on its way may still be appended.
+   */
+  boolean hasRoom();
+
+  /** The largest payload that {@link #append} takes. */
+  int MAX_PAYLOAD_BYTES = 1 << 20;
+
+  /** Appends and sends one batch that starts at {@code lastPosition() + 1}. Only while leading. */
+  void append(DirectBuffer payload, int offset, int length, int entryCount);
+
+  /** Passes bytes to the other site, if that is the leader. They may be lost. */
+  void forward(DirectBuffer buffer, int offset, int length);
+
+  /** Opens a reader whose first batch is the one that holds {@code position}. */
+  LogReader reader(long position);
+
+  /**
+   * Stores the owner's summary of the committed log, and then lets the entries below {@code
+   * keepFrom} move to the archive. The summary must cover at least those.
+   */
+  void trim(long keepFrom, byte[] summary);
+
+  /**
+   * Returns the last summary stored, or an empty array. A member too far behind gets its peer's, so
+   * read it again when a reader is {@linkplain LogReader#trimmed trimmed}.
+   */
+  byte[] summary();
+
+  /**
+   * Says whether this site has its inputs. A leader hands the lane to a fit peer if it is unfit
+   * itself, or if the peer is preferred, caught up and stable. The tie-break picks a fit site.
+   */
+  void setFit(boolean fit);
+
+  /** Says whether the other site is declared gone, so that the witness keeps nothing for it. */
+  void setPeerGone(boolean gone);
+
+  /** Ends recovery on an operator's word that the disk is current. Returns a refusal, or empty. */
+  String vouch();
+
+  MemberStatus status();
+
+  /** What the log asks of its owner. */
+  interface Owner {
+    /** Receives, at the leader, what the other site {@linkplain #forward forwarded}. */
+    void onForwarded(DirectBuffer buffer, int offset, int length);
+
+    /**
+     * Runs on a background thread before an archived segment is deleted, to save what must be kept
+     * for good. It may run twice for one segment.
+     */
+    void beforeExpiry(String segment, Iterable<Batch> batches) throws IOException;
+  }
+}

@@ -1,0 +1,2 @@
+/** The replicated log. It knows nothing of trading. */
+package dev.twinlane.log;

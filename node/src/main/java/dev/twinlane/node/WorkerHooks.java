@@ -1,0 +1,25 @@
+package dev.twinlane.node;
+
+import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
+import java.util.function.Function;
+
+/** How a worker's host supplies code and watches replicas. */
+public interface WorkerHooks {
+  /** Turns a jar into a maker of strategies by class name. Called on a background thread. */
+  default Function<String, Strategy> load(byte[] jar) {
+    return new StrategyCode(jar)::create;
+  }
+
+  /** Called on the agent's thread for each replica at each checkpoint, twice a second. */
+  default void onCheckpoint(Replica replica) {}
+
+  /** Called on the agent's thread for each intent that a replica saves, replays included. */
+  default void onIntent(Replica replica, Order order) {}
+
+  /** Called on the agent's thread for each outcome that a replica reads, replays included. */
+  default void onOutcome(Replica replica, Order order, Report.Type outcome) {}
+}

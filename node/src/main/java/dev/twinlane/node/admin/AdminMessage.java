@@ -1,0 +1,135 @@
+package dev.twinlane.node.admin;
+
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.MemberStatus;
+import dev.twinlane.state.Snapshots;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What an operator asks of an endpoint, and the answers. Each request gets one answer, and a client
+ * waits for it before it sends the next.
+ */
+public sealed interface AdminMessage {
+  String SERVICE = "admin";
+  int MAX_JAR_BYTES = 8 << 20;
+
+  Codec<AdminMessage> CODEC =
+      new Codec<>(
+          AdminMessage.class,
+          16,
+          List.of(
+              GetStatus.class,
+              PutJar.class,
+              Command.class,
+              Vouch.class,
+              Answer.class,
+              LaneStatus.class,
+              WorkerStatus.class,
+              WitnessStatus.class));
+
+  /** Answered by a {@link LaneStatus}, {@link WorkerStatus} or {@link WitnessStatus}. */
+  record GetStatus() implements AdminMessage {}
+
+  /** Stores a jar durably at a log node's lane. Both sites need it before it is deployed. */
+  record PutJar(byte[] jar) implements AdminMessage {}
+
+  /**
+   * Has a lane's leader log encoded {@link Entry} values: {@code Deploy}, {@code Rebuild}, {@code
+   * TakeSnapshots}, {@code Drain} or {@code SiteGone}. It is answered once they are committed.
+   * Repeating a command is harmless.
+   */
+  record Command(List<byte[]> entries) implements AdminMessage {}
+
+  /** Tells a recovering log node or witness that its disk is current. */
+  record Vouch() implements AdminMessage {}
+
+  /**
+   * The answer to a request.
+   *
+   * @param refusal why it was not done, or empty if it was
+   * @param retry whether the other site, or a later try, may do it
+   */
+  record Answer(String refusal, boolean retry) implements AdminMessage {
+    public static final Answer DONE = new Answer("", false);
+  }
+
+  /**
+   * A lane's committed state at one log node.
+   *
+   * @param position the last position reflected here
+   * @param timeNs log time
+   * @param nextFeedSequence every feed item below this is in the log
+   * @param nextReportSequence every report below this is in the log
+   * @param ticks how many ticks the log has held since its start
+   * @param bytes how many payload bytes the log has held since its start
+   * @param halt why the lane is halted, or empty
+   */
+  record LaneStatus(
+      MemberStatus member,
+      boolean hasInputs,
+      long position,
+      long timeNs,
+      long nextFeedSequence,
+      long nextReportSequence,
+      long ticks,
+      long bytes,
+      String halt,
+      List<StrategyStatus> strategies)
+      implements AdminMessage {}
+
+  /**
+   * One strategy, as the log knows it.
+   *
+   * @param emitter the site whose grant stands, or empty
+   * @param trading whether that site's grant is fenced, its lease fresh and its replica caught up
+   * @param standbyReady whether the other site's replica could take over now
+   * @param cancelledUnsent how many cancellations the log holds, a linked group counting once
+   * @param suspended why it may not trade, or empty
+   */
+  record StrategyStatus(
+      int strategy,
+      String name,
+      Site home,
+      int worker,
+      String emitter,
+      long epoch,
+      boolean trading,
+      boolean standbyReady,
+      long cancelledUnsent,
+      String suspended) {}
+
+  /**
+   * One lane at one worker. Counters start with the process.
+   *
+   * @param lagNs how far its replicas are behind the exchange's clock
+   * @param loading how many of its strategies have no caught-up replica yet
+   */
+  record WorkerStatus(
+      long position,
+      long lagNs,
+      long deliveries,
+      int loading,
+      Snapshots.Counts snapshots,
+      List<ReplicaStatus> replicas)
+      implements AdminMessage {}
+
+  /**
+   * One replica.
+   *
+   * @param problem its fault or contradiction, or empty
+   */
+  record ReplicaStatus(
+      int strategy,
+      long position,
+      long hash,
+      long stateBytes,
+      int outbox,
+      boolean emitting,
+      String problem,
+      Map<Integer, Long> positions) {}
+
+  /** Each lane at the witness. */
+  record WitnessStatus(List<MemberStatus> lanes) implements AdminMessage {}
+}

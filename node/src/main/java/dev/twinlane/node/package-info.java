@@ -1,0 +1,2 @@
+/** The log node and the worker. */
+package dev.twinlane.node;

@@ -1,0 +1,2 @@
+/** Starts nodes as processes and lets operators reach them. */
+package dev.twinlane.server;

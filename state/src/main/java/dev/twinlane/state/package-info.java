@@ -1,0 +1,2 @@
+/** Hashed off-heap memory and its snapshots. */
+package dev.twinlane.state;

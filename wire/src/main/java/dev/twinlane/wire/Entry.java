@@ -1,0 +1,105 @@
+package dev.twinlane.wire;
+
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.Site;
+import java.util.List;
+
+/** The log's entries, other than {@link Ticks} and {@link Report}. */
+public sealed interface Entry {
+  Codec<Entry> CODEC =
+      new Codec<>(
+          Entry.class,
+          16,
+          List.of(
+              Clock.class,
+              Session.class,
+              FeedGap.class,
+              Checkpoint.class,
+              Grant.class,
+              Deploy.class,
+              Lease.class,
+              Recall.class,
+              Release.class,
+              Hashes.class,
+              SnapshotsHeld.class,
+              Rebuild.class,
+              TakeSnapshots.class,
+              Drain.class,
+              SiteGone.class,
+              Halt.class,
+              Sources.class));
+
+  /** Moves log time on and fires timers. It also records where both inputs continue. */
+  record Clock(long timeNs, long nextFeedSequence, long nextReportSequence) implements Entry {}
+
+  /** The market opened or closed. */
+  record Session(long feedSequence, long timeNs, boolean open) implements Entry {}
+
+  /** The feed could not supply its items from {@code from} up to but excluding {@code to}. */
+  record FeedGap(long from, long to) implements Entry {}
+
+  /** Replicas publish their hashes at this position. */
+  record Checkpoint() implements Entry {}
+
+  /** Gives the right to emit to one holder. The epoch is this entry's position. */
+  record Grant(int strategy, Site site, long holder) implements Entry {}
+
+  /** A strategy starts at this position, and sees the entries after it. */
+  record Deploy(Deployment deployment) implements Entry {}
+
+  /**
+   * Renews a worker's lease.
+   *
+   * @param holder one process with one exchange connection, or 0 while it has none
+   * @param askedNs when the worker asked, on its own clock
+   * @param appliedTimeNs the log time that its {@code ready} strategies have reached
+   * @param echoNs how long its exchange connection takes to echo
+   * @param ready the strategies that it could emit for, sorted
+   */
+  record Lease(
+      Site site,
+      int worker,
+      long holder,
+      long askedNs,
+      long appliedTimeNs,
+      long echoNs,
+      int[] ready)
+      implements Entry {}
+
+  /** Asks the holder of {@code epoch} to release it. */
+  record Recall(int strategy, long epoch) implements Entry {}
+
+  /** The holder of {@code epoch} has stopped sending for good. */
+  record Release(int strategy, long epoch) implements Entry {}
+
+  /** One worker's hashes at the {@link Checkpoint} whose position is {@code checkpoint}. */
+  record Hashes(Site site, long checkpoint, List<Hash> hashes) implements Entry {}
+
+  /**
+   * One replica's hash.
+   *
+   * @param rebuild the position of the last order to rebuild that the replica has obeyed, or 0
+   */
+  record Hash(int strategy, long rebuild, long hash) {}
+
+  /** The positions of the two snapshots that a site holds of a strategy; 0 for none. */
+  record SnapshotsHeld(Site site, int strategy, long older, long newer) implements Entry {}
+
+  /** An operator suspends a strategy until both replicas are rebuilt and agree. */
+  record Rebuild(int strategy) implements Entry {}
+
+  /** An operator has a worker start its snapshots now. Worker 0 means all at the site. */
+  record TakeSnapshots(Site site, int worker) implements Entry {}
+
+  /** An operator moves emitters off a worker, or lets them back. Worker 0 means all at the site. */
+  record Drain(Site site, int worker, boolean drained) implements Entry {}
+
+  /** An operator declares a site gone, so that nothing is kept for it until it returns. */
+  record SiteGone(Site site) implements Entry {}
+
+  /** History is lost, so nothing in the lane may trade. */
+  record Halt(String reason) implements Entry {}
+
+  /** Names the streams that the lane's cursors count in. */
+  record Sources(StreamMessage.Source feed, StreamMessage.Source reports) implements Entry {}
+}

@@ -1,0 +1,119 @@
+package dev.twinlane.wire;
+
+import dev.twinlane.api.Side;
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.MalformedException;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** An intent's contents. Mutable, so that one instance serves many. Prices are in 1/10,000. */
+public final class Order {
+  public static final int BYTES = 60;
+
+  /** The {@link #maxAgeNs} of an intent that is sent however late. */
+  public static final long NEVER_EXPIRES = Long.MAX_VALUE;
+
+  /** What is asked of the venue. */
+  public enum Kind {
+    NEW,
+    CANCEL,
+    REPLACE
+  }
+
+  /** The kind of event that led to the intent. */
+  public enum Cause {
+    TICK,
+    REPORT,
+    TIMER,
+    COMMAND
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+  private static final Cause[] CAUSES = Cause.values();
+  private static final Side[] SIDES = Side.values();
+
+  public int strategy;
+
+  /** See {@link OrderIds}. */
+  public long id;
+
+  /** The new order that a cancel or replace concerns. A new order names itself. */
+  public long rootId;
+
+  public Kind kind = Kind.NEW;
+  public int symbol;
+  public Side side = Side.BUY;
+
+  /** For a replace, the quantity that is to rest from then on. */
+  public long quantity;
+
+  public long price;
+  public Cause cause = Cause.TICK;
+  public long causeTimeNs;
+  public long maxAgeNs;
+
+  /** Whether it shares the fate of the intent before it. */
+  public boolean linked;
+
+  public void write(MutableDirectBuffer buffer, int offset) {
+    buffer.putLong(offset, id);
+    buffer.putLong(offset + 8, rootId);
+    buffer.putLong(offset + 16, quantity);
+    buffer.putLong(offset + 24, price);
+    buffer.putLong(offset + 32, causeTimeNs);
+    buffer.putLong(offset + 40, maxAgeNs);
+    buffer.putInt(offset + 48, strategy);
+    buffer.putInt(offset + 52, symbol);
+    buffer.putByte(offset + 56, (byte) kind.ordinal());
+    buffer.putByte(offset + 57, (byte) side.ordinal());
+    buffer.putByte(offset + 58, (byte) cause.ordinal());
+    buffer.putByte(offset + 59, (byte) (linked ? 1 : 0));
+  }
+
+  public void read(DirectBuffer buffer, int offset) {
+    id = buffer.getLong(offset);
+    rootId = buffer.getLong(offset + 8);
+    quantity = buffer.getLong(offset + 16);
+    price = buffer.getLong(offset + 24);
+    causeTimeNs = buffer.getLong(offset + 32);
+    maxAgeNs = buffer.getLong(offset + 40);
+    strategy = buffer.getInt(offset + 48);
+    symbol = buffer.getInt(offset + 52);
+    kind = choice(KINDS, buffer, offset + 56);
+    side = choice(SIDES, buffer, offset + 57);
+    cause = choice(CAUSES, buffer, offset + 58);
+    linked = buffer.getByte(offset + 59) != 0;
+  }
+
+  public void copyFrom(Order other) {
+    id = other.id;
+    rootId = other.rootId;
+    quantity = other.quantity;
+    price = other.price;
+    causeTimeNs = other.causeTimeNs;
+    maxAgeNs = other.maxAgeNs;
+    strategy = other.strategy;
+    symbol = other.symbol;
+    kind = other.kind;
+    side = other.side;
+    cause = other.cause;
+    linked = other.linked;
+  }
+
+  /** Returns whether both ask the same of the venue. */
+  public boolean sameTerms(Order other) {
+    return id == other.id
+        && rootId == other.rootId
+        && kind == other.kind
+        && symbol == other.symbol
+        && side == other.side
+        && quantity == other.quantity
+        && price == other.price;
+  }
+
+  static <T> T choice(T[] values, DirectBuffer buffer, int offset) {
+    int index = Codec.tag(buffer, offset);
+    MalformedException.check(index < values.length, "an order has an unknown code");
+    return values[index];
+  }
+}

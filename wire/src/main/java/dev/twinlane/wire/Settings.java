@@ -1,0 +1,52 @@
+package dev.twinlane.wire;
+
+import dev.twinlane.io.BadInputException;
+
+/**
+ * What an operator can tune. Every node of a cluster uses the same values.
+ *
+ * @param failureTimeoutMs how long a silent peer is trusted; heartbeats and leases derive from it
+ * @param segmentBytes the size of one log file
+ * @param logMemoryBytes how much of each lane's newest log is served from memory
+ * @param witnessQuotaBytes the most that the witness stores, over all lanes
+ * @param archiveRetentionMs how long trimmed log stays in the archive
+ * @param snapshotIntervalMs how often each replica takes a snapshot
+ * @param snapshotBytesPerSecond the pace at which one worker writes, or sends, snapshots
+ * @param spin whether idle threads spin instead of blocking
+ */
+public record Settings(
+    long failureTimeoutMs,
+    int segmentBytes,
+    int logMemoryBytes,
+    long witnessQuotaBytes,
+    long archiveRetentionMs,
+    long snapshotIntervalMs,
+    long snapshotBytesPerSecond,
+    boolean spin) {
+  public static final Settings DEFAULTS =
+      new Settings(100, 64 << 20, 64 << 20, 16L << 30, 7 * 86_400_000L, 300_000, 100 << 20, false);
+
+  /** The most that keeps a lease, and so a cut-off side's last order, well within 3 s. */
+  public static final long MAX_FAILURE_TIMEOUT_MS = 1_500;
+
+  public Settings {
+    if (failureTimeoutMs < 20 || failureTimeoutMs > MAX_FAILURE_TIMEOUT_MS) {
+      throw new BadInputException(
+          "the failure timeout must be from 20ms to " + MAX_FAILURE_TIMEOUT_MS + "ms");
+    }
+  }
+
+  public long failureTimeoutNs() {
+    return failureTimeoutMs * 1_000_000;
+  }
+
+  /** Returns how long a lease runs from the moment it was asked for. */
+  public long leaseNs() {
+    return failureTimeoutNs() * 3 / 2;
+  }
+
+  /** Returns how often leases are renewed and the exchange's echo is asked for. */
+  public long renewalNs() {
+    return failureTimeoutNs() / 4;
+  }
+}

@@ -1,0 +1,45 @@
+package dev.twinlane.wire;
+
+import dev.twinlane.io.Codec;
+import java.util.List;
+
+/**
+ * The exchange's two resumable streams, {@link #FEED} and {@link #REPORTS}. Each numbers its items
+ * from 0. Besides these messages the feed carries runs of {@link Ticks}, one item a tick, and the
+ * report stream carries {@link Report}s. All times are nanoseconds on the exchange's clock.
+ */
+public sealed interface StreamMessage {
+  String FEED = "feed";
+  String REPORTS = "reports";
+
+  Codec<StreamMessage> CODEC =
+      new Codec<>(
+          StreamMessage.class,
+          16,
+          List.of(Subscribe.class, Credit.class, Heartbeat.class, Gap.class, Session.class));
+
+  /** Identifies a numbering of items. A venue that loses its history has a new {@code id}. */
+  record Source(long id, int tradingDay) {}
+
+  /**
+   * Asks for the items from {@code from} on, in place of any earlier request. The first run sent
+   * starts exactly there. No frame starts at or past {@code until}, so an empty range stops items.
+   */
+  record Subscribe(long from, long until) implements StreamMessage {}
+
+  /** Raises the subscription's {@code until}. */
+  record Credit(long until) implements StreamMessage {}
+
+  /**
+   * Sent when a link opens and then every tenth of the failure timeout, subscribed or not.
+   *
+   * @param next how many items are published; on the feed, later ones are no older than timeNs
+   */
+  record Heartbeat(Source source, long timeNs, long next) implements StreamMessage {}
+
+  /** The items from {@code from} up to but excluding {@code to} cannot be supplied. */
+  record Gap(long from, long to) implements StreamMessage {}
+
+  /** One feed item: the market opened or closed. A {@link Gap} never covers one. */
+  record Session(long sequence, long timeNs, boolean open) implements StreamMessage {}
+}

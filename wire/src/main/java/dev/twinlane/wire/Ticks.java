@@ -1,0 +1,99 @@
+package dev.twinlane.wire;
+
+import dev.twinlane.api.TickKind;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * A run of ticks, 16 bytes each, as the feed, the log and a worker's stream all carry it.
+ *
+ * <p>The header holds the tag, a base time, and the range of feed sequence numbers that the run
+ * covers. Each tick is two words. The first holds its kind (4 bits), symbol (20) and price (40);
+ * the second its size (32), time past the base (20) and index (12). In the log a tick's position is
+ * its record's position plus its index, so a run can be filtered without renumbering.
+ */
+public final class Ticks {
+  public static final int TAG = 1;
+  public static final int HEADER_BYTES = 21;
+  public static final int TICK_BYTES = 16;
+  public static final int MAX_COUNT = 1 << 12;
+  public static final int MAX_SPAN_NS = (1 << 20) - 1;
+  public static final int MAX_SYMBOLS = 1 << 20;
+  public static final long MAX_PRICE = (1L << 40) - 1;
+  public static final long MAX_SIZE = (1L << 32) - 1;
+
+  private static final TickKind[] KINDS = TickKind.values();
+
+  private Ticks() {}
+
+  public static void putHeader(
+      MutableDirectBuffer buffer, int run, long baseTimeNs, long firstSequence, int covered) {
+    buffer.putByte(run, (byte) TAG);
+    buffer.putLong(run + 1, baseTimeNs);
+    buffer.putLong(run + 9, firstSequence);
+    buffer.putInt(run + 17, covered);
+  }
+
+  public static long baseTimeNs(DirectBuffer buffer, int run) {
+    return buffer.getLong(run + 1);
+  }
+
+  public static long firstSequence(DirectBuffer buffer, int run) {
+    return buffer.getLong(run + 9);
+  }
+
+  /** Returns the feed sequence number that follows the run, filtered or not. */
+  public static long nextSequence(DirectBuffer buffer, int run) {
+    return firstSequence(buffer, run) + buffer.getInt(run + 17);
+  }
+
+  /** Returns how many ticks a run of {@code length} bytes holds. */
+  public static int count(int length) {
+    return (length - HEADER_BYTES) / TICK_BYTES;
+  }
+
+  /** Returns where a run's {@code i}th tick starts. Its second word is 8 bytes on. */
+  public static int at(int run, int i) {
+    return run + HEADER_BYTES + i * TICK_BYTES;
+  }
+
+  public static long firstWord(TickKind kind, int symbol, long price) {
+    return (long) kind.ordinal() << 60 | (long) symbol << 40 | price;
+  }
+
+  public static long secondWord(long size, int timeOffsetNs, int index) {
+    return size << 32 | (long) timeOffsetNs << 12 | index;
+  }
+
+  public static boolean hasKnownKind(long firstWord) {
+    return firstWord >>> 60 < KINDS.length;
+  }
+
+  public static TickKind kind(long firstWord) {
+    return KINDS[(int) (firstWord >>> 60)];
+  }
+
+  public static int symbol(long firstWord) {
+    return (int) (firstWord >>> 40) & (MAX_SYMBOLS - 1);
+  }
+
+  public static long price(long firstWord) {
+    return firstWord & MAX_PRICE;
+  }
+
+  public static long size(long secondWord) {
+    return secondWord >>> 32;
+  }
+
+  public static int timeOffsetNs(long secondWord) {
+    return (int) (secondWord >>> 12) & MAX_SPAN_NS;
+  }
+
+  public static int index(long secondWord) {
+    return (int) secondWord & (MAX_COUNT - 1);
+  }
+
+  public static long withIndex(long secondWord, int index) {
+    return (secondWord & -MAX_COUNT) | index;
+  }
+}

@@ -1,0 +1,25 @@
+package dev.twinlane.wire;
+
+import dev.twinlane.io.Codec;
+import java.util.List;
+
+/** An emitter's connection to the exchange. It also carries {@link Submission}s. */
+public sealed interface VenueMessage {
+  String SERVICE = "orders";
+
+  Codec<VenueMessage> CODEC =
+      new Codec<>(
+          VenueMessage.class, 16, List.of(Login.class, Fence.class, Ping.class, Echo.class));
+
+  /** The first message. With the strategy and ID of an order, it makes up the client order ID. */
+  record Login(int clusterId, int lane) implements VenueMessage {}
+
+  /** Raises a strategy's epoch. The answer is a {@code FENCED} report. */
+  record Fence(int strategy, long epoch) implements VenueMessage {}
+
+  /** Asks for an {@link Echo}. {@code sentNs} is on the sender's clock. */
+  record Ping(long sentNs) implements VenueMessage {}
+
+  /** Answers a {@link Ping} at once, with the exchange's time. */
+  record Echo(long sentNs, long timeNs) implements VenueMessage {}
+}

@@ -1,0 +1,2 @@
+/** Log entries, exchange messages and cluster settings. */
+package dev.twinlane.wire;
