@@ -1,0 +1,90 @@
+package dev.twinlane.state;
+
+import java.lang.ref.Cleaner;
+import java.lang.ref.Reference;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.agrona.BitUtil;
+import org.agrona.DirectBuffer;
+import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Raw storage, with no bounds checks. It is freed when its last user releases it, or by the garbage
+ * collector if it is abandoned.
+ *
+ * <p>Small blocks are Java arrays: the collector feels their weight, so a process that abandons
+ * them by the thousand, as the simulator does, reclaims them in time.
+ */
+final class Block {
+  static final int LARGEST_ON_HEAP_BYTES = 640 << 10;
+
+  private static final int PIECE_BYTES = 1 << 20;
+  private static final Cleaner CLEANER = Cleaner.create();
+
+  private final long @Nullable [] array;
+  private final long start;
+  private final Cleaner.@Nullable Cleanable cleanable;
+  private final AtomicInteger users = new AtomicInteger(1);
+
+  /** Allocates {@code bytes}, of which the first {@code zeroedBytes} are zero and resident. */
+  Block(long bytes, long zeroedBytes) {
+    if (bytes <= LARGEST_ON_HEAP_BYTES) {
+      array = new long[(int) ((bytes + Long.BYTES - 1) / Long.BYTES)];
+      start = UnsafeApi.arrayBaseOffset(long[].class);
+      cleanable = null;
+      return;
+    }
+    long address = UnsafeApi.allocateMemory(bytes + BitUtil.CACHE_LINE_LENGTH);
+    array = null;
+    start = (address + BitUtil.CACHE_LINE_LENGTH - 1) & -BitUtil.CACHE_LINE_LENGTH;
+    cleanable = CLEANER.register(this, () -> UnsafeApi.freeMemory(address));
+    // In pieces, because a collection cannot start while any thread is inside the call.
+    for (long at = 0; at < zeroedBytes; at += PIECE_BYTES) {
+      UnsafeApi.setMemory(start + at, Math.min(PIECE_BYTES, zeroedBytes - at), (byte) 0);
+    }
+  }
+
+  long get(long offset) {
+    long[] words = array;
+    long value = words == null ? UnsafeApi.getLong(start + offset) : words[(int) (offset >>> 3)];
+    Reference.reachabilityFence(this);
+    return value;
+  }
+
+  void put(long offset, long value) {
+    if (array == null) {
+      UnsafeApi.putLong(start + offset, value);
+    } else {
+      array[(int) (offset >>> 3)] = value;
+    }
+    Reference.reachabilityFence(this);
+  }
+
+  /** Makes a word resident without changing it, even while another thread writes it. */
+  void touch(long offset) {
+    UnsafeApi.getAndAddLong(array, start + offset, 0);
+    Reference.reachabilityFence(this);
+  }
+
+  void copyTo(long offset, DirectBuffer to, int bytes) {
+    to.boundsCheck(0, bytes);
+    UnsafeApi.copyMemory(array, start + offset, to.byteArray(), to.addressOffset(), bytes);
+    Reference.reachabilityFence(this);
+  }
+
+  void copyFrom(long offset, DirectBuffer from, int bytes) {
+    from.boundsCheck(0, bytes);
+    UnsafeApi.copyMemory(from.byteArray(), from.addressOffset(), array, start + offset, bytes);
+    Reference.reachabilityFence(this);
+  }
+
+  void retain() {
+    users.incrementAndGet();
+  }
+
+  void release() {
+    if (users.decrementAndGet() == 0 && cleanable != null) {
+      cleanable.clean();
+    }
+  }
+}
