@@ -1,0 +1,49 @@
+package dev.twinlane.evidence;
+
+import dev.twinlane.log.MemberStatus;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The content of {@code run.json}: what the lab did and measured. Times count from the open.
+ *
+ * @param unsettled why the cluster did not settle, or empty if it did
+ * @param members the last status of each lane at each log node and witness that answered
+ * @param processes by node name, summed over its restarts
+ */
+public record Conditions(
+    String name,
+    long seed,
+    long durationNs,
+    long measureFromNs,
+    long measureToNs,
+    RoundTrips roundTrips,
+    List<Fault> faults,
+    String unsettled,
+    List<Member> members,
+    long ticksSent,
+    IdleSync idleSync,
+    ShaperError shaperError,
+    Map<String, Usage> processes) {
+
+  /** The round trips that the lab set, and the most that jitter adds to one. */
+  public record RoundTrips(
+      long northSouthNs, long northExchangeNs, long southExchangeNs, long jitterNs) {}
+
+  /**
+   * One lane at one member of the log.
+   *
+   * @param node {@code north.log}, {@code south.log} or {@code witness}
+   * @param halt why the lane is halted, or empty
+   */
+  public record Member(String node, MemberStatus status, String halt) {}
+
+  /** How long a small write and its {@code fdatasync} took on the idle disk. */
+  public record IdleSync(long p50Ns, long p99Ns) {}
+
+  /** How much later than due the shaper delivered, and how often it delivered early. */
+  public record ShaperError(long p50Ns, long p99Ns, long maxNs, long early) {}
+
+  /** What one process used. */
+  public record Usage(double cpuSeconds, long peakMemoryBytes) {}
+}

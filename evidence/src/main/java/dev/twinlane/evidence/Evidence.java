@@ -1,0 +1,27 @@
+package dev.twinlane.evidence;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Writes the evidence of a run, and judges it. */
+public final class Evidence {
+  private Evidence() {}
+
+  /**
+   * Replays the log, writes all the evidence but {@code exchange.csv} into {@code directory}, and
+   * {@linkplain #judge judges} it. The replay needs as much memory as one lane's strategies.
+   */
+  public static Judgement finish(Run run, Path directory) throws IOException {
+    throw new UnsupportedOperationException();
+  }
+
+  /**
+   * Judges the promises from the files in a directory alone, and writes {@code report.json}.
+   * Missing, empty or malformed evidence breaks every promise.
+   *
+   * @throws BadInputException if there is no such directory
+   */
+  public static Judgement judge(Path directory) throws IOException {
+    throw new UnsupportedOperationException();
+  }
+}

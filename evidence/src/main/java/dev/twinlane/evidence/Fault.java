@@ -1,0 +1,83 @@
+package dev.twinlane.evidence;
+
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A fault as it happened. Times count from the open. Targets are spelled as in a scenario.
+ *
+ * @param action the scenario's {@code do}
+ * @param peer the other end of a {@code cut} or {@code delay}, or empty
+ * @param startNs when it took effect
+ * @param endNs when the lab began to undo it, or {@link #NEVER}
+ * @param keep the targets whose links an {@code isolate} spared
+ * @param oneWay whether a {@code cut} silenced only the way from target to peer
+ * @param addNs what a {@code delay} added on the way from target to peer
+ */
+public record Fault(
+    String action,
+    String target,
+    String peer,
+    long startNs,
+    long endNs,
+    List<String> keep,
+    boolean oneWay,
+    long addNs) {
+  /** The end of a fault that was not undone. */
+  public static final long NEVER = Long.MAX_VALUE;
+
+  private static final Set<String> HARMS_DISK = Set.of("reboot", "wipe", "rollback", "corrupt");
+
+  /** Returns whether a target, which may be a whole site, includes a node. */
+  static boolean covers(String target, String node) {
+    return node.equals(target) || node.startsWith(target + ".");
+  }
+
+  boolean hits(String node) {
+    return covers(target, node);
+  }
+
+  boolean activeAt(long timeNs) {
+    return startNs <= timeNs && timeNs < endNs;
+  }
+
+  boolean harmsDisk() {
+    return HARMS_DISK.contains(action);
+  }
+
+  boolean kills() {
+    return harmsDisk() || action.equals("kill");
+  }
+
+  boolean pauses() {
+    return action.equals("pause") || action.equals("pause-at-send");
+  }
+
+  /** Returns whether the node runs no code meanwhile. */
+  boolean stops(String node) {
+    return (kills() || pauses()) && hits(node);
+  }
+
+  /** Returns whether the node's syncs hang or fail meanwhile. */
+  boolean blocksDisk(String node) {
+    return (action.equals("disk-stall") || action.equals("disk-full")) && hits(node);
+  }
+
+  /** Returns whether nothing passes from one node to another meanwhile. */
+  boolean silences(String from, String to) {
+    return switch (action) {
+      case "cut" -> joins(from, to) || (!oneWay && joins(to, from));
+      case "isolate" ->
+          hits(from) != hits(to) && keep.stream().noneMatch(k -> covers(k, hits(from) ? to : from));
+      default -> false;
+    };
+  }
+
+  boolean delays(String from, String to) {
+    return action.equals("delay") && joins(from, to);
+  }
+
+  private boolean joins(String from, String to) {
+    return hits(from) && covers(peer, to);
+  }
+}
