@@ -1,0 +1,82 @@
+package dev.twinlane.exchange;
+
+import dev.twinlane.exchange.market.Market;
+import dev.twinlane.exchange.market.MarketConfig;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.Settings;
+import java.util.List;
+
+/**
+ * All that fixes the exchange's behaviour. It must stay the same across restarts.
+ *
+ * @param durationNs from the open to the close, or {@link #ENDLESS}
+ * @param reportDelayNs how much later than its event a report leaves; a fence only waits its turn
+ * @param rejectRatio the share of valid intents that are rejected
+ * @param cancelRatio unsolicited cancels for each accepted new order
+ * @param heartbeatNs the time between heartbeats: a tenth of the cluster's failure timeout
+ * @param feedKeptNs how far back the feed is served; a subscriber further behind gets a gap
+ * @param strategyNames by strategy number, for {@code exchange.csv}; others appear as numbers
+ */
+public record ExchangeConfig(
+    long seed,
+    MarketConfig market,
+    long durationNs,
+    long reportDelayNs,
+    double rejectRatio,
+    double cancelRatio,
+    long heartbeatNs,
+    long feedKeptNs,
+    List<String> strategyNames) {
+  /** The duration of a market that never closes: nine years. */
+  public static final long ENDLESS = Market.NEVER_NS;
+
+  public static final double DEFAULT_CANCEL_RATIO = 0.002;
+  public static final long DEFAULT_FEED_KEPT_NS = 300_000_000_000L;
+
+  public ExchangeConfig {
+    require(durationNs > 0 && durationNs <= ENDLESS, "duration must be above 0 and under 9 years");
+    require(reportDelayNs >= 0 && reportDelayNs < ENDLESS, "report_delay must be 0 to 9 years");
+    require(rejectRatio >= 0 && rejectRatio <= 1, "reject_ratio must be from 0 to 1");
+    require(cancelRatio >= 0 && cancelRatio <= 1, "the cancel ratio must be from 0 to 1");
+    require(heartbeatNs > 0, "the heartbeat interval must be above 0");
+    require(feedKeptNs > 0, "the time that the feed is kept must be above 0");
+    strategyNames = List.copyOf(strategyNames);
+  }
+
+  /** Returns a configuration with the default cancel ratio and feed history. */
+  public static ExchangeConfig of(
+      long seed,
+      MarketConfig market,
+      long durationNs,
+      long reportDelayNs,
+      double rejectRatio,
+      Settings settings,
+      List<String> strategyNames) {
+    return new ExchangeConfig(
+        seed,
+        market,
+        durationNs,
+        reportDelayNs,
+        rejectRatio,
+        DEFAULT_CANCEL_RATIO,
+        settings.failureTimeoutNs() / 10,
+        DEFAULT_FEED_KEPT_NS,
+        strategyNames);
+  }
+
+  /**
+   * Builds the market. For a recording this reads and checks the whole file, so call it before
+   * anything starts.
+   *
+   * @throws BadInputException if the file is unreadable, damaged or has no ticks
+   */
+  public Market loadMarket() {
+    return Market.load(market, seed, durationNs);
+  }
+
+  private static void require(boolean condition, String cause) {
+    if (!condition) {
+      throw new BadInputException("exchange: " + cause);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package dev.twinlane.exchange.market;
+
+import java.util.List;
+
+/**
+ * A sequence of ticks, numbered from 0, in which any tick can be had at once. So the feed keeps no
+ * history, and a restart or a rewind costs nothing. Times count from the open and never go back.
+ * One thread uses an instance.
+ */
+public interface Market {
+  /** The time of a tick that does not exist. */
+  long NEVER_NS = 1L << 58;
+
+  /** Builds a market that is good for {@code durationNs}. */
+  static Market load(MarketConfig config, long seed, long durationNs) {
+    throw new UnsupportedOperationException();
+  }
+
+  /** Returns the symbols' names by number. The busiest at the open come first. */
+  List<String> symbols();
+
+  /** Returns when a tick is scheduled, or {@link #NEVER_NS}. */
+  long timeNs(long tick);
+
+  /** Returns how many ticks are scheduled before {@code timeNs}. */
+  long ticksBefore(long timeNs);
+
+  /** Returns a tick's kind, symbol and price as {@link Ticks#firstWord} packs them. */
+  long firstWord(long tick, long tickTimeNs);
+
+  long size(long tick);
+}

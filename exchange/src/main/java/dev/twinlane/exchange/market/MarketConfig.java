@@ -1,0 +1,80 @@
+package dev.twinlane.exchange.market;
+
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.Ticks;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where ticks come from: {@link #generated} or {@link #recorded}. Times count from the open.
+ *
+ * @param zipf the symbol of rank r, from 1, gets ticks in proportion to 1 / r^zipf
+ * @param reshuffleEveryNs how often other symbols become the busy ones, or 0 for never
+ * @param file an ITCH 5.0 or LOBSTER file, or null for a generated market
+ * @param speed how many times faster than recorded the file is played
+ */
+public record MarketConfig(
+    int symbols,
+    double zipf,
+    List<Rate> rates,
+    @Nullable Bursts bursts,
+    long reshuffleEveryNs,
+    @Nullable String file,
+    double speed) {
+  public static final double MAX_TICKS_PER_SECOND = 100_000_000;
+  public static final double MAX_BURST_FACTOR = 100;
+
+  /** The tick rate from {@code fromNs} until the next rate starts. */
+  public record Rate(long fromNs, double ticksPerSecond) {
+    public Rate {
+      require(fromNs >= 0 && fromNs < Market.NEVER_NS, "a rate must start from 0 to 9 years in");
+      require(
+          ticksPerSecond >= 0 && ticksPerSecond <= MAX_TICKS_PER_SECOND,
+          "ticks_per_second must be from 0 to 100000000");
+    }
+  }
+
+  /** Multiplies the rate during the first {@code forNs} of every {@code everyNs}. */
+  public record Bursts(long everyNs, long forNs, double factor) {
+    public Bursts {
+      require(everyNs < Market.NEVER_NS, "bursts must be under 9 years apart");
+      require(forNs > 0 && forNs <= everyNs, "a burst's 'for' must be above 0 and at most 'every'");
+      require(factor > 0 && factor <= MAX_BURST_FACTOR, "factor must be above 0 and at most 100");
+    }
+  }
+
+  public MarketConfig {
+    rates = List.copyOf(rates);
+    require(speed > 0 && Double.isFinite(speed), "speed must be above 0");
+    if (file == null) {
+      require(symbols > 0 && symbols <= Ticks.MAX_SYMBOLS, "symbols must be from 1 to 1048576");
+      require(zipf >= 0 && Double.isFinite(zipf), "zipf must be 0 or more");
+      require(reshuffleEveryNs >= 0, "reshuffle_every must not be negative");
+      require(!rates.isEmpty(), "rates must not be empty");
+      for (int i = 1; i < rates.size(); i++) {
+        require(rates.get(i).fromNs > rates.get(i - 1).fromNs, "rates must be in order of time");
+      }
+    }
+  }
+
+  public static MarketConfig generated(
+      int symbols, double zipf, List<Rate> rates, @Nullable Bursts bursts, long reshuffleEveryNs) {
+    return new MarketConfig(symbols, zipf, rates, bursts, reshuffleEveryNs, null, 1);
+  }
+
+  /** Returns a generated market with one rate and a Zipf exponent of 1. */
+  public static MarketConfig steady(int symbols, double ticksPerSecond) {
+    return generated(symbols, 1, List.of(new Rate(0, ticksPerSecond)), null, 0);
+  }
+
+  public static MarketConfig recorded(Path file, double speed) {
+    return new MarketConfig(0, 0, List.of(), null, 0, file.toString(), speed);
+  }
+
+  private static void require(boolean condition, String cause) {
+    if (!condition) {
+      throw new BadInputException("market: " + cause);
+    }
+  }
+}
