@@ -1,0 +1,119 @@
+package dev.twinlane.fakes;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** A storage device with flat directories. It also works alone, outside any {@link World}. */
+public final class FakeVolume {
+  private final Map<String, FakeDisk> directories = new TreeMap<>();
+  private final RandomGenerator random;
+  private final Host host;
+  private boolean failingSyncs;
+  private long capacityBytes = Long.MAX_VALUE;
+
+  public FakeVolume(long seed) {
+    this(new SplittableRandom(seed), new Host() {});
+  }
+
+  FakeVolume(RandomGenerator random, Host host) {
+    this.random = random;
+    this.host = host;
+  }
+
+  /** Returns whether a failed sync or a full disk, made here, lies behind an exception. */
+  public static boolean injected(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .anyMatch(Fault.class::isInstance);
+  }
+
+  /** Returns a directory, creating it if need be. */
+  public FakeDisk directory(String name) {
+    return directories.computeIfAbsent(name, unused -> new FakeDisk(this));
+  }
+
+  public long usedBytes() {
+    return directories.values().stream().mapToLong(FakeDisk::usedBytes).sum();
+  }
+
+  /** Keeps a random part of the unsynced sectors and directory changes, and drops the rest. */
+  public void losePower() {
+    directories.values().forEach(FakeDisk::losePower);
+  }
+
+  /** Deletes every file. */
+  public void wipe() {
+    restore(new FakeVolume(0));
+  }
+
+  /** Returns a backup of the files as they read now. */
+  public FakeVolume copy() {
+    FakeVolume copy = new FakeVolume(random.nextLong());
+    copy.restore(this);
+    return copy;
+  }
+
+  /** Durably replaces all files with those of a backup. */
+  public void restore(FakeVolume backup) {
+    backup.directories.keySet().forEach(this::directory);
+    directories.forEach((name, directory) -> directory.restore(backup.directory(name)));
+  }
+
+  /** While set, a sync throws, and loses a random part of what it was to save. */
+  public void failSyncs(boolean fail) {
+    failingSyncs = fail;
+  }
+
+  /** Makes writes throw where they would take the volume past this size. */
+  public void setCapacityBytes(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  RandomGenerator random() {
+    return random;
+  }
+
+  Host host() {
+    return host;
+  }
+
+  void reserve(long bytes) throws IOException {
+    if (bytes > 0 && capacityBytes != Long.MAX_VALUE && usedBytes() + bytes > capacityBytes) {
+      throw new Fault("No space left on device");
+    }
+  }
+
+  /** Runs one of the two, and throws if it was {@code lose}. */
+  void sync(Runnable save, Runnable lose) throws IOException {
+    host.beforeCall();
+    if (failingSyncs) {
+      lose.run();
+      throw new Fault("Input/output error");
+    }
+    save.run();
+    host.afterSync();
+  }
+
+  /** The machine that the volume is in. */
+  interface Host {
+    default void beforeCall() {}
+
+    default void afterSync() {}
+
+    default long nowMs() {
+      return 0;
+    }
+  }
+
+  private static final class Fault extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    Fault(String message) {
+      super(message);
+    }
+  }
+}
