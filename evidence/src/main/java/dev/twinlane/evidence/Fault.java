@@ -29,11 +29,11 @@ public record Fault(
   private static final Set<String> HARMS_DISK = Set.of("reboot", "wipe", "rollback", "corrupt");
 
   /** Returns whether a target, which may be a whole site, includes a node. */
-  static boolean covers(String target, String node) {
+  public static boolean covers(String target, String node) {
     return node.equals(target) || node.startsWith(target + ".");
   }
 
-  boolean hits(String node) {
+  public boolean hits(String node) {
     return covers(target, node);
   }
 
@@ -45,7 +45,7 @@ public record Fault(
     return HARMS_DISK.contains(action);
   }
 
-  boolean kills() {
+  public boolean kills() {
     return harmsDisk() || action.equals("kill");
   }
 
@@ -64,7 +64,7 @@ public record Fault(
   }
 
   /** Returns whether nothing passes from one node to another meanwhile. */
-  boolean silences(String from, String to) {
+  public boolean silences(String from, String to) {
     return switch (action) {
       case "cut" -> joins(from, to) || (!oneWay && joins(to, from));
       case "isolate" ->
@@ -73,7 +73,7 @@ public record Fault(
     };
   }
 
-  boolean delays(String from, String to) {
+  public boolean delays(String from, String to) {
     return action.equals("delay") && joins(from, to);
   }
 
