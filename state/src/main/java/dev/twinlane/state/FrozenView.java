@@ -43,7 +43,7 @@ final class FrozenView {
   // The reader's.
   private long residentBytes;
 
-  /** Prepares a view, on the reader's thread. It takes over one reference to {@code live}. */
+  /** Prepares a view, on the reader's thread. The caller keeps {@code live} allocated. */
   FrozenView(Block live, long bytes) {
     long lines = (bytes + LINE_BYTES - 1) / LINE_BYTES;
     this.live = live;
@@ -55,6 +55,8 @@ final class FrozenView {
     endOfEntries = bitmapBytes;
     residentBytes = bitmapBytes;
     makeRoom(0);
+    // The first use of an access mode links it, which takes too long for the writer's thread.
+    newest.setRelease(0, newest.getPlain(0));
   }
 
   /** The writer calls this before it changes the word at {@code offset}. */
@@ -119,6 +121,5 @@ final class FrozenView {
   /** Has the reader free the view, once the writer has let go of it. */
   void close() {
     saved.release();
-    live.release();
   }
 }

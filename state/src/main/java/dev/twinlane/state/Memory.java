@@ -30,12 +30,21 @@ public final class Memory {
 
   /** Allocates and touches every page, which takes about a second for 2 GB. */
   public Memory(long bytes) {
-    if (bytes < 0 || bytes > MAX_BYTES) {
+    this(bytes, padded(bytes));
+  }
+
+  private Memory(long bytes, long zeroedBytes) {
+    if (bytes <= 0 || bytes > MAX_BYTES) {
       throw new IllegalArgumentException("a memory cannot have " + bytes + " bytes");
     }
     this.bytes = bytes;
     words = bytes / Long.BYTES;
-    block = new Block(padded(bytes), padded(bytes));
+    block = new Block(padded(bytes), zeroedBytes);
+  }
+
+  /** Returns a memory whose every byte the caller will {@link #load}. */
+  static Memory toLoad(long bytes) {
+    return new Memory(bytes, 0);
   }
 
   /** Rounds a size up to whole disk blocks, as it is stored. The padding is always zero. */
@@ -149,7 +158,7 @@ public final class Memory {
     view = null;
   }
 
-  /** Fills a range that is still zero with content whose share of the hash is known. */
+  /** Fills a range, once, with content whose share of the hash is known. */
   void load(long offset, DirectBuffer content, int length, long contentHash) {
     Objects.checkFromIndexSize(offset, length, padded(bytes));
     block.copyFrom(offset, content, length);

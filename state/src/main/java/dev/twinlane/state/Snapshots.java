@@ -1,8 +1,16 @@
 package dev.twinlane.state;
 
 import dev.twinlane.io.Agent;
+import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;
+import dev.twinlane.io.Names;
+import java.lang.invoke.MethodHandles;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -16,7 +24,13 @@ public final class Snapshots implements Agent {
    *
    * @param twin the endpoint of the same worker and lane at the other site
    */
-  public record Config(int clusterId, String twin, long intervalNs, long bytesPerSecond) {}
+  public record Config(int clusterId, String twin, long intervalNs, long bytesPerSecond) {
+    public Config {
+      if (intervalNs <= 0 || bytesPerSecond <= 0) {
+        throw new BadInputException("the snapshot interval and pace must be above zero");
+      }
+    }
+  }
 
   /**
    * What to restore: the newest sound snapshot from {@code minPosition} to {@code maxPosition}.
@@ -29,33 +43,93 @@ public final class Snapshots implements Agent {
   /** A restored snapshot. */
   public record Restored(Memory memory, long position) {}
 
-  /** What the owner hears. */
+  /** What the owner hears, always from inside {@link #poll}. */
   public interface Listener {
-    /** The positions of a tracked strategy's durable snapshots changed; 0 stands for none. */
+    /**
+     * The positions of a tracked strategy's durable snapshots changed; 0 stands for none. Nothing
+     * is said when the older one starts to be overwritten, only when that ends.
+     */
     void onHeld(int strategy, long older, long newer);
 
-    /** A strategy's memory no longer matches its running hash. */
+    /** A strategy's memory no longer matches its running hash. Its snapshots stop. */
     void onDamaged(int strategy);
   }
 
-  public Snapshots(Environment environment, Config config, Listener listener) {}
+  static {
+    // Loading a class can take a millisecond, which a snapshot may not cost the agent.
+    for (Class<?> type :
+        List.of(SnapshotPass.class, SnapshotPass.Release.class, Header.class, FetchMessage.class)) {
+      try {
+        MethodHandles.lookup().ensureInitialized(type);
+      } catch (IllegalAccessException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+  }
+
+  private final Context context;
+  private final Listener listener;
+  private final Map<Integer, Account> accounts = new TreeMap<>();
+  private final ArrayDeque<Restore> endedRestores = new ArrayDeque<>();
+  private final Loader loader;
+  private final Fetcher fetcher;
+  private final FetchServer server;
+  private final Schedule schedule;
+
+  public Snapshots(Environment environment, Config config, Listener listener) {
+    this.listener = listener;
+    context = new Context(environment, config);
+    fetcher = new Fetcher(context, endedRestores::add);
+    loader = new Loader(context, this::onLoaded);
+    server = new FetchServer(context);
+    schedule = new Schedule(context, accounts.values(), server);
+    environment.network().listen(FetchMessage.SERVICE, Names.nodeOf(config.twin())::equals, server);
+  }
 
   /**
    * Restores in the background, and always ends: with nothing if no snapshot fits or the twin does
    * not answer. Snapshots past {@code maxPosition} are deleted, as they may hold diverged state.
    */
   public void restore(Wanted wanted, Consumer<Optional<Restored>> done) {
-    throw new UnsupportedOperationException();
+    Account account = account(wanted.strategy());
+    Restore restore = new Restore(account, wanted, done);
+    schedule.abandon(account);
+    account.trustedPosition = Math.min(account.trustedPosition, wanted.maxPosition());
+    account.restores.add(restore);
+    if (account.restores.size() == 1) {
+      loader.add(restore);
+    }
+  }
+
+  private void onLoaded(Restore restore) {
+    if (restore.result == null && restore.wanted.askTwin()) {
+      fetcher.add(restore);
+    } else {
+      endedRestores.add(restore);
+    }
   }
 
   /** Starts to take snapshots of {@code source}, and reports those held. */
   public void track(Stateful source) {
-    throw new UnsupportedOperationException();
+    untrack(source.strategy());
+    Account account = account(source.strategy());
+    long bytes = source.memory().bytes();
+    if (bytes != account.heldBytes) {
+      account.hold(Held.UNKNOWN, bytes);
+    }
+    account.source = source;
+    schedule.enroll(account);
   }
 
   /** Stops, abandoning any snapshot under way. The caller may then free the memory. */
   public void untrack(int strategy) {
-    throw new UnsupportedOperationException();
+    Account account = account(strategy);
+    schedule.abandon(account);
+    account.source = null;
+    account.reported = null;
+    account.damaged = false;
+    account.damageReported = false;
+    context.wakeNs = 0;
   }
 
   /**
@@ -63,17 +137,30 @@ public final class Snapshots implements Agent {
    * newer one is at or below this.
    */
   public void trust(int strategy, long position) {
-    throw new UnsupportedOperationException();
+    Account account = account(strategy);
+    if (account.trustedPosition < account.held.newer() && position >= account.held.newer()) {
+      context.wakeNs = 0;
+    }
+    account.trustedPosition = position;
   }
 
   /** Makes a snapshot of every tracked strategy due now. */
   public void takeAll() {
-    throw new UnsupportedOperationException();
+    long nowNs = context.nowNs();
+    for (Account account : accounts.values()) {
+      account.dueNs = Math.min(account.dueNs, nowNs);
+    }
+    context.wakeNs = 0;
   }
 
   /** Returns what has been done since the process started. */
   public Counts counts() {
-    throw new UnsupportedOperationException();
+    return new Counts(
+        context.taken,
+        context.fetched,
+        context.bytesWritten,
+        schedule.pending(context.nowNs()),
+        context.longestStallNs);
   }
 
   /**
@@ -87,6 +174,42 @@ public final class Snapshots implements Agent {
 
   @Override
   public long poll(long nowNs) {
-    throw new UnsupportedOperationException();
+    if (nowNs >= context.wakeNs) {
+      long startNs = context.nowNs();
+      long wakeNs = Math.min(fetcher.poll(nowNs), server.poll(nowNs));
+      wakeNs = Math.min(wakeNs, schedule.poll(nowNs));
+      context.worked(startNs);
+      context.wakeNs = wakeNs;
+      tellOwner();
+    }
+    return context.wakeNs;
+  }
+
+  /** Comes last in a poll, so the owner may call anything from its callbacks. */
+  private void tellOwner() {
+    for (String alarm; (alarm = context.store.nextAlarm()) != null; ) {
+      context.environment.alarm(alarm);
+    }
+    for (Restore restore; (restore = endedRestores.poll()) != null; ) {
+      ArrayDeque<Restore> waiting = restore.account.restores;
+      waiting.remove();
+      if (!waiting.isEmpty()) {
+        loader.add(waiting.element());
+      }
+      context.wakeNs = 0;
+      restore.done.accept(Optional.ofNullable(restore.result));
+    }
+    for (Account account : new ArrayList<>(accounts.values())) {
+      if (account.takeNewsOfHeld()) {
+        listener.onHeld(account.strategy, account.held.older(), account.held.newer());
+      }
+      if (account.takeNewsOfDamage()) {
+        listener.onDamaged(account.strategy);
+      }
+    }
+  }
+
+  private Account account(int strategy) {
+    return accounts.computeIfAbsent(strategy, Account::new);
   }
 }

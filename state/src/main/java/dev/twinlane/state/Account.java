@@ -1,0 +1,62 @@
+package dev.twinlane.state;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** What the agent knows of one strategy's snapshots. */
+final class Account {
+  final int strategy;
+
+  /** Restores that have been asked for. Only the first is under way. */
+  final ArrayDeque<Restore> restores = new ArrayDeque<>(1);
+
+  @Nullable Stateful source;
+  long trustedPosition;
+  long dueNs;
+  long scanDueNs;
+
+  /** What is held, of a memory of {@link #heldBytes}. */
+  Held held = Held.UNKNOWN;
+
+  long heldBytes;
+
+  /** What the listener last heard, or nothing if it has yet to hear. */
+  @Nullable Held reported;
+
+  /** Set by a scan that failed. No snapshot is taken until the strategy is tracked anew. */
+  boolean damaged;
+
+  boolean damageReported;
+
+  Account(int strategy) {
+    this.strategy = strategy;
+  }
+
+  void hold(Held found, long bytes) {
+    held = found;
+    heldBytes = bytes;
+  }
+
+  /** Returns whether the listener has yet to hear of {@link #held}, and assumes that it will. */
+  boolean takeNewsOfHeld() {
+    boolean known = held.newer() != 0 || !held.needsCheck();
+    boolean heard =
+        reported != null && reported.older() == held.older() && reported.newer() == held.newer();
+    if (source == null || !restores.isEmpty() || !known || heard) {
+      return false;
+    }
+    reported = held;
+    return true;
+  }
+
+  boolean takeNewsOfDamage() {
+    boolean news = damaged && !damageReported;
+    damageReported = damaged;
+    return news;
+  }
+
+  /** Returns whether snapshots may be taken and checked. */
+  boolean isActive() {
+    return source != null && !damaged && restores.isEmpty();
+  }
+}

@@ -1,0 +1,23 @@
+package dev.twinlane.state;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One call of {@link Snapshots#restore}, from the request to its result. */
+final class Restore {
+  final Account account;
+  final Snapshots.Wanted wanted;
+  final Consumer<Optional<Snapshots.Restored>> done;
+
+  /** When this disk turned out to have nothing. */
+  long missedNs;
+
+  Snapshots.@Nullable Restored result;
+
+  Restore(Account account, Snapshots.Wanted wanted, Consumer<Optional<Snapshots.Restored>> done) {
+    this.account = account;
+    this.wanted = wanted;
+    this.done = done;
+  }
+}

@@ -1,0 +1,64 @@
+package dev.twinlane.state;
+
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A strategy's two slots. Only the background thread uses it. */
+final class Shelf {
+  private final List<Slot> slots;
+
+  Shelf(Store store, int strategy) throws IOException {
+    slots = List.of(new Slot(store, strategy, 'a'), new Slot(store, strategy, 'b'));
+    for (Slot slot : slots) {
+      slot.load();
+    }
+  }
+
+  boolean isEmpty() {
+    return slots.stream().allMatch(slot -> slot.header() == null);
+  }
+
+  Held held(long bytes) {
+    long first = slots.get(0).heldPosition(bytes);
+    long second = slots.get(1).heldPosition(bytes);
+    return new Held(Math.min(first, second), Math.max(first, second), toCheck(bytes) != null);
+  }
+
+  @Nullable Slot toCheck(long bytes) {
+    return slots.stream().filter(slot -> slot.needsCheck(bytes)).findFirst().orElse(null);
+  }
+
+  /** Returns the slot that is worth less. */
+  Slot toOverwrite(long bytes) {
+    return Collections.min(
+        slots,
+        Comparator.comparingLong((Slot slot) -> slot.heldPosition(bytes))
+            .thenComparingLong(Shelf::claimedPosition));
+  }
+
+  /** Returns the slot with the newest header that fits. Its content may not have been checked. */
+  @Nullable Slot newest(long bytes, long minPosition, long maxPosition) {
+    return slots.stream()
+        .filter(
+            slot -> slot.header() != null && slot.header().fits(bytes, minPosition, maxPosition))
+        .max(Comparator.comparingLong(Shelf::claimedPosition))
+        .orElse(null);
+  }
+
+  /** Deletes what is past {@code position}, and what has no header to say that it is not. */
+  void deletePast(long position) throws IOException {
+    for (Slot slot : slots) {
+      if (slot.header() == null || claimedPosition(slot) > position) {
+        slot.delete();
+      }
+    }
+  }
+
+  private static long claimedPosition(Slot slot) {
+    Header header = slot.header();
+    return header == null ? 0 : header.position();
+  }
+}

@@ -1,0 +1,134 @@
+package dev.twinlane.state;
+
+import dev.twinlane.io.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of a strategy's two snapshot files, and what is known of it: a header, then an image of the
+ * memory whose trailing zeros may be missing. Only the background thread uses it.
+ */
+final class Slot {
+  /** An unchanged page is never rewritten, so the file is read back after this many snapshots. */
+  static final int WRITES_BETWEEN_CHECKS = 8;
+
+  private final Store store;
+  private final int strategy;
+  private final String name;
+  private @Nullable Header header;
+  private @Nullable PageHashes pages;
+  private boolean verified;
+  private int writesSinceCheck;
+
+  Slot(Store store, int strategy, char letter) {
+    this.store = store;
+    this.strategy = strategy;
+    name = "strategy-" + strategy + "-" + letter + ".snapshot";
+  }
+
+  /** Returns the header, unless the file is missing, unfinished, foreign or known to be damaged. */
+  @Nullable Header header() {
+    return header;
+  }
+
+  /** Returns the position of the snapshot if it is known to be sound and of this size, or 0. */
+  long heldPosition(long bytes) {
+    return header != null && header.bytes() == bytes && verified ? header.position() : 0;
+  }
+
+  boolean needsCheck(long bytes) {
+    return header != null
+        && header.bytes() == bytes
+        && (!verified || writesSinceCheck >= WRITES_BETWEEN_CHECKS);
+  }
+
+  Chunk chunk() {
+    return store.chunk();
+  }
+
+  DiskFile open() throws IOException {
+    return store.disk().openDirect(name);
+  }
+
+  void load() throws IOException {
+    know(store.disk().exists(name) ? readHeader() : null, null, false);
+  }
+
+  private @Nullable Header readHeader() throws IOException {
+    try (DiskFile file = open()) {
+      chunk().read(file, 0, Header.BYTES);
+    }
+    ByteBuffer block = chunk().slice(0, Header.BYTES);
+    if (Header.isBlank(block)) {
+      return null;
+    }
+    Header found = Header.decode(block);
+    if (found == null) {
+      store.alarm(name + " is not used: its header is damaged or of an unknown version");
+    } else if (found.clusterId() != store.clusterId() || found.strategy() != strategy) {
+      store.alarm(name + " is not used: it belongs to another cluster or strategy");
+      return null;
+    }
+    return found;
+  }
+
+  void delete() throws IOException {
+    know(null, null, false);
+    store.disk().delete(name);
+  }
+
+  /** Takes the result of reading the whole image. */
+  void checked(PageHashes found, boolean sound) throws IOException {
+    if (sound) {
+      // An earlier life of the process may have died between writing the header and syncing it.
+      try (DiskFile file = open()) {
+        file.sync();
+      }
+      store.disk().sync();
+    } else {
+      store.alarm(name + " is not used: its content does not match its hash");
+    }
+    know(sound ? header : null, found, sound);
+    writesSinceCheck = 0;
+  }
+
+  /** Durably gives up the snapshot, and returns what the image holds, for the caller to update. */
+  PageHashes invalidate(long bytes) throws IOException {
+    PageHashes kept = pages;
+    try (DiskFile file = open()) {
+      if (kept == null || kept.memoryBytes() != bytes) {
+        file.truncate(0);
+        kept = new PageHashes(bytes);
+        writesSinceCheck = 0;
+      }
+      know(null, kept, false);
+      file.write(0, chunk().blankBlock());
+      file.sync();
+    }
+    return kept;
+  }
+
+  /** Makes the image durable, and only then the header that vouches for it. */
+  void seal(Header finished) throws IOException {
+    try (DiskFile file = open()) {
+      file.sync();
+      ByteBuffer block = chunk().blankBlock();
+      finished.encode(block);
+      file.write(0, block);
+      file.sync();
+    }
+    store.disk().sync();
+    know(finished, pages, true);
+    writesSinceCheck++;
+  }
+
+  private void know(@Nullable Header newHeader, @Nullable PageHashes newPages, boolean sound) {
+    if (pages != null && !pages.equals(newPages)) {
+      pages.free();
+    }
+    header = newHeader;
+    pages = newPages;
+    verified = sound;
+  }
+}
