@@ -1,0 +1,140 @@
+package dev.twinlane.host;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A {@link Disk} on a real directory. Every failure names the file. Safe for any thread. */
+public final class DirectoryDisk implements Disk {
+  /** A copy syncs this often, since one large flush would stall the log's syncs behind it. */
+  private static final int COPY_BYTES = 1 << 20;
+
+  private final Path directory;
+  private final FileStore store;
+
+  /** Opens a directory, creating it durably if need be. */
+  public DirectoryDisk(Path directory) throws IOException {
+    this.directory = directory.toAbsolutePath();
+    create(this.directory);
+    this.store = Files.getFileStore(this.directory);
+  }
+
+  @Override
+  public List<String> list() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .filter(Files::isRegularFile)
+          .map(f -> f.getFileName().toString())
+          .sorted()
+          .toList();
+    }
+  }
+
+  @Override
+  public boolean exists(String name) {
+    return Files.exists(path(name));
+  }
+
+  @Override
+  public DiskFile open(String name) throws IOException {
+    return new ChannelFile(path(name), FileChannel.open(path(name), CREATE, READ, WRITE));
+  }
+
+  @Override
+  public DiskFile openDirect(String name) throws IOException {
+    if (store.type().equals("tmpfs")) {
+      return open(name); // a file in memory has no cache to bypass
+    }
+    return new ChannelFile(
+        path(name), FileChannel.open(path(name), CREATE, READ, WRITE, ExtendedOpenOption.DIRECT));
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    Files.move(path(from), path(to), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void moveTo(String name, Disk other) throws IOException {
+    String draft = name + ".moving";
+    other.delete(draft);
+    if (other instanceof DirectoryDisk neighbor && neighbor.store.equals(store)) {
+      Files.createLink(neighbor.path(draft), path(name));
+    } else {
+      copy(name, other, draft);
+    }
+    other.rename(draft, name);
+    other.delete(draft); // a rename does nothing when both names are already links to one file
+    other.sync();
+    delete(name);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Files.deleteIfExists(path(name));
+  }
+
+  @Override
+  public long modifiedMs(String name) throws IOException {
+    return Files.getLastModifiedTime(path(name)).toMillis();
+  }
+
+  @Override
+  public void sync() throws IOException {
+    sync(directory);
+  }
+
+  @Override
+  public String toString() {
+    return directory.toString();
+  }
+
+  private Path path(String name) {
+    if (name.contains("/")) {
+      throw new IllegalArgumentException(name + " is not a file name");
+    }
+    return directory.resolve(name);
+  }
+
+  private void copy(String name, Disk other, String copyName) throws IOException {
+    ByteBuffer chunk = ByteBuffer.allocate(COPY_BYTES);
+    try (DiskFile from = new ChannelFile(path(name), FileChannel.open(path(name), READ));
+        DiskFile to = other.open(copyName)) {
+      for (long at = 0; from.read(at, chunk.clear()) > 0; at += chunk.limit()) {
+        to.write(at, chunk.flip());
+        to.sync();
+      }
+    }
+  }
+
+  private static void create(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      create(parent);
+      Files.createDirectories(directory);
+      sync(parent);
+    }
+  }
+
+  private static void sync(Path directory) throws IOException {
+    FileChannel channel = FileChannel.open(directory, READ);
+    try (channel) {
+      channel.force(true);
+    } catch (IOException e) {
+      throw ChannelFile.failure("sync", directory, e);
+    }
+  }
+}

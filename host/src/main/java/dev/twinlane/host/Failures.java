@@ -1,0 +1,49 @@
+package dev.twinlane.host;
+
+import dev.twinlane.io.BadInputException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+
+/** Puts failures into words for an operator. */
+public final class Failures {
+  private Failures() {}
+
+  /** Returns one line that says what went wrong. */
+  public static String reason(Throwable failure) {
+    Throwable cause = unwrap(failure);
+    String message = cause.getMessage();
+    if (cause instanceof NoSuchFileException) {
+      message += ": no such file or directory";
+    } else if (cause instanceof AccessDeniedException) {
+      message += ": permission denied";
+    } else if (cause instanceof FileAlreadyExistsException) {
+      message += ": a file is in the way";
+    } else if (cause instanceof OutOfMemoryError) {
+      message = "out of memory: " + message;
+    } else if (message == null || isBug(cause)) {
+      message = cause.toString();
+    }
+    return message.replaceAll("\\s*\\R\\s*", " ");
+  }
+
+  /** Returns whether a failure is the program's own fault, so that its stack trace matters. */
+  public static boolean isBug(Throwable failure) {
+    Throwable cause = unwrap(failure);
+    return !(cause instanceof IOException
+        || cause instanceof BadInputException
+        || cause instanceof OutOfMemoryError);
+  }
+
+  /** Returns 2 for a user's mistake and 1 for anything else. */
+  public static int exitCode(Throwable failure) {
+    return unwrap(failure) instanceof BadInputException ? 2 : 1;
+  }
+
+  private static Throwable unwrap(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof UncheckedIOException && cause != null ? cause : failure;
+  }
+}

@@ -1,0 +1,140 @@
+package dev.twinlane.server;
+
+import dev.twinlane.exchange.ExchangeConfig;
+import dev.twinlane.host.Address;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Topology;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where everything in a cluster is. {@link ClusterFiles} keeps it in {@code cluster.json}.
+ *
+ * @param version the version of the file's format, {@link #VERSION}
+ * @param nodes each of {@link #nodeNames}
+ * @param endpoints each of every node's {@link #endpointsOf}
+ * @param exchange the simulated exchange's market, if this cluster runs one
+ */
+public record ClusterConfig(
+    int version,
+    Topology topology,
+    Map<String, Node> nodes,
+    Map<String, Endpoint> endpoints,
+    @Nullable ExchangeConfig exchange) {
+  public static final int VERSION = 1;
+
+  /**
+   * One process. Each of its endpoints has a directory of its own below these three.
+   *
+   * @param routes the addresses that this node dials, by endpoint, in place of the usual ones
+   */
+  public record Node(Path data, Path archive, Path scratch, Map<String, Address> routes) {
+    /** Returns the usual layout: {@code <root>/<node>} twice, and scratch space in memory. */
+    public static Node under(Path dataRoot, Path archiveRoot, int clusterId, String node) {
+      Path memory = Path.of("/dev/shm");
+      Path scratchRoot = Files.isDirectory(memory) ? memory : Path.of("/tmp");
+      return new Node(
+          dataRoot.toAbsolutePath().normalize().resolve(node),
+          archiveRoot.toAbsolutePath().normalize().resolve(node),
+          scratchRoot.resolve("twinlane-" + clusterId + "-" + node),
+          Map.of());
+    }
+
+    public Node withRoutes(Map<String, Address> newRoutes) {
+      return new Node(data, archive, scratch, newRoutes);
+    }
+  }
+
+  /** Where an agent listens, and where others and the operator reach it. */
+  public record Endpoint(Address listen, Address dial) {}
+
+  public ClusterConfig {
+    check(
+        topology.lanes() >= 1 && topology.lanes() <= OrderIds.MAX_LANES,
+        "a cluster has from 1 to " + OrderIds.MAX_LANES + " lanes");
+    check(topology.workersPerSite() >= 1, "a cluster has at least one worker a site");
+    check(
+        topology.clusterId() >= 0 && topology.clusterId() < OrderIds.CLUSTER_IDS,
+        "the cluster id is out of range");
+    for (String node : nodeNames(topology)) {
+      check(nodes.containsKey(node), "the node " + node + " is missing");
+      for (String endpoint : endpointsOf(topology, node)) {
+        check(endpoints.containsKey(endpoint), "the endpoint " + endpoint + " is missing");
+      }
+    }
+    nodes = Collections.unmodifiableMap(new TreeMap<>(nodes));
+    endpoints = Collections.unmodifiableMap(new TreeMap<>(endpoints));
+  }
+
+  /** Returns the names of all nodes: the exchange, the witness, then each site's. */
+  public static List<String> nodeNames(Topology topology) {
+    List<String> names = new ArrayList<>(List.of(Names.EXCHANGE, Names.WITNESS));
+    for (Site site : Site.values()) {
+      names.add(Names.logNode(site));
+      for (int worker = 1; worker <= topology.workersPerSite(); worker++) {
+        names.add(Names.worker(site, worker));
+      }
+    }
+    return names;
+  }
+
+  /** Returns a node's endpoints, in the order of their lanes. */
+  public static List<String> endpointsOf(Topology topology, String node) {
+    return Names.siteOf(node).isEmpty()
+        ? List.of(node)
+        : IntStream.range(0, topology.lanes()).mapToObj(i -> Names.endpoint(node, i)).toList();
+  }
+
+  /** Returns a node, or throws {@link BadInputException}. */
+  public Node node(String name) {
+    Node node = nodes.get(name);
+    if (node == null) {
+      throw new BadInputException(
+          "no node is named " + name + "; this cluster has " + String.join(", ", nodes.keySet()));
+    }
+    return node;
+  }
+
+  public Endpoint endpoint(String name) {
+    return Objects.requireNonNull(endpoints.get(name), name);
+  }
+
+  /** Returns the address at which {@code from}, a node or the operator, reaches an endpoint. */
+  public Address dialAddress(String from, String endpoint) {
+    Node node = nodes.get(from);
+    Address usual = endpoint(endpoint).dial();
+    return node == null ? usual : node.routes().getOrDefault(endpoint, usual);
+  }
+
+  /** Returns the directory behind an endpoint's {@code Environment.disk()}. */
+  public Path dataDirectory(String endpoint) {
+    return node(Names.nodeOf(endpoint)).data().resolve(directoryName(endpoint));
+  }
+
+  /** Returns the directory behind an endpoint's {@code Environment.archive()}. */
+  public Path archiveDirectory(String endpoint) {
+    return node(Names.nodeOf(endpoint)).archive().resolve(directoryName(endpoint));
+  }
+
+  static String directoryName(String endpoint) {
+    int slash = endpoint.indexOf('/');
+    return slash < 0 ? "main" : "lane" + endpoint.substring(slash + 1);
+  }
+
+  private static void check(boolean condition, String problem) {
+    if (!condition) {
+      throw new BadInputException(problem);
+    }
+  }
+}

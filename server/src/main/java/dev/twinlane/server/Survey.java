@@ -1,0 +1,29 @@
+package dev.twinlane.server;
+
+import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
+import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the log nodes, the workers and the witness each say of themselves.
+ *
+ * @param lanes by endpoint, such as {@code north.log/0}
+ * @param workers by endpoint, such as {@code north.worker1/0}
+ * @param unreachable by endpoint, why it did not answer
+ */
+public record Survey(
+    Map<String, LaneStatus> lanes,
+    Map<String, WorkerStatus> workers,
+    @Nullable WitnessStatus witness,
+    Map<String, String> unreachable) {
+  /** Returns the more advanced of the two sites' views of a lane, if either answered. */
+  public Optional<LaneStatus> lane(int lane) {
+    return lanes.values().stream()
+        .filter(status -> status.member().lane() == lane)
+        .max(Comparator.comparingLong(LaneStatus::position));
+  }
+}
