@@ -1,8 +1,21 @@
 package dev.twinlane.node;
 
 import dev.twinlane.io.Agent;
+import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.LogConfig;
+import dev.twinlane.log.Witness;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.AdminService;
+import dev.twinlane.node.lane.Inputs;
+import dev.twinlane.node.lane.LogLane;
+import dev.twinlane.node.venue.SimulatedSource;
+import dev.twinlane.node.venue.SimulatedVenue;
+import dev.twinlane.node.venue.Venue;
+import dev.twinlane.node.worker.WorkerLane;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Topology;
 
 /**
@@ -13,17 +26,53 @@ public final class Nodes {
 
   /** Makes one lane of a log node, at {@code <site>.log/<lane>}. */
   public static Agent logLane(Environment environment, Topology topology, Site site, int lane) {
-    throw new UnsupportedOperationException();
+    return logLane(environment, topology, site, lane, new LaneHooks() {});
+  }
+
+  /** Makes one lane of a log node that its host watches. */
+  public static Agent logLane(
+      Environment environment, Topology topology, Site site, int lane, LaneHooks hooks) {
+    long timeoutNs = topology.settings().failureTimeoutNs();
+    Inputs inputs =
+        new Inputs(
+            new SimulatedSource(environment, StreamMessage.FEED, timeoutNs),
+            new SimulatedSource(environment, StreamMessage.REPORTS, timeoutNs));
+    return new LogLane(environment, topology, logConfig(topology), site, lane, inputs, hooks);
   }
 
   /** Makes one lane of a worker, at {@code <site>.worker<n>/<lane>}. */
   public static Agent workerLane(
       Environment environment, Topology topology, WorkerSeat seat, WorkerHooks hooks) {
-    throw new UnsupportedOperationException();
+    Venue venue = new SimulatedVenue(environment, topology, seat.lane());
+    return new WorkerLane(environment, topology, seat, hooks, venue);
   }
 
   /** Makes the witness, at {@code witness}. */
   public static Agent witness(Environment environment, Topology topology) {
-    throw new UnsupportedOperationException();
+    Witness witness = new Witness(environment, logConfig(topology));
+    AdminService.listen(
+        environment,
+        (link, request) -> {
+          if (request instanceof AdminMessage.GetStatus) {
+            AdminMessage.CODEC.send(link, new AdminMessage.WitnessStatus(witness.status()));
+          } else if (request instanceof AdminMessage.Vouch) {
+            AdminMessage.CODEC.send(link, new AdminMessage.Answer(witness.vouch(), false));
+          } else {
+            throw new BadInputException("the witness takes no commands");
+          }
+        });
+    return witness;
+  }
+
+  private static LogConfig logConfig(Topology topology) {
+    Settings settings = topology.settings();
+    return new LogConfig(
+        topology.clusterId(),
+        topology.preferredLeaders(),
+        settings.failureTimeoutNs(),
+        settings.segmentBytes(),
+        settings.logMemoryBytes(),
+        settings.witnessQuotaBytes(),
+        settings.archiveRetentionMs());
   }
 }

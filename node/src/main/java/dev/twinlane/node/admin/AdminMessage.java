@@ -85,7 +85,7 @@ public sealed interface AdminMessage {
    * @param emitter the site whose grant stands, or empty
    * @param trading whether that site's grant is fenced, its lease fresh and its replica caught up
    * @param standbyReady whether the other site's replica could take over now
-   * @param cancelledUnsent how many cancellations the log holds, a linked group counting once
+   * @param cancelledUnsent how many cancellation records the log holds, repeats included
    * @param suspended why it may not trade, or empty
    */
   record StrategyStatus(

@@ -1,0 +1,2 @@
+/** What operators ask of nodes. */
+package dev.twinlane.node.admin;

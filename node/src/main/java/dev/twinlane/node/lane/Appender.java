@@ -1,0 +1,81 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Records;
+import dev.twinlane.wire.Settings;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** Gathers one leader's entries into batches, for one term. */
+final class Appender {
+  /** Leaves room in a batch for the largest record that may follow. */
+  static final int MAX_BODY_BYTES = ReplicatedLog.MAX_PAYLOAD_BYTES / 2 - Records.HEADER_BYTES;
+
+  private final ReplicatedLog log;
+  private final long term;
+  private final int fullBytes;
+  private final ExpandableArrayBuffer batch = new ExpandableArrayBuffer();
+  private int length;
+  private int entries;
+  private long nextPosition;
+
+  Appender(ReplicatedLog log, Settings settings) {
+    this.log = log;
+    this.term = log.term();
+    this.fullBytes = Math.min(ReplicatedLog.MAX_PAYLOAD_BYTES / 4, settings.segmentBytes() / 4);
+    this.nextPosition = log.lastPosition() + 1;
+  }
+
+  /** Returns whether the term that this serves is still led from here. */
+  boolean current() {
+    return log.leading() && log.term() == term;
+  }
+
+  boolean hasRoom() {
+    return log.hasRoom();
+  }
+
+  /** Returns the position of the last entry added. */
+  long lastPosition() {
+    return nextPosition - 1;
+  }
+
+  void add(Entry entry) {
+    finish(Entry.CODEC.encode(entry, batch, body()), 1);
+  }
+
+  void add(DirectBuffer buffer, int offset, int bodyLength) {
+    batch.putBytes(body(), buffer, offset, bodyLength);
+    finish(bodyLength, 1);
+  }
+
+  /** Returns the buffer in which to write the next body, at {@link #body}. */
+  MutableDirectBuffer buffer() {
+    return batch;
+  }
+
+  int body() {
+    return Records.body(length);
+  }
+
+  /** Adds the body just written, which takes {@code positions} positions. */
+  void finish(int bodyLength, int positions) {
+    length = Records.putHeader(batch, length, nextPosition, bodyLength);
+    nextPosition += positions;
+    entries += positions;
+    if (length >= fullBytes) {
+      flush();
+    }
+  }
+
+  /** Appends what was gathered. If the term is over it is dropped, like any uncommitted entry. */
+  void flush() {
+    if (entries > 0 && current()) {
+      log.append(batch, 0, length, entries);
+    }
+    length = 0;
+    entries = 0;
+  }
+}

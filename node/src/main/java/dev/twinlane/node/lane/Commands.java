@@ -1,0 +1,96 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Ticks;
+import dev.twinlane.wire.Topology;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Checks an operator's commands before they reach the log. */
+final class Commands {
+  static final int MAX_STRATEGIES_A_LANE = 16_384;
+
+  private final Topology topology;
+  private final int lane;
+  private final JarStore jars;
+
+  Commands(Topology topology, int lane, JarStore jars) {
+    this.topology = topology;
+    this.lane = lane;
+    this.jars = jars;
+  }
+
+  /**
+   * Returns the entries to log, leaving out repeats. Throws {@link BadInputException} to refuse.
+   */
+  List<Entry> check(AdminMessage.Command command, LaneState state, Site here) {
+    List<Entry> entries = new ArrayList<>();
+    Map<Integer, Deployment> deployed = new HashMap<>();
+    state.strategies().forEach(hosted -> deployed.put(hosted.strategy(), hosted.deployment));
+    for (byte[] bytes : command.entries()) {
+      require(
+          bytes.length <= Appender.MAX_BODY_BYTES,
+          "a command may have at most " + Appender.MAX_BODY_BYTES + " bytes");
+      Entry entry = Entry.CODEC.fromBytes(bytes);
+      if (entry instanceof Entry.Deploy deploy) {
+        Deployment deployment = deploy.deployment();
+        Deployment earlier = deployed.putIfAbsent(deployment.strategy(), deployment);
+        if (earlier != null) {
+          require(
+              Arrays.equals(bytes, Entry.CODEC.toBytes(new Entry.Deploy(earlier))),
+              "strategy number " + earlier.strategy() + " is taken by " + earlier.name());
+          continue;
+        }
+        require(
+            deployed.size() <= MAX_STRATEGIES_A_LANE,
+            "a lane holds at most " + MAX_STRATEGIES_A_LANE + " strategies");
+        check(deployment);
+      } else if (entry instanceof Entry.Rebuild rebuild) {
+        require(deployed.containsKey(rebuild.strategy()), "no such strategy in lane " + lane);
+      } else if (entry instanceof Entry.Drain drain) {
+        checkWorker(drain.worker(), 0);
+      } else if (entry instanceof Entry.TakeSnapshots snapshots) {
+        checkWorker(snapshots.worker(), 0);
+      } else if (entry instanceof Entry.SiteGone gone) {
+        require(gone.site() != here, here.label() + " is not gone: it leads lane " + lane);
+      } else {
+        throw new BadInputException(entry.getClass().getSimpleName() + " is not a command");
+      }
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  private void check(Deployment deployment) {
+    String name = "strategy " + deployment.name();
+    require(deployment.lane() == lane, name + " belongs to another lane");
+    require(
+        deployment.strategy() >= 0 && deployment.strategy() < OrderIds.MAX_STRATEGIES,
+        name + " needs a number from 0 to " + (OrderIds.MAX_STRATEGIES - 1));
+    require(
+        Arrays.stream(deployment.symbols()).allMatch(s -> s >= 0 && s < Ticks.MAX_SYMBOLS),
+        name + " needs symbols from 0 to " + (Ticks.MAX_SYMBOLS - 1));
+    require(jars.has(deployment.jarHash()), name + " names a jar that was not uploaded");
+    checkWorker(deployment.worker(), 1);
+  }
+
+  private void checkWorker(int worker, int lowest) {
+    require(
+        worker >= lowest && worker <= topology.workersPerSite(),
+        "there is no worker " + worker + ": each site has " + topology.workersPerSite());
+  }
+
+  private static void require(boolean condition, String refusal) {
+    if (!condition) {
+      throw new BadInputException(refusal);
+    }
+  }
+}

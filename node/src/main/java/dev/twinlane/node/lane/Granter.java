@@ -1,0 +1,158 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Settings;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongHashSet;
+
+/**
+ * Decides who emits for each strategy, for one term.
+ *
+ * <p>A right is taken from a holder that has not released it only when a whole lease has passed
+ * since its last renewal was logged. The holder counts its lease from when it asked, which was
+ * earlier, and a renewal logged after the new grant reaches it after news of that grant.
+ */
+final class Granter {
+  private static final int STABLE_TIMEOUTS = 10;
+
+  private final LaneState state;
+  private final Seats seats;
+  private final Appender appender;
+  private final Settings settings;
+
+  /** When each holder last asked. Earlier leaders' renewals count as asked when this term began. */
+  private final Long2LongHashMap renewedNs = new Long2LongHashMap(0);
+
+  private final Long2LongHashMap recalledNs = new Long2LongHashMap(0);
+  private final LongHashSet deaf = new LongHashSet();
+  private long decidedThrough;
+  private long decideAtNs;
+
+  Granter(LaneState state, Seats seats, Appender appender, Settings settings, long nowNs) {
+    this.state = state;
+    this.seats = seats;
+    this.appender = appender;
+    this.settings = settings;
+    state.strategies().forEach(hosted -> renewedNs.put(hosted.right.holder(), nowNs));
+  }
+
+  /** Returns whether to log a renewal. One that ignores a recall is left to run out instead. */
+  boolean admit(Entry.Lease lease, long nowNs) {
+    if (deaf.contains(lease.holder())) {
+      return false;
+    }
+    renewedNs.put(lease.holder(), nowNs);
+    return true;
+  }
+
+  /** Makes the next poll look at every strategy. */
+  void wake() {
+    decideAtNs = 0;
+  }
+
+  long poll(long nowNs) {
+    // Decisions rest on committed state, so the last ones must be part of it.
+    if (state.position < decidedThrough || !appender.hasRoom()) {
+      return Long.MAX_VALUE;
+    }
+    if (nowNs >= decideAtNs) {
+      decideAtNs = nowNs + settings.renewalNs() / 2;
+      deaf.clear();
+      long before = appender.lastPosition();
+      for (Hosted hosted : state.strategies()) {
+        decide(hosted, nowNs);
+      }
+      if (appender.lastPosition() > before) {
+        decidedThrough = appender.lastPosition();
+      }
+      forgetExpired(nowNs);
+    }
+    return decideAtNs;
+  }
+
+  private void decide(Hosted hosted, long nowNs) {
+    Right right = hosted.right;
+    long lastNs = right.holder() == 0 ? 0 : renewedNs.get(right.holder());
+    long expiryNs = lastNs + settings.leaseNs();
+    if (lastNs == 0 || nowNs >= expiryNs) {
+      recalledNs.remove(hosted.strategy());
+      if (state.suspension(hosted).isEmpty()) {
+        grant(hosted, nowNs);
+      }
+      return;
+    }
+    decideAtNs = Math.min(decideAtNs, expiryNs);
+    if (right.recalled()) {
+      recalledNs.putIfAbsent(hosted.strategy(), nowNs);
+      if (nowNs - recalledNs.get(hosted.strategy()) > settings.leaseNs()) {
+        deaf.add(right.holder());
+      }
+    } else if (shouldMove(hosted, nowNs)) {
+      appender.add(new Entry.Recall(hosted.strategy(), right.epoch()));
+    }
+  }
+
+  private boolean shouldMove(Hosted hosted, long nowNs) {
+    Site from = hosted.right.site();
+    Seats.Seat holder = seat(hosted, from);
+    Seats.Seat twin = seat(hosted, from.other());
+    if (!twin.ready(hosted.strategy(), nowNs) || twin.caughtUpNs() < settings.failureTimeoutNs()) {
+      return false;
+    }
+    return holder.farBehindNs() >= settings.failureTimeoutNs()
+        || (preferred(hosted) != from
+            && (drained(hosted, from)
+                || twin.caughtUpNs() >= STABLE_TIMEOUTS * settings.failureTimeoutNs()));
+  }
+
+  private void grant(Hosted hosted, long nowNs) {
+    int strategy = hosted.strategy();
+    Site site = preferred(hosted);
+    Seats.Seat first = seat(hosted, site);
+    Seats.Seat second = seat(hosted, site.other());
+    if (!first.ready(strategy, nowNs)) {
+      if (hosted.right.epoch() == 0 && first.fresh(nowNs)) {
+        return; // A new strategy is still starting at home; granting it away would only move it
+        // twice.
+      }
+      if (second.able(strategy, nowNs)
+          && (!first.able(strategy, nowNs) || second.lagNs() < first.lagNs())) {
+        site = site.other();
+      }
+    }
+    Seats.Seat chosen = seat(hosted, site);
+    // After a stall that hit everyone, the holder gets as long to be heard again as its twin had.
+    boolean usurps = hosted.right.holder() != 0 && hosted.right.site() != site;
+    if (chosen.able(strategy, nowNs)
+        && !expired(chosen.holder(), nowNs)
+        && (!usurps || chosen.steadyNs() >= settings.renewalNs())) {
+      appender.add(new Entry.Grant(strategy, site, chosen.holder()));
+    }
+  }
+
+  private Site preferred(Hosted hosted) {
+    Site home = hosted.deployment.home();
+    return drained(hosted, home) && !drained(hosted, home.other()) ? home.other() : home;
+  }
+
+  private boolean drained(Hosted hosted, Site site) {
+    return state.drained(site, hosted.deployment.worker());
+  }
+
+  private Seats.Seat seat(Hosted hosted, Site site) {
+    return seats.at(site, hosted.deployment.worker());
+  }
+
+  private boolean expired(long holder, long nowNs) {
+    return !renewedNs.containsKey(holder) || nowNs - renewedNs.get(holder) >= settings.leaseNs();
+  }
+
+  private void forgetExpired(long nowNs) {
+    for (var holders = renewedNs.keySet().iterator(); holders.hasNext(); ) {
+      if (expired(holders.nextValue(), nowNs)) {
+        holders.remove();
+      }
+    }
+  }
+}

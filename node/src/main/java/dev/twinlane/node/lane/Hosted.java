@@ -1,0 +1,70 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a lane's committed log says of one strategy. */
+final class Hosted {
+  final Deployment deployment;
+  final long deployedAt;
+  Right right = Right.NONE;
+  Agreement agreement = Agreement.NONE;
+  private final List<Entry.SnapshotsHeld> held = new ArrayList<>();
+
+  /** For each site, the highest position that has had a snapshot with a newer one after it. */
+  private final long[] covered;
+
+  /** The form kept in a lane's summary. */
+  record Saved(
+      Deployment deployment,
+      long deployedAt,
+      Right right,
+      Agreement agreement,
+      List<Entry.SnapshotsHeld> held,
+      long[] covered) {}
+
+  Hosted(Deployment deployment, long deployedAt) {
+    this.deployment = deployment;
+    this.deployedAt = deployedAt;
+    this.covered = new long[] {deployedAt, deployedAt};
+    for (Site site : Site.values()) {
+      held.add(new Entry.SnapshotsHeld(site, deployment.strategy(), 0, 0));
+    }
+  }
+
+  Hosted(Saved saved) {
+    deployment = saved.deployment();
+    deployedAt = saved.deployedAt();
+    right = saved.right();
+    agreement = saved.agreement();
+    held.addAll(saved.held());
+    covered = saved.covered();
+  }
+
+  Saved save() {
+    return new Saved(deployment, deployedAt, right, agreement, held, covered);
+  }
+
+  int strategy() {
+    return deployment.strategy();
+  }
+
+  Entry.SnapshotsHeld held(Site site) {
+    return held.get(site.ordinal());
+  }
+
+  void hold(Entry.SnapshotsHeld snapshots) {
+    int site = snapshots.site().ordinal();
+    held.set(site, snapshots);
+    // Only agreed state may cost log: a rebuild goes back to it.
+    covered[site] = Math.max(covered[site], Math.min(snapshots.older(), agreement.agreed()));
+  }
+
+  /** Returns the position up to which a site's replica can do without the log. */
+  long covered(Site site) {
+    return covered[site.ordinal()];
+  }
+}

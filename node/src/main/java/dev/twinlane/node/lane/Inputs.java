@@ -1,0 +1,16 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.io.Agent;
+import dev.twinlane.node.venue.Source;
+
+/** A lane's two inputs. */
+public record Inputs(Source feed, Source reports) implements Agent {
+  boolean heard(long nowNs) {
+    return feed.identity(nowNs) != null && reports.identity(nowNs) != null;
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    return Math.min(feed.poll(nowNs), reports.poll(nowNs));
+  }
+}

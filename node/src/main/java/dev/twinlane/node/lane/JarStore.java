@@ -1,0 +1,94 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Background;
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.SmallFiles;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.link.JarClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.Set;
+import org.agrona.DirectBuffer;
+
+/** Keeps jars by hash, serves them, and gets any that it lacks from the other site. */
+final class JarStore implements Agent, LinkHandler {
+  private static final String PREFIX = "jar-";
+  private static final int MAX_READS = 64;
+
+  private final Disk disk;
+  private final Background background;
+  private final JarClient peer;
+  private final Set<String> stored = new HashSet<>();
+  private int reads;
+
+  JarStore(Environment environment, String peerEndpoint) {
+    disk = environment.disk();
+    background = environment.background("jars");
+    peer = new JarClient(environment, peerEndpoint, (hash, jar) -> put(jar, () -> {}));
+    try {
+      for (String name : disk.list()) {
+        if (name.startsWith(PREFIX) && SmallFiles.read(disk, name).isPresent()) {
+          stored.add(name.substring(PREFIX.length()));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  boolean has(String hash) {
+    return stored.contains(hash);
+  }
+
+  void need(String hash) {
+    if (!has(hash)) {
+      peer.want(hash);
+    }
+  }
+
+  void put(byte[] jar, Runnable durable) {
+    background.submit(
+        () -> {
+          String hash = StrategyCode.hash(jar);
+          SmallFiles.write(disk, PREFIX + hash, jar);
+          return hash;
+        },
+        hash -> {
+          stored.add(hash);
+          durable.run();
+        });
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    return peer.poll(nowNs);
+  }
+
+  @Override
+  public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+    if (!(JarClient.CODEC.decode(buffer, offset, length) instanceof JarClient.Get get)) {
+      throw new MalformedException("expected a request for a jar");
+    }
+    if (has(get.hash()) && reads < MAX_READS && link.backlogBytes() < AdminMessage.MAX_JAR_BYTES) {
+      reads++;
+      background.submit(
+          () -> SmallFiles.read(disk, PREFIX + get.hash()),
+          jar -> {
+            reads--;
+            if (jar.isPresent()) {
+              JarClient.CODEC.send(link, new JarClient.Jar(jar.get()));
+            } else {
+              stored.remove(get.hash());
+              need(get.hash());
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Deployment;
+
+/** Describes a lane for operators. */
+final class LaneReport {
+  private LaneReport() {}
+
+  static AdminMessage.LaneStatus of(
+      ReplicatedLog log, boolean hasInputs, LaneState state, Seats seats, long nowNs) {
+    // Leases read back during catch-up look fresh, but say nothing of the present.
+    boolean present = log.serving() && state.position >= log.commitPosition();
+    return new AdminMessage.LaneStatus(
+        log.status(),
+        hasInputs,
+        state.position,
+        state.timeNs,
+        state.nextFeedSequence,
+        state.nextReportSequence,
+        state.ticks,
+        state.bytes,
+        state.halt,
+        state.strategies().stream().map(h -> strategy(h, state, seats, present, nowNs)).toList());
+  }
+
+  private static AdminMessage.StrategyStatus strategy(
+      Hosted hosted, LaneState state, Seats seats, boolean present, long nowNs) {
+    Deployment deployment = hosted.deployment;
+    Right right = hosted.right;
+    Seats.Seat emitter = seats.at(right.site(), deployment.worker());
+    Seats.Seat standby = seats.at(right.site().other(), deployment.worker());
+    String suspension = state.suspension(hosted);
+    return new AdminMessage.StrategyStatus(
+        deployment.strategy(),
+        deployment.name(),
+        deployment.home(),
+        deployment.worker(),
+        right.holder() == 0 ? "" : right.site().label(),
+        right.epoch(),
+        present
+            && suspension.isEmpty()
+            && right.fenced()
+            && right.holder() == emitter.holder()
+            && emitter.ready(deployment.strategy(), nowNs),
+        present && standby.ready(deployment.strategy(), nowNs),
+        right.cancellations(),
+        suspension);
+  }
+}

@@ -1,0 +1,278 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.Batch;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Records;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Ticks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A log node's own state for one lane: a pure function of the committed log. */
+final class LaneState {
+  private static final Codec<Summary> CODEC = new Codec<>(Summary.class, 1, List.of(Summary.class));
+
+  /** Hears of changes, in log order. */
+  interface Listener {
+    void onDeployed(Hosted hosted);
+
+    void onChanged(Hosted hosted);
+
+    /** An entry that leaves no trace here: a lease, or a request for snapshots. */
+    void onPassing(Entry entry);
+
+    void onAlarm(String message);
+  }
+
+  /** The stored form. Its tag is its version. */
+  record Summary(
+      long position,
+      Entry.Clock clock,
+      long ticks,
+      long bytes,
+      String halt,
+      List<Entry.Sources> sources,
+      List<Entry.Session> session,
+      List<Site> gone,
+      List<Entry.Drain> drains,
+      List<Hosted.Saved> strategies) {}
+
+  private final Listener listener;
+  private final Report report = new Report();
+  private final Int2ObjectHashMap<Hosted> byNumber = new Int2ObjectHashMap<>();
+  private final List<Hosted> strategies = new ArrayList<>();
+  private final List<Entry.Drain> drains = new ArrayList<>();
+  long position;
+  long timeNs;
+  long nextFeedSequence;
+  long nextReportSequence;
+  long ticks;
+  long bytes;
+  String halt = "";
+  Entry.@Nullable Sources sources;
+  Entry.@Nullable Session session;
+  @Nullable Site gone;
+
+  LaneState(byte[] summary, Listener listener) {
+    this.listener = listener;
+    if (summary.length > 0) {
+      Summary saved = CODEC.fromBytes(summary);
+      position = saved.position();
+      tell(saved.clock());
+      ticks = saved.ticks();
+      bytes = saved.bytes();
+      halt = saved.halt();
+      sources = saved.sources().stream().findAny().orElse(null);
+      session = saved.session().stream().findAny().orElse(null);
+      gone = saved.gone().stream().findAny().orElse(null);
+      drains.addAll(saved.drains());
+      saved.strategies().forEach(strategy -> add(new Hosted(strategy)));
+    }
+  }
+
+  byte[] summary() {
+    return CODEC.toBytes(
+        new Summary(
+            position,
+            new Entry.Clock(timeNs, nextFeedSequence, nextReportSequence),
+            ticks,
+            bytes,
+            halt,
+            Stream.ofNullable(sources).toList(),
+            Stream.ofNullable(session).toList(),
+            Stream.ofNullable(gone).toList(),
+            drains,
+            strategies.stream().map(Hosted::save).toList()));
+  }
+
+  List<Hosted> strategies() {
+    return strategies;
+  }
+
+  @Nullable Hosted find(int strategy) {
+    return byNumber.get(strategy);
+  }
+
+  /** Returns why a strategy may not trade, or empty. */
+  String suspension(Hosted hosted) {
+    return halt.isEmpty() ? hosted.agreement.suspended() : halt;
+  }
+
+  boolean drained(Site site, int worker) {
+    for (int i = drains.size() - 1; i >= 0; i--) {
+      Entry.Drain drain = drains.get(i);
+      if (drain.site() == site && (drain.worker() == 0 || drain.worker() == worker)) {
+        return drain.drained();
+      }
+    }
+    return false;
+  }
+
+  /** Returns the lowest position that some replica may still need. */
+  long keepFrom() {
+    long covered = position;
+    for (Hosted hosted : strategies) {
+      for (Site site : Site.values()) {
+        if (site != gone) {
+          covered = Math.min(covered, hosted.covered(site));
+        }
+      }
+    }
+    // A lane with no strategy yet keeps everything, for the first to start from.
+    return strategies.isEmpty() ? 1 : covered + 1;
+  }
+
+  void apply(Batch batch) {
+    DirectBuffer buffer = batch.buffer();
+    int end = batch.offset() + batch.length();
+    for (int record = batch.offset(); record < end; record += Records.length(buffer, record)) {
+      position = Records.position(buffer, record);
+      int body = Records.body(record);
+      int length = Records.bodyLength(buffer, record);
+      switch (Records.tag(buffer, record)) {
+        case Ticks.TAG -> {
+          ticks += Ticks.count(length);
+          nextFeedSequence = Ticks.nextSequence(buffer, body);
+        }
+        case Report.TAG -> {
+          report.read(buffer, body, length);
+          applyReport();
+        }
+        default -> apply(Records.entry(buffer, record));
+      }
+    }
+    bytes += batch.length();
+    position = batch.lastPosition();
+  }
+
+  private void applyReport() {
+    boolean fromExchange = report.type != Report.Type.CANCELLED_UNSENT;
+    if (fromExchange) {
+      nextReportSequence = report.sequence + 1;
+    }
+    Hosted hosted = find(report.order.strategy);
+    if (hosted == null) {
+      return;
+    }
+    if (fromExchange && report.epoch > hosted.right.epoch()) {
+      halt(
+          "history is lost: the exchange knows the epoch "
+              + report.epoch
+              + " and the log does not");
+    } else if (report.epoch == hosted.right.epoch() && report.type == Report.Type.FENCED) {
+      hosted.right = hosted.right.withFence();
+    } else if (report.epoch == hosted.right.epoch() && !fromExchange) {
+      hosted.right = hosted.right.withCancellation();
+    }
+  }
+
+  private void apply(Entry entry) {
+    if (entry instanceof Entry.Clock clock) {
+      tell(clock);
+    } else if (entry instanceof Entry.Lease lease) {
+      gone = lease.site() == gone ? null : gone;
+      listener.onPassing(lease);
+    } else if (entry instanceof Entry.Session news) {
+      session = news;
+      nextFeedSequence = Math.max(nextFeedSequence, news.feedSequence() + 1);
+    } else if (entry instanceof Entry.FeedGap gap) {
+      nextFeedSequence = gap.to();
+      listener.onAlarm("the feed could not supply items " + gap.from() + " to " + (gap.to() - 1));
+    } else if (entry instanceof Entry.Sources named) {
+      sources = named;
+    } else if (entry instanceof Entry.Halt order) {
+      halt(order.reason());
+    } else if (entry instanceof Entry.Deploy deploy) {
+      Hosted hosted = new Hosted(deploy.deployment(), position);
+      add(hosted);
+      listener.onDeployed(hosted);
+    } else if (entry instanceof Entry.Drain drain) {
+      drains.removeIf(old -> old.site() == drain.site() && old.worker() == drain.worker());
+      drains.add(drain);
+    } else if (entry instanceof Entry.SiteGone declared) {
+      gone = declared.site();
+    } else if (entry instanceof Entry.TakeSnapshots) {
+      listener.onPassing(entry);
+    } else {
+      applyToStrategy(entry);
+    }
+  }
+
+  private void applyToStrategy(Entry entry) {
+    if (entry instanceof Entry.Grant grant) {
+      change(grant.strategy(), hosted -> hosted.right = hosted.right.granted(position, grant));
+    } else if (entry instanceof Entry.Recall recall) {
+      changeRight(recall.strategy(), recall.epoch(), Right::withRecall);
+    } else if (entry instanceof Entry.Release release) {
+      changeRight(release.strategy(), release.epoch(), Right::withRelease);
+    } else if (entry instanceof Entry.SnapshotsHeld held) {
+      change(held.strategy(), hosted -> hosted.hold(held));
+    } else if (entry instanceof Entry.Rebuild order) {
+      change(
+          order.strategy(),
+          hosted -> agree(hosted, hosted.agreement.rebuilding(position, "an operator asked")));
+    } else if (entry instanceof Entry.Hashes hashes) {
+      for (Entry.Hash hash : hashes.hashes()) {
+        change(hash.strategy(), hosted -> compare(hosted, hashes, hash));
+      }
+    }
+  }
+
+  private void compare(Hosted hosted, Entry.Hashes hashes, Entry.Hash hash) {
+    if (hash.rebuild() == hosted.agreement.rebuild()) {
+      var published = new Agreement.Published(hashes.site(), hashes.checkpoint(), hash.hash());
+      agree(hosted, hosted.agreement.with(position, published, gone == hashes.site().other()));
+    }
+  }
+
+  private void agree(Hosted hosted, Agreement agreement) {
+    String reason = agreement.suspended();
+    if (!reason.isEmpty() && !reason.equals(hosted.agreement.suspended())) {
+      listener.onAlarm("strategy " + hosted.deployment.name() + " is suspended: " + reason);
+    }
+    hosted.agreement = agreement;
+  }
+
+  private void changeRight(int strategy, long epoch, UnaryOperator<Right> change) {
+    change(
+        strategy,
+        hosted ->
+            hosted.right =
+                hosted.right.epoch() == epoch ? change.apply(hosted.right) : hosted.right);
+  }
+
+  private void change(int strategy, Consumer<Hosted> change) {
+    Hosted hosted = find(strategy);
+    if (hosted != null) {
+      change.accept(hosted);
+      listener.onChanged(hosted);
+    }
+  }
+
+  private void halt(String reason) {
+    if (halt.isEmpty()) {
+      halt = reason;
+      listener.onAlarm("trading is halted: " + reason);
+      strategies.forEach(listener::onChanged);
+    }
+  }
+
+  private void tell(Entry.Clock clock) {
+    timeNs = clock.timeNs();
+    nextFeedSequence = clock.nextFeedSequence();
+    nextReportSequence = clock.nextReportSequence();
+  }
+
+  private void add(Hosted hosted) {
+    byNumber.put(hosted.strategy(), hosted);
+    strategies.add(hosted);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.io.Link;
+import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Settings;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** All that a lane's leader does beyond replication, for one term. */
+final class Leadership {
+  private final LaneState state;
+  private final Appender appender;
+  private final Sequencer sequencer;
+  private final Granter granter;
+  private @Nullable Link commander;
+  private long commandPosition;
+
+  /** The state must reflect the whole log. */
+  Leadership(
+      ReplicatedLog log,
+      LaneState state,
+      Seats seats,
+      Inputs inputs,
+      Settings settings,
+      long nowNs) {
+    this.state = state;
+    appender = new Appender(log, settings);
+    sequencer = new Sequencer(state, appender, inputs.feed(), inputs.reports(), settings);
+    granter = new Granter(state, seats, appender, settings, nowNs);
+  }
+
+  boolean current() {
+    return appender.current();
+  }
+
+  /** Logs a checked proposal if there is room. Workers repeat theirs until they read it back. */
+  void propose(
+      Entry.@Nullable Lease lease, DirectBuffer buffer, int offset, int length, long nowNs) {
+    if ((lease == null || granter.admit(lease, nowNs)) && appender.hasRoom()) {
+      appender.add(buffer, offset, length);
+    }
+  }
+
+  /** Returns whether a command could be checked against the state and logged now. */
+  boolean takesCommands() {
+    return commander == null && current() && appender.hasRoom();
+  }
+
+  /** Logs checked commands, and answers on {@code link} once they are committed. */
+  void command(List<Entry> entries, Link link) {
+    List<Entry.Deploy> deploys = new ArrayList<>();
+    List<Entry> others = new ArrayList<>();
+    for (Entry entry : entries) {
+      if (entry instanceof Entry.Deploy deploy) {
+        deploys.add(deploy);
+      } else {
+        others.add(entry);
+      }
+    }
+    sequencer.deploy(deploys);
+    others.forEach(appender::add);
+    commander = link;
+    commandPosition = appender.lastPosition();
+  }
+
+  void onReleased() {
+    granter.wake();
+  }
+
+  long poll(long nowNs) {
+    if (commander != null && state.position >= commandPosition) {
+      answer(AdminMessage.Answer.DONE);
+    }
+    sequencer.poll(nowNs);
+    long deadlineNs = granter.poll(nowNs);
+    appender.flush();
+    return deadlineNs;
+  }
+
+  void end() {
+    sequencer.stop();
+    answer(new AdminMessage.Answer("the lane changed leaders before the command committed", true));
+  }
+
+  private void answer(AdminMessage.Answer answer) {
+    AdminMessage.CODEC.send(commander, answer);
+    commander = null;
+  }
+}

@@ -1,0 +1,230 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Network;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.Batch;
+import dev.twinlane.log.LogConfig;
+import dev.twinlane.log.LogReader;
+import dev.twinlane.log.Logs;
+import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.node.LaneHooks;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.AdminService;
+import dev.twinlane.node.link.Control;
+import dev.twinlane.node.link.JarClient;
+import dev.twinlane.node.link.Streaming;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Topology;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One lane of a log node. It follows the committed log, feeds workers, and leads when elected. */
+public final class LogLane implements Agent {
+  private static final int APPLY_SLICE_BYTES = 1 << 20;
+  private static final int TRIM_TIMEOUTS = 10;
+
+  private final Environment environment;
+  private final Topology topology;
+  private final Site site;
+  private final int lane;
+  private final Inputs inputs;
+  private final LaneHooks hooks;
+  private final ReplicatedLog log;
+  private final JarStore jars;
+  private final Seats seats;
+  private final Controls controls;
+  private final Streams streams;
+  private final Proposals proposals;
+  private final Events events = new Events();
+  private LaneState state;
+  private @Nullable LogReader reader;
+  private @Nullable Leadership leadership;
+  private long trimAtNs;
+
+  public LogLane(
+      Environment environment,
+      Topology topology,
+      LogConfig config,
+      Site site,
+      int lane,
+      Inputs inputs,
+      LaneHooks hooks) {
+    this.hooks = hooks;
+    this.environment = environment;
+    this.topology = topology;
+    this.site = site;
+    this.lane = lane;
+    this.inputs = inputs;
+    String peer = Names.logNode(site.other());
+    proposals = new Proposals(topology);
+    seats = new Seats(topology);
+    jars = new JarStore(environment, Names.endpoint(peer, lane));
+    log = Logs.open(environment, config, site, lane, events);
+    hooks.onOpen(log);
+    controls = new Controls(site, log, this::onProposal);
+    streams = new Streams(log);
+    state = new LaneState(new byte[0], events);
+
+    Predicate<String> workers =
+        node -> Names.workerOf(node) > 0 && Names.siteOf(node).equals(Optional.of(site));
+    Network network = environment.network();
+    network.listen(Control.SERVICE, workers, controls);
+    network.listen(Streaming.SERVICE, workers, streams);
+    network.listen(JarClient.SERVICE, workers.or(peer::equals), jars);
+    AdminService.listen(environment, this::onRequest);
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    long deadlineNs = inputs.poll(nowNs);
+    log.setFit(inputs.heard(nowNs));
+    long logDeadlineNs = log.poll(nowNs);
+    boolean more = false;
+    if (log.serving()) {
+      more = follow();
+    }
+    long lastPosition = log.lastPosition();
+    deadlineNs = Math.min(deadlineNs, lead(nowNs));
+    if (log.serving()) {
+      controls.brief(state);
+      more |= streams.pump(state);
+      trim(nowNs);
+    }
+    if (log.lastPosition() != lastPosition) {
+      logDeadlineNs = log.poll(nowNs);
+    }
+    deadlineNs = Math.min(deadlineNs, Math.min(logDeadlineNs, jars.poll(nowNs)));
+    return more ? nowNs : deadlineNs;
+  }
+
+  /** Applies newly committed entries. Returns whether more are ready. */
+  private boolean follow() {
+    if (reader == null || reader.trimmed()) {
+      if (reader != null) {
+        reader.close();
+      }
+      LaneState saved = new LaneState(log.summary(), events);
+      if (saved.position > state.position) {
+        state = saved;
+        state.strategies().forEach(hosted -> jars.need(hosted.deployment.jarHash()));
+        controls.startOver();
+      }
+      reader = log.reader(state.position + 1);
+    }
+    int bytes = 0;
+    Batch batch;
+    while (bytes < APPLY_SLICE_BYTES && (batch = reader.next()) != null) {
+      bytes += batch.length();
+      hooks.onCommitted(batch);
+      state.apply(batch);
+    }
+    log.setPeerGone(state.gone == site.other());
+    return bytes >= APPLY_SLICE_BYTES;
+  }
+
+  private long lead(long nowNs) {
+    if (leadership != null && !leadership.current()) {
+      leadership.end();
+      leadership = null;
+    }
+    if (leadership == null && log.leading() && state.position == log.lastPosition()) {
+      leadership = new Leadership(log, state, seats, inputs, topology.settings(), nowNs);
+    }
+    return leadership == null ? Long.MAX_VALUE : leadership.poll(nowNs);
+  }
+
+  private void trim(long nowNs) {
+    if (nowNs >= trimAtNs && state.position > 0 && state.position <= log.commitPosition()) {
+      trimAtNs = nowNs + TRIM_TIMEOUTS * topology.settings().failureTimeoutNs();
+      log.trim(state.keepFrom(), state.summary());
+    }
+  }
+
+  private void onProposal(DirectBuffer buffer, int offset, int length) {
+    if (!offerToLeadership(site, buffer, offset, length)) {
+      log.forward(buffer, offset, length);
+    }
+  }
+
+  private boolean offerToLeadership(Site from, DirectBuffer buffer, int offset, int length) {
+    Entry.Lease lease = proposals.check(from, buffer, offset, length);
+    if (leadership == null || !leadership.current()) {
+      return false;
+    }
+    leadership.propose(lease, buffer, offset, length, environment.nowNs());
+    return true;
+  }
+
+  private void onRequest(Link link, AdminMessage request) {
+    long nowNs = environment.nowNs();
+    if (request instanceof AdminMessage.GetStatus) {
+      AdminMessage.CODEC.send(link, LaneReport.of(log, inputs.heard(nowNs), state, seats, nowNs));
+    } else if (request instanceof AdminMessage.Vouch) {
+      AdminMessage.CODEC.send(link, new AdminMessage.Answer(log.vouch(), false));
+    } else if (request instanceof AdminMessage.PutJar put) {
+      if (put.jar().length > AdminMessage.MAX_JAR_BYTES) {
+        throw new BadInputException(
+            "a jar may have at most " + AdminMessage.MAX_JAR_BYTES + " bytes");
+      }
+      jars.put(put.jar(), () -> AdminMessage.CODEC.send(link, AdminMessage.Answer.DONE));
+    } else if (!(request instanceof AdminMessage.Command command)) {
+      throw new BadInputException("a log node does not take that request");
+    } else if (leadership == null || !leadership.takesCommands()) {
+      String why = leadership == null ? "is not led from " + site.label() : "is busy";
+      AdminMessage.CODEC.send(link, new AdminMessage.Answer("lane " + lane + " " + why, true));
+    } else {
+      leadership.command(new Commands(topology, lane, jars).check(command, state, site), link);
+    }
+  }
+
+  private final class Events implements LaneState.Listener, ReplicatedLog.Owner {
+    @Override
+    public void onDeployed(Hosted hosted) {
+      jars.need(hosted.deployment.jarHash());
+      controls.deployed(state, hosted);
+    }
+
+    @Override
+    public void onChanged(Hosted hosted) {
+      controls.changed(state, hosted);
+      if (leadership != null && hosted.right.holder() == 0) {
+        leadership.onReleased();
+      }
+    }
+
+    @Override
+    public void onPassing(Entry entry) {
+      if (entry instanceof Entry.Lease lease) {
+        seats.at(lease.site(), lease.worker()).renew(lease, state.timeNs, environment.nowNs());
+        if (lease.site() == site) {
+          controls.send(lease.worker(), new Control.Renewed(lease.holder(), lease.askedNs()));
+        }
+      } else if (entry instanceof Entry.TakeSnapshots wish && wish.site() == site) {
+        controls.send(wish.worker(), new Control.SnapshotsDue(state.position));
+      }
+    }
+
+    @Override
+    public void onAlarm(String message) {
+      environment.alarm(message);
+    }
+
+    @Override
+    public void onForwarded(DirectBuffer buffer, int offset, int length) {
+      offerToLeadership(site.other(), buffer, offset, length);
+    }
+
+    @Override
+    public void beforeExpiry(String segment, Iterable<Batch> batches) throws IOException {
+      Outcomes.save(environment.archive(), segment, batches, topology.clusterId(), lane);
+    }
+  }
+}

@@ -1,0 +1,254 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.node.venue.Source;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.Ticks;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the feed and the report stream into entries, for one term. It continues from the cursors in
+ * the log, and takes an item only if it is the next one, so nothing is skipped or repeated.
+ */
+final class Sequencer {
+  private static final long CLOCK_INTERVAL_NS = 5_000_000L;
+  private static final long CHECKPOINT_INTERVAL_NS = 500_000_000L;
+
+  private final LaneState state;
+  private final Appender appender;
+  private final Input feed;
+  private final Input reports;
+  private final Symbols symbols = new Symbols();
+  private final Report report = new Report();
+  private Entry.@Nullable Session session;
+  private boolean started;
+  private boolean halted;
+  private long timeNs;
+  private long clockNs;
+  private long checkpointAtNs;
+
+  Sequencer(LaneState state, Appender appender, Source feed, Source reports, Settings settings) {
+    this.state = state;
+    this.appender = appender;
+    int window = Math.max(256, settings.logMemoryBytes() / Ticks.TICK_BYTES / 32);
+    this.feed = new Feed(feed, state.nextFeedSequence, window);
+    this.reports = new Reports(reports, state.nextReportSequence, Math.max(64, window / 16));
+    session = state.session;
+    halted = !state.halt.isEmpty();
+    timeNs = state.timeNs;
+    clockNs = state.timeNs;
+    state.strategies().forEach(hosted -> symbols.add(hosted.deployment));
+  }
+
+  /**
+   * Logs deployments. From here on their ticks are logged, and they learn if the market is open.
+   */
+  void deploy(List<Entry.Deploy> deploys) {
+    for (Entry.Deploy deploy : deploys) {
+      appender.add(deploy);
+      symbols.add(deploy.deployment());
+    }
+    if (!deploys.isEmpty() && session != null && session.open()) {
+      appender.add(session);
+    }
+  }
+
+  void poll(long nowNs) {
+    if (!appender.hasRoom()) {
+      return;
+    }
+    if (!started && !halted) {
+      start(nowNs);
+    }
+    if (started && !halted) {
+      feed.allow();
+      reports.allow();
+    }
+    if (timeNs >= clockNs + CLOCK_INTERVAL_NS) {
+      clockNs = timeNs;
+      appender.add(new Entry.Clock(timeNs, feed.next, reports.next));
+    }
+    if (nowNs >= checkpointAtNs) {
+      checkpointAtNs = nowNs + CHECKPOINT_INTERVAL_NS;
+      appender.add(new Entry.Checkpoint());
+    }
+  }
+
+  void stop() {
+    feed.source.stop();
+    reports.source.stop();
+  }
+
+  private void start(long nowNs) {
+    StreamMessage.Source feedIdentity = feed.source.identity(nowNs);
+    StreamMessage.Source reportIdentity = reports.source.identity(nowNs);
+    if (feedIdentity != null && reportIdentity != null) {
+      Entry.Sources sources = state.sources;
+      if (sources == null) {
+        sources = new Entry.Sources(feedIdentity, reportIdentity);
+        appender.add(sources);
+      }
+      started = true;
+      feed.start(sources.feed(), feedIdentity);
+      reports.start(sources.reports(), reportIdentity);
+    }
+  }
+
+  private void halt(String reason) {
+    if (!halted) {
+      halted = true;
+      appender.add(new Entry.Halt(reason));
+    }
+  }
+
+  private abstract class Input implements Source.Consumer {
+    final Source source;
+    private final int window;
+    private StreamMessage.@Nullable Source expected;
+    private long allowed;
+    long next;
+
+    Input(Source source, long next, int window) {
+      this.source = source;
+      this.next = next;
+      this.window = window;
+    }
+
+    void start(StreamMessage.Source logged, StreamMessage.Source heard) {
+      expected = logged;
+      verify(heard);
+      source.start(next, this);
+    }
+
+    void allow() {
+      if (allowed - next <= window * 3L / 4) {
+        allowed = next + window;
+        source.allow(allowed);
+      }
+    }
+
+    void verify(StreamMessage.Source heard) {
+      if (!heard.equals(expected)) {
+        halt("the exchange numbers its streams anew, so the log cannot continue them");
+      }
+    }
+
+    @Override
+    public long next() {
+      return next;
+    }
+
+    @Override
+    public void onItem(DirectBuffer buffer, int offset, int length) {
+      if (!halted) {
+        take(buffer, offset, length);
+      }
+    }
+
+    @Override
+    public void onHeartbeat(StreamMessage.Source identity, long heartbeatNs, long published) {
+      verify(identity);
+    }
+
+    abstract void take(DirectBuffer buffer, int offset, int length);
+
+    boolean reaches(StreamMessage.Gap gap) {
+      return gap.from() <= next && next < gap.to();
+    }
+  }
+
+  private final class Feed extends Input {
+    Feed(Source source, long next, int window) {
+      super(source, next, window);
+    }
+
+    @Override
+    public void onHeartbeat(StreamMessage.Source identity, long heartbeatNs, long published) {
+      super.onHeartbeat(identity, heartbeatNs, published);
+      if (published <= next) {
+        timeNs = Math.max(timeNs, heartbeatNs);
+      }
+    }
+
+    @Override
+    void take(DirectBuffer buffer, int offset, int length) {
+      if (Codec.tag(buffer, offset) == Ticks.TAG) {
+        takeTicks(buffer, offset, length);
+        return;
+      }
+      StreamMessage message = StreamMessage.CODEC.decode(buffer, offset, length);
+      if (message instanceof StreamMessage.Gap gap && reaches(gap)) {
+        appender.add(new Entry.FeedGap(next, gap.to()));
+        next = gap.to();
+      } else if (message instanceof StreamMessage.Session news && news.sequence() == next) {
+        session = new Entry.Session(next++, news.timeNs(), news.open());
+        appender.add(session);
+        timeNs = Math.max(timeNs, news.timeNs());
+      }
+    }
+
+    private void takeTicks(DirectBuffer buffer, int run, int length) {
+      int count = Ticks.count(length);
+      MalformedException.check(
+          count > 0 && count <= Ticks.MAX_COUNT && Ticks.at(0, count) == length,
+          "a run of ticks has an impossible length");
+      long first = Ticks.firstSequence(buffer, run);
+      if (first > next || first + count <= next) {
+        return;
+      }
+      MutableDirectBuffer out = appender.buffer();
+      int body = appender.body();
+      int kept = 0;
+      for (int i = (int) (next - first); i < count; i++) {
+        long word = buffer.getLong(Ticks.at(run, i));
+        if (symbols.contains(Ticks.symbol(word))) {
+          MalformedException.check(Ticks.hasKnownKind(word), "a tick has an unknown kind");
+          out.putLong(Ticks.at(body, kept), word);
+          out.putLong(
+              Ticks.at(body, kept) + 8,
+              Ticks.withIndex(buffer.getLong(Ticks.at(run, i) + 8), kept));
+          kept++;
+        }
+      }
+      long baseNs = Ticks.baseTimeNs(buffer, run);
+      if (kept > 0) {
+        Ticks.putHeader(out, body, baseNs, next, (int) (first + count - next));
+        appender.finish(Ticks.at(0, kept), kept);
+      }
+      next = first + count;
+      long lastWord = buffer.getLong(Ticks.at(run, count - 1) + 8);
+      timeNs = Math.max(timeNs, baseNs + Ticks.timeOffsetNs(lastWord));
+    }
+  }
+
+  private final class Reports extends Input {
+    Reports(Source source, long next, int window) {
+      super(source, next, window);
+    }
+
+    @Override
+    void take(DirectBuffer buffer, int offset, int length) {
+      if (Codec.tag(buffer, offset) == Report.TAG) {
+        report.read(buffer, offset, length);
+        MalformedException.check(
+            report.type != Report.Type.CANCELLED_UNSENT, "only an emitter cancels unsent");
+        if (report.sequence == next) {
+          next++;
+          if (state.find(report.order.strategy) != null) {
+            appender.add(buffer, offset, length);
+          }
+        }
+      } else if (StreamMessage.CODEC.decode(buffer, offset, length) instanceof StreamMessage.Gap gap
+          && reaches(gap)) {
+        halt("the exchange cannot supply reports " + next + " to " + (gap.to() - 1));
+      }
+    }
+  }
+}

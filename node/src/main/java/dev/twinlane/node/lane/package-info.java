@@ -1,0 +1,2 @@
+/** A log node: sequencing, grants and the feeding of workers. */
+package dev.twinlane.node.lane;

@@ -1,0 +1,54 @@
+package dev.twinlane.node.link;
+
+import dev.twinlane.io.Codec;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import java.util.List;
+
+/**
+ * A worker's control link to its site's log node. It overtakes the worker's backlog of ticks. The
+ * worker sends proposals, which are encoded entries or reports; the log node sends these messages,
+ * in the order of the committed log.
+ */
+public sealed interface Control {
+  String SERVICE = "control";
+
+  Codec<Control> CODEC =
+      new Codec<>(
+          Control.class,
+          16,
+          List.of(Assigned.class, Standing.class, Renewed.class, SnapshotsDue.class));
+
+  /** The worker hosts this strategy, which was deployed at {@code position}. */
+  record Assigned(Deployment deployment, long position) implements Control {}
+
+  /**
+   * What the log says of one strategy, as of {@code position}.
+   *
+   * @param holder who holds {@code epoch}, or 0 once it is released
+   * @param mustRelease whether the holder is to stop and give up its right
+   * @param rebuild the position of the last order to rebuild the replicas, or 0
+   * @param agreed the last checkpoint at which the replicas were seen to agree
+   * @param held what the log knows of this worker's snapshots
+   * @param logStart the lowest position that the log node can stream
+   */
+  record Standing(
+      int strategy,
+      long position,
+      long epoch,
+      long holder,
+      boolean mustRelease,
+      boolean suspended,
+      long rebuild,
+      long agreed,
+      Entry.SnapshotsHeld held,
+      boolean twinHasSnapshot,
+      long logStart)
+      implements Control {}
+
+  /** The renewal that {@code holder} asked for at {@code askedNs} is committed. */
+  record Renewed(long holder, long askedNs) implements Control {}
+
+  /** An operator wants snapshots now, by the entry at {@code position}. */
+  record SnapshotsDue(long position) implements Control {}
+}

@@ -1,0 +1,77 @@
+package dev.twinlane.node.link;
+
+import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.Dialer;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.MalformedException;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import org.agrona.DirectBuffer;
+
+/** Fetches jars by hash from a log node, and asks again until it has them. */
+public final class JarClient implements Agent, LinkHandler {
+  public static final String SERVICE = "jars";
+  public static final Codec<Message> CODEC =
+      new Codec<>(Message.class, 16, List.of(Get.class, Jar.class));
+
+  private static final long ASK_INTERVAL_NS = 500_000_000L;
+
+  /** What crosses the link. */
+  public sealed interface Message {}
+
+  /** Asks for a jar. A node that lacks it stays silent. */
+  public record Get(String hash) implements Message {}
+
+  /** A jar's bytes. */
+  public record Jar(byte[] bytes) implements Message {}
+
+  private final Dialer dialer;
+  private final BiConsumer<String, byte[]> arrived;
+  private final Set<String> wanted = new TreeSet<>();
+  private long askAtNs;
+
+  public JarClient(Environment environment, String endpoint, BiConsumer<String, byte[]> arrived) {
+    this.dialer = new Dialer(environment, endpoint, SERVICE, this);
+    this.arrived = arrived;
+  }
+
+  public void want(String hash) {
+    if (wanted.add(hash)) {
+      askAtNs = 0;
+    }
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    if (wanted.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    if (nowNs >= askAtNs) {
+      askAtNs = nowNs + ASK_INTERVAL_NS;
+      wanted.forEach(hash -> CODEC.send(dialer.link(), new Get(hash)));
+    }
+    return Math.min(askAtNs, dialer.poll(nowNs));
+  }
+
+  @Override
+  public void onOpen(Link link) {
+    askAtNs = 0;
+  }
+
+  @Override
+  public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+    if (!(CODEC.decode(buffer, offset, length) instanceof Jar jar)) {
+      throw new MalformedException("expected a jar");
+    }
+    String hash = StrategyCode.hash(jar.bytes());
+    if (wanted.remove(hash)) {
+      arrived.accept(hash, jar.bytes());
+    }
+  }
+}

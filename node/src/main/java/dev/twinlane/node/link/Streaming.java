@@ -1,0 +1,28 @@
+package dev.twinlane.node.link;
+
+import dev.twinlane.io.Codec;
+import java.util.List;
+
+/**
+ * A worker's stream of committed records. Besides these messages, the log node sends chunks: the
+ * tag {@link #CHUNK_TAG}, the subscription's number, and {@link Records}. A chunk's last record has
+ * the tag {@link #PROGRESS_TAG} and says that all up to its position has been sent.
+ */
+public sealed interface Streaming {
+  String SERVICE = "stream";
+  int CHUNK_TAG = 4;
+  int CHUNK_HEADER_BYTES = 5;
+  int PROGRESS_TAG = 0;
+
+  Codec<Streaming> CODEC =
+      new Codec<>(Streaming.class, 16, List.of(Subscribe.class, Credit.class, Trimmed.class));
+
+  /** Replaces the link's subscription. With no strategies, it just ends the last one. */
+  record Subscribe(int number, long from, int[] strategies, int windowBytes) implements Streaming {}
+
+  /** The worker has consumed this many more bytes of records. */
+  record Credit(int bytes) implements Streaming {}
+
+  /** The log no longer reaches back to what the subscription needs. */
+  record Trimmed(int number, long logStart) implements Streaming {}
+}

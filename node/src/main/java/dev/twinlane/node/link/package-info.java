@@ -1,0 +1,2 @@
+/** The links between a worker and its log node. */
+package dev.twinlane.node.link;

@@ -1,0 +1,89 @@
+package dev.twinlane.node.venue;
+
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.Dialer;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Names;
+import dev.twinlane.wire.StreamMessage;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One of the simulated exchange's streams. */
+public final class SimulatedSource implements Source, LinkHandler {
+  private static final int HEARTBEAT_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Heartbeat.class);
+
+  private final Dialer dialer;
+  private final long timeoutNs;
+  private StreamMessage.@Nullable Source identity;
+  private Source.@Nullable Consumer consumer;
+  private long until;
+
+  public SimulatedSource(Environment environment, String service, long timeoutNs) {
+    this.dialer = new Dialer(environment, Names.EXCHANGE, service, this);
+    this.timeoutNs = timeoutNs;
+  }
+
+  @Override
+  public StreamMessage.@Nullable Source identity(long nowNs) {
+    return nowNs - dialer.heardNs() <= timeoutNs ? identity : null;
+  }
+
+  @Override
+  public void start(long from, Source.Consumer consumer) {
+    this.consumer = consumer;
+    until = from;
+    subscribe(from);
+  }
+
+  @Override
+  public void allow(long until) {
+    this.until = until;
+    StreamMessage.CODEC.send(dialer.link(), new StreamMessage.Credit(until));
+  }
+
+  @Override
+  public void stop() {
+    consumer = null;
+    until = 0;
+    subscribe(0);
+  }
+
+  private void subscribe(long from) {
+    StreamMessage.CODEC.send(
+        dialer.link(), new StreamMessage.Subscribe(from, Math.max(from, until)));
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    return dialer.poll(nowNs);
+  }
+
+  @Override
+  public void onOpen(Link link) {
+    if (consumer != null) {
+      subscribe(consumer.next());
+    }
+  }
+
+  @Override
+  public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+    if (Codec.tag(buffer, offset) == HEARTBEAT_TAG) {
+      var heartbeat = (StreamMessage.Heartbeat) StreamMessage.CODEC.decode(buffer, offset, length);
+      identity = heartbeat.source();
+      if (consumer != null) {
+        consumer.onHeartbeat(heartbeat.source(), heartbeat.timeNs(), heartbeat.next());
+      }
+    } else if (consumer != null) {
+      MalformedException.check(identity != null, "an item came before the first heartbeat");
+      consumer.onItem(buffer, offset, length);
+    }
+  }
+
+  @Override
+  public void onClose(Link link) {
+    identity = null;
+  }
+}

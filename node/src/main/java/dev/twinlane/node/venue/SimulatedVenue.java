@@ -1,0 +1,115 @@
+package dev.twinlane.node.venue;
+
+import dev.twinlane.io.Dialer;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Names;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Submission;
+import dev.twinlane.wire.Topology;
+import dev.twinlane.wire.VenueMessage;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The order connection to the simulated exchange. */
+public final class SimulatedVenue implements Venue, LinkHandler {
+  private final Environment environment;
+  private final VenueMessage.Login login;
+  private final Settings settings;
+  private final Dialer dialer;
+  private final UnsafeBuffer frame = new UnsafeBuffer(new byte[Submission.BYTES]);
+  private long session;
+  private long echoNs;
+  private long clockOffsetNs;
+  private long pingAtNs;
+  private int unansweredPings;
+
+  public SimulatedVenue(Environment environment, Topology topology, int lane) {
+    this.environment = environment;
+    this.login = new VenueMessage.Login(topology.clusterId(), lane);
+    this.settings = topology.settings();
+    this.dialer = new Dialer(environment, Names.EXCHANGE, VenueMessage.SERVICE, this);
+  }
+
+  @Override
+  public long session() {
+    return session;
+  }
+
+  @Override
+  public long echoNs() {
+    return echoNs;
+  }
+
+  /**
+   * The last ping's arrival, plus the time since it was sent. A late echo or a pause here cannot
+   * make this too early, and drift cannot add up, because each echo starts afresh.
+   */
+  @Override
+  public long arrivalTimeNs(long nowNs) {
+    return nowNs + clockOffsetNs;
+  }
+
+  @Override
+  public void fence(int strategy, long epoch) {
+    VenueMessage.CODEC.send(dialer.link(), new VenueMessage.Fence(strategy, epoch));
+  }
+
+  @Override
+  public void send(Submission submission) {
+    Link link = dialer.link();
+    if (link != null) {
+      submission.write(frame, 0);
+      link.send(frame, 0, Submission.BYTES);
+    }
+  }
+
+  @Override
+  public void flush() {
+    Link link = dialer.link();
+    if (link != null) {
+      link.flush();
+    }
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    if (nowNs >= pingAtNs) {
+      pingAtNs = nowNs + settings.renewalNs();
+      // Counting pings, not time, keeps a pause of this process from looking like a dead link.
+      if (session != 0 && unansweredPings * settings.renewalNs() > settings.leaseNs()) {
+        environment.alarm("the exchange stopped echoing; giving up every right to emit");
+        session = 0;
+      }
+      VenueMessage.CODEC.send(dialer.link(), new VenueMessage.Ping(nowNs));
+      unansweredPings++;
+    }
+    return Math.min(pingAtNs, dialer.poll(nowNs));
+  }
+
+  @Override
+  public void onOpen(Link link) {
+    VenueMessage.CODEC.send(link, login);
+    pingAtNs = 0;
+  }
+
+  @Override
+  public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+    if (!(VenueMessage.CODEC.decode(buffer, offset, length) instanceof VenueMessage.Echo echo)) {
+      throw new MalformedException("expected an echo");
+    }
+    unansweredPings = 0;
+    echoNs = environment.nowNs() - echo.sentNs();
+    clockOffsetNs = echo.timeNs() - echo.sentNs();
+    if (session == 0) {
+      session = environment.random().nextLong() | 1;
+    }
+  }
+
+  @Override
+  public void onClose(Link link) {
+    session = 0;
+  }
+}

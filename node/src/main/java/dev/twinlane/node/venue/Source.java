@@ -1,0 +1,31 @@
+package dev.twinlane.node.venue;
+
+import dev.twinlane.io.Agent;
+import dev.twinlane.wire.StreamMessage;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A resumable input: the feed or the report stream. Its items are numbered from 0. */
+public interface Source extends Agent {
+  /** Returns which numbering it uses, or null while it is not being heard. */
+  StreamMessage.@Nullable Source identity(long nowNs);
+
+  /** Starts to deliver items from {@code from}. Items before it may come too. */
+  void start(long from, Consumer consumer);
+
+  /** Lets items below {@code until} be delivered. */
+  void allow(long until);
+
+  void stop();
+
+  /** Receives items, encoded as {@link StreamMessage} describes. */
+  interface Consumer {
+    void onItem(DirectBuffer buffer, int offset, int length);
+
+    /** No item from {@code next} on is older than {@code timeNs}. */
+    void onHeartbeat(StreamMessage.Source identity, long timeNs, long next);
+
+    /** Returns the first item that it still lacks. */
+    long next();
+  }
+}

@@ -1,0 +1,26 @@
+package dev.twinlane.node.venue;
+
+import dev.twinlane.io.Agent;
+import dev.twinlane.wire.Submission;
+
+/**
+ * Where orders go. A gateway that owns a real venue's login could offer this: it would keep the
+ * epochs itself, and put {@code FENCED} into the report stream.
+ */
+public interface Venue extends Agent {
+  /** Returns a number for the present connection, never used before, or 0 while none works. */
+  long session();
+
+  /** Returns how long the connection last took to echo. */
+  long echoNs();
+
+  /** Returns the latest time on the venue's clock at which an order sent now should arrive. */
+  long arrivalTimeNs(long nowNs);
+
+  void fence(int strategy, long epoch);
+
+  void send(Submission submission);
+
+  /** Sends what was queued without waiting for the end of the round. */
+  void flush();
+}

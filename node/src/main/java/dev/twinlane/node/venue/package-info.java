@@ -1,0 +1,2 @@
+/** What the runtime needs of an exchange, and its clients for the simulated one. */
+package dev.twinlane.node.venue;

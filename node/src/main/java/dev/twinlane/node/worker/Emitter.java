@@ -1,0 +1,104 @@
+package dev.twinlane.node.worker;
+
+import dev.twinlane.engine.Outbox;
+import dev.twinlane.engine.Replica;
+import dev.twinlane.io.Environment;
+import dev.twinlane.node.venue.Venue;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Submission;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * Sends one strategy's intents under one grant. It never outlives the grant, the exchange
+ * connection or the replica, so what it remembers of this epoch is complete.
+ */
+final class Emitter {
+  /** Allows for the time from the check to the socket, and for jitter on the way. */
+  private static final long AGE_MARGIN_NS = 5_000_000L;
+
+  /** What all of a worker's emitters share. */
+  record Means(Environment environment, Venue venue, Lease lease, Proposer proposer) {}
+
+  private final Means means;
+  private final Replica replica;
+  private final long epoch;
+  private final Submission submission = new Submission();
+  private final Report cancellation = new Report();
+
+  /** Cancellations that have not been read back from the log. */
+  private final LongArrayList unconfirmed = new LongArrayList();
+
+  private boolean fenceSent;
+
+  /** Every intent up to this one was either sent or cancelled, and is never looked at again. */
+  private long decidedId;
+
+  private boolean lastCancelled;
+
+  Emitter(Means means, Replica replica, long epoch) {
+    this.means = means;
+    this.replica = replica;
+    this.epoch = epoch;
+    submission.epoch = epoch;
+    cancellation.epoch = epoch;
+    cancellation.type = Report.Type.CANCELLED_UNSENT;
+  }
+
+  /** Returns whether the outbox holds only intents that no earlier emitter got to the exchange. */
+  boolean live() {
+    return replica.epoch() == epoch && replica.fencedEpoch() == epoch;
+  }
+
+  /** Does all that it can now. Returns false if a lapsed lease may have held something back. */
+  boolean emit() {
+    if (!fenceSent && replica.epoch() == epoch) {
+      if (!means.lease.valid()) {
+        return false;
+      }
+      fenceSent = true;
+      means.venue.fence(replica.strategy(), epoch);
+    }
+    Outbox outbox = replica.outbox();
+    Order order = submission.order;
+    while (live() && outbox.next(decidedId, order)) {
+      if (!means.lease.valid()) {
+        return false;
+      }
+      if (!order.linked) {
+        // One below the last taken was passed over by an earlier emitter, whose cancel was void.
+        lastCancelled = order.id < outbox.lastTakenId() || stale(order);
+      }
+      if (!lastCancelled) {
+        means.venue.send(submission);
+      } else if (!order.linked) {
+        unconfirmed.addLong(order.id);
+        proposeCancellation(order.id);
+      }
+      decidedId = order.id;
+    }
+    return true;
+  }
+
+  /** Proposes again each cancellation that the replica has not read back. */
+  void repeatCancellations() {
+    if (!unconfirmed.isEmpty()) {
+      unconfirmed.removeIfLong(id -> !proposeCancellation(id));
+    }
+  }
+
+  private boolean stale(Order order) {
+    long arrivalNs = means.venue.arrivalTimeNs(means.environment.nowNs());
+    return arrivalNs - order.causeTimeNs + Math.min(AGE_MARGIN_NS, order.maxAgeNs / 10)
+        > order.maxAgeNs;
+  }
+
+  private boolean proposeCancellation(long id) {
+    if (!replica.outbox().next(id - 1, cancellation.order) || cancellation.order.id != id) {
+      return false;
+    }
+    cancellation.timeNs = means.venue.arrivalTimeNs(means.environment.nowNs());
+    means.proposer.propose(cancellation);
+    return true;
+  }
+}

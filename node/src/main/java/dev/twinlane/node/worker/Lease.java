@@ -1,0 +1,35 @@
+package dev.twinlane.node.worker;
+
+import dev.twinlane.io.Environment;
+import dev.twinlane.node.link.Control;
+import dev.twinlane.node.venue.Venue;
+import dev.twinlane.wire.Settings;
+
+/** A worker's lease in one lane. */
+final class Lease {
+  private final Environment environment;
+  private final Venue venue;
+  private final long durationNs;
+  private long holder;
+  private long expiresNs;
+
+  Lease(Environment environment, Venue venue, Settings settings) {
+    this.environment = environment;
+    this.venue = venue;
+    // The leader waits for the whole lease. The tenth kept back allows for clocks that drift apart.
+    this.durationNs = settings.leaseNs() * 9 / 10;
+  }
+
+  void confirm(Control.Renewed renewed) {
+    if (renewed.holder() == venue.session()) {
+      long untilNs = renewed.askedNs() + durationNs;
+      expiresNs = renewed.holder() == holder ? Math.max(expiresNs, untilNs) : untilNs;
+      holder = renewed.holder();
+    }
+  }
+
+  /** Reads the clock afresh, since the process may have been paused a moment ago. */
+  boolean valid() {
+    return holder != 0 && holder == venue.session() && environment.nowNs() < expiresNs;
+  }
+}

@@ -1,0 +1,144 @@
+package dev.twinlane.node.worker;
+
+import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.Replica;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Background;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Environment;
+import dev.twinlane.node.WorkerHooks;
+import dev.twinlane.node.link.Control;
+import dev.twinlane.node.link.JarClient;
+import dev.twinlane.state.Snapshots;
+import dev.twinlane.wire.Deployment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds replicas off the worker's thread: from a snapshot here, else from the twin's, else from
+ * the strategy's start if the log still reaches back that far.
+ */
+final class Loader implements Agent {
+  private static final long RETRY_NS = 250_000_000L;
+
+  private final Environment environment;
+  private final Snapshots snapshots;
+  private final WorkerHooks hooks;
+  private final BiConsumer<Slot, Replica> loaded;
+  private final Background background;
+  private final JarClient jarClient;
+  private final Map<String, Jar> jars = new HashMap<>();
+  private final List<Slot> waiting = new ArrayList<>();
+  private long retryAtNs;
+  private long logStart;
+
+  /** A jar, opened on first use. Only the background thread touches it. */
+  private final class Jar {
+    private final byte[] bytes;
+    private @Nullable Function<String, Strategy> code;
+
+    Jar(byte[] bytes) {
+      this.bytes = bytes;
+    }
+
+    Strategy create(String className) {
+      if (code == null) {
+        code = hooks.load(bytes);
+      }
+      return code.apply(className);
+    }
+  }
+
+  Loader(
+      Environment environment,
+      String logEndpoint,
+      Snapshots snapshots,
+      WorkerHooks hooks,
+      BiConsumer<Slot, Replica> loaded) {
+    this.environment = environment;
+    this.snapshots = snapshots;
+    this.hooks = hooks;
+    this.loaded = loaded;
+    this.background = environment.background("load");
+    this.jarClient = new JarClient(environment, logEndpoint, this::onJar);
+  }
+
+  /** Queues a slot that has no replica and is not being loaded. */
+  void load(Slot slot) {
+    waiting.add(slot);
+    retryAtNs = 0;
+  }
+
+  /** Notes that the log no longer holds what comes before {@code position}. */
+  void trimmedTo(long position) {
+    logStart = Math.max(logStart, position);
+  }
+
+  private void onJar(String hash, byte[] bytes) {
+    jars.put(hash, new Jar(bytes));
+    retryAtNs = 0;
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    if (!waiting.isEmpty() && nowNs >= retryAtNs) {
+      retryAtNs = nowNs + RETRY_NS;
+      List<Slot> slots = List.copyOf(waiting);
+      waiting.clear();
+      slots.forEach(this::begin);
+    }
+    return Math.min(waiting.isEmpty() ? Long.MAX_VALUE : retryAtNs, jarClient.poll(nowNs));
+  }
+
+  private void begin(Slot slot) {
+    Jar jar = jars.get(slot.deployment.jarHash());
+    if (jar == null) {
+      jarClient.want(slot.deployment.jarHash());
+      waiting.add(slot);
+      return;
+    }
+    Control.Standing standing = slot.standing;
+    trimmedTo(standing.logStart());
+    slot.rebuild = standing.rebuild();
+    var wanted =
+        new Snapshots.Wanted(
+            slot.strategy(),
+            Replica.memoryBytes(slot.deployment),
+            Math.max(logStart - 1, slot.deployedAt),
+            slot.distrusted || standing.suspended() ? standing.agreed() : Long.MAX_VALUE,
+            standing.twinHasSnapshot() || !canStart(slot));
+    snapshots.restore(wanted, restored -> build(slot, jar, restored));
+  }
+
+  private boolean canStart(Slot slot) {
+    return slot.deployedAt + 1 >= logStart;
+  }
+
+  private void build(Slot slot, Jar jar, Optional<Snapshots.Restored> restored) {
+    if (restored.isEmpty() && !canStart(slot)) {
+      waiting.add(slot);
+      return;
+    }
+    Deployment deployment = slot.deployment;
+    background.<Runnable>submit(
+        () -> {
+          try {
+            Strategy code = jar.create(deployment.className());
+            Replica replica =
+                restored
+                    .map(from -> Replica.resume(deployment, from.position(), code, from.memory()))
+                    .orElseGet(() -> Replica.start(deployment, slot.deployedAt, code));
+            return () -> loaded.accept(slot, replica);
+          } catch (BadInputException e) {
+            return () -> environment.alarm(deployment.name() + " cannot run: " + e.getMessage());
+          }
+        },
+        Runnable::run);
+  }
+}

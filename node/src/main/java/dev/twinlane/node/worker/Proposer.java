@@ -1,0 +1,37 @@
+package dev.twinlane.node.worker;
+
+import dev.twinlane.io.Dialer;
+import dev.twinlane.io.Link;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Report;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the lane's leader to log entries. Any of them may be lost. */
+final class Proposer {
+  private static final long MAX_BACKLOG_BYTES = 1 << 20;
+
+  private final Dialer control;
+  private final UnsafeBuffer frame = new UnsafeBuffer(new byte[Report.BYTES]);
+
+  Proposer(Dialer control) {
+    this.control = control;
+  }
+
+  void propose(Entry entry) {
+    Entry.CODEC.send(link(), entry);
+  }
+
+  void propose(Report report) {
+    Link link = link();
+    if (link != null) {
+      report.write(frame, 0);
+      link.send(frame, 0, Report.BYTES);
+    }
+  }
+
+  private @Nullable Link link() {
+    Link link = control.link();
+    return link != null && link.backlogBytes() < MAX_BACKLOG_BYTES ? link : null;
+  }
+}

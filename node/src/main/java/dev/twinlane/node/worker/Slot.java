@@ -1,0 +1,104 @@
+package dev.twinlane.node.worker;
+
+import dev.twinlane.engine.Replica;
+import dev.twinlane.node.link.Control;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import org.jspecify.annotations.Nullable;
+
+/** One strategy at one worker: its replica, if loaded, and its emitter, if it holds the right. */
+final class Slot {
+  final Deployment deployment;
+  final long deployedAt;
+  private final Emitter.Means means;
+  Control.Standing standing;
+
+  @Nullable Replica replica;
+
+  /** The order to rebuild that {@link #replica} has obeyed. */
+  long rebuild;
+
+  /** Whether the replica is in the worker's main cohort, where the lease's lag speaks for it. */
+  boolean inMain;
+
+  /** Whether the next load must go back to state that both replicas agreed on. */
+  boolean distrusted;
+
+  /** Whether it is in the worker's list of slots that may have something to emit. */
+  boolean due;
+
+  /** The fault or contradiction that the operator was last told of. */
+  String problem = "";
+
+  Entry.@Nullable SnapshotsHeld held;
+  private @Nullable Emitter emitter;
+
+  /** The last epoch that an emitter was made for or that was given up. None is used twice. */
+  private long spentEpoch;
+
+  Slot(Control.Assigned assigned, Control.Standing standing, Emitter.Means means) {
+    this.deployment = assigned.deployment();
+    this.deployedAt = assigned.position();
+    this.standing = standing;
+    this.means = means;
+  }
+
+  int strategy() {
+    return deployment.strategy();
+  }
+
+  boolean ready() {
+    return inMain && replica != null && replica.contradiction().isEmpty();
+  }
+
+  boolean emitting() {
+    return emitter != null && emitter.live();
+  }
+
+  /** Starts or stops emitting as the standing demands, then emits. See {@link Emitter#emit}. */
+  boolean emit() {
+    boolean named = named();
+    if (!named || standing.mustRelease() || !ready() || standing.epoch() != spentEpoch) {
+      boolean wasEmitting = emitter != null;
+      boolean isNew = named && standing.epoch() != spentEpoch;
+      emitter = null;
+      spentEpoch = standing.epoch();
+      if (isNew && !standing.mustRelease() && ready() && replica != null) {
+        emitter = new Emitter(means, replica, standing.epoch());
+      } else if (isNew || wasEmitting) {
+        release();
+      }
+    }
+    return emitter == null || emitter.emit();
+  }
+
+  /** Stops emitting for good under the present grant, and forgets the replica. */
+  void unload() {
+    replica = null;
+    inMain = false;
+    held = null;
+    emit();
+  }
+
+  /** Proposes again whatever the log does not show yet. */
+  void repeatProposals() {
+    if (emitter != null) {
+      emitter.repeatCancellations();
+    } else if (spentEpoch == standing.epoch()) {
+      release();
+    }
+    if (held != null && !held.equals(standing.held())) {
+      means.proposer().propose(held);
+    }
+  }
+
+  private boolean named() {
+    return standing.holder() != 0 && standing.holder() == means.venue().session();
+  }
+
+  private void release() {
+    if (named()) {
+      means.proposer().propose(new Entry.Release(strategy(), standing.epoch()));
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package dev.twinlane.node.worker;
+
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Dialer;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.node.WorkerHooks;
+import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.AdminService;
+import dev.twinlane.node.link.Control;
+import dev.twinlane.node.venue.Venue;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Topology;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One lane of a worker: it renews the lease, follows the control link, and drives the replicas. */
+public final class WorkerLane implements Agent {
+  private final WorkerSeat seat;
+  private final Settings settings;
+  private final Venue venue;
+  private final Dialer control;
+  private final Emitter.Means means;
+  private final Replicas replicas;
+  private Control.@Nullable Assigned assigned;
+  private long session;
+  private long renewAtNs;
+  private long repeatAtNs;
+  private long snapshotsDueAt;
+
+  public WorkerLane(
+      Environment environment, Topology topology, WorkerSeat seat, WorkerHooks hooks, Venue venue) {
+    this.seat = seat;
+    this.settings = topology.settings();
+    this.venue = venue;
+    control = new Dialer(environment, seat.logEndpoint(), Control.SERVICE, new ControlEvents());
+    means =
+        new Emitter.Means(
+            environment, venue, new Lease(environment, venue, settings), new Proposer(control));
+    replicas = new Replicas(topology, seat, hooks, means);
+    AdminService.listen(
+        environment,
+        (link, request) -> {
+          if (!(request instanceof AdminMessage.GetStatus)) {
+            throw new BadInputException("a worker only reports its status");
+          }
+          AdminMessage.CODEC.send(
+              link, WorkerReport.of(replicas, venue.arrivalTimeNs(environment.nowNs())));
+        });
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    long deadlineNs = Math.min(venue.poll(nowNs), control.poll(nowNs));
+    if (venue.session() != session) {
+      session = venue.session();
+      replicas.slots().forEach(replicas::wake);
+      renewAtNs = 0;
+    }
+    deadlineNs = Math.min(deadlineNs, replicas.poll(nowNs));
+    if (nowNs >= renewAtNs) {
+      renewAtNs = nowNs + settings.renewalNs();
+      renew(nowNs);
+    }
+    if (nowNs >= repeatAtNs) {
+      repeatAtNs = nowNs + settings.failureTimeoutNs() / 2;
+      replicas.slots().forEach(Slot::repeatProposals);
+    }
+    return Math.min(deadlineNs, renewAtNs);
+  }
+
+  private void renew(long nowNs) {
+    int[] ready = replicas.slots().stream().filter(Slot::ready).mapToInt(Slot::strategy).toArray();
+    long timeNs = replicas.main().timeNs();
+    means
+        .proposer()
+        .propose(
+            new Entry.Lease(
+                seat.site(), seat.worker(), session, nowNs, timeNs, venue.echoNs(), ready));
+  }
+
+  private void onStanding(Control.Standing standing) {
+    Slot slot = replicas.find(standing.strategy());
+    if (slot == null) {
+      if (assigned == null || assigned.deployment().strategy() != standing.strategy()) {
+        throw new MalformedException("a standing came before its assignment");
+      }
+      replicas.add(new Slot(assigned, standing, means));
+    } else if (standing.position() >= slot.standing.position()) {
+      // A log node that has restarted may be behind what it said in its earlier life.
+      replicas.update(slot, standing);
+    }
+  }
+
+  private final class ControlEvents implements LinkHandler {
+    @Override
+    public void onOpen(Link link) {
+      renewAtNs = 0;
+    }
+
+    @Override
+    public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+      Control message = Control.CODEC.decode(buffer, offset, length);
+      if (message instanceof Control.Renewed renewed) {
+        means.lease().confirm(renewed);
+      } else if (message instanceof Control.Standing standing) {
+        onStanding(standing);
+      } else if (message instanceof Control.Assigned next) {
+        assigned = next;
+      } else if (message instanceof Control.SnapshotsDue due && due.position() > snapshotsDueAt) {
+        snapshotsDueAt = due.position();
+        replicas.snapshots().takeAll();
+      }
+    }
+
+    @Override
+    public void onClose(Link link) {
+      replicas.redial();
+    }
+  }
+}

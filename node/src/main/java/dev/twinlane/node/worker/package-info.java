@@ -1,0 +1,2 @@
+/** A worker: replicas, leases and emitters. */
+package dev.twinlane.node.worker;
