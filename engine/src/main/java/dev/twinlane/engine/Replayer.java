@@ -1,9 +1,15 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Ticks;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one lane's {@link Records} to a set of replicas. The records may be filtered down to what
@@ -28,33 +34,134 @@ public final class Replayer {
     default void onCheckpoint(long position) {}
   }
 
+  private static final int CLOCK = Entry.CODEC.tagOf(Entry.Clock.class);
+  private static final int SESSION = Entry.CODEC.tagOf(Entry.Session.class);
+  private static final int FEED_GAP = Entry.CODEC.tagOf(Entry.FeedGap.class);
+  private static final int GRANT = Entry.CODEC.tagOf(Entry.Grant.class);
+  private static final int CHECKPOINT = Entry.CODEC.tagOf(Entry.Checkpoint.class);
+
+  private final Cursor cursor;
+  private final Runner[] runners;
+  private final Subscribers subscribers;
+  private final Int2ObjectHashMap<Replica> byStrategy = new Int2ObjectHashMap<>();
+  private final Report report = new Report();
+  private long timeNs;
+  private long deliveries;
+
   /**
    * Starts after the lowest of the replicas' positions. The replicas leave any earlier replayer,
    * which must not be used again.
    */
-  public Replayer(List<Replica> replicas, Listener listener) {}
+  public Replayer(List<Replica> replicas, Listener listener) {
+    cursor = new Cursor(replicas.stream().mapToLong(Replica::position).min().orElse(0), listener);
+    runners = replicas.stream().map(Replica::runner).toArray(Runner[]::new);
+    subscribers = new Subscribers(replicas);
+    for (Replica replica : replicas) {
+      if (byStrategy.put(replica.strategy(), replica) != null) {
+        throw new IllegalArgumentException("strategy " + replica.strategy() + " is listed twice");
+      }
+      replica.runner().join(cursor);
+    }
+  }
 
   /** Applies the record that starts at {@code record}, and ignores kinds that do not concern it. */
   public void apply(DirectBuffer buffer, int record) {
-    throw new UnsupportedOperationException();
+    cursor.meter = Meter.current();
+    int tag = Records.tag(buffer, record);
+    if (tag == Ticks.TAG) {
+      applyTicks(buffer, record);
+      return;
+    }
+    long position = Records.position(buffer, record);
+    if (position <= cursor.position) {
+      return;
+    }
+    cursor.position = position;
+    if (tag == Report.TAG) {
+      applyReport(buffer, record);
+    } else if (tag == CLOCK) {
+      // The time is its first component. Decoding the whole entry would make garbage.
+      applyClock(buffer.getLong(Records.body(record) + 1));
+    } else if (tag == CHECKPOINT) {
+      cursor.listener.onCheckpoint(position);
+    } else if (tag == SESSION || tag == FEED_GAP || tag == GRANT) {
+      applyRare(Records.entry(buffer, record));
+    }
   }
 
   /** Notes that nothing more up to {@code position} concerns these replicas. */
   public void advanceTo(long position) {
-    throw new UnsupportedOperationException();
+    cursor.position = Math.max(cursor.position, position);
   }
 
   public long position() {
-    throw new UnsupportedOperationException();
+    return cursor.position;
   }
 
   /** Returns the time of the last {@link Entry.Clock} applied, or 0. */
   public long timeNs() {
-    throw new UnsupportedOperationException();
+    return timeNs;
   }
 
   /** Returns how many ticks this replayer has handed to strategies. */
   public long deliveries() {
-    throw new UnsupportedOperationException();
+    return deliveries;
+  }
+
+  private void applyTicks(DirectBuffer buffer, int record) {
+    int run = Records.body(record);
+    int count = Ticks.count(Records.bodyLength(buffer, record));
+    long firstPosition = Records.position(buffer, record);
+    long baseTimeNs = Ticks.baseTimeNs(buffer, run);
+    cursor.cause = Order.Cause.TICK;
+    for (int i = 0; i < count; i++) {
+      long second = buffer.getLong(Ticks.at(run, i) + Long.BYTES);
+      long position = firstPosition + Ticks.index(second);
+      if (position > cursor.position) {
+        cursor.position = position;
+        cursor.causeTimeNs = baseTimeNs + Ticks.timeOffsetNs(second);
+        cursor.firstTickWord = buffer.getLong(Ticks.at(run, i));
+        cursor.secondTickWord = second;
+        deliveries += subscribers.deliver(cursor);
+      }
+    }
+  }
+
+  private void applyReport(DirectBuffer buffer, int record) {
+    report.read(buffer, Records.body(record), Records.bodyLength(buffer, record));
+    Replica replica = awaiting(report.order.strategy);
+    if (replica != null) {
+      replica.bookkeeper().report(report);
+    }
+  }
+
+  private void applyClock(long clockNs) {
+    timeNs = clockNs;
+    cursor.causedBy(Order.Cause.TIMER, clockNs);
+    for (Runner runner : runners) {
+      if (runner.isNew()) {
+        runner.clock();
+      }
+    }
+  }
+
+  private void applyRare(Entry entry) {
+    if (entry instanceof Entry.Grant grant) {
+      Replica replica = awaiting(grant.strategy());
+      if (replica != null) {
+        replica.bookkeeper().grant();
+      }
+    } else if (entry instanceof Entry.Session session) {
+      cursor.causedBy(Order.Cause.COMMAND, session.timeNs());
+      Arrays.stream(runners).filter(Runner::isNew).forEach(r -> r.session(session.open()));
+    } else if (entry instanceof Entry.FeedGap gap) {
+      Arrays.stream(runners).filter(Runner::isNew).forEach(r -> r.feedGap(gap.to() - gap.from()));
+    }
+  }
+
+  /** Returns a strategy's replica, if it is here and has yet to see the cursor's entry. */
+  private @Nullable Replica awaiting(int strategy) {
+    Replica replica = byStrategy.get(strategy);
+    return replica != null && replica.runner().isNew() ? replica : null;
   }
 }

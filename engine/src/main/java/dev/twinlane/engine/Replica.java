@@ -1,18 +1,31 @@
 package dev.twinlane.engine;
 
 import dev.twinlane.api.Strategy;
+import dev.twinlane.io.MalformedException;
 import dev.twinlane.state.Memory;
 import dev.twinlane.state.Stateful;
 import dev.twinlane.wire.Deployment;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 
 /** One strategy's replicated state. */
 public final class Replica implements Stateful {
-  private Replica() {}
+  private final Deployment deployment;
+  private final Ledger ledger;
+  private final Runner runner;
+  private final Bookkeeper bookkeeper;
+
+  private Replica(Deployment deployment, long position, Strategy code, Memory memory) {
+    this.deployment = deployment;
+    ledger = new Ledger(deployment, memory);
+    runner = new Runner(this, deployment, ledger, code, position);
+    bookkeeper = new Bookkeeper(this, runner, ledger);
+  }
 
   /** Returns the size of the {@link Memory} that a deployment needs. */
   public static long memoryBytes(Deployment deployment) {
-    throw new UnsupportedOperationException();
+    return Ledger.bytes(deployment) + (deployment.stateBytes() & -Long.BYTES);
   }
 
   /**
@@ -20,55 +33,82 @@ public final class Replica implements Stateful {
    * that throws gives a replica with a {@link #fault}.
    */
   public static Replica start(Deployment deployment, long position, Strategy code) {
-    throw new UnsupportedOperationException();
+    Replica replica = blank(deployment, position, code);
+    replica.runner.declare(deployment);
+    Optional<Throwable> bug = replica.runner.start(deployment);
+    if (bug.isPresent()) {
+      replica.ledger.memory.free();
+      replica = blank(deployment, position, code);
+      replica.runner.fault("onStart", bug.get());
+    }
+    return replica;
   }
 
-  /** Continues from a snapshot. */
+  private static Replica blank(Deployment deployment, long position, Strategy code) {
+    Replica replica = new Replica(deployment, position, code, new Memory(memoryBytes(deployment)));
+    replica.ledger.standing.set(Standing.Field.LAYOUT_VERSION, Standing.LAYOUT);
+    return replica;
+  }
+
+  /** Continues from a snapshot. Throws {@link MalformedException} if it has another layout. */
   public static Replica resume(Deployment deployment, long position, Strategy code, Memory memory) {
-    throw new UnsupportedOperationException();
+    MalformedException.check(
+        memory.bytes() >= memoryBytes(deployment), "a snapshot is too small for its deployment");
+    Replica replica = new Replica(deployment, position, code, memory);
+    MalformedException.check(
+        replica.ledger.standing.get(Standing.Field.LAYOUT_VERSION) == Standing.LAYOUT,
+        "a snapshot has an unknown layout version");
+    replica.runner.declare(deployment);
+    return replica;
   }
 
   public Deployment deployment() {
-    throw new UnsupportedOperationException();
+    return deployment;
   }
 
   @Override
   public int strategy() {
-    throw new UnsupportedOperationException();
+    return deployment.strategy();
   }
 
   /** Returns the position up to which it has seen all that concerns it. */
   @Override
   public long position() {
-    throw new UnsupportedOperationException();
+    return runner.position();
   }
 
   @Override
   public Memory memory() {
-    throw new UnsupportedOperationException();
+    runner.flush();
+    return ledger.memory;
   }
 
   public long hash() {
-    throw new UnsupportedOperationException();
+    return memory().hash();
   }
 
   public Outbox outbox() {
-    throw new UnsupportedOperationException();
+    return ledger.intents;
   }
 
   /** Returns the position of the last grant replayed, or 0. */
   public long epoch() {
-    throw new UnsupportedOperationException();
+    return ledger.standing.get(Standing.Field.EPOCH);
   }
 
   /** Returns the highest epoch whose {@code FENCED} report was replayed, or 0. */
   public long fencedEpoch() {
-    throw new UnsupportedOperationException();
+    return ledger.standing.get(Standing.Field.FENCED_EPOCH);
   }
 
   /** Returns why the strategy's code gets no more events, or empty. Its outbox still counts. */
   public String fault() {
-    throw new UnsupportedOperationException();
+    return ledger.standing.fault();
+  }
+
+  /** Returns what the strategy threw, for a log, if that happened since it started or resumed. */
+  public Optional<Throwable> faultCause() {
+    return runner.faultCause();
   }
 
   /**
@@ -76,11 +116,31 @@ public final class Replica implements Stateful {
    * empty. Such a replica must emit nothing. Fills are booked all the same.
    */
   public String contradiction() {
-    throw new UnsupportedOperationException();
+    return ledger.standing.contradiction();
   }
 
   /** Returns its position in each symbol that it subscribes to. */
   public Map<Integer, Long> positions() {
-    throw new UnsupportedOperationException();
+    Map<Integer, Long> positions = new TreeMap<>();
+    for (int symbol = 0; symbol < ledger.subscription.symbolCount(); symbol++) {
+      positions.put(ledger.subscription.symbolId(symbol), ledger.positions.held(symbol));
+    }
+    return positions;
+  }
+
+  public int openOrderCount() {
+    return ledger.orders.size();
+  }
+
+  Subscription subscription() {
+    return ledger.subscription;
+  }
+
+  Runner runner() {
+    return runner;
+  }
+
+  Bookkeeper bookkeeper() {
+    return bookkeeper;
   }
 }

@@ -1,0 +1,53 @@
+package dev.twinlane.api;
+
+/** All that a strategy can see and do during a callback. */
+public interface Context extends Configuration {
+  int TIMERS = 16;
+
+  /**
+   * Returns log time: nanoseconds since 1970 on the exchange's clock, as of the latest event. It
+   * never goes back, and is 0 in {@link Strategy#onStart}.
+   */
+  long timeNs();
+
+  boolean isMarketOpen();
+
+  /** Returns the shares held: bought minus sold. */
+  long position(int symbol);
+
+  /** Returns the most that could still fill on one side, counting replaces under way. */
+  long workingQuantity(int symbol, Side side);
+
+  int openOrderCount();
+
+  /** Returns an open order, where 0 is the oldest. The next call reuses the object. */
+  OpenOrder openOrder(int index);
+
+  /** Returns an order's index for {@link #openOrder}, or -1 if it is not open. */
+  int openOrderIndex(long orderId);
+
+  /** Starts a limit order. The next call reuses the ticket. */
+  Ticket order(Side side, int symbol, long quantity, long price);
+
+  default Receipt buy(int symbol, long quantity, long price) {
+    return order(Side.BUY, symbol, quantity, price).send();
+  }
+
+  default Receipt sell(int symbol, long quantity, long price) {
+    return order(Side.SELL, symbol, quantity, price).send();
+  }
+
+  /** Asks to cancel an order. A cancel is sent however late it is. */
+  Receipt cancel(long orderId);
+
+  /** Asks that {@code quantity} rest at {@code price} from now on, whatever has filled so far. */
+  Receipt replace(long orderId, long quantity, long price);
+
+  /**
+   * Sets or moves a timer, numbered from 0 up to {@link #TIMERS}. It fires once, at the first clock
+   * entry at or after {@code atNs}. Clock entries come about every 5 ms.
+   */
+  void setTimer(int timer, long atNs);
+
+  void cancelTimer(int timer);
+}

@@ -1,0 +1,18 @@
+package dev.twinlane.api;
+
+/** Prices are whole numbers of 1/10,000 of the currency unit. Quantities are whole shares. */
+public final class Prices {
+  public static final long UNIT = 10_000;
+  public static final long CENT = UNIT / 100;
+
+  private Prices() {}
+
+  /** Returns the nearest fixed-point price: 12.34 gives 123,400. */
+  public static long of(double price) {
+    return Math.round(price * UNIT);
+  }
+
+  public static double toDouble(long price) {
+    return (double) price / UNIT;
+  }
+}

@@ -1,0 +1,23 @@
+package dev.twinlane.api;
+
+/** A new limit order being filled in. Nothing happens until {@link #send}. */
+public interface Ticket {
+  int MAX_LEGS = 8;
+
+  /**
+   * Has the order sent however late it is, as a hedge should be. Other orders are cancelled unsent
+   * once they are older than the deployment allows. It covers every leg.
+   */
+  Ticket mustSend();
+
+  /** Attaches a number of your own, which comes back with the events of every leg. */
+  Ticket tag(long tag);
+
+  /**
+   * Adds a leg that shares the first one's fate: all are saved or all denied, and all are sent or
+   * all cancelled unsent. The exchange still accepts, rejects and fills each leg by itself.
+   */
+  Ticket linkedWith(Side side, int symbol, long quantity, long price);
+
+  Receipt send();
+}

@@ -1,0 +1,63 @@
+package dev.twinlane.engine;
+
+import dev.twinlane.api.Tick;
+import dev.twinlane.api.TickKind;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Ticks;
+
+/**
+ * Where a replayer stands, and the entry that it is applying. All its replicas share one, so a tick
+ * is decoded once however many strategies get it.
+ */
+final class Cursor implements Tick {
+  final Replayer.Listener listener;
+  final Order scratch = new Order();
+
+  long position;
+  Order.Cause cause = Order.Cause.COMMAND;
+  long causeTimeNs;
+
+  /** The meter of the thread that is applying the entry. */
+  Meter meter = Meter.current();
+
+  long firstTickWord;
+  long secondTickWord;
+
+  /** The tick's symbol, as the strategy now being called numbers it. */
+  int symbol;
+
+  Cursor(long position, Replayer.Listener listener) {
+    this.position = position;
+    this.listener = listener;
+  }
+
+  void causedBy(Order.Cause kind, long timeNs) {
+    cause = kind;
+    causeTimeNs = timeNs;
+  }
+
+  @Override
+  public int symbol() {
+    return symbol;
+  }
+
+  @Override
+  public TickKind kind() {
+    return Ticks.kind(firstTickWord);
+  }
+
+  @Override
+  public long price() {
+    return Ticks.price(firstTickWord);
+  }
+
+  @Override
+  public long size() {
+    return Ticks.size(secondTickWord);
+  }
+
+  @Override
+  public long timeNs() {
+    return causeTimeNs;
+  }
+}

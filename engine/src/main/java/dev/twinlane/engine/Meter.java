@@ -1,0 +1,61 @@
+package dev.twinlane.engine;
+
+/**
+ * Counts the steps and depth of the strategy code that runs on one thread. It is public only so
+ * that rewritten bytecode can call it.
+ */
+public final class Meter {
+  static final long EVENT_STEPS = 50_000_000;
+  static final int MAX_DEPTH = 200;
+
+  private static final long TOO_DEEP = Long.MIN_VALUE / 2;
+  private static final ThreadLocal<Meter> CURRENT = ThreadLocal.withInitial(Meter::new);
+
+  /** Once negative, it stays so until {@link #reset}. */
+  private long stepsLeft = EVENT_STEPS;
+
+  private int depth;
+
+  private Meter() {}
+
+  public static Meter current() {
+    return CURRENT.get();
+  }
+
+  /** Charges one turn of a loop. */
+  public void step() {
+    stepsLeft--;
+    check();
+  }
+
+  /** Charges a step for each element of a new array. */
+  public void allocate(int length) {
+    stepsLeft -= Math.max(length, 0);
+    check();
+  }
+
+  /** Charges a call that may be recursive, and returns the depth to go back to. */
+  public int enter() {
+    if (depth >= MAX_DEPTH && stepsLeft >= 0) {
+      stepsLeft = TOO_DEEP;
+    }
+    step();
+    return depth++;
+  }
+
+  public void unwindTo(int outerDepth) {
+    depth = outerDepth;
+  }
+
+  void reset(long steps) {
+    stepsLeft = steps;
+    depth = 0;
+  }
+
+  void check() {
+    if (stepsLeft < 0) {
+      throw new BudgetExceeded(
+          stepsLeft <= TOO_DEEP ? "more than " + MAX_DEPTH + " nested calls" : "too many steps");
+    }
+  }
+}

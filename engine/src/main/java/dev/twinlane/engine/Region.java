@@ -1,0 +1,47 @@
+package dev.twinlane.engine;
+
+import dev.twinlane.api.LongArray;
+import dev.twinlane.state.Memory;
+import java.util.Objects;
+
+/** A run of words in a replica's memory. */
+final class Region implements LongArray {
+  /** The most writes in one event, which bounds what a rollback must remember. */
+  static final int EVENT_WRITES = 65_536;
+
+  private final Memory memory;
+  private final long offset;
+  private final long length;
+
+  Region(Memory memory, long offset, long length) {
+    this.memory = memory;
+    this.offset = offset;
+    this.length = length;
+  }
+
+  static void checkWrites(Memory memory) {
+    if (memory.uncommittedWrites() > EVENT_WRITES) {
+      throw new BudgetExceeded("more than " + EVENT_WRITES + " writes");
+    }
+  }
+
+  @Override
+  public long length() {
+    return length;
+  }
+
+  @Override
+  public long get(long index) {
+    return memory.getLong(at(index));
+  }
+
+  @Override
+  public void set(long index, long value) {
+    checkWrites(memory);
+    memory.putLong(at(index), value);
+  }
+
+  private long at(long index) {
+    return offset + Objects.checkIndex(index, length) * Long.BYTES;
+  }
+}

@@ -1,0 +1,251 @@
+package dev.twinlane.engine;
+
+import dev.twinlane.api.Context;
+import dev.twinlane.api.Setup;
+import dev.twinlane.api.Strategy;
+import dev.twinlane.state.Memory;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Order;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls one strategy's code, each callback in a transaction of its own. It holds all that a tick's
+ * delivery reads, so that a delivery touches few cache lines.
+ */
+final class Runner {
+  /** Extra steps that {@code onStart} gets for each word of state that it may have to fill. */
+  private static final int START_STEPS_PER_WORD = 16;
+
+  private final Replica replica;
+  private final Strategy code;
+  private final Ledger ledger;
+  private final Memory memory;
+  private final OrderDesk desk;
+  private final Context context;
+
+  private Cursor cursor;
+
+  /** The replica's position when it joined the cursor. It has seen everything up to here. */
+  private long joinedAt;
+
+  /** Written to memory only by {@link #flush}, which saves a hashed write for each delivery. */
+  private long timeNs;
+
+  private boolean faulted;
+  private boolean starting;
+  private boolean hasTicket;
+  private int newIntents;
+  private @Nullable Throwable faultCause;
+
+  Runner(Replica replica, Deployment deployment, Ledger ledger, Strategy code, long position) {
+    this.replica = replica;
+    this.code = code;
+    this.ledger = ledger;
+    memory = ledger.memory;
+    desk = new OrderDesk(this, ledger, deployment.limits());
+    context = new StrategyContext(this, ledger, desk);
+    cursor = new Cursor(position, new Replayer.Listener() {});
+    joinedAt = position;
+    timeNs = ledger.standing.get(Standing.Field.TIME_NS);
+    faulted = !ledger.standing.fault().isEmpty();
+  }
+
+  /** Has the strategy bind its handles to the memory. */
+  void declare(Deployment deployment) {
+    StateAllocator allocator = new StateAllocator(deployment, ledger);
+    run(new Callback<>("declare", this::declareOnly), allocator);
+    allocator.seal();
+  }
+
+  private void declareOnly(Strategy strategy, Context unused, Setup setup) {
+    strategy.declare(setup);
+    if (memory.uncommittedWrites() > 0) {
+      throw new IllegalStateException("declare() must not write state; do that in onStart()");
+    }
+  }
+
+  /**
+   * Runs {@code onStart} with no transaction, as it may write gigabytes. If it throws, the caller
+   * discards the memory.
+   */
+  Optional<Throwable> start(Deployment deployment) {
+    if (faulted) {
+      return Optional.empty();
+    }
+    starting = true;
+    cursor.meter.reset(
+        Meter.EVENT_STEPS + deployment.stateBytes() / Long.BYTES * START_STEPS_PER_WORD);
+    try {
+      code.onStart(context);
+      cursor.meter.check();
+      return Optional.empty();
+    } catch (Throwable bug) {
+      return Optional.of(bug);
+    } finally {
+      starting = false;
+      desk.discardTicket();
+    }
+  }
+
+  void join(Cursor next) {
+    joinedAt = position();
+    cursor = next;
+  }
+
+  long position() {
+    return Math.max(joinedAt, cursor.position);
+  }
+
+  /** Returns whether the cursor's entry is new to this replica. */
+  boolean isNew() {
+    return cursor.position > joinedAt;
+  }
+
+  /** Delivers the cursor's tick, and returns whether the strategy got it. */
+  boolean tick() {
+    Cursor tick = cursor;
+    if (tick.position <= joinedAt || faulted) {
+      return false;
+    }
+    advanceTime(tick.causeTimeNs);
+    begin();
+    try {
+      code.onTick(context, tick);
+      checkBudgets();
+    } catch (Throwable bug) {
+      abort("onTick", bug);
+      return true;
+    }
+    commit();
+    return true;
+  }
+
+  /** Fires the timers that are due. One that is set again waits for the next clock entry. */
+  void clock() {
+    long clockNs = cursor.causeTimeNs;
+    advanceTime(clockNs);
+    Timers timers = ledger.timers;
+    for (long due = timers.due(clockNs); due != 0; due &= timers.due(clockNs)) {
+      int timer = timers.earliest(due);
+      due &= ~Timers.bit(timer);
+      timers.cancel(timer);
+      run(Callback.TIMER, timer);
+    }
+  }
+
+  void session(boolean open) {
+    advanceTime(cursor.causeTimeNs);
+    // The open is logged again for each strategy that is deployed during the day.
+    if (open != isMarketOpen()) {
+      ledger.standing.set(Standing.Field.MARKET_OPEN, open ? 1 : 0);
+      run(open ? Callback.OPEN : Callback.CLOSE, 0L);
+    }
+  }
+
+  void feedGap(long missedItems) {
+    cursor.causedBy(Order.Cause.COMMAND, timeNs);
+    run(Callback.FEED_GAP, missedItems);
+  }
+
+  <T> void run(Callback<T> callback, T argument) {
+    if (faulted) {
+      return;
+    }
+    begin();
+    try {
+      callback.call().on(code, context, argument);
+      checkBudgets();
+    } catch (Throwable bug) {
+      abort(callback.name(), bug);
+      return;
+    }
+    commit();
+  }
+
+  private void begin() {
+    cursor.meter.reset(Meter.EVENT_STEPS);
+    memory.begin();
+  }
+
+  /** The strategy may have caught what a budget threw. */
+  private void checkBudgets() {
+    cursor.meter.check();
+    Region.checkWrites(memory);
+  }
+
+  private void commit() {
+    memory.commit();
+    if (hasTicket) {
+      hasTicket = false;
+      desk.discardTicket();
+    }
+    while (newIntents > 0) {
+      ledger.intents.read(ledger.intents.size() - newIntents--, cursor.scratch);
+      cursor.listener.onIntent(replica, cursor.scratch);
+    }
+  }
+
+  private void abort(String callback, Throwable bug) {
+    memory.rollBack();
+    newIntents = 0;
+    fault(callback, bug);
+  }
+
+  void fault(String callback, Throwable bug) {
+    faulted = true;
+    faultCause = bug;
+    ledger.standing.setFault(callback + " at position " + cursor.position + " " + describe(bug));
+    cursor.listener.onStanding(replica);
+  }
+
+  /**
+   * The text is hashed, so it must be the same in both replicas. The messages of exceptions that
+   * the JVM throws depend on its version and on what it has compiled, and are left out.
+   */
+  private static String describe(Throwable bug) {
+    Class<?> type = bug.getClass();
+    if (type == BudgetExceeded.class) {
+      return "took " + bug.getMessage();
+    }
+    boolean deliberate =
+        type == IllegalArgumentException.class || type == IllegalStateException.class;
+    return "threw " + type.getName() + (deliberate ? ": " + bug.getMessage() : "");
+  }
+
+  void advanceTime(long eventNs) {
+    timeNs = Math.max(timeNs, eventNs);
+  }
+
+  void flush() {
+    ledger.standing.raise(Standing.Field.TIME_NS, timeNs);
+  }
+
+  void countIntent() {
+    newIntents++;
+  }
+
+  void noteTicket() {
+    hasTicket = true;
+  }
+
+  Cursor cursor() {
+    return cursor;
+  }
+
+  long timeNs() {
+    return timeNs;
+  }
+
+  boolean isMarketOpen() {
+    return ledger.standing.get(Standing.Field.MARKET_OPEN) != 0;
+  }
+
+  boolean isStarting() {
+    return starting;
+  }
+
+  Optional<Throwable> faultCause() {
+    return Optional.ofNullable(faultCause);
+  }
+}

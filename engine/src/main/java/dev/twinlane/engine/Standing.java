@@ -1,0 +1,88 @@
+package dev.twinlane.engine;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A replica's single values: its time, session, epochs, last IDs, fault and contradiction. */
+final class Standing {
+  /** The fields. Changing a replica's layout in any way needs a new {@link #LAYOUT}. */
+  enum Field {
+    LAYOUT_VERSION,
+    TIME_NS,
+    MARKET_OPEN,
+    EPOCH,
+    FENCED_EPOCH,
+    LAST_SAVED_ID,
+    LAST_TAKEN_ID
+  }
+
+  static final int LAYOUT = 1;
+
+  private static final int TEXT_WORDS = 32;
+  private static final int FAULT = Field.values().length;
+  private static final int CONTRADICTION = FAULT + TEXT_WORDS;
+  static final int WORDS = CONTRADICTION + TEXT_WORDS;
+
+  private final Region words;
+  private String fault;
+  private String contradiction;
+
+  Standing(Region words) {
+    this.words = words;
+    fault = readText(FAULT);
+    contradiction = readText(CONTRADICTION);
+  }
+
+  long get(Field field) {
+    return words.get(field.ordinal());
+  }
+
+  void set(Field field, long value) {
+    words.set(field.ordinal(), value);
+  }
+
+  /** Raises a field to {@code value}, and returns whether it was lower. */
+  boolean raise(Field field, long value) {
+    boolean lower = get(field) < value;
+    if (lower) {
+      set(field, value);
+    }
+    return lower;
+  }
+
+  String fault() {
+    return fault;
+  }
+
+  void setFault(String text) {
+    fault = writeText(FAULT, text);
+  }
+
+  String contradiction() {
+    return contradiction;
+  }
+
+  void setContradiction(String text) {
+    contradiction = writeText(CONTRADICTION, text);
+  }
+
+  /** Stores as much of the text as fits, as one line, and returns that. */
+  private String writeText(int first, String text) {
+    byte[] line = text.replaceAll("\\p{Cntrl}", " ").getBytes(StandardCharsets.UTF_8);
+    ByteBuffer bytes = ByteBuffer.wrap(Arrays.copyOf(line, TEXT_WORDS * Long.BYTES));
+    for (int i = 0; i < TEXT_WORDS; i++) {
+      words.set(first + i, bytes.getLong());
+    }
+    return readText(first);
+  }
+
+  private String readText(int first) {
+    byte[] bytes = new byte[TEXT_WORDS * Long.BYTES];
+    ByteBuffer view = ByteBuffer.wrap(bytes);
+    for (int i = 0; i < TEXT_WORDS; i++) {
+      view.putLong(words.get(first + i));
+    }
+    return new String(bytes, StandardCharsets.UTF_8).trim();
+  }
+}

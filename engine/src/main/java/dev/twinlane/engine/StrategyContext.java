@@ -1,0 +1,84 @@
+package dev.twinlane.engine;
+
+import dev.twinlane.api.Context;
+import dev.twinlane.api.OpenOrder;
+import dev.twinlane.api.Receipt;
+import dev.twinlane.api.Side;
+import dev.twinlane.api.Ticket;
+
+/** A strategy's view of its replica. */
+final class StrategyContext extends Configured implements Context {
+  private final Runner runner;
+  private final Ledger ledger;
+  private final OrderDesk desk;
+  private final OpenOrders.Row view;
+
+  StrategyContext(Runner runner, Ledger ledger, OrderDesk desk) {
+    super(ledger.subscription);
+    this.runner = runner;
+    this.ledger = ledger;
+    this.desk = desk;
+    this.view = ledger.orders.view();
+  }
+
+  @Override
+  public long timeNs() {
+    return runner.timeNs();
+  }
+
+  @Override
+  public boolean isMarketOpen() {
+    return runner.isMarketOpen();
+  }
+
+  @Override
+  public long position(int symbol) {
+    return ledger.positions.held(symbol);
+  }
+
+  @Override
+  public long workingQuantity(int symbol, Side side) {
+    return ledger.positions.working(symbol, side);
+  }
+
+  @Override
+  public int openOrderCount() {
+    return ledger.orders.size();
+  }
+
+  @Override
+  public OpenOrder openOrder(int index) {
+    return view.at(index);
+  }
+
+  @Override
+  public int openOrderIndex(long orderId) {
+    return ledger.orders.find(orderId);
+  }
+
+  @Override
+  public Ticket order(Side side, int symbol, long quantity, long price) {
+    runner.noteTicket();
+    return desk.open(side, symbol, quantity, price);
+  }
+
+  @Override
+  public Receipt cancel(long orderId) {
+    return desk.cancel(orderId);
+  }
+
+  @Override
+  public Receipt replace(long orderId, long quantity, long price) {
+    return desk.replace(orderId, quantity, price);
+  }
+
+  @Override
+  public void setTimer(int timer, long atNs) {
+    ledger.timers.set(timer, atNs);
+  }
+
+  @Override
+  public void cancelTimer(int timer) {
+    ledger.timers.cancel(timer);
+  }
+}

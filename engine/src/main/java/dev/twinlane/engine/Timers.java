@@ -1,0 +1,54 @@
+package dev.twinlane.engine;
+
+import dev.twinlane.api.Context;
+import java.util.Objects;
+
+/** A strategy's timers: a deadline for each, and a word with a bit for each that is set. */
+final class Timers {
+  static final int WORDS = 1 + Context.TIMERS;
+
+  private static final int ARMED = 0;
+  private static final int DEADLINES = 1;
+
+  private final Region words;
+
+  Timers(Region words) {
+    this.words = words;
+  }
+
+  void set(int timer, long atNs) {
+    words.set(ARMED, words.get(ARMED) | bit(timer));
+    words.set(DEADLINES + timer, atNs);
+  }
+
+  void cancel(int timer) {
+    words.set(ARMED, words.get(ARMED) & ~bit(timer));
+  }
+
+  /** Returns a bit for each timer that is set for {@code nowNs} or earlier. */
+  long due(long nowNs) {
+    long due = 0;
+    for (long rest = words.get(ARMED); rest != 0; rest &= rest - 1) {
+      if (words.get(DEADLINES + Long.numberOfTrailingZeros(rest)) <= nowNs) {
+        due |= Long.lowestOneBit(rest);
+      }
+    }
+    return due;
+  }
+
+  /** Returns the timer with the earliest deadline among some; the lowest number breaks a tie. */
+  int earliest(long timers) {
+    int earliest = Long.numberOfTrailingZeros(timers);
+    for (long rest = timers; rest != 0; rest &= rest - 1) {
+      int timer = Long.numberOfTrailingZeros(rest);
+      if (words.get(DEADLINES + timer) < words.get(DEADLINES + earliest)) {
+        earliest = timer;
+      }
+    }
+    return earliest;
+  }
+
+  static long bit(int timer) {
+    return 1L << Objects.checkIndex(timer, Context.TIMERS);
+  }
+}
