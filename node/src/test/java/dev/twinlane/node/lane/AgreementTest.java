@@ -1,0 +1,74 @@
+package dev.twinlane.node.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.io.Site;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AgreementTest {
+  private static Agreement publish(Agreement before, Site site, long checkpoint, long hash) {
+    return before.with(checkpoint + 1_000, new Agreement.Published(site, checkpoint, hash), false);
+  }
+
+  @Test
+  void equalHashesMoveTheAgreedCheckpoint() {
+    Agreement one = publish(Agreement.NONE, Site.NORTH, 10, 7);
+    Agreement both = publish(one, Site.SOUTH, 10, 7);
+
+    assertThat(one.agreed()).isZero();
+    assertThat(both).isEqualTo(new Agreement(10, 0, "", List.of()));
+  }
+
+  @Test
+  void aReplicaNeverAgreesWithItself() {
+    Agreement twice = publish(publish(Agreement.NONE, Site.NORTH, 10, 7), Site.NORTH, 10, 7);
+
+    assertThat(twice.agreed()).isZero();
+    assertThat(twice.waiting()).hasSize(1);
+  }
+
+  @Test
+  void h6DivergenceIsSeenHoweverFarAReplicaLags() {
+    Agreement agreement = Agreement.NONE;
+    for (int checkpoint = 1; checkpoint <= 500; checkpoint++) {
+      agreement = publish(agreement, Site.NORTH, checkpoint, checkpoint);
+    }
+    assertThat(agreement.waiting()).hasSizeLessThan(10);
+
+    agreement = publish(agreement, Site.SOUTH, 1, 1);
+    agreement = publish(agreement, Site.SOUTH, 2, -1);
+
+    assertThat(agreement.agreed()).isEqualTo(1);
+    assertThat(agreement.suspended()).contains("differed at position 2");
+    assertThat(agreement.rebuild()).isEqualTo(1_002);
+  }
+
+  @Test
+  void aSuspensionEndsOnlyWithAgreementPastTheOrderToRebuild() {
+    Agreement suspended = Agreement.NONE.rebuilding(100, "differed");
+
+    Agreement early = publish(publish(suspended, Site.NORTH, 90, 1), Site.SOUTH, 90, 1);
+    Agreement late = publish(publish(early, Site.NORTH, 110, 2), Site.SOUTH, 110, 2);
+
+    assertThat(early.suspended()).isNotEmpty();
+    assertThat(late.suspended()).isEmpty();
+  }
+
+  @Test
+  void replicasThatDifferWhenRebuiltAreNotRebuiltForEver() {
+    Agreement suspended = Agreement.NONE.rebuilding(100, "differed");
+
+    Agreement again = publish(publish(suspended, Site.NORTH, 110, 1), Site.SOUTH, 110, 2);
+
+    assertThat(again.rebuild()).isEqualTo(100);
+    assertThat(again.suspended()).contains("not deterministic");
+  }
+
+  @Test
+  void theSurvivorOfASiteThatIsGoneAgreesAlone() {
+    var published = new Agreement.Published(Site.SOUTH, 10, 7);
+
+    assertThat(Agreement.NONE.with(11, published, true).agreed()).isEqualTo(10);
+  }
+}
