@@ -1,21 +1,221 @@
 package dev.twinlane.exchange;
 
+import dev.twinlane.exchange.journal.Event;
+import dev.twinlane.exchange.journal.Journal;
+import dev.twinlane.exchange.journal.JournalReader;
 import dev.twinlane.exchange.market.Market;
 import dev.twinlane.io.Agent;
+import dev.twinlane.io.Background;
+import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Network;
+import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.VenueMessage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
 
-/** The simulated exchange. */
+/**
+ * The simulated exchange: it publishes a market, takes fenced orders, and reports what became of
+ * them. Orders pass through {@link OrderLinks}, the {@link Gate} and the {@link Matcher} into the
+ * {@link Journal}, from which {@link Reports} publishes once they are durable.
+ */
 public final class Exchange implements Agent {
+  /** About a second of reports at the highest planned load, in 8 MiB. */
+  private static final int ENTRIES_IN_MEMORY = 1 << 16;
+
+  private final Environment environment;
+  private final ExchangeConfig config;
+  private final Market market;
+  private final ExchangeClock clock;
+  private final History history;
+  private final Ledger ledger;
+  private final Journal journal;
+  private final Recorder recorder;
+  private final StreamMessage.Source source;
+  private final Matcher matcher;
+  private final Gate gate;
+  private final Feed feed;
+  private final Reports reports;
+  private final ControlLinks control;
+  private final Event event = new Event();
+
+  /** An earlier life may have shown any time up to this. */
+  private final long silentUntilNs;
+
+  private boolean listening;
+  private boolean opening;
+  private long heartbeatAtNs;
+
   /** Starts an exchange, reading the market's file if it has one. */
   public Exchange(Environment environment, ExchangeConfig config) {
     this(environment, config, config.loadMarket(), Observer.NONE);
   }
 
+  /** Starts an exchange from its journal, or with a new one. {@code market} is the config's. */
   public Exchange(
-      Environment environment, ExchangeConfig config, Market market, Observer observer) {}
+      Environment environment, ExchangeConfig config, Market market, Observer observer) {
+    this(environment, config, market, observer, ENTRIES_IN_MEMORY);
+  }
+
+  Exchange(
+      Environment environment,
+      ExchangeConfig config,
+      Market market,
+      Observer observer,
+      int entriesInMemory) {
+    this.environment = environment;
+    this.config = config;
+    this.market = market;
+    clock = new ExchangeClock(environment);
+    history = new History(clock, observer);
+    ledger = new Ledger(market.symbolCount());
+    try {
+      journal = new Journal(environment, entriesInMemory);
+      journal.newReader().scan(journal.end(), (entry, recovered) -> replay(recovered));
+      clock.start(history.lastTimeNs);
+      silentUntilNs = clock.reservedUntilNs();
+      recorder = new Recorder(journal, clock, history.reports);
+      beginLife();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open the exchange's journal", e);
+    }
+    source = new StreamMessage.Source(history.sourceId, 0);
+    Background reading = environment.background("journal-reader");
+    matcher = new Matcher(config, market.symbolCount(), ledger, recorder);
+    gate = new Gate(journal, reading, ledger, recorder, matcher);
+    feed = new Feed(config, market, matcher, source);
+    reports =
+        new Reports(journal, reading, config.reportDelayNs(), history.reports, this::heartbeat);
+    control = new ControlLinks(new Desk(), journal, environment.background("export"));
+    listenWhenDue();
+  }
+
+  private void replay(Event recovered) {
+    history.add(recovered);
+    if (recovered.kind == Event.Kind.REPORT) {
+      ledger.apply(recovered.report);
+    }
+  }
+
+  private void beginLife() throws IOException {
+    if (journal.end() == 0) {
+      History.start(event.values, environment.random().nextLong());
+      recorder.record(Event.Kind.START, event);
+    }
+    reserveTime();
+    journal.syncNow();
+    takeInDurable();
+  }
 
   @Override
   public long poll(long nowNs) {
-    return Long.MAX_VALUE;
+    takeInDurable();
+    if (clock.nowNs() >= clock.renewAtNs()) {
+      reserveTime();
+    }
+    long dueNs = listenWhenDue() ? publish() : ifReserved(silentUntilNs);
+    journal.flush();
+    return clock.deadlineNs(Math.min(dueNs, clock.renewAtNs()));
+  }
+
+  private void reserveTime() {
+    clock.reserve(event.values);
+    recorder.record(Event.Kind.CLOCK, event);
+  }
+
+  private void takeInDurable() {
+    while (history.entries < journal.durable()) {
+      history.add(journal.read(history.entries, event));
+    }
+  }
+
+  private boolean listenWhenDue() {
+    if (!listening && clock.shownNs() >= silentUntilNs) {
+      listening = true;
+      advanceFeed(true);
+      Network network = environment.network();
+      network.listen(VenueMessage.SERVICE, OrderLinks::isWorker, new OrderLinks(gate, clock));
+      network.listen(StreamMessage.FEED, Subscribers::isLogNode, feed.subscribers());
+      network.listen(StreamMessage.REPORTS, Subscribers::isLogNode, reports.subscribers());
+      network.listen(ExchangeControl.SERVICE, Names.OPERATOR::equals, control);
+    }
+    return listening;
+  }
+
+  /** Serves the streams and the operator, and returns when there is more to do. */
+  private long publish() {
+    long timeNs = clock.nowNs();
+    boolean heard = feed.subscribers().size() + reports.subscribers().size() > 0;
+    boolean beat = timeNs >= heartbeatAtNs;
+    advanceFeed(beat);
+    long dueNs = Math.min(ifReserved(feed.nextBatchNs()), reports.release(timeNs));
+    long waitNs = Math.min(feed.serve(), reports.serve());
+    if (beat) {
+      heartbeatAtNs = timeNs + config.heartbeatNs();
+      feed.subscribers().sendHeartbeats();
+      reports.subscribers().sendHeartbeats();
+    }
+    control.poll();
+    dueNs = heard ? Math.min(dueNs, heartbeatAtNs) : dueNs;
+    return waitNs == Long.MAX_VALUE ? dueNs : Math.min(dueNs, timeNs + waitNs);
+  }
+
+  private void advanceFeed(boolean evenIfNothingIsDue) {
+    if (feed.openTimeNs() == 0 && history.openTimeNs != 0) {
+      feed.open(history.openTimeNs);
+    }
+    long shownNs = clock.shownNs();
+    // An open that is not yet durable holds time back, or its first items would lie in the past.
+    boolean held = opening && feed.openTimeNs() == 0;
+    if (!held && (evenIfNothingIsDue || shownNs >= feed.nextBatchNs())) {
+      feed.advanceTo(shownNs);
+    }
+  }
+
+  /** A time past the reservation cannot be shown, however long one waits: a sync must end first. */
+  private long ifReserved(long timeNs) {
+    return timeNs <= clock.reservedUntilNs() ? timeNs : Long.MAX_VALUE;
+  }
+
+  private StreamMessage.Heartbeat heartbeat(long next) {
+    return new StreamMessage.Heartbeat(source, clock.shownNs(), next);
+  }
+
+  private final class Desk implements ControlLinks.Desk {
+    @Override
+    public void open() {
+      if (!opening && history.openTimeNs == 0) {
+        opening = true;
+        recorder.record(Event.Kind.OPEN, event);
+      }
+    }
+
+    @Override
+    public ExchangeControl.Status status(boolean withPositions) {
+      boolean settled =
+          matcher.isClosed() && gate.isIdle() && reports.published() == recorder.nextSequence();
+      return new ExchangeControl.Status(
+          source,
+          clock.shownNs(),
+          feed.openTimeNs(),
+          matcher.isClosed(),
+          settled,
+          feed.ticksPublished(),
+          feed.published(),
+          reports.published(),
+          ledger.restingOrders(),
+          withPositions ? ledger.positions() : List.of());
+    }
+
+    @Override
+    public Background.Work<Long> csvWriter(long end) {
+      long zeroNs = history.openTimeNs == 0 ? history.startTimeNs : history.openTimeNs;
+      ExchangeCsv csv = new ExchangeCsv(config.strategyNames(), market.symbols(), zeroNs);
+      JournalReader reader = journal.newReader();
+      Disk archive = environment.archive();
+      return () -> csv.write(reader, end, archive);
+    }
   }
 }

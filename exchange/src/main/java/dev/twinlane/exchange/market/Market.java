@@ -1,5 +1,6 @@
 package dev.twinlane.exchange.market;
 
+import java.nio.file.Path;
 import java.util.List;
 
 /**
@@ -13,11 +14,16 @@ public interface Market {
 
   /** Builds a market that is good for {@code durationNs}. */
   static Market load(MarketConfig config, long seed, long durationNs) {
-    throw new UnsupportedOperationException();
+    String file = config.file();
+    return file == null
+        ? new GeneratedMarket(config, seed)
+        : MarketFile.read(Path.of(file), config.speed(), durationNs);
   }
 
   /** Returns the symbols' names by number. The busiest at the open come first. */
   List<String> symbols();
+
+  int symbolCount();
 
   /** Returns when a tick is scheduled, or {@link #NEVER_NS}. */
   long timeNs(long tick);

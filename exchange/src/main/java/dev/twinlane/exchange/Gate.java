@@ -1,0 +1,109 @@
+package dev.twinlane.exchange;
+
+import dev.twinlane.exchange.journal.Event;
+import dev.twinlane.exchange.journal.Journal;
+import dev.twinlane.exchange.journal.JournalReader;
+import dev.twinlane.io.Background;
+import java.util.ArrayDeque;
+
+/**
+ * Checks each order's epoch, then its client order ID, and hands it to the {@link Matcher}. Fences
+ * and orders are handled strictly in the order of their arrival.
+ *
+ * <p>A correct emitter's IDs only grow, so the highest one is all that memory holds. An ID at or
+ * below it is looked up in the journal; while that reads the disk, later arrivals wait behind it.
+ */
+final class Gate {
+  private static final int MAX_WAITING = 1 << 20;
+
+  private final Journal journal;
+  private final JournalReader reader;
+  private final Background background;
+  private final Ledger ledger;
+  private final Recorder recorder;
+  private final Matcher matcher;
+  private final Event recent = new Event();
+
+  /** The head, if any, is being looked up. */
+  private final ArrayDeque<Event> waiting = new ArrayDeque<>();
+
+  Gate(Journal journal, Background background, Ledger ledger, Recorder recorder, Matcher matcher) {
+    this.journal = journal;
+    this.reader = journal.newReader();
+    this.background = background;
+    this.ledger = ledger;
+    this.recorder = recorder;
+    this.matcher = matcher;
+  }
+
+  /**
+   * Handles a fence or an order. Returns true if it keeps the event, which may then not be reused.
+   */
+  boolean admit(Event request) {
+    if (waiting.isEmpty() && tryHandle(request)) {
+      return false;
+    }
+    if (waiting.size() == MAX_WAITING) {
+      throw new IllegalStateException(MAX_WAITING + " orders wait for a read of the journal");
+    }
+    waiting.add(request);
+    return true;
+  }
+
+  boolean isIdle() {
+    return waiting.isEmpty();
+  }
+
+  /** Handles a request, or starts to look it up on disk and returns false. */
+  private boolean tryHandle(Event request) {
+    Account account = ledger.account(request.report.order.strategy);
+    if (request.isFence()) {
+      matcher.onFence(request);
+    } else if (!account.isFencedAt(request.report.epoch)) {
+      recorder.record(Event.Kind.STALE_ORDER, request);
+    } else if (request.report.order.id > account.highestId) {
+      matcher.onIntent(request);
+    } else if (isUsedInMemory(request)) {
+      recorder.record(Event.Kind.DUPLICATE_ORDER, request);
+    } else {
+      lookUp(request);
+      return false;
+    }
+    return true;
+  }
+
+  private boolean isUsedInMemory(Event request) {
+    for (long entry = journal.end() - 1; entry >= journal.oldestInMemory(); entry--) {
+      if (usedSameId(journal.read(entry, recent), request)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void lookUp(Event request) {
+    long end = journal.oldestInMemory();
+    background.submit(
+        () -> reader.anyMatch(end, earlier -> usedSameId(earlier, request)), this::onLookedUp);
+  }
+
+  private void onLookedUp(boolean used) {
+    Event request = waiting.remove();
+    if (used) {
+      recorder.record(Event.Kind.DUPLICATE_ORDER, request);
+    } else {
+      matcher.onIntent(request);
+    }
+    while (!waiting.isEmpty() && tryHandle(waiting.element())) {
+      waiting.remove();
+    }
+  }
+
+  private static boolean usedSameId(Event earlier, Event request) {
+    return earlier.usesOrderId()
+        && earlier.report.order.id == request.report.order.id
+        && earlier.report.order.strategy == request.report.order.strategy
+        && earlier.lane == request.lane
+        && earlier.clusterId == request.clusterId;
+  }
+}

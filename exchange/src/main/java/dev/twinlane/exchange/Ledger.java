@@ -1,0 +1,138 @@
+package dev.twinlane.exchange;
+
+import dev.twinlane.api.Side;
+import dev.twinlane.exchange.ExchangeControl.Position;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Epochs, resting orders and positions. Only {@link #apply} changes them, both when a report is
+ * made and when the journal is replayed, so a restart cannot reach a different state.
+ */
+final class Ledger {
+  private final Int2ObjectHashMap<Account> accounts = new Int2ObjectHashMap<>();
+
+  /** For each symbol and side, the head of a list in order of price, then time. */
+  private final @Nullable RestingOrder[] best;
+
+  private final ArrayDeque<RestingOrder> unused = new ArrayDeque<>();
+  private long restingOrders;
+
+  Ledger(int symbols) {
+    best = new RestingOrder[2 * symbols];
+  }
+
+  /** Returns the index of one side of one symbol in a table of twice as many slots as symbols. */
+  static int slot(int symbol, Side side) {
+    return 2 * symbol + side.ordinal();
+  }
+
+  Account account(int strategy) {
+    return accounts.computeIfAbsent(strategy, number -> new Account());
+  }
+
+  @Nullable RestingOrder best(int symbol, Side side) {
+    return best[slot(symbol, side)];
+  }
+
+  long restingOrders() {
+    return restingOrders;
+  }
+
+  List<Position> positions() {
+    List<Position> all = new ArrayList<>();
+    accounts.forEachInt(
+        (strategy, account) ->
+            account.positions.forEachLong(
+                (symbol, quantity) -> all.add(new Position(strategy, (int) symbol, quantity))));
+    all.sort(Comparator.comparingInt(Position::strategy).thenComparingInt(Position::symbol));
+    return all;
+  }
+
+  void apply(Report report) {
+    Order order = report.order;
+    Account account = account(order.strategy);
+    switch (report.type) {
+      case FENCED -> account.epoch = report.epoch;
+      case REJECTED -> account.highestId = Math.max(account.highestId, order.id);
+      case ACCEPTED -> {
+        account.highestId = Math.max(account.highestId, order.id);
+        onAccepted(account, report);
+      }
+      case FILL -> {
+        long held = account.positions.getOrDefault(order.symbol, 0);
+        account.positions.put(order.symbol, held + order.side.sign() * report.fillQuantity);
+        setLeaves(account, root(account, report), report);
+      }
+      case CANCELLED -> setLeaves(account, root(account, report), report);
+      case CANCELLED_UNSENT -> throw new IllegalArgumentException("not an exchange's report");
+    }
+  }
+
+  private void onAccepted(Account account, Report report) {
+    RestingOrder resting;
+    if (report.order.kind == Order.Kind.NEW) {
+      resting = unused.isEmpty() ? new RestingOrder() : unused.pop();
+      resting.root.copyFrom(report.order);
+      account.resting.put(report.order.rootId, resting);
+      restingOrders++;
+    } else {
+      resting = root(account, report);
+      unlink(resting);
+    }
+    if (report.order.kind != Order.Kind.CANCEL) {
+      resting.price = report.order.price;
+    }
+    link(resting);
+    setLeaves(account, resting, report);
+  }
+
+  private void setLeaves(Account account, RestingOrder resting, Report report) {
+    resting.leavesQuantity = report.leavesQuantity;
+    resting.changedNs = report.timeNs;
+    if (resting.leavesQuantity == 0) {
+      unlink(resting);
+      account.resting.remove(resting.root.rootId);
+      restingOrders--;
+      unused.push(resting);
+    }
+  }
+
+  private static RestingOrder root(Account account, Report report) {
+    return Objects.requireNonNull(account.resting.get(report.order.rootId), "no such root order");
+  }
+
+  private void link(RestingOrder resting) {
+    int slot = slot(resting.root.symbol, resting.root.side);
+    RestingOrder better = null;
+    RestingOrder worse = best[slot];
+    while (worse != null && worse.accepts(resting.price)) {
+      better = worse;
+      worse = worse.worse;
+    }
+    join(slot, better, resting);
+    join(slot, resting, worse);
+  }
+
+  private void unlink(RestingOrder resting) {
+    join(slot(resting.root.symbol, resting.root.side), resting.better, resting.worse);
+  }
+
+  private void join(int slot, @Nullable RestingOrder better, @Nullable RestingOrder worse) {
+    if (better == null) {
+      best[slot] = worse;
+    } else {
+      better.worse = worse;
+    }
+    if (worse != null) {
+      worse.better = better;
+    }
+  }
+}

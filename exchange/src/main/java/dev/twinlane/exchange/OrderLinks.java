@@ -1,0 +1,96 @@
+package dev.twinlane.exchange;
+
+import dev.twinlane.exchange.journal.Event;
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Submission;
+import dev.twinlane.wire.VenueMessage;
+import java.util.IdentityHashMap;
+import org.agrona.DirectBuffer;
+
+/** Decodes what emitters send. A link is closed for a malformed frame, and for nothing else. */
+final class OrderLinks implements LinkHandler {
+  private static final Order NO_ORDER = new Order();
+
+  private final Gate gate;
+  private final ExchangeClock clock;
+  private final IdentityHashMap<Link, Sender> senders = new IdentityHashMap<>();
+  private final Submission submission = new Submission();
+  private Event request = new Event();
+
+  OrderLinks(Gate gate, ExchangeClock clock) {
+    this.gate = gate;
+    this.clock = clock;
+  }
+
+  static boolean isWorker(String node) {
+    return Names.siteOf(node).isPresent() && Names.workerOf(node) > 0;
+  }
+
+  @Override
+  public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+    if (Codec.tag(buffer, offset) == Submission.TAG) {
+      submission.read(buffer, offset, length);
+      MalformedException.check(submission.order.id >= 0, "an order's ID is negative");
+      request.report.order.copyFrom(submission.order);
+      admit(link, Report.Type.ACCEPTED, submission.epoch);
+      return;
+    }
+    VenueMessage message = VenueMessage.CODEC.decode(buffer, offset, length);
+    if (message instanceof VenueMessage.Ping ping) {
+      VenueMessage.CODEC.send(link, new VenueMessage.Echo(ping.sentNs(), clock.shownNs()));
+    } else if (message instanceof VenueMessage.Fence fence) {
+      request.report.order.copyFrom(NO_ORDER);
+      request.report.order.strategy = fence.strategy();
+      admit(link, Report.Type.FENCED, fence.epoch());
+    } else if (message instanceof VenueMessage.Login login) {
+      onLogin(link, login);
+    } else {
+      throw new MalformedException("only the exchange sends an echo");
+    }
+  }
+
+  @Override
+  public void onClose(Link link) {
+    senders.remove(link);
+  }
+
+  private void onLogin(Link link, VenueMessage.Login login) {
+    MalformedException.check(!senders.containsKey(link), "a second login on one link");
+    checkRange(login.clusterId(), OrderIds.CLUSTER_IDS, "a login's cluster is out of range");
+    checkRange(login.lane(), OrderIds.MAX_LANES, "a login's lane is out of range");
+    senders.put(link, new Sender(login, Names.siteOf(link.peer()).orElseThrow()));
+  }
+
+  /** Puts the request in the form of the report that it hopes for, and passes it on. */
+  private void admit(Link link, Report.Type hope, long epoch) {
+    Sender sender = senders.get(link);
+    if (sender == null) {
+      throw new MalformedException("a fence or an order came before the login");
+    }
+    MalformedException.check(epoch >= 0, "an epoch is negative");
+    checkRange(request.report.order.strategy, OrderIds.MAX_STRATEGIES, "no such strategy number");
+    request.kind = Event.Kind.REPORT;
+    request.clusterId = sender.login.clusterId();
+    request.lane = sender.login.lane();
+    request.site = sender.site;
+    request.report.type = hope;
+    request.report.epoch = epoch;
+    if (gate.admit(request)) {
+      request = new Event();
+    }
+  }
+
+  private static void checkRange(int value, int bound, String cause) {
+    MalformedException.check(value >= 0 && value < bound, cause);
+  }
+
+  private record Sender(VenueMessage.Login login, Site site) {}
+}

@@ -1,0 +1,29 @@
+package dev.twinlane.exchange;
+
+import dev.twinlane.exchange.journal.Event;
+import dev.twinlane.exchange.journal.Journal;
+
+/** Stamps events with their time and report number, and appends them to the journal. */
+final class Recorder {
+  private final Journal journal;
+  private final ExchangeClock clock;
+  private long nextSequence;
+
+  Recorder(Journal journal, ExchangeClock clock, long nextSequence) {
+    this.journal = journal;
+    this.clock = clock;
+    this.nextSequence = nextSequence;
+  }
+
+  /** Returns how many reports have been made, published or not. */
+  long nextSequence() {
+    return nextSequence;
+  }
+
+  void record(Event.Kind kind, Event event) {
+    event.kind = kind;
+    event.report.timeNs = clock.nowNs();
+    event.report.sequence = kind == Event.Kind.REPORT ? nextSequence++ : nextSequence;
+    journal.append(event);
+  }
+}

@@ -1,0 +1,162 @@
+package dev.twinlane.exchange;
+
+import dev.twinlane.exchange.journal.Chunk;
+import dev.twinlane.exchange.journal.Event;
+import dev.twinlane.exchange.journal.Journal;
+import dev.twinlane.exchange.journal.JournalReader;
+import dev.twinlane.io.Background;
+import dev.twinlane.wire.StreamMessage;
+import java.util.ArrayDeque;
+import java.util.function.LongFunction;
+import org.agrona.DirectBuffer;
+
+/**
+ * Publishes the journal's reports in order, once each is durable and its delay has passed. Recent
+ * ones are sent from the journal's memory, and older ones are read back from its files.
+ */
+final class Reports {
+  /** The entries that one subscriber is served from in one poll, or by one read of the disk. */
+  private static final int ENTRIES_PER_TURN = 512;
+
+  private final Journal journal;
+  private final long delayNs;
+  private final Subscribers subscribers;
+  private final Event event = new Event();
+  private final ReadBack readBack;
+
+  /** Every report in an entry below this is published. */
+  private long releasedEntries;
+
+  private long published;
+
+  /** Publishes at once the {@code recovered} reports that the journal already holds. */
+  Reports(
+      Journal journal,
+      Background background,
+      long delayNs,
+      long recovered,
+      LongFunction<StreamMessage.Heartbeat> heartbeat) {
+    this.journal = journal;
+    this.delayNs = delayNs;
+    subscribers = new Subscribers(() -> heartbeat.apply(published));
+    readBack = new ReadBack(background);
+    releasedEntries = journal.oldestInMemory();
+    published = recovered;
+  }
+
+  Subscribers subscribers() {
+    return subscribers;
+  }
+
+  long published() {
+    return published;
+  }
+
+  /** Publishes what is due, and returns when the next durable report will be. */
+  long release(long timeNs) {
+    long dueNs = Long.MAX_VALUE;
+    for (; releasedEntries < journal.durable(); releasedEntries++) {
+      if (journal.read(releasedEntries, event).kind == Event.Kind.REPORT) {
+        if (!event.isFence() && event.report.timeNs + delayNs > timeNs) {
+          dueNs = event.report.timeNs + delayNs;
+          break;
+        }
+        published++;
+      }
+    }
+    journal.unpinBelow(releasedEntries);
+    return dueNs;
+  }
+
+  /** Sends what is wanted, and returns how soon there is more to do, or {@code Long.MAX_VALUE}. */
+  long serve() {
+    long waitNs = Long.MAX_VALUE;
+    for (int i = 0; i < subscribers.size(); i++) {
+      Subscriber subscriber = subscribers.get(i);
+      if (!subscriber.wants(published)) {
+        continue;
+      }
+      if (subscriber.isBackedUp()) {
+        waitNs = Math.min(waitNs, Subscriber.BACKLOG_RETRY_NS);
+      } else if (!sendFromMemory(subscriber)) {
+        readBack.request(subscriber);
+      } else if (subscriber.wants(published)) {
+        waitNs = 0;
+      }
+    }
+    return waitNs;
+  }
+
+  private boolean sendFromMemory(Subscriber subscriber) {
+    long oldest = journal.oldestInMemory();
+    if (oldest == releasedEntries || sequenceAt(oldest) > subscriber.next) {
+      return false;
+    }
+    // At least one entry stands for each report, so the one wanted is no later than this. Each step
+    // back keeps to the same rule, and the first nearly always lands on it.
+    long entry = releasedEntries - (published - subscriber.next);
+    for (long over; (over = sequenceAt(entry) - subscriber.next) > 0; ) {
+      entry -= over;
+    }
+    long end = Math.min(releasedEntries, entry + ENTRIES_PER_TURN);
+    for (; entry < end; entry++) {
+      offer(subscriber, journal.memory(), journal.offset(entry));
+    }
+    return true;
+  }
+
+  private long sequenceAt(long entry) {
+    return journal.read(entry, event).report.sequence;
+  }
+
+  /** Sends an entry's report if it is the very one that the subscriber wants next. */
+  private void offer(Subscriber subscriber, DirectBuffer buffer, int offset) {
+    if (event.read(buffer, offset).kind == Event.Kind.REPORT
+        && event.report.sequence == subscriber.next
+        && subscriber.wants(published)) {
+      Event.sendReport(buffer, offset, subscriber.link);
+      subscriber.next++;
+    }
+  }
+
+  /** Reads old reports for one subscriber at a time, in turn. */
+  private final class ReadBack {
+    private final Background background;
+    private final JournalReader reader = journal.newReader();
+    private final ArrayDeque<Subscriber> queue = new ArrayDeque<>();
+
+    ReadBack(Background background) {
+      this.background = background;
+    }
+
+    void request(Subscriber subscriber) {
+      if (!queue.contains(subscriber)) {
+        queue.add(subscriber);
+        if (queue.size() == 1) {
+          start();
+        }
+      }
+    }
+
+    private void start() {
+      long sequence = queue.element().next;
+      long end = releasedEntries;
+      background.submit(
+          () -> {
+            long first = reader.findReport(sequence, end);
+            return reader.read(first, (int) Math.min(ENTRIES_PER_TURN, end - first));
+          },
+          this::finish);
+    }
+
+    private void finish(Chunk chunk) {
+      Subscriber subscriber = queue.remove();
+      for (long entry = chunk.first(); entry < chunk.end(); entry++) {
+        offer(subscriber, chunk.buffer(), chunk.offset(entry));
+      }
+      if (!queue.isEmpty()) {
+        start();
+      }
+    }
+  }
+}

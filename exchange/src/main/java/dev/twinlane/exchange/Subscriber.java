@@ -1,0 +1,29 @@
+package dev.twinlane.exchange;
+
+import dev.twinlane.io.Link;
+
+/** One link to a stream, and the range of items that it still wants. */
+final class Subscriber {
+  /** Items wait while a link has this much queued, so a stalled reader costs no more memory. */
+  private static final long BACKLOG_LIMIT_BYTES = 512 << 10;
+
+  /** Nothing announces that a link has drained, so a full one is looked at this often. */
+  static final long BACKLOG_RETRY_NS = 1_000_000;
+
+  final Link link;
+  long next;
+  long until;
+
+  Subscriber(Link link) {
+    this.link = link;
+  }
+
+  /** Returns whether it may be sent one of the first {@code published} items. */
+  boolean wants(long published) {
+    return next < Math.min(until, published);
+  }
+
+  boolean isBackedUp() {
+    return link.backlogBytes() >= BACKLOG_LIMIT_BYTES;
+  }
+}

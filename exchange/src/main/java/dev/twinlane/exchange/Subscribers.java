@@ -1,0 +1,78 @@
+package dev.twinlane.exchange;
+
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Names;
+import dev.twinlane.wire.StreamMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+
+/** The links to one stream: their subscriptions, credit and heartbeats. */
+final class Subscribers implements LinkHandler {
+  private final List<Subscriber> all = new ArrayList<>();
+  private final Supplier<StreamMessage.Heartbeat> heartbeat;
+
+  Subscribers(Supplier<StreamMessage.Heartbeat> heartbeat) {
+    this.heartbeat = heartbeat;
+  }
+
+  static boolean isLogNode(String node) {
+    return Names.siteOf(node).map(Names::logNode).filter(node::equals).isPresent();
+  }
+
+  int size() {
+    return all.size();
+  }
+
+  Subscriber get(int index) {
+    return all.get(index);
+  }
+
+  void sendHeartbeats() {
+    StreamMessage.Heartbeat message = heartbeat.get();
+    for (Subscriber subscriber : all) {
+      // A reader that is not draining its link must not make it grow.
+      if (subscriber.link.backlogBytes() < Link.MAX_BACKLOG_BYTES / 2) {
+        StreamMessage.CODEC.send(subscriber.link, message);
+      }
+    }
+  }
+
+  @Override
+  public void onOpen(Link link) {
+    all.add(new Subscriber(link));
+    StreamMessage.CODEC.send(link, heartbeat.get());
+  }
+
+  @Override
+  public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+    Subscriber subscriber = find(link);
+    StreamMessage message = StreamMessage.CODEC.decode(buffer, offset, length);
+    if (message instanceof StreamMessage.Subscribe subscribe) {
+      MalformedException.check(subscribe.from() >= 0, "a subscription starts below 0");
+      subscriber.next = subscribe.from();
+      subscriber.until = subscribe.until();
+    } else if (message instanceof StreamMessage.Credit credit) {
+      subscriber.until = Math.max(subscriber.until, credit.until());
+    } else {
+      throw new MalformedException("a subscriber may only subscribe and give credit");
+    }
+  }
+
+  @Override
+  public void onClose(Link link) {
+    all.removeIf(subscriber -> subscriber.link.equals(link));
+  }
+
+  private Subscriber find(Link link) {
+    for (int i = 0; i < all.size(); i++) {
+      if (all.get(i).link.equals(link)) {
+        return all.get(i);
+      }
+    }
+    throw new IllegalStateException("a frame came on a link that is not open");
+  }
+}

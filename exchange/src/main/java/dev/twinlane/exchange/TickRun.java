@@ -1,0 +1,58 @@
+package dev.twinlane.exchange;
+
+import dev.twinlane.exchange.market.Market;
+import dev.twinlane.wire.Ticks;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Encodes runs of ticks. It keeps the last, so that all who are live share one encoding. */
+final class TickRun {
+  private final Market market;
+  private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[0]);
+  private long firstSequence;
+  private int count;
+
+  TickRun(Market market) {
+    this.market = market;
+  }
+
+  /** Makes this a run that starts at feed item {@code from} and ends at or before {@code until}. */
+  void encode(long openTimeNs, long from, long until) {
+    if (count > 0 && from == firstSequence && from + count <= until) {
+      return;
+    }
+    int most = (int) Math.min(Ticks.MAX_COUNT, until - from);
+    if (buffer.capacity() < Ticks.at(0, most)) {
+      buffer.wrap(new byte[Ticks.at(0, Math.min(Ticks.MAX_COUNT, 2 * most))]);
+    }
+    long firstTick = from - Feed.FIRST_TICK_SEQUENCE;
+    long baseNs = market.timeNs(firstTick);
+    int i = 0;
+    for (; i < most; i++) {
+      long tick = firstTick + i;
+      long timeNs = market.timeNs(tick);
+      if (timeNs - baseNs > Ticks.MAX_SPAN_NS) {
+        break;
+      }
+      int at = Ticks.at(0, i);
+      buffer.putLong(at, market.firstWord(tick, timeNs));
+      buffer.putLong(
+          at + Long.BYTES, Ticks.secondWord(market.size(tick), (int) (timeNs - baseNs), i));
+    }
+    firstSequence = from;
+    count = i;
+    Ticks.putHeader(buffer, 0, openTimeNs + baseNs, from, count);
+  }
+
+  DirectBuffer buffer() {
+    return buffer;
+  }
+
+  int count() {
+    return count;
+  }
+
+  int length() {
+    return Ticks.at(0, count);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.twinlane.exchange.journal;
+
+import java.io.IOException;
+import java.util.function.Predicate;
+
+/** Reads durable entries from the files. Calls block, and one thread at a time uses an instance. */
+public final class JournalReader {
+  private static final int SCAN_ENTRIES = 4096;
+
+  /** Receives entries. The event is valid only during the call. */
+  public interface Visitor {
+    void visit(long entry, Event event) throws IOException;
+  }
+
+  private final Mirror mirror;
+  private final Seal seal = new Seal();
+  private final Chunk chunk = new Chunk();
+  private final Chunk spare = new Chunk();
+  private final Event event = new Event();
+
+  JournalReader(Mirror mirror) {
+    this.mirror = mirror;
+  }
+
+  /** Shows the entries below {@code end}, in order. */
+  public void scan(long end, Visitor visitor) throws IOException {
+    for (long first = 0; first < end; first += SCAN_ENTRIES) {
+      read(first, (int) Math.min(SCAN_ENTRIES, end - first));
+      for (long entry = first; entry < chunk.end(); entry++) {
+        visitor.visit(entry, event.read(chunk.buffer, chunk.offset(entry)));
+      }
+    }
+  }
+
+  /** Returns whether an entry below {@code end} passes a test, trying the newest first. */
+  public boolean anyMatch(long end, Predicate<Event> test) throws IOException {
+    for (long limit = end; limit > 0; limit = chunk.first) {
+      int count = (int) Math.min(SCAN_ENTRIES, limit);
+      read(limit - count, count);
+      for (long entry = chunk.first; entry < limit; entry++) {
+        if (test.test(event.read(chunk.buffer, chunk.offset(entry)))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns the entry that holds a report, which must stand below {@code end}. */
+  public long findReport(long sequence, long end) throws IOException {
+    // It is the last entry whose sequence number is not greater.
+    long low = 0;
+    long high = end;
+    while (high - low > 1) {
+      long middle = (low + high) >>> 1;
+      if (event.read(read(middle, 1).buffer, 0).report.sequence > sequence) {
+        high = middle;
+      } else {
+        low = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Returns checked entries, valid until the next call. */
+  public Chunk read(long first, int count) throws IOException {
+    chunk.reset(first, count);
+    chunk.readFrom(mirror.data());
+    boolean spareRead = false;
+    for (long entry = first; entry < chunk.end(); entry++) {
+      if (seal.isIntact(chunk.buffer, chunk.offset(entry))) {
+        continue;
+      }
+      if (!spareRead) {
+        spare.reset(first, count);
+        spare.readFrom(mirror.archive());
+        spareRead = true;
+      }
+      chunk.take(spare, entry);
+      if (!seal.isIntact(chunk.buffer, chunk.offset(entry))) {
+        throw new IOException(
+            "entry " + entry + " of " + Mirror.FILE + " is damaged in both copies");
+      }
+    }
+    return chunk;
+  }
+}

@@ -1,0 +1,111 @@
+package dev.twinlane.exchange.journal;
+
+import dev.twinlane.io.Environment;
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * Makes one whole journal out of its two copies, entry by entry, and writes it back to both.
+ *
+ * <p>Where both are intact the archive wins, since a data disk that was rolled back may hold
+ * entries that never became durable. Where neither is, the journal ends: at a torn tail, unless a
+ * later entry shows that this one had been synced. Then history is lost, and the journal starts
+ * empty.
+ */
+final class Recovery {
+  private static final int CHUNK_ENTRIES = 4096;
+
+  private final Mirror mirror;
+  private final Seal seal = new Seal();
+  private final Chunk whole = new Chunk();
+  private final Chunk spare = new Chunk();
+  private long entries;
+  private int lastChecksum;
+  private long mended;
+
+  Recovery(Mirror mirror) {
+    this.mirror = mirror;
+  }
+
+  void run(Environment environment) throws IOException {
+    long end = mirror.entriesInLonger();
+    while (entries < end) {
+      load(entries, end);
+      if (!merge()) {
+        break;
+      }
+    }
+    if (wasSynced(entries, end)) {
+      environment.alarm(
+          "both copies of the exchange's journal are damaged at entry "
+              + entries
+              + "; its history is lost and it starts afresh");
+      entries = 0;
+      lastChecksum = 0;
+    } else if (mended > 0) {
+      environment.note("mended " + mended + " journal entries from the other copy");
+    }
+    mirror.truncate(entries);
+    // After a crash without a reboot, what was read may have been in the page cache alone.
+    mirror.sync();
+  }
+
+  long entries() {
+    return entries;
+  }
+
+  int lastChecksum() {
+    return lastChecksum;
+  }
+
+  private void load(long first, long end) throws IOException {
+    int count = (int) Math.min(CHUNK_ENTRIES, end - first);
+    whole.reset(first, count);
+    whole.readFrom(mirror.archive());
+    spare.reset(first, count);
+    spare.readFrom(mirror.data());
+  }
+
+  /** Follows the chain through the loaded chunks, and returns whether it reached their end. */
+  private boolean merge() throws IOException {
+    long mendedBefore = mended;
+    long end = whole.end();
+    for (; entries < end; entries++) {
+      int at = whole.offset(entries);
+      if (seal.follows(whole.buffer, at, lastChecksum)) {
+        byte[] wanted = whole.buffer.byteArray();
+        int to = at + Event.BYTES;
+        mended += Arrays.equals(wanted, at, to, spare.buffer.byteArray(), at, to) ? 0 : 1;
+      } else if (seal.follows(spare.buffer, at, lastChecksum)) {
+        whole.take(spare, entries);
+        mended++;
+      } else {
+        break;
+      }
+      lastChecksum = Seal.checksum(whole.buffer, at);
+    }
+    if (mended > mendedBefore) {
+      whole.count = (int) (entries - whole.first);
+      mirror.write(whole);
+    }
+    return entries == end;
+  }
+
+  /** Returns whether some intact entry was written by a sync that began after {@code entry}'s. */
+  private boolean wasSynced(long entry, long end) throws IOException {
+    for (long later = entry + 1; later < end; later++) {
+      if (later == entry + 1 || later == whole.end()) {
+        load(later, end);
+      }
+      if (startOfSync(whole, later) > entry || startOfSync(spare, later) > entry) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long startOfSync(Chunk chunk, long entry) {
+    int at = chunk.offset(entry);
+    return seal.isIntact(chunk.buffer, at) ? entry - Seal.placeInSync(chunk.buffer, at) : 0;
+  }
+}

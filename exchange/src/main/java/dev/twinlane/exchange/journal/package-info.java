@@ -1,0 +1,2 @@
+/** The durable, mirrored record of all that the exchange did. */
+package dev.twinlane.exchange.journal;

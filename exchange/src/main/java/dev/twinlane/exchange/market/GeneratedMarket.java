@@ -1,0 +1,99 @@
+package dev.twinlane.exchange.market;
+
+import dev.twinlane.api.TickKind;
+import dev.twinlane.wire.Ticks;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A market that is a pure function of its configuration and seed. Ticks come in fives: a bid and an
+ * ask for one symbol, the same for a second, and a trade in a third. Quoting both sides together
+ * keeps a quiet symbol's last bid and ask from crossing.
+ */
+final class GeneratedMarket implements Market {
+  private static final int PATTERN_TICKS = 5;
+  private static final int TRADE_PLACE = 4;
+  private static final long CENT = 100;
+  private static final long LOT = 10;
+  private static final int MAX_LOTS = 50;
+
+  private final int symbolCount;
+  private final long reshuffleEveryNs;
+  private final Schedule schedule;
+  private final Zipf zipf;
+  private final PriceWalk walk;
+  private final long symbolKey;
+  private final long sizeKey;
+  private final long shuffleKey;
+
+  // The stretch between two reshuffles that was used last.
+  private long shuffleFromNs;
+  private long shuffleUntilNs;
+  private int busiest;
+
+  GeneratedMarket(MarketConfig config, long seed) {
+    symbolCount = config.symbols();
+    long everyNs = config.reshuffleEveryNs();
+    reshuffleEveryNs = everyNs == 0 ? NEVER_NS : Math.min(everyNs, NEVER_NS);
+    schedule = new Schedule(config.rates(), config.bursts());
+    zipf = new Zipf(symbolCount, config.zipf());
+    walk = new PriceWalk(Dice.roll(seed, 0));
+    symbolKey = Dice.roll(seed, 1);
+    sizeKey = Dice.roll(seed, 2);
+    shuffleKey = Dice.roll(seed, 3);
+  }
+
+  @Override
+  public List<String> symbols() {
+    return IntStream.range(0, symbolCount).mapToObj(symbol -> "S" + symbol).toList();
+  }
+
+  @Override
+  public int symbolCount() {
+    return symbolCount;
+  }
+
+  @Override
+  public long timeNs(long tick) {
+    return schedule.timeNs(tick);
+  }
+
+  @Override
+  public long ticksBefore(long timeNs) {
+    return schedule.ticksBefore(timeNs);
+  }
+
+  @Override
+  public long firstWord(long tick, long tickTimeNs) {
+    int place = (int) (tick % PATTERN_TICKS);
+    int isAsk = place & 1;
+    long roll = Dice.roll(symbolKey, tick - isAsk);
+    int symbol = symbolOf(zipf.rank(roll), tickTimeNs);
+    long bid = walk.price(symbol, tickTimeNs) / CENT * CENT;
+    long ask = bid + CENT * (1 + (symbol & 1));
+    if (place == TRADE_PLACE) {
+      return Ticks.firstWord(TickKind.TRADE, symbol, (roll & 1) == 0 ? bid : ask);
+    }
+    return isAsk == 0
+        ? Ticks.firstWord(TickKind.BID, symbol, bid)
+        : Ticks.firstWord(TickKind.ASK, symbol, ask);
+  }
+
+  @Override
+  public long size(long tick) {
+    return LOT * (1 + Dice.below(Dice.roll(sizeKey, tick), MAX_LOTS));
+  }
+
+  private int symbolOf(int rank, long timeNs) {
+    if (timeNs < shuffleFromNs || timeNs >= shuffleUntilNs) {
+      long shuffle = timeNs / reshuffleEveryNs;
+      shuffleFromNs = shuffle * reshuffleEveryNs;
+      shuffleUntilNs = shuffleFromNs + reshuffleEveryNs;
+      // A fixed stride of a third to two thirds of the list moves the busy symbols every time.
+      long stride = (symbolCount + 2) / 3 + Dice.below(shuffleKey, symbolCount / 3);
+      busiest = (int) (shuffle % symbolCount * stride % symbolCount);
+    }
+    int symbol = busiest + rank;
+    return symbol < symbolCount ? symbol : symbol - symbolCount;
+  }
+}
