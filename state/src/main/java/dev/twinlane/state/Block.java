@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Small blocks are Java arrays: the collector feels their weight, so a process that abandons
  * them by the thousand, as the simulator does, reclaims them in time.
  */
+@SuppressWarnings("ReachabilityFenceUsage") // no access can throw once it has begun
 final class Block {
   static final int LARGEST_ON_HEAP_BYTES = 640 << 10;
 

@@ -27,6 +27,7 @@ final class SnapshotPass extends Pass {
   private long savedBytes;
   private long offset;
   private long contentHash;
+  private boolean completed;
 
   SnapshotPass(Context context, Account account, Pace pace, Stateful source, boolean writes) {
     super(context, account, pace);
@@ -84,6 +85,7 @@ final class SnapshotPass extends Pass {
     if (held == null) {
       return false;
     }
+    completed = true;
     account.hold(held, memory.bytes());
     account.damaged = contentHash != header.hash();
     if (writes && !account.damaged) {
@@ -116,7 +118,8 @@ final class SnapshotPass extends Pass {
   @Override
   void close() {
     memory.thaw();
-    if (writes && held == null) {
+    if (writes && !completed) {
+      // The older slot may be intact, blank or sealed anew.
       account.hold(new Held(0, account.held.newer(), true), account.heldBytes);
     }
     context.submit(new Release(live, view));
