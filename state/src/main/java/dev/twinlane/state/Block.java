@@ -55,10 +55,10 @@ final class Block {
   void put(long offset, long value) {
     if (array == null) {
       UnsafeApi.putLong(start + offset, value);
+      Reference.reachabilityFence(this);
     } else {
       array[(int) (offset >>> 3)] = value;
     }
-    Reference.reachabilityFence(this);
   }
 
   /** Makes a word resident without changing it, even while another thread writes it. */

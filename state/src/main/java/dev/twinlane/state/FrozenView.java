@@ -68,8 +68,9 @@ final class FrozenView {
     long bitsAt = line / Long.SIZE * Long.BYTES;
     long bits = saved.get(bitsAt);
     if ((bits & (1L << line)) == 0) {
-      saved.put(bitsAt, bits | (1L << line));
+      // In this order, so that a stack overflow cannot leave a line marked but not saved.
       save(line * LINE_BYTES);
+      saved.put(bitsAt, bits | (1L << line));
     }
   }
 
@@ -80,8 +81,8 @@ final class FrozenView {
     for (int at = 0; at < LINE_BYTES; at += Long.BYTES) {
       saved.put(entry + Long.BYTES + at, live.get(lineOffset + at));
     }
-    endOfEntries += ENTRY_BYTES;
     newest.setRelease(chunk, entry);
+    endOfEntries += ENTRY_BYTES;
     VarHandle.storeStoreFence();
   }
 

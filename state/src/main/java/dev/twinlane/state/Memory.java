@@ -76,12 +76,14 @@ public final class Memory {
     replace(offset, former, value);
   }
 
+  /** The store is the last call, so a stack overflow cannot part the content from its hash. */
   private void replace(long offset, long former, long value) {
+    long change = WordHash.change(offset, former, value);
     if (view != null) {
       view.beforeWrite(offset);
     }
     block.put(offset, value);
-    hash += WordHash.change(offset, former, value);
+    hash += change;
   }
 
   private void check(long offset) {
