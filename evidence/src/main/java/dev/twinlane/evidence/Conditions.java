@@ -41,8 +41,8 @@ public record Conditions(
   /** How long a small write and its {@code fdatasync} took on the idle disk. */
   public record IdleSync(long p50Ns, long p99Ns) {}
 
-  /** How much later than due the shaper delivered, and how often it delivered early. */
-  public record ShaperError(long p50Ns, long p99Ns, long maxNs, long early) {}
+  /** How much later than due the shaper delivered. */
+  public record ShaperError(long p50Ns, long p99Ns, long maxNs) {}
 
   /** What one process used. */
   public record Usage(double cpuSeconds, long peakMemoryBytes) {}

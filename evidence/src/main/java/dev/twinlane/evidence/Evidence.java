@@ -1,6 +1,8 @@
 package dev.twinlane.evidence;
 
+import dev.twinlane.io.BadInputException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Writes the evidence of a run, and judges it. */
@@ -12,7 +14,8 @@ public final class Evidence {
    * {@linkplain #judge judges} it. The replay needs as much memory as one lane's strategies.
    */
   public static Judgement finish(Run run, Path directory) throws IOException {
-    throw new UnsupportedOperationException();
+    new Recorder(run, directory).write();
+    return judge(directory);
   }
 
   /**
@@ -22,6 +25,9 @@ public final class Evidence {
    * @throws BadInputException if there is no such directory
    */
   public static Judgement judge(Path directory) throws IOException {
-    throw new UnsupportedOperationException();
+    if (!Files.isDirectory(directory)) {
+      throw new BadInputException(directory + ": no such directory");
+    }
+    return new Checker(directory).judge();
   }
 }

@@ -4,6 +4,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -33,6 +34,19 @@ public final class Reach {
   /** Returns whether a node must have caught up by the end, whichever site won a tie-break. */
   boolean mustBeCurrent(String node) {
     return !cutOffAtEnd(node) && !splitAtEnd();
+  }
+
+  /**
+   * Names the sites that should have given a strategy's last state, but are not among those that
+   * did.
+   */
+  List<String> missing(Replayed.Deployed strategy, Predicate<Site> gave) {
+    List<String> missing =
+        Stream.of(Site.values())
+            .filter(site -> !gave.test(site) && mustBeCurrent(strategy.workerAt(site)))
+            .map(Site::label)
+            .toList();
+    return Stream.of(Site.values()).anyMatch(gave) ? missing : List.of("either site");
   }
 
   /** Returns the spans in which a node was down or without a majority, joined where they touch. */

@@ -28,6 +28,10 @@ public record Run(
     List<LastReplica> replicas,
     Map<Integer, Map<Integer, Long>> exchangePositions) {
 
+  String symbol(int symbol) {
+    return symbol >= 0 && symbol < symbols.size() ? symbols.get(symbol) : "#" + symbol;
+  }
+
   /**
    * The arguments of {@code History.read}. The commit position must have been read after the
    * replicas' last states.

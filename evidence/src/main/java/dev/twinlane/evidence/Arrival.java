@@ -1,0 +1,37 @@
+package dev.twinlane.evidence;
+
+import dev.twinlane.io.Site;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fence or an order that reached the exchange: one row of {@code exchange.csv}.
+ *
+ * @param fencedEpoch the strategy's highest accepted fence before this row, or 0
+ */
+record Arrival(
+    Row row,
+    long timeNs,
+    Replayed.Deployed strategy,
+    long epoch,
+    Site site,
+    String result,
+    long fencedEpoch) {
+
+  /**
+   * An arrival that is an order.
+   *
+   * @param key stands for its order ID
+   * @param id its place in log order
+   * @param intent the saved intent with its order ID, if there is one
+   * @param sentNs its arrival, less the time for which faults can have held it
+   */
+  record OfOrder(Arrival at, long key, long id, Replayed.@Nullable Intent intent, long sentNs) {
+    boolean taken() {
+      return Words.taken(at.result);
+    }
+  }
+
+  String place() {
+    return row.place();
+  }
+}

@@ -1,0 +1,102 @@
+package dev.twinlane.evidence;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.twinlane.io.BadInputException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/** Judges a directory of evidence, and writes its report. */
+final class Checker {
+  private final Path directory;
+  private final ObjectNode figures = JsonNodeFactory.instance.objectNode();
+  private String name = "";
+  private String unsettled = "there is no record of the run";
+
+  Checker(Path directory) {
+    this.directory = directory;
+  }
+
+  Judgement judge() throws IOException {
+    Judgement judgement;
+    try {
+      List<Verdict> verdicts = check();
+      judgement = new Judgement(verdicts, unsettled, Summary.of(figures));
+    } catch (BadInputException e) {
+      String reason = "It cannot be judged, because " + e.getMessage();
+      List<Verdict> verdicts =
+          Stream.of(Promise.values()).map(p -> p.verdict(false, reason)).toList();
+      judgement = new Judgement(verdicts, unsettled, List.of());
+    }
+    writeReport(judgement);
+    return judgement;
+  }
+
+  private List<Verdict> check() throws IOException {
+    Conditions run = Json.readRun(directory);
+    name = run.name();
+    unsettled = run.unsettled();
+    checkFaults(run.faults());
+    Reach reach = new Reach(run.faults());
+    Replayed log = new Replayed(directory);
+    ReplayHashes replayHashes = new ReplayHashes(directory, log);
+    SameStateCheck sameState = new SameStateCheck(directory, run, log, replayHashes);
+    OneSiteCheck oneSite = new OneSiteCheck(log, reach);
+    FreshnessCheck freshness = new FreshnessCheck(run.roundTrips());
+    List<Check> checks =
+        List.of(
+            new NothingLostCheck(log),
+            new AtMostOnceCheck(),
+            new LogOrderCheck(log),
+            sameState,
+            oneSite,
+            new CatchUpCheck(directory, run, log, replayHashes, sameState),
+            freshness,
+            new PositionsCheck(directory, log, reach));
+    Figures measured = new Figures(run, log);
+    List<Arrivals.Listener> listeners = new ArrayList<>(checks);
+    listeners.add(measured);
+    new Arrivals(log, new Holds(run.faults()), listeners).read(directory);
+
+    measured.writeTo(figures);
+    putMicros("time_to_stop_us", oneSite.timeToStopNs());
+    putMicros("worst_age_overshoot_us", freshness.worstOvershootNs());
+    putMicros("age_allowance_us", OptionalLong.of(freshness.allowanceNs()));
+    return checks.stream().map(Check::verdict).toList();
+  }
+
+  // A fault excuses lateness, so one that the two records do not agree on must not count.
+  private void checkFaults(List<Fault> faults) throws IOException {
+    List<FaultEvent> events = new ArrayList<>();
+    Row.read(directory, Table.FAULTS, row -> events.add(FaultEvent.read(row)));
+    if (!events.equals(FaultEvent.of(faults))) {
+      throw new BadInputException(
+          Table.FAULTS.file + " and " + Json.RUN + " list different faults");
+    }
+  }
+
+  private void putMicros(String field, OptionalLong nanos) {
+    figures.put(
+        field, nanos.isEmpty() ? null : Double.valueOf(Latencies.toMicros(nanos.getAsLong())));
+  }
+
+  private void writeReport(Judgement judgement) throws IOException {
+    ObjectNode report = JsonNodeFactory.instance.objectNode();
+    report.put("name", name);
+    report.put("passed", judgement.passed());
+    report.put("settled", unsettled.isEmpty());
+    report.put("unsettled", unsettled);
+    ObjectNode promises = report.putObject("promises");
+    ObjectNode reasons = report.putObject("reasons");
+    for (Verdict verdict : judgement.verdicts()) {
+      promises.put(verdict.promise(), verdict.held());
+      reasons.put(verdict.promise(), verdict.reason());
+    }
+    report.setAll(figures);
+    Json.write(directory.resolve(Json.REPORT), report);
+  }
+}

@@ -1,0 +1,57 @@
+package dev.twinlane.evidence;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.twinlane.io.BadInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Reads and writes {@code run.json}, and writes {@code report.json}. */
+final class Json {
+  static final String RUN = "run.json";
+  static final String REPORT = "report.json";
+
+  private static final int VERSION = 1;
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(SerializationFeature.INDENT_OUTPUT)
+          .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .defaultSetterInfo(JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
+          .build();
+
+  record RunFile(int version, Conditions run) {}
+
+  private Json() {}
+
+  static void writeRun(Path directory, Conditions conditions) throws IOException {
+    write(directory.resolve(RUN), new RunFile(VERSION, conditions));
+  }
+
+  static Conditions readRun(Path directory) throws IOException {
+    if (!Files.exists(directory.resolve(RUN))) {
+      throw new BadInputException(RUN + " is missing");
+    }
+    try {
+      RunFile file = MAPPER.readValue(directory.resolve(RUN).toFile(), RunFile.class);
+      if (file == null || file.version() != VERSION) {
+        throw new BadInputException(RUN + " is not of version " + VERSION);
+      }
+      return file.run();
+    } catch (JacksonException e) {
+      throw new BadInputException(RUN + ": " + e.getOriginalMessage().replace('\n', ' '));
+    }
+  }
+
+  static void write(Path file, Object value) throws IOException {
+    Files.writeString(file, MAPPER.writeValueAsString(value) + "\n");
+  }
+}

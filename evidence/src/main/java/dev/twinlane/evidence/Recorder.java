@@ -1,0 +1,122 @@
+package dev.twinlane.evidence;
+
+import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.Batch;
+import dev.twinlane.log.History;
+import dev.twinlane.wire.Deployment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/** Turns a finished run into evidence files. */
+final class Recorder {
+  /** Each group scans every tick, so more groups balance better but cost more. */
+  private static final int MAX_GROUPS = 32;
+
+  private final Run run;
+  private final Path directory;
+  private final Map<String, StrategyCode> codeByHash = new ConcurrentHashMap<>();
+
+  Recorder(Run run, Path directory) {
+    this.run = run;
+    this.directory = directory;
+  }
+
+  void write() throws IOException {
+    write(
+        lane -> History.read(lane.disks(), lane.commitPosition()),
+        this::load,
+        Math.min(MAX_GROUPS, 2 * Runtime.getRuntime().availableProcessors()));
+  }
+
+  void write(
+      Function<Run.LaneLog, Iterable<Batch>> logs, Function<Deployment, Strategy> code, int groups)
+      throws IOException {
+    Files.createDirectories(directory);
+    writeConditions(run.conditions(), directory);
+    try (ReplayTables tables = new ReplayTables(run, directory)) {
+      for (int lane = 0; lane < run.lanes().size(); lane++) {
+        Run.LaneLog log = run.lanes().get(lane);
+        new LaneReplay(lane, groups, code, run.replicas(), tables).run(() -> logs.apply(log));
+      }
+      writeHashes(tables);
+      writeReplicas(tables);
+      writePositions(tables);
+    }
+  }
+
+  private Strategy load(Deployment deployment) {
+    byte[] jar = run.jars().get(deployment.jarHash());
+    if (jar == null) {
+      throw new BadInputException(deployment.name() + " needs the jar " + deployment.jarHash());
+    }
+    return codeByHash
+        .computeIfAbsent(deployment.jarHash(), hash -> new StrategyCode(jar))
+        .create(deployment.className());
+  }
+
+  static void writeConditions(Conditions conditions, Path directory) throws IOException {
+    Json.writeRun(directory, conditions);
+    try (TableWriter table = new TableWriter(directory, Table.FAULTS)) {
+      for (FaultEvent event : FaultEvent.of(conditions.faults())) {
+        table.row(event.timeNs(), event.phase(), event.action(), event.target(), event.peer());
+      }
+    }
+  }
+
+  private void writeHashes(ReplayTables names) throws IOException {
+    try (TableWriter table = new TableWriter(directory, Table.HASHES)) {
+      for (Site site : Site.values()) {
+        HashLog.read(
+            run.hashLogs(),
+            site,
+            row -> table.row(names.name(row.strategy()), site.label(), row.position(), row.hash()));
+      }
+    }
+  }
+
+  private void writeReplicas(ReplayTables names) throws IOException {
+    try (TableWriter table = new TableWriter(directory, Table.REPLICAS)) {
+      for (Run.LastReplica last : run.replicas()) {
+        String name = names.name(last.strategy());
+        table.row(name, last.site().label(), last.position(), last.hash(), last.problem());
+      }
+    }
+  }
+
+  // Every source gets a row for every symbol that any source names, so that a flat position shows.
+  private void writePositions(ReplayTables names) throws IOException {
+    Set<Integer> strategies = new TreeSet<>(run.exchangePositions().keySet());
+    names.deployments().forEach(deployment -> strategies.add(deployment.strategy()));
+    try (TableWriter table = new TableWriter(directory, Table.POSITIONS)) {
+      for (int strategy : strategies) {
+        Map<String, Map<Integer, Long>> sources = new TreeMap<>();
+        sources.put(Names.EXCHANGE, run.exchangePositions().getOrDefault(strategy, Map.of()));
+        run.replicas().stream()
+            .filter(last -> last.strategy() == strategy)
+            .forEach(last -> sources.put(last.site().label(), last.positions()));
+        Set<Integer> symbols = new TreeSet<>();
+        sources.values().forEach(positions -> symbols.addAll(positions.keySet()));
+        for (int symbol : symbols) {
+          sources.forEach(
+              (source, positions) ->
+                  table.row(
+                      names.name(strategy),
+                      run.symbol(symbol),
+                      source,
+                      positions.getOrDefault(symbol, 0L)));
+        }
+      }
+    }
+  }
+}

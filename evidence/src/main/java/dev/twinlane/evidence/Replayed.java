@@ -1,0 +1,174 @@
+package dev.twinlane.evidence;
+
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the committed log holds, read back from the files of the fresh replay. */
+final class Replayed {
+  /** One row of {@code lanes.csv}. */
+  record Lane(long endPosition, long ticks, long deliveries, long logBytes) {}
+
+  /**
+   * One row of {@code strategies.csv}, with the strategy's grants.
+   *
+   * @param index its place among the strategies, from 0
+   * @param finalPosition the last tick or report that it had to see
+   */
+  record Deployed(
+      int index,
+      String name,
+      int lane,
+      int worker,
+      long stateBytes,
+      long finalPosition,
+      String fault,
+      String contradiction,
+      Map<Long, Site> grants) {
+    String workerAt(Site site) {
+      return Names.worker(site, worker);
+    }
+  }
+
+  /** One row of {@code intents.csv}, small enough to hold millions. */
+  record Intent(
+      int index,
+      int line,
+      Deployed strategy,
+      long terms,
+      boolean tickCaused,
+      long causeTimeNs,
+      long maxAgeNs,
+      String outcome) {
+    String place() {
+      return Table.INTENTS.file + " line " + line;
+    }
+  }
+
+  private static final List<String> ORDER_ID = List.of("order_id");
+  private static final List<String> TERMS =
+      List.of(
+          "strategy,order_id,position,ordinal,kind,symbol,side,quantity,price,cause,cause_time_ns"
+              .split(","));
+
+  final List<Lane> lanes = new ArrayList<>();
+  final List<Deployed> strategies = new ArrayList<>();
+  final List<Intent> intents = new ArrayList<>();
+  private final Map<String, Deployed> byName = new HashMap<>();
+  private final Long2ObjectHashMap<Intent> byKey = new Long2ObjectHashMap<>();
+
+  Replayed(Path directory) throws IOException {
+    Row.readSome(directory, Table.LANES, this::addLane);
+    Row.readSome(directory, Table.STRATEGIES, this::addStrategy);
+    Row.readSome(
+        directory,
+        Table.GRANTS,
+        row -> strategy(row).grants.put(row.number("epoch"), row.site("site")));
+    long[] lastIds = new long[strategies.size()];
+    Row.readSome(directory, Table.INTENTS, row -> addIntent(row, lastIds));
+  }
+
+  /** Returns what stands for a row's order ID. */
+  static long key(Row row) {
+    return row.digest(ORDER_ID);
+  }
+
+  /** Returns what stands for all that an intent and its order must have in common. */
+  static long terms(Row row) {
+    row.choice("kind", Words.KINDS);
+    row.number("quantity");
+    return row.digest(TERMS);
+  }
+
+  /** Returns a row's place in its strategy's log order. */
+  static long id(Row row) {
+    long position = row.number("position");
+    long ordinal = row.number("ordinal");
+    if (position < 1 || ordinal < 0 || ordinal >= OrderIds.MAX_ORDINALS) {
+      throw row.malformed("its position or ordinal is out of range");
+    }
+    return OrderIds.of(position, (int) ordinal);
+  }
+
+  Deployed strategy(Row row) {
+    Deployed strategy = byName.get(row.text("strategy"));
+    if (strategy == null) {
+      throw row.malformed("the log deploys no strategy \"" + row.text("strategy") + "\"");
+    }
+    return strategy;
+  }
+
+  @Nullable Intent intent(long key) {
+    return byKey.get(key);
+  }
+
+  long endPosition(Deployed strategy) {
+    return lanes.get(strategy.lane).endPosition;
+  }
+
+  private void addLane(Row row) {
+    if (!row.text("problem").isEmpty()) {
+      throw row.malformed("the log could not be replayed " + row.text("problem"));
+    }
+    if (row.number("lane") != lanes.size()) {
+      throw row.malformed("expected lane " + lanes.size());
+    }
+    lanes.add(
+        new Lane(
+            row.number("end_position"),
+            row.number("ticks"),
+            row.number("deliveries"),
+            row.number("log_bytes")));
+  }
+
+  private void addStrategy(Row row) {
+    long lane = row.number("lane");
+    long worker = row.number("worker");
+    if (lane < 0 || lane >= lanes.size() || worker < 1 || worker > Integer.MAX_VALUE) {
+      throw row.malformed("there is no such lane or worker");
+    }
+    Deployed strategy =
+        new Deployed(
+            strategies.size(),
+            row.text("strategy"),
+            (int) lane,
+            (int) worker,
+            row.number("state_bytes"),
+            row.number("final_position"),
+            row.text("fault"),
+            row.text("contradiction"),
+            new HashMap<>());
+    if (byName.put(strategy.name, strategy) != null) {
+      throw row.malformed("two strategies are named \"" + strategy.name + "\"");
+    }
+    strategies.add(strategy);
+  }
+
+  private void addIntent(Row row, long[] lastIds) {
+    Intent intent =
+        new Intent(
+            intents.size(),
+            (int) row.line(),
+            strategy(row),
+            terms(row),
+            row.choice("cause", Words.CAUSES).equals("tick"),
+            row.number("cause_time_ns"),
+            row.text("max_age_ns").isEmpty() ? Order.NEVER_EXPIRES : row.number("max_age_ns"),
+            row.choice("outcome", Words.OUTCOMES));
+    long id = id(row);
+    if (id <= lastIds[intent.strategy.index] || byKey.put(key(row), intent) != null) {
+      throw row.malformed("it repeats an intent, or is out of log order");
+    }
+    lastIds[intent.strategy.index] = id;
+    intents.add(intent);
+  }
+}

@@ -1,0 +1,36 @@
+package dev.twinlane.evidence;
+
+import java.util.List;
+
+/** The CSV files of the evidence, with their columns. */
+enum Table {
+  EXCHANGE(
+      "exchange.csv",
+      "time_ns,event,strategy,epoch,site,order_id,position,ordinal,kind,symbol,side,quantity,price,"
+          + "cause,cause_time_ns,result"),
+  INTENTS(
+      "intents.csv",
+      "strategy,order_id,position,ordinal,kind,symbol,side,quantity,price,cause,cause_time_ns,"
+          + "max_age_ns,outcome"),
+  HASHES("hashes.csv", "strategy,site,position,hash"),
+  POSITIONS("positions.csv", "strategy,symbol,source,position"),
+  FAULTS("faults.csv", "time_ns,phase,do,target,peer"),
+  LANES("lanes.csv", "lane,end_position,ticks,deliveries,log_bytes,problem"),
+  STRATEGIES(
+      "strategies.csv", "strategy,lane,worker,state_bytes,final_position,fault,contradiction"),
+  GRANTS("grants.csv", "strategy,epoch,site"),
+  REPLAY_HASHES("replay-hashes.csv", "strategy,position,hash"),
+  REPLICAS("replicas.csv", "strategy,site,position,hash,problem");
+
+  final String file;
+  final String header;
+
+  Table(String file, String header) {
+    this.file = file;
+    this.header = header;
+  }
+
+  List<String> columns() {
+    return List.of(header.split(","));
+  }
+}

@@ -1,0 +1,40 @@
+package dev.twinlane.evidence;
+
+import dev.twinlane.io.Cells;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVPrinter;
+
+/** Writes one CSV file, header first. */
+final class TableWriter implements Closeable {
+  private static final CSVFormat FORMAT =
+      CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
+
+  private final CSVPrinter printer;
+
+  TableWriter(Path directory, Table table) throws IOException {
+    printer = new CSVPrinter(Files.newBufferedWriter(directory.resolve(table.file)), FORMAT);
+    printer.printRecord(table.columns());
+  }
+
+  /** Writes a row. A string is guarded, so that a spreadsheet does not run it as a formula. */
+  void row(Object... cells) {
+    try {
+      for (Object cell : cells) {
+        printer.print(cell instanceof String text ? Cells.text(text) : cell);
+      }
+      printer.println();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    printer.close();
+  }
+}
