@@ -40,6 +40,20 @@ public record ClusterConfig(
    * @param routes the addresses that this node dials, by endpoint, in place of the usual ones
    */
   public record Node(Path data, Path archive, Path scratch, Map<String, Address> routes) {
+    public Node {
+      List<Path> directories = List.of(data, archive, scratch);
+      for (Path directory : directories) {
+        check(directory.isAbsolute(), "the directory " + directory + " is not an absolute path");
+        check(
+            directories.stream()
+                    .filter(other -> other.normalize().startsWith(directory.normalize()))
+                    .count()
+                == 1,
+            "a node's data, archive and scratch directories overlap at " + directory);
+      }
+      routes = Collections.unmodifiableMap(new TreeMap<>(Map.copyOf(routes)));
+    }
+
     /** Returns the usual layout: {@code <root>/<node>} twice, and scratch space in memory. */
     public static Node under(Path dataRoot, Path archiveRoot, int clusterId, String node) {
       Path memory = Path.of("/dev/shm");
@@ -57,9 +71,16 @@ public record ClusterConfig(
   }
 
   /** Where an agent listens, and where others and the operator reach it. */
-  public record Endpoint(Address listen, Address dial) {}
+  public record Endpoint(Address listen, Address dial) {
+    public Endpoint {
+      check(listen != null && dial != null, "an endpoint lacks an address");
+    }
+  }
 
   public ClusterConfig {
+    check(
+        version == VERSION,
+        "the format has version " + version + "; this program reads " + VERSION);
     check(
         topology.lanes() >= 1 && topology.lanes() <= OrderIds.MAX_LANES,
         "a cluster has from 1 to " + OrderIds.MAX_LANES + " lanes");
@@ -67,12 +88,17 @@ public record ClusterConfig(
     check(
         topology.clusterId() >= 0 && topology.clusterId() < OrderIds.CLUSTER_IDS,
         "the cluster id is out of range");
+    check(topology.workersPerSite() <= nodes.size(), "workers are missing from the nodes");
+    int endpointCount = 0;
     for (String node : nodeNames(topology)) {
-      check(nodes.containsKey(node), "the node " + node + " is missing");
+      check(nodes.get(node) != null, "the node " + node + " is missing");
       for (String endpoint : endpointsOf(topology, node)) {
-        check(endpoints.containsKey(endpoint), "the endpoint " + endpoint + " is missing");
+        endpointCount++;
+        check(endpoints.get(endpoint) != null, "the endpoint " + endpoint + " is missing");
       }
     }
+    check(nodes.size() == nodeNames(topology).size(), "a node is listed that the topology lacks");
+    check(endpoints.size() == endpointCount, "an endpoint is listed that the topology lacks");
     nodes = Collections.unmodifiableMap(new TreeMap<>(nodes));
     endpoints = Collections.unmodifiableMap(new TreeMap<>(endpoints));
   }
@@ -104,6 +130,14 @@ public record ClusterConfig(
           "no node is named " + name + "; this cluster has " + String.join(", ", nodes.keySet()));
     }
     return node;
+  }
+
+  /** Throws {@link BadInputException} unless this configuration can run the node. */
+  public void checkRunnable(String name) {
+    node(name);
+    check(
+        exchange != null || !name.equals(Names.EXCHANGE),
+        "this cluster has no simulated exchange: it was made without a market");
   }
 
   public Endpoint endpoint(String name) {

@@ -1,25 +1,57 @@
 package dev.twinlane.server;
 
+import dev.twinlane.host.Certificates;
+import dev.twinlane.host.Identity;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Names;
 import dev.twinlane.wire.OrderIds;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The files of a cluster's directory: {@code cluster.json} and {@code certificates/}. */
 public final class ClusterFiles {
+  public static final String CONFIG_FILE = "cluster.json";
+  public static final String CERTIFICATES = "certificates";
+
   private ClusterFiles() {}
 
   /** Draws the id of a new cluster. */
   public static int newClusterId() {
-    return new java.security.SecureRandom().nextInt(OrderIds.CLUSTER_IDS);
+    return new SecureRandom().nextInt(OrderIds.CLUSTER_IDS);
   }
 
-  /** Writes the configuration, and fresh certificates for every node and the operator. */
+  /**
+   * Writes fresh certificates for every node and the operator, then the configuration, so that
+   * whoever finds the configuration finds everything.
+   */
   public static void write(Path directory, ClusterConfig config) throws IOException {
-    throw new UnsupportedOperationException();
+    List<String> names = new ArrayList<>(config.nodes().keySet());
+    names.add(Names.OPERATOR);
+    Certificates.generate(directory.resolve(CERTIFICATES), config.topology().clusterId(), names);
+    Path draft = directory.resolve(CONFIG_FILE + ".draft");
+    Files.deleteIfExists(draft);
+    Files.writeString(
+        draft, Json.write(config), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+    Files.move(draft, directory.resolve(CONFIG_FILE), StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Reads the configuration, or throws {@link BadInputException}. */
   public static ClusterConfig read(Path directory) {
-    throw new UnsupportedOperationException();
+    Path file = directory.resolve(CONFIG_FILE);
+    if (!Files.exists(file)) {
+      throw new BadInputException(
+          directory + " is not a cluster's directory: it has no " + CONFIG_FILE);
+    }
+    return Json.read(file, ClusterConfig.class);
+  }
+
+  static Identity identity(Path directory, ClusterConfig config, String name) {
+    return new Identity(directory.resolve(CERTIFICATES), config.topology().clusterId(), name);
   }
 }

@@ -1,62 +1,205 @@
 package dev.twinlane.server;
 
+import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.exchange.ExchangeControl;
+import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.AdminMessage.Answer;
+import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
+import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /**
  * A blocking client of a cluster's nodes. Safe for any thread. It throws {@link IOException} when
  * the cluster does not answer in time, and {@link BadInputException} when it refuses for good.
  */
 public final class Operator implements AutoCloseable {
+  /** How long one site may take over a command before the other is tried. */
+  private static final Duration ATTEMPT = Duration.ofSeconds(2);
+
+  private static final long RETRY_NS = 50_000_000L;
+  private static final int ENTRIES_A_COMMAND = 128;
+
+  private final ClusterConfig config;
+  private final Calls calls;
+
   /** Reads the cluster's files. Links open when first needed. */
-  public Operator(Path clusterDirectory) {}
+  public Operator(Path clusterDirectory) {
+    config = ClusterFiles.read(clusterDirectory);
+    calls = new Calls(config, ClusterFiles.identity(clusterDirectory, config, Names.OPERATOR));
+  }
 
   public ClusterConfig config() {
-    throw new UnsupportedOperationException();
+    return config;
   }
 
   /** Asks all log nodes, workers and the witness at once for their status. */
   public Survey survey(Duration timeout) {
-    throw new UnsupportedOperationException();
+    byte[] request = AdminMessage.CODEC.toBytes(new AdminMessage.GetStatus());
+    Map<String, Calls.Call> asked = new TreeMap<>();
+    for (String endpoint : config.endpoints().keySet()) {
+      if (!endpoint.equals(Names.EXCHANGE)) {
+        asked.put(endpoint, calls.start(endpoint, AdminMessage.SERVICE, request, timeout));
+      }
+    }
+    Map<String, LaneStatus> lanes = new TreeMap<>();
+    Map<String, WorkerStatus> workers = new TreeMap<>();
+    Map<String, String> unreachable = new TreeMap<>();
+    WitnessStatus witness = null;
+    for (String endpoint : asked.keySet()) {
+      try {
+        AdminMessage answer = asked.get(endpoint).await(AdminMessage.CODEC);
+        if (answer instanceof LaneStatus lane) {
+          lanes.put(endpoint, lane);
+        } else if (answer instanceof WorkerStatus worker) {
+          workers.put(endpoint, worker);
+        } else if (answer instanceof WitnessStatus status) {
+          witness = status;
+        } else {
+          unreachable.put(endpoint, "it answered " + answer);
+        }
+      } catch (IOException e) {
+        unreachable.put(endpoint, String.valueOf(e.getMessage()));
+      }
+    }
+    return new Survey(lanes, workers, witness, unreachable);
   }
 
   /** Sends one request to any service, the exchange's control included, and returns its answer. */
   public <T> T ask(String endpoint, String service, Codec<T> codec, T request, Duration timeout)
       throws IOException {
-    throw new UnsupportedOperationException();
+    try {
+      return calls.start(endpoint, service, codec.toBytes(request), timeout).await(codec);
+    } catch (IOException e) {
+      throw new IOException(endpoint + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Sends one request to the simulated exchange and returns its answer. */
+  public ExchangeControl askExchange(ExchangeControl request, Duration timeout) throws IOException {
+    return ask(Names.EXCHANGE, ExchangeControl.SERVICE, ExchangeControl.CODEC, request, timeout);
   }
 
   /** Returns the hash by which a {@link Deployment} names a jar. */
   public static String jarHash(byte[] jar) {
-    throw new UnsupportedOperationException();
+    return StrategyCode.hash(jar);
   }
 
   /** Stores a jar at both sites, then logs the deployments, which all name it. */
   public void deploy(byte[] jar, List<Deployment> deployments, Duration timeout)
       throws IOException {
-    throw new UnsupportedOperationException();
+    if (jar.length > AdminMessage.MAX_JAR_BYTES) {
+      throw new BadInputException(
+          "a jar may have at most " + AdminMessage.MAX_JAR_BYTES + " bytes");
+    }
+    Map<Integer, List<Entry>> byLane = new TreeMap<>();
+    for (Deployment deployment : deployments) {
+      byLane
+          .computeIfAbsent(deployment.lane(), lane -> new ArrayList<>())
+          .add(new Entry.Deploy(deployment));
+    }
+    for (int lane : byLane.keySet()) {
+      for (String endpoint : logEndpoints(lane)) {
+        insist(List.of(endpoint), new AdminMessage.PutJar(jar), timeout, timeout);
+      }
+    }
+    for (Map.Entry<Integer, List<Entry>> lane : byLane.entrySet()) {
+      command(lane.getKey(), lane.getValue(), timeout);
+    }
   }
 
   /** Has a lane's leader commit entries, trying both sites until the timeout. */
   public void command(int lane, List<Entry> entries, Duration timeout) throws IOException {
-    throw new UnsupportedOperationException();
+    List<byte[]> encoded = entries.stream().map(Entry.CODEC::toBytes).toList();
+    for (int from = 0; from < encoded.size(); from += ENTRIES_A_COMMAND) {
+      List<byte[]> part = encoded.subList(from, Math.min(encoded.size(), from + ENTRIES_A_COMMAND));
+      insist(logEndpoints(lane), new AdminMessage.Command(part), ATTEMPT, timeout);
+    }
   }
 
   /** Commits an entry in every lane. */
   public void commandAllLanes(Entry entry, Duration timeout) throws IOException {
-    throw new UnsupportedOperationException();
+    for (int lane = 0; lane < config.topology().lanes(); lane++) {
+      command(lane, List.of(entry), timeout);
+    }
   }
 
   /** Tells a recovering log node or the witness that its disk is current. */
   public void vouch(String node, Duration timeout) throws IOException {
-    throw new UnsupportedOperationException();
+    config.node(node);
+    if (node.equals(Names.EXCHANGE) || Names.workerOf(node) > 0) {
+      throw new BadInputException("only a log node or the witness can be vouched for, not " + node);
+    }
+    List<String> endpoints = ClusterConfig.endpointsOf(config.topology(), node);
+    List<String> refusals = new ArrayList<>();
+    for (String endpoint : endpoints) {
+      try {
+        insist(List.of(endpoint), new AdminMessage.Vouch(), timeout, timeout);
+      } catch (BadInputException refused) {
+        refusals.add(refused.getMessage()); // the other lanes may still need it
+      }
+    }
+    if (!refusals.isEmpty()) {
+      throw new BadInputException(String.join("; ", refusals));
+    }
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    calls.close();
+  }
+
+  /** Returns a lane's two log nodes, the likelier leader first. */
+  private List<String> logEndpoints(int lane) {
+    if (lane < 0 || lane >= config.topology().lanes()) {
+      throw new BadInputException("there is no lane " + lane);
+    }
+    Site leader = config.topology().preferredLeaders().get(lane);
+    return Stream.of(leader, leader.other())
+        .map(site -> Names.endpoint(Names.logNode(site), lane))
+        .toList();
+  }
+
+  /** Asks the endpoints in turn until one has done it. Every request is safe to repeat. */
+  private void insist(
+      List<String> endpoints, AdminMessage request, Duration attempt, Duration timeout)
+      throws IOException {
+    long startNs = System.nanoTime();
+    Map<String, String> obstacles = new TreeMap<>();
+    do {
+      for (String endpoint : endpoints) {
+        try {
+          if (!(ask(endpoint, AdminMessage.SERVICE, AdminMessage.CODEC, request, attempt)
+              instanceof Answer answer)) {
+            throw new IOException(endpoint + ": its answer does not fit the request");
+          } else if (answer.refusal().isEmpty()) {
+            return;
+          } else if (!answer.retry()) {
+            throw new BadInputException(endpoint + " refused: " + answer.refusal());
+          }
+          obstacles.put(endpoint, endpoint + ": " + answer.refusal());
+        } catch (IOException e) {
+          obstacles.put(endpoint, e.getMessage());
+        }
+      }
+      LockSupport.parkNanos(RETRY_NS);
+    } while (System.nanoTime() - startNs < timeout.toNanos()
+        && !Thread.currentThread().isInterrupted());
+    throw new IOException(
+        "not confirmed, and safe to try again (" + String.join("; ", obstacles.values()) + ")");
+  }
 }

@@ -1,0 +1,72 @@
+package dev.twinlane.host;
+
+import dev.twinlane.io.MalformedException;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The end of a channel's pipeline. It shows its link each frame in place, without a copy. */
+final class FrameReader extends ByteToMessageDecoder {
+  private final TlsLink link;
+  private final UnsafeBuffer frame = new UnsafeBuffer(0, 0);
+
+  FrameReader(TlsLink link) {
+    this.link = link;
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    link.onBytes();
+    try {
+      while (link.wantsFrames() && input.readableBytes() >= Integer.BYTES) {
+        int length = input.getIntLE(input.readerIndex());
+        if (length < 0 || length > link.maxFrameBytes()) {
+          throw new MalformedException(
+              "a frame of "
+                  + Integer.toUnsignedString(length)
+                  + " bytes is over the limit of "
+                  + link.maxFrameBytes());
+        }
+        if (input.readableBytes() - Integer.BYTES < length) {
+          return;
+        }
+        int start = input.readerIndex() + Integer.BYTES;
+        input.readerIndex(start + length);
+        ByteBuffer memory = input.internalNioBuffer(start, length);
+        frame.wrap(memory, memory.position(), length);
+        link.onFrame(frame);
+      }
+    } catch (RuntimeException | Error e) {
+      link.onReadFailure(e);
+    }
+    if (!link.wantsFrames()) {
+      input.skipBytes(input.readableBytes());
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent handshake) {
+      if (handshake.isSuccess()) {
+        link.onHandshake();
+      } else {
+        link.onChannelFailure(handshake.cause());
+      }
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    link.lose("the other end closed the link");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    link.onChannelFailure(cause);
+  }
+}

@@ -1,0 +1,45 @@
+package dev.twinlane.host;
+
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.MalformedException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import org.agrona.DirectBuffer;
+
+/**
+ * The first frame in each direction. Each starts with the wire version, in a place that no later
+ * version may move, so that a mismatch can always be told in words.
+ */
+sealed interface Greeting {
+  /** The version of all that travels on links. */
+  int WIRE_VERSION = 1;
+
+  /** The longest frame that is taken from a peer before it is admitted. */
+  int MAX_BYTES = 4096;
+
+  Codec<Greeting> CODEC = new Codec<>(Greeting.class, 1, List.of(Hello.class, Verdict.class));
+
+  /** What the dialer wants. */
+  record Hello(int clusterId, String endpoint, String service) implements Greeting {}
+
+  /** The listener's answer. An empty refusal admits the dialer. */
+  record Verdict(String refusal) implements Greeting {}
+
+  default byte[] toFrame() {
+    byte[] body = CODEC.toBytes(this);
+    ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + body.length);
+    return frame.order(ByteOrder.LITTLE_ENDIAN).putInt(WIRE_VERSION).put(body).array();
+  }
+
+  /** Reads a whole frame, or throws {@link MalformedException}. */
+  static <T extends Greeting> T read(DirectBuffer frame, Class<T> expected) {
+    MalformedException.check(frame.capacity() > Integer.BYTES, "its greeting is cut short");
+    int version = frame.getInt(0);
+    MalformedException.check(
+        version == WIRE_VERSION, "wire version " + version + " cannot talk to " + WIRE_VERSION);
+    Greeting greeting = CODEC.decode(frame, Integer.BYTES, frame.capacity() - Integer.BYTES);
+    MalformedException.check(expected.isInstance(greeting), "its greeting is out of turn");
+    return expected.cast(greeting);
+  }
+}

@@ -1,0 +1,167 @@
+package dev.twinlane.host;
+
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Background;
+import dev.twinlane.io.Network;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * One thread that owns an agent and its sockets. Each round it reads the sockets, finishes jobs,
+ * polls the agent and flushes; then it waits for a socket, a job or the agent's deadline. After any
+ * failure the agent is never called again and nothing more is sent.
+ */
+public final class Host implements AutoCloseable {
+  /** Time starts at a day, so that zero always lies far in the past. */
+  private static final long ORIGIN_NS = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
+
+  private static final long CLOSE_WAIT_MS = 5000;
+
+  /** Makes the agent, on the host's thread. */
+  public interface AgentMaker {
+    Agent make(Host host) throws IOException;
+  }
+
+  private final HostConfig config;
+  private final Thread thread;
+  private final ManualIoEventLoop loop;
+  private final TlsNetwork network;
+  private final ArrayList<BackgroundThread> backgrounds = new ArrayList<>();
+  private final ConcurrentLinkedQueue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean running = new AtomicBoolean(true);
+
+  /** Set by other threads before they wake the loop; cleared before it looks for their work. */
+  private volatile boolean woken;
+
+  private Host(HostConfig config, AgentMaker maker) {
+    this.config = config;
+    thread = new FastThreadLocalThread(() -> run(maker), config.endpoint());
+    thread.setDaemon(true);
+    loop =
+        new ManualIoEventLoop(thread, Sockets.ioHandler()) {
+          @Override
+          protected boolean canBlock() {
+            return !woken;
+          }
+        };
+    network = new TlsNetwork(this, config, loop);
+  }
+
+  public static Host start(HostConfig config, AgentMaker maker) {
+    Host host = new Host(config, maker);
+    host.thread.start();
+    return host;
+  }
+
+  public static long nowNs() {
+    return System.nanoTime() - ORIGIN_NS;
+  }
+
+  /** Returns the network, for the host's thread alone. */
+  public Network network() {
+    return network;
+  }
+
+  /** Starts a thread for the agent's jobs. For the host's thread alone. */
+  public Background background(String name) {
+    BackgroundThread background = new BackgroundThread(this, config.endpoint() + " " + name);
+    backgrounds.add(background);
+    return background;
+  }
+
+  /** Runs a task on the host's thread, before a poll. Callers bound what they queue. */
+  public void execute(Runnable task) {
+    tasks.add(task);
+    wake();
+  }
+
+  /** Stops the agent, closes its sockets and waits for its jobs. */
+  @Override
+  public void close() {
+    running.set(false);
+    wake();
+    Threads.join(thread, CLOSE_WAIT_MS);
+  }
+
+  boolean isRunning() {
+    return running.get();
+  }
+
+  void wake() {
+    woken = true;
+    loop.wakeup();
+  }
+
+  void fail(Throwable failure) {
+    if (running.getAndSet(false)) {
+      config.onFailure().accept(failure);
+      wake();
+    }
+  }
+
+  private void run(AgentMaker maker) {
+    try {
+      if (config.listen() != null) {
+        network.bind(config.listen());
+      }
+      Agent agent = maker.make(this);
+      long dueNs = 0;
+      while (isRunning()) {
+        dueNs = round(agent, dueNs);
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      fail(e);
+    } finally {
+      release();
+    }
+  }
+
+  /** Returns when the next round is due. */
+  private long round(Agent agent, long dueNs) {
+    long startNs = nowNs();
+    if (dueNs <= startNs) {
+      loop.runNow();
+    } else if (config.spin()) {
+      while (loop.runNow() == 0 && !woken && nowNs() < dueNs) {
+        Thread.onSpinWait();
+      }
+    } else {
+      loop.run(dueNs - startNs);
+    }
+    if (woken) {
+      woken = false;
+      takeWorkOfOtherThreads();
+    }
+    network.afterReading(startNs);
+    if (!isRunning()) {
+      return 0;
+    }
+    long nowNs = nowNs();
+    long agentDueNs = agent.poll(nowNs);
+    return isRunning() ? Math.min(agentDueNs, network.endRound(nowNs)) : 0;
+  }
+
+  private void takeWorkOfOtherThreads() {
+    for (int i = 0; i < backgrounds.size(); i++) {
+      backgrounds.get(i).deliver();
+    }
+    for (int count = tasks.size(); count > 0 && isRunning(); count--) {
+      tasks.remove().run();
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void release() {
+    network.close();
+    backgrounds.forEach(background -> background.join(CLOSE_WAIT_MS));
+    loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    while (!loop.isTerminated()) {
+      loop.runNow();
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package dev.twinlane.host;
+
+import dev.twinlane.io.BadInputException;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import javax.net.ssl.SSLException;
+
+/** Who a process is: its cluster, its name, and the TLS 1.3 credentials that prove them. */
+public final class Identity {
+  static final String AUTHORITY_FILE = "ca.crt";
+  private static final String PROTOCOL = "TLSv1.3";
+
+  /** Checking a certificate takes milliseconds, which an agent's thread cannot spare. */
+  private static final Executor HANDSHAKES =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("handshakes", true));
+
+  private final int clusterId;
+  private final SslContext server;
+  private final SslContext client;
+
+  /** Reads what {@link Certificates} wrote for one name, or throws {@link BadInputException}. */
+  public Identity(Path directory, int clusterId, String name) {
+    this.clusterId = clusterId;
+    Path authorityFile = directory.resolve(AUTHORITY_FILE);
+    Path certificateFile = certificateFile(directory, name);
+    X509Certificate authority = read(authorityFile, "certificate", Identity::certificate);
+    X509Certificate own = read(certificateFile, "certificate", Identity::certificate);
+    if (!nameIn(own).equals(name)) {
+      throw new BadInputException(certificateFile + ": it names " + nameIn(own) + ", not " + name);
+    }
+    try {
+      own.verify(authority.getPublicKey());
+      own.checkValidity();
+    } catch (GeneralSecurityException e) {
+      throw new BadInputException(
+          certificateFile + ": it is not valid under " + authorityFile + ": " + e.getMessage());
+    }
+    PrivateKey key =
+        read(keyFile(directory, name), "key for " + certificateFile, der -> key(der, own));
+    try {
+      server =
+          SslContextBuilder.forServer(key, own)
+              .trustManager(authority)
+              .clientAuth(ClientAuth.REQUIRE)
+              .protocols(PROTOCOL)
+              .build();
+      // A dialer compares the certificate's name with the node's, so host names play no part.
+      client =
+          SslContextBuilder.forClient()
+              .keyManager(key, own)
+              .trustManager(authority)
+              .endpointIdentificationAlgorithm(null)
+              .protocols(PROTOCOL)
+              .build();
+    } catch (SSLException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  int clusterId() {
+    return clusterId;
+  }
+
+  SslHandler newHandler(ByteBufAllocator allocator, boolean dialing) {
+    SslHandler handler = (dialing ? client : server).newHandler(allocator, HANDSHAKES);
+    handler.setHandshakeTimeoutMillis(0); // the silence limit covers it
+    return handler;
+  }
+
+  static String nameIn(X509Certificate certificate) {
+    return certificate.getSubjectX500Principal().getName().replaceFirst("^CN=", "");
+  }
+
+  static Path certificateFile(Path directory, String name) {
+    return directory.resolve(name + ".crt");
+  }
+
+  static Path keyFile(Path directory, String name) {
+    return directory.resolve(name + ".key");
+  }
+
+  private static X509Certificate certificate(byte[] der) throws CertificateException {
+    return (X509Certificate)
+        CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(der));
+  }
+
+  private static PrivateKey key(byte[] der, X509Certificate certificate)
+      throws GeneralSecurityException {
+    PrivateKey key = KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(der));
+    Signature signature = Signature.getInstance("SHA256withECDSA");
+    signature.initSign(key);
+    byte[] proof = signature.sign();
+    signature.initVerify(certificate.getPublicKey());
+    if (!signature.verify(proof)) {
+      throw new GeneralSecurityException("the key belongs to another certificate");
+    }
+    return key;
+  }
+
+  private static <T> T read(Path file, String what, Parser<T> parser) {
+    try {
+      String pem = Files.readString(file, StandardCharsets.ISO_8859_1);
+      return parser.parse(Base64.getMimeDecoder().decode(pem.replaceAll("-----[A-Z ]+-----", "")));
+    } catch (IOException e) {
+      throw new BadInputException("cannot read " + Failures.reason(e));
+    } catch (GeneralSecurityException | IllegalArgumentException e) {
+      throw new BadInputException(file + ": it is not a valid " + what);
+    }
+  }
+
+  private interface Parser<T> {
+    T parse(byte[] der) throws GeneralSecurityException;
+  }
+}

@@ -1,0 +1,296 @@
+package dev.twinlane.host;
+
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Names;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslClosedEngineException;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.security.cert.X509Certificate;
+import java.util.Objects;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection: a TLS handshake, a {@link Greeting} each way, then the agent's frames. An empty
+ * frame is a keep-alive. Only the host's thread touches it.
+ */
+public final class TlsLink implements Link {
+  /** With the network's sweep, short enough that a pause of 9 s stays within the silence limit. */
+  private static final long KEEP_ALIVE_NS = 500_000_000L;
+
+  /** An agent that saw this much backlog may be waiting for it to drain. */
+  private static final long WATCHED_BACKLOG_BYTES = 4096;
+
+  private static final DirectBuffer EMPTY = new UnsafeBuffer(new byte[0]);
+
+  private enum State {
+    GREETING,
+    OPEN,
+    CLOSED
+  }
+
+  private final TlsNetwork network;
+  private final Channel channel;
+  private final SslHandler tls;
+  private final FrameWriter writer;
+
+  /** What this side asks for, or null if it accepted the connection. */
+  private final Greeting.@Nullable Hello hello;
+
+  private final String address;
+  private State state = State.GREETING;
+
+  /** Null until an accepted link is admitted, and again once the handler is to hear no more. */
+  private @Nullable LinkHandler handler;
+
+  private String peer = "";
+  private String closeReason = "";
+  private long heardNs = Host.nowNs();
+  private long sentNs = heardNs;
+  private boolean dirty;
+  private boolean listedDirty;
+  private boolean backlogWatched;
+
+  TlsLink(
+      TlsNetwork network,
+      Channel channel,
+      String address,
+      Greeting.@Nullable Hello hello,
+      @Nullable LinkHandler handler) {
+    this.network = network;
+    this.channel = channel;
+    this.address = address;
+    this.hello = hello;
+    this.handler = handler;
+    this.tls = network.identity().newHandler(channel.alloc(), hello != null);
+    this.writer = new FrameWriter(channel);
+    if (hello != null) {
+      peer = Names.nodeOf(hello.endpoint());
+    }
+  }
+
+  @Override
+  public String peer() {
+    return peer;
+  }
+
+  /** Returns why the link closed, for a handler that has had {@code onClose}. */
+  public String closeReason() {
+    return closeReason;
+  }
+
+  @Override
+  public void send(DirectBuffer buffer, int offset, int length) {
+    if (length <= 0 || length > MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException("cannot send a frame of " + length + " bytes");
+    }
+    if (state != State.OPEN || !channel.isActive()) {
+      return;
+    }
+    if (writer.backlogBytes() + length > MAX_BACKLOG_BYTES) {
+      loseWithAlarm("it fell " + (MAX_BACKLOG_BYTES >> 20) + " MiB behind");
+      return;
+    }
+    queue(buffer, offset, length);
+  }
+
+  @Override
+  public void flush() {
+    if (dirty && state != State.CLOSED) {
+      dirty = false;
+      sentNs = Host.nowNs();
+      writer.flush();
+    }
+  }
+
+  @Override
+  public long backlogBytes() {
+    long backlog = state == State.OPEN && channel.isActive() ? writer.backlogBytes() : 0;
+    backlogWatched |= backlog >= WATCHED_BACKLOG_BYTES;
+    return backlog;
+  }
+
+  @Override
+  public void close() {
+    handler = null;
+    flush();
+    lose("closed here");
+  }
+
+  /** Joins the link to its channel, before the channel is active. */
+  void attach() {
+    channel.pipeline().addLast(tls, new FrameReader(this));
+  }
+
+  /** Flushes at the end of a round. Returns whether the agent may be waiting for that. */
+  boolean endRound() {
+    boolean awaited = dirty && backlogWatched;
+    listedDirty = false;
+    backlogWatched = false;
+    flush();
+    return awaited;
+  }
+
+  /** Judges silence as of {@code readNs}, a time since which the socket has been read. */
+  void sweep(long readNs) {
+    if (readNs - heardNs > SILENCE_LIMIT_NS) {
+      String reason = "it was silent for " + SILENCE_LIMIT_NS / 1_000_000_000 + " s";
+      if (state == State.OPEN) {
+        loseWithAlarm(reason);
+      } else {
+        lose(reason);
+      }
+    } else if (state == State.OPEN && readNs - sentNs >= KEEP_ALIVE_NS) {
+      queue(EMPTY, 0, 0);
+    }
+  }
+
+  boolean isGreeting() {
+    return state == State.GREETING;
+  }
+
+  boolean wantsFrames() {
+    return state != State.CLOSED && network.isRunning();
+  }
+
+  int maxFrameBytes() {
+    return state == State.OPEN ? MAX_FRAME_BYTES : Greeting.MAX_BYTES;
+  }
+
+  void onBytes() {
+    if (state == State.OPEN) {
+      heardNs = Host.nowNs();
+    }
+  }
+
+  void onHandshake() {
+    try {
+      String certified =
+          Identity.nameIn((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+      if (hello == null) {
+        peer = certified;
+      } else if (certified.equals(peer)) {
+        greet(hello);
+      } else {
+        loseWithAlarm("the certificate there names " + certified);
+      }
+    } catch (SSLPeerUnverifiedException e) {
+      onChannelFailure(e);
+    }
+  }
+
+  void onFrame(DirectBuffer frame) {
+    if (state == State.GREETING) {
+      onGreeting(frame);
+    } else if (handler != null && frame.capacity() > 0) {
+      handler.onFrame(this, frame, 0, frame.capacity());
+    }
+  }
+
+  /** Takes what was thrown while frames were read, by this class or by the agent. */
+  void onReadFailure(Throwable failure) {
+    if (!(failure instanceof MalformedException)) {
+      network.fail(failure);
+      return;
+    }
+    String reason = String.valueOf(failure.getMessage());
+    if (state == State.GREETING && hello == null) {
+      greet(new Greeting.Verdict(reason));
+      flush();
+    }
+    loseWithAlarm(reason);
+  }
+
+  void onChannelFailure(Throwable failure) {
+    Throwable wrapped = failure instanceof DecoderException ? failure.getCause() : null;
+    Throwable cause = wrapped == null ? failure : wrapped;
+    if (cause instanceof SSLException && !(cause instanceof SslClosedEngineException)) {
+      loseWithAlarm(TlsFailures.explain(cause));
+    } else if (cause instanceof Error) {
+      network.fail(cause);
+    } else if (cause instanceof IOException) {
+      lose(Failures.reason(cause));
+    } else {
+      loseWithAlarm(Failures.reason(cause));
+    }
+  }
+
+  /**
+   * Ends the link. The socket closes and the handler hears of it later: outside any call of the
+   * agent's, and after TLS has told the peer of a failed handshake.
+   */
+  void lose(String reason) {
+    if (state != State.CLOSED) {
+      state = State.CLOSED;
+      closeReason = reason;
+      writer.discard();
+      network.onClosed(this);
+    }
+  }
+
+  /** Closes beneath TLS, whose farewell would wait for a peer that may be gone. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void closeSocket() {
+    ChannelHandlerContext beneathTls = channel.pipeline().context(tls);
+    if (beneathTls != null) {
+      beneathTls.close();
+    }
+  }
+
+  void loseWithAlarm(String reason) {
+    if (state != State.CLOSED) {
+      String who =
+          hello != null
+              ? "to " + hello.endpoint() + " at " + address
+              : "from " + (peer.isEmpty() ? address : peer + " at " + address);
+      network.alarm("closed the link " + who + ": " + reason);
+      lose(reason);
+    }
+  }
+
+  void deliverClose() {
+    LinkHandler listener = handler;
+    handler = null;
+    if (listener != null) {
+      listener.onClose(this);
+    }
+  }
+
+  private void onGreeting(DirectBuffer frame) {
+    if (hello == null) {
+      handler = network.admit(peer, Greeting.read(frame, Greeting.Hello.class));
+      greet(new Greeting.Verdict(""));
+    } else {
+      String refusal = Greeting.read(frame, Greeting.Verdict.class).refusal();
+      MalformedException.check(refusal.isEmpty(), "refused: " + refusal);
+    }
+    state = State.OPEN;
+    heardNs = Host.nowNs();
+    Objects.requireNonNull(handler).onOpen(this);
+  }
+
+  private void greet(Greeting greeting) {
+    byte[] frame = greeting.toFrame();
+    queue(new UnsafeBuffer(frame), 0, frame.length);
+  }
+
+  private void queue(DirectBuffer buffer, int offset, int length) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    writer.append(buffer, offset, length);
+    dirty = true;
+    if (!listedDirty) {
+      listedDirty = true;
+      network.onDirty(this);
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package dev.twinlane.server;
+
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.MemberStatus;
+import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
+import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
+import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
+import dev.twinlane.wire.Topology;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What a {@link Survey} means.
+ *
+ * @param ready whether there are strategies, and each is trading and has a ready standby
+ * @param waiting why the cluster or any of its members waits
+ * @param alarms what needs an operator's attention
+ * @param members by node, each lane's place in the log
+ */
+public record Health(
+    boolean ready,
+    List<String> waiting,
+    List<String> alarms,
+    List<StrategyHealth> strategies,
+    Map<String, List<MemberStatus>> members,
+    Map<String, WorkerHealth> workers,
+    Map<String, String> unreachable) {
+  /** One strategy. {@code waiting} is empty if it trades and has a ready standby. */
+  public record StrategyHealth(
+      int number,
+      String name,
+      int lane,
+      int worker,
+      String home,
+      String emitter,
+      long epoch,
+      boolean trading,
+      boolean standbyReady,
+      long cancelledUnsent,
+      String waiting) {}
+
+  /** One lane of one worker. */
+  public record WorkerHealth(long position, long lagNs, int replicas, int loading, int emitting) {}
+
+  public static Health of(Topology topology, Survey survey) {
+    List<String> waiting = new ArrayList<>();
+    List<String> alarms = new ArrayList<>();
+    List<StrategyHealth> strategies = new ArrayList<>();
+    boolean allLanesKnown = true;
+    for (int lane = 0; lane < topology.lanes(); lane++) {
+      LaneStatus view = survey.lane(lane).orElse(null);
+      if (view == null) {
+        waiting.add("lane " + lane + ": neither log node answers");
+      } else {
+        if (!view.halt().isEmpty()) {
+          alarms.add("lane " + lane + " is halted: " + view.halt());
+        }
+        if (!hasLeader(survey, lane)) {
+          waiting.add("lane " + lane + ": no leader; two of the three members must serve");
+        }
+        view.strategies().forEach(status -> strategies.add(strategy(survey, view, status)));
+      }
+      allLanesKnown &= hasLeader(survey, lane);
+    }
+    strategies.sort(Comparator.comparingInt(StrategyHealth::number));
+    if (strategies.isEmpty() && allLanesKnown) {
+      waiting.add("no strategy is deployed");
+    }
+    Map<String, List<MemberStatus>> members = members(survey);
+    members.forEach(
+        (node, lanes) -> {
+          for (MemberStatus member : lanes) {
+            String place = Names.endpoint(node, member.lane()) + ": ";
+            member.alarms().forEach(alarm -> alarms.add(place + alarm));
+            if (!member.waiting().isEmpty()) {
+              waiting.add(place + member.waiting());
+            }
+          }
+        });
+    survey
+        .lanes()
+        .forEach(
+            (endpoint, lane) -> {
+              if (!lane.hasInputs()) {
+                waiting.add(endpoint + ": it does not hear the exchange's feed and reports");
+              }
+            });
+    survey
+        .unreachable()
+        .forEach((endpoint, why) -> alarms.add(endpoint + " is unreachable: " + why));
+    Map<String, WorkerHealth> workers = new TreeMap<>();
+    survey
+        .workers()
+        .forEach((endpoint, worker) -> workers.put(endpoint, worker(endpoint, worker, alarms)));
+    boolean ready =
+        allLanesKnown
+            && !strategies.isEmpty()
+            && strategies.stream().allMatch(s -> s.waiting.isEmpty());
+    return new Health(ready, waiting, alarms, strategies, members, workers, survey.unreachable());
+  }
+
+  private static boolean hasLeader(Survey survey, int lane) {
+    return survey.lanes().values().stream()
+        .anyMatch(view -> view.member().lane() == lane && view.member().role().equals("leader"));
+  }
+
+  private static Map<String, List<MemberStatus>> members(Survey survey) {
+    Map<String, List<MemberStatus>> members = new TreeMap<>();
+    survey
+        .lanes()
+        .forEach(
+            (endpoint, lane) ->
+                members
+                    .computeIfAbsent(Names.nodeOf(endpoint), node -> new ArrayList<>())
+                    .add(lane.member()));
+    if (survey.witness() != null) {
+      members.put(Names.WITNESS, survey.witness().lanes());
+    }
+    return members;
+  }
+
+  private static WorkerHealth worker(String endpoint, WorkerStatus worker, List<String> alarms) {
+    int emitting = 0;
+    for (ReplicaStatus replica : worker.replicas()) {
+      emitting += replica.emitting() ? 1 : 0;
+      if (!replica.problem().isEmpty()) {
+        alarms.add(endpoint + ": strategy " + replica.strategy() + ": " + replica.problem());
+      }
+    }
+    return new WorkerHealth(
+        worker.position(), worker.lagNs(), worker.replicas().size(), worker.loading(), emitting);
+  }
+
+  private static StrategyHealth strategy(Survey survey, LaneStatus view, StrategyStatus status) {
+    Site emitter =
+        status.emitter().equals(status.home().other().label())
+            ? status.home().other()
+            : status.home();
+    int lane = view.member().lane();
+    String waiting = "";
+    if (!status.suspended().isEmpty()) {
+      waiting = "suspended: " + status.suspended();
+    } else if (!status.trading()) {
+      waiting = "not trading: " + obstacle(survey, emitter, status.worker(), lane);
+    } else if (!status.standbyReady()) {
+      waiting = "no standby: " + obstacle(survey, emitter.other(), status.worker(), lane);
+    }
+    return new StrategyHealth(
+        status.strategy(),
+        status.name(),
+        lane,
+        status.worker(),
+        status.home().label(),
+        status.emitter(),
+        status.epoch(),
+        status.trading(),
+        status.standbyReady(),
+        status.cancelledUnsent(),
+        waiting);
+  }
+
+  /** Returns the first thing amiss on the way from the log to one site's replica. */
+  private static String obstacle(Survey survey, Site site, int workerNumber, int lane) {
+    String logEndpoint = Names.endpoint(Names.logNode(site), lane);
+    String endpoint = Names.endpoint(Names.worker(site, workerNumber), lane);
+    LaneStatus log = survey.lanes().get(logEndpoint);
+    WorkerStatus worker = survey.workers().get(endpoint);
+    if (!hasLeader(survey, lane)) {
+      return "lane " + lane + " has no leader";
+    } else if (log == null) {
+      return logEndpoint + " is unreachable";
+    } else if (!log.member().waiting().isEmpty()) {
+      return logEndpoint + " is not serving";
+    } else if (worker == null) {
+      return endpoint + " is unreachable";
+    } else if (worker.loading() > 0) {
+      return endpoint + " is loading or catching up";
+    }
+    return endpoint
+        + " has no fresh lease and grant: it is starting, behind, or cannot reach the exchange";
+  }
+}

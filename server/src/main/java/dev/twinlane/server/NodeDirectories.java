@@ -1,0 +1,108 @@
+package dev.twinlane.server;
+
+import dev.twinlane.host.DirectoryDisk;
+import dev.twinlane.host.HostEnvironment;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.SmallFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * A node's directories, once it is sure that they are its own and that no other process has them.
+ */
+final class NodeDirectories implements Closeable {
+  private static final String OWNER_FILE = "owner";
+  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+
+  private final ClusterConfig config;
+  private final FileChannel lock;
+  private final Path scratch;
+
+  /** Locks and claims the directories, or throws {@link BadInputException}. */
+  NodeDirectories(ClusterConfig config, String name) throws IOException {
+    this.config = config;
+    ClusterConfig.Node node = config.node(name);
+    Disk data = new DirectoryDisk(node.data());
+    lock = lock(node.data().toRealPath());
+    try {
+      String owner = name + " of cluster " + config.topology().clusterId();
+      claim(data, owner);
+      claim(new DirectoryDisk(node.archive()), owner);
+      scratch = privateDirectory(node.scratch(), node.data().resolve(OWNER_FILE)).resolve(bootId());
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  HostEnvironment.Disks disks(String endpoint) throws IOException {
+    return new HostEnvironment.Disks(
+        new DirectoryDisk(config.dataDirectory(endpoint)),
+        new DirectoryDisk(config.archiveDirectory(endpoint)),
+        new DirectoryDisk(scratch.resolve(ClusterConfig.directoryName(endpoint))));
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  /** The lock lies beside the directory, so that wiping or restoring that cannot release it. */
+  private static FileChannel lock(Path data) throws IOException {
+    Path file = data.resolveSibling(data.getFileName() + ".lock");
+    FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    boolean locked;
+    try {
+      locked = channel.tryLock() != null;
+    } catch (OverlappingFileLockException heldHere) {
+      locked = false;
+    }
+    if (!locked) {
+      channel.close();
+      throw new BadInputException(data + " is in use by another process, which holds " + file);
+    }
+    return channel;
+  }
+
+  /** A damaged mark is written afresh: a node with a damaged disk must still start and repair. */
+  private static void claim(Disk directory, String owner) throws IOException {
+    Optional<String> marked =
+        SmallFiles.read(directory, OWNER_FILE)
+            .map(bytes -> new String(bytes, StandardCharsets.UTF_8));
+    if (marked.isEmpty()) {
+      SmallFiles.write(directory, OWNER_FILE, owner.getBytes(StandardCharsets.UTF_8));
+    } else if (!marked.get().equals(owner)) {
+      throw new BadInputException(directory + " belongs to " + marked.get() + ", not to " + owner);
+    }
+  }
+
+  /** Scratch space usually lies where every user may write, and recovery trusts what it holds. */
+  private static Path privateDirectory(Path directory, Path ownFile) throws IOException {
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    var user = Files.getOwner(directory, LinkOption.NOFOLLOW_LINKS);
+    if (!user.equals(Files.getOwner(ownFile))) {
+      throw new BadInputException(
+          directory + " belongs to " + user.getName() + ", who does not own " + ownFile);
+    }
+    return directory;
+  }
+
+  /** Where the kernel names no boot, every start counts as one, which is slower but safe. */
+  private static String bootId() throws IOException {
+    return Files.exists(BOOT_ID) ? Files.readString(BOOT_ID).strip() : UUID.randomUUID().toString();
+  }
+}

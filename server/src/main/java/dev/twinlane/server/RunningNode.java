@@ -1,0 +1,93 @@
+package dev.twinlane.server;
+
+import dev.twinlane.exchange.Exchange;
+import dev.twinlane.host.Console;
+import dev.twinlane.host.Host;
+import dev.twinlane.host.HostConfig;
+import dev.twinlane.host.HostEnvironment;
+import dev.twinlane.host.Identity;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.Nodes;
+import dev.twinlane.node.WorkerHooks;
+import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.wire.Topology;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+
+/** One node's agents, each on a host of its own. */
+final class RunningNode implements Closeable {
+  private final ClusterConfig config;
+  private final String node;
+  private final Decorators decorators;
+  private final NodeDirectories directories;
+  private final List<Host> hosts = new ArrayList<>();
+
+  /** Starts the node. {@code onFailure} gets the endpoint that stopped, and why. */
+  RunningNode(
+      Path clusterDirectory,
+      String node,
+      Decorators decorators,
+      Console console,
+      BiConsumer<String, Throwable> onFailure)
+      throws IOException {
+    this.config = ClusterFiles.read(clusterDirectory);
+    this.node = node;
+    this.decorators = decorators;
+    config.checkRunnable(node);
+    Identity identity = ClusterFiles.identity(clusterDirectory, config, node);
+    directories = new NodeDirectories(config, node);
+    List<String> endpoints = ClusterConfig.endpointsOf(config.topology(), node);
+    for (String endpoint : endpoints) {
+      HostConfig hostConfig =
+          new HostConfig(
+              endpoint,
+              identity,
+              config.endpoint(endpoint).listen(),
+              target -> config.dialAddress(node, target),
+              config.topology().settings().spin(),
+              alarm -> console.alarm(endpoint, alarm),
+              failure -> onFailure.accept(endpoint, failure));
+      hosts.add(
+          Host.start(
+              hostConfig,
+              host -> {
+                Environment real =
+                    new HostEnvironment(host, endpoint, directories.disks(endpoint), console);
+                Agent agent =
+                    agent(decorators.environment(endpoint, real), endpoints.indexOf(endpoint));
+                real.note("listening at " + hostConfig.listen());
+                return decorators.agent(endpoint, agent);
+              }));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    hosts.forEach(Host::close);
+    directories.close();
+  }
+
+  private Agent agent(Environment environment, int lane) {
+    Topology topology = config.topology();
+    if (node.equals(Names.EXCHANGE)) {
+      return new Exchange(environment, Objects.requireNonNull(config.exchange()));
+    } else if (node.equals(Names.WITNESS)) {
+      return Nodes.witness(environment, topology);
+    }
+    Site site = Names.siteOf(node).orElseThrow();
+    int worker = Names.workerOf(node);
+    if (worker == 0) {
+      return Nodes.logLane(environment, topology, site, lane);
+    }
+    WorkerHooks hooks = decorators.workerHooks(Names.endpoint(node, lane));
+    return Nodes.workerLane(environment, topology, new WorkerSeat(site, worker, lane), hooks);
+  }
+}

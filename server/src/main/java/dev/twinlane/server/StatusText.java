@@ -1,0 +1,118 @@
+package dev.twinlane.server;
+
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.MemberStatus;
+import dev.twinlane.server.Health.StrategyHealth;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** A cluster's {@link Health}, for people and for programs. */
+public final class StatusText {
+  private static final int NAMES_SHOWN = 4;
+
+  private StatusText() {}
+
+  public static String json(Health health) throws IOException {
+    return Json.write(health);
+  }
+
+  public static List<String> lines(Health health) {
+    List<String> lines = new ArrayList<>();
+    List<StrategyHealth> strategies = health.strategies();
+    lines.add(
+        format(
+            "%s: %d of %d strategies trading (%d from north, %d from south), %d with a ready standby",
+            health.ready() ? "READY" : "NOT READY",
+            count(strategies, StrategyHealth::trading),
+            strategies.size(),
+            count(strategies, s -> s.trading() && s.emitter().equals(Site.NORTH.label())),
+            count(strategies, s -> s.trading() && s.emitter().equals(Site.SOUTH.label())),
+            count(strategies, StrategyHealth::standbyReady)));
+    health.alarms().forEach(alarm -> lines.add("ALARM    " + alarm));
+    health.waiting().forEach(reason -> lines.add("waiting  " + reason));
+    strategies.stream()
+        .filter(s -> !s.waiting().isEmpty())
+        .collect(Collectors.groupingBy(StrategyHealth::waiting, TreeMap::new, Collectors.toList()))
+        .forEach((reason, group) -> lines.add("waiting  " + names(group) + ": " + reason));
+    long cancelled = strategies.stream().mapToLong(StrategyHealth::cancelledUnsent).sum();
+    if (cancelled > 0) {
+      lines.add("note     intents cancelled unsent so far: " + cancelled);
+    }
+    addMembers(health, lines);
+    addWorkers(health, lines);
+    return lines;
+  }
+
+  private static void addMembers(Health health, List<String> lines) {
+    String row = "%-18s %-10s %6s %14s %14s %10s";
+    if (!health.members().isEmpty()) {
+      lines.addAll(
+          List.of("", format(row, "log", "role", "term", "last", "committed", "stored MB")));
+    }
+    health
+        .members()
+        .forEach(
+            (node, lanes) -> {
+              for (MemberStatus lane : lanes) {
+                String name = Names.endpoint(node, lane.lane());
+                long megabytes = lane.storedBytes() >> 20;
+                lines.add(
+                    format(
+                        row,
+                        name,
+                        lane.role(),
+                        lane.term(),
+                        lane.lastPosition(),
+                        lane.commitPosition(),
+                        megabytes));
+              }
+            });
+  }
+
+  private static void addWorkers(Health health, List<String> lines) {
+    String row = "%-18s %8s %8s %8s %14s %10s";
+    if (!health.workers().isEmpty()) {
+      lines.addAll(
+          List.of(
+              "", format(row, "worker", "replicas", "emitting", "loading", "position", "lag ms")));
+    }
+    health
+        .workers()
+        .forEach(
+            (name, lane) ->
+                lines.add(
+                    format(
+                        row,
+                        name,
+                        lane.replicas(),
+                        lane.emitting(),
+                        lane.loading(),
+                        lane.position(),
+                        lane.lagNs() / 1_000_000)));
+  }
+
+  private static String names(List<StrategyHealth> group) {
+    String shown =
+        group.stream()
+            .limit(NAMES_SHOWN)
+            .map(StrategyHealth::name)
+            .collect(Collectors.joining(", "));
+    return group.size() > NAMES_SHOWN
+        ? shown + " and " + (group.size() - NAMES_SHOWN) + " more"
+        : shown;
+  }
+
+  private static long count(List<StrategyHealth> strategies, Predicate<StrategyHealth> test) {
+    return strategies.stream().filter(test).count();
+  }
+
+  private static String format(String pattern, Object... values) {
+    return String.format(Locale.ROOT, pattern, values);
+  }
+}
