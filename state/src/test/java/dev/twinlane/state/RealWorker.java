@@ -1,0 +1,148 @@
+package dev.twinlane.state;
+
+import dev.twinlane.host.Address;
+import dev.twinlane.host.Console;
+import dev.twinlane.host.DirectoryDisk;
+import dev.twinlane.host.Host;
+import dev.twinlane.host.HostConfig;
+import dev.twinlane.host.HostEnvironment;
+import dev.twinlane.host.Identity;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.Names;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+
+/** A worker with one busy strategy, on real threads, files and sockets. */
+final class RealWorker implements Agent, AutoCloseable {
+  final Address address = freeAddress();
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Console console = new Console(System.out);
+  private final CompletableFuture<Owner> started = new CompletableFuture<>();
+  private final CompletableFuture<Object> failed = new CompletableFuture<>();
+  private final long bytes;
+  private final Host host;
+  private long writesPerSecond;
+  private long busySinceNs;
+  private long polledNs;
+  private long longestGapNs;
+
+  /** {@code root} holds the certificates. Without a twin's address it can only serve. */
+  RealWorker(Path root, String node, Snapshots.Config config, long bytes, Address twin) {
+    this.bytes = bytes;
+    Identity identity = new Identity(root, config.clusterId(), node);
+    String endpoint = Names.endpoint(node, 0);
+    host =
+        Host.start(
+            new HostConfig(
+                endpoint,
+                identity,
+                address,
+                unused -> twin,
+                false,
+                System.out::println,
+                failed::completeExceptionally),
+            made -> {
+              Disk disk = new DirectoryDisk(root.resolve(node));
+              HostEnvironment.Disks disks = new HostEnvironment.Disks(disk, disk, disk);
+              started.complete(
+                  new Owner(new HostEnvironment(made, endpoint, disks, console), config, 8));
+              return this;
+            });
+  }
+
+  private static Address freeAddress() {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return Address.loopback(socket.getLocalPort());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Asks the owner something on its own thread. */
+  <T> T ask(Function<Owner, T> question) {
+    CompletableFuture<T> answer = new CompletableFuture<>();
+    host.execute(() -> answer.complete(question.apply(started.join())));
+    CompletableFuture.anyOf(answer, failed).orTimeout(1, TimeUnit.MINUTES).join();
+    return answer.join();
+  }
+
+  /** Fills a memory and starts to write to it at random. */
+  void run(long rate) {
+    Memory memory = new Memory(bytes);
+    MemoryBenchmark.fill(memory);
+    ask(
+        owner -> {
+          owner.adopt(new Snapshots.Restored(memory, 0));
+          writesPerSecond = rate;
+          busySinceNs = Host.nowNs();
+          return rate;
+        });
+  }
+
+  /** Takes a snapshot, running {@code meanwhile} as it waits, and returns its position. */
+  long snapshot(Runnable meanwhile) {
+    long before =
+        ask(
+            owner -> {
+              owner.snapshots.trust(Owner.STRATEGY, owner.position);
+              owner.advance(1);
+              owner.snapshots.takeAll();
+              return owner.lastHeld().get(1);
+            });
+    while (ask(owner -> owner.lastHeld().get(1) == before && owner.damages == 0)) {
+      meanwhile.run();
+      LockSupport.parkNanos(20_000_000);
+    }
+    return ask(owner -> owner.lastHeld().get(1));
+  }
+
+  Snapshots.Restored restore() {
+    CompletableFuture<Optional<Snapshots.Restored>> result = new CompletableFuture<>();
+    Snapshots.Wanted wanted = new Snapshots.Wanted(Owner.STRATEGY, bytes, 0, Long.MAX_VALUE, true);
+    host.execute(() -> started.join().snapshots.restore(wanted, result::complete));
+    CompletableFuture.anyOf(result, failed).join();
+    return result.join().orElseThrow();
+  }
+
+  /** Returns the longest time between two polls since the last call, for whatever reason. */
+  long takeLongestGapNs() {
+    return ask(
+        unused -> {
+          long gapNs = longestGapNs;
+          longestGapNs = 0;
+          return gapNs;
+        });
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    Owner owner = started.join();
+    if (writesPerSecond == 0) {
+      return owner.poll(nowNs);
+    }
+    longestGapNs = polledNs == 0 ? 0 : Math.max(longestGapNs, nowNs - polledNs);
+    polledNs = nowNs;
+    long due = (long) ((nowNs - busySinceNs) / 1e9 * writesPerSecond);
+    for (int i = 0; i < 256 && owner.position < due; i++, owner.position++) {
+      MemoryBenchmark.round(owner.memory, random.nextLong());
+    }
+    return Math.min(nowNs, owner.poll(nowNs));
+  }
+
+  @Override
+  public void close() {
+    host.close();
+    console.close();
+  }
+}
