@@ -27,5 +27,33 @@
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-csv</artifactId>
+    </dependency>
+    <!-- Only orders the build. The examples' jar is a resource, and on no node's class path. -->
+    <dependency>
+      <groupId>dev.twinlane</groupId>
+      <artifactId>twinlane-examples</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
+  <build>
+    <resources>
+      <resource>
+        <directory>../examples/target</directory>
+        <includes>
+          <include>twinlane-examples.jar</include>
+        </includes>
+      </resource>
+      <resource>
+        <directory>../scenarios</directory>
+        <includes>
+          <include>demo.toml</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

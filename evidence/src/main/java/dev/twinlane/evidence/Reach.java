@@ -32,7 +32,7 @@ public final class Reach {
   }
 
   /** Returns whether a node must have caught up by the end, whichever site won a tie-break. */
-  boolean mustBeCurrent(String node) {
+  public boolean mustBeCurrent(String node) {
     return !cutOffAtEnd(node) && !splitAtEnd();
   }
 

@@ -1,27 +1,140 @@
 package dev.twinlane.lab;
 
+import dev.twinlane.evidence.Conditions;
+import dev.twinlane.evidence.Evidence;
+import dev.twinlane.evidence.Judgement;
+import dev.twinlane.evidence.Run;
+import dev.twinlane.exchange.ExchangeConfig;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.lab.rig.Resources;
+import dev.twinlane.lab.rig.Rig;
+import dev.twinlane.lab.rig.Workspace;
+import dev.twinlane.lab.scenario.Scenario;
+import dev.twinlane.lab.scenario.Workload;
+import dev.twinlane.server.Operator;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Objects;
 
 /**
  * Runs clusters of real processes on this machine. Each method returns the exit code, 0 if every
  * promise held and 1 if not, and throws {@link BadInputException} before it starts anything.
  */
 public final class Lab {
-  private Lab() {}
+  private static final long SECOND_NS = 1_000_000_000;
+  private static final long PROGRESS_LINES = 20;
+
+  /** What is done with a cluster once its processes are started. */
+  private interface Use<T> {
+    T apply(Trial trial) throws IOException, InterruptedException;
+  }
+
+  private final Workload workload;
+  private final Console console;
+  private final Runnable afterSignal;
+
+  /** {@code afterSignal} runs once the nodes are gone, if this process is told to stop. */
+  Lab(Scenario scenario, PrintStream out, Runnable afterSignal) {
+    this.workload = Workload.of(scenario);
+    this.console = new Console(out);
+    this.afterSignal = afterSignal;
+  }
 
   /** Runs a scenario and writes its evidence to {@code out}; {@code keep} spares the bulk data. */
   public static int run(Path scenario, Path out, boolean keep, PrintStream console) {
-    throw new UnsupportedOperationException();
+    int exitCode = new Lab(Scenario.load(scenario), console, () -> {}).run(out, keep);
+    console.println("The evidence and the nodes' logs are in " + out);
+    return exitCode;
   }
 
   /** Starts a scenario's cluster and leaves it trading until this process is told to stop. */
   public static int up(Path scenario, Path out, PrintStream console) {
-    throw new UnsupportedOperationException();
+    // Ctrl-C is how this command is meant to end, so it is no failure.
+    Lab lab = new Lab(Scenario.load(scenario), console, () -> Runtime.getRuntime().halt(0));
+    try (Workspace space = lab.claim(out)) {
+      return lab.withCluster(
+          space,
+          ExchangeConfig.ENDLESS,
+          trial -> {
+            trial.stayUp(10 * SECOND_NS);
+            return 0;
+          });
+    } catch (IOException | InterruptedException e) {
+      return lab.failed(e);
+    }
   }
 
   /** Runs the built-in demonstration in a temporary directory. */
   public static int demo(PrintStream console) {
-    throw new UnsupportedOperationException();
+    return Demo.run(console);
+  }
+
+  int run(Path out, boolean keep) {
+    long durationNs = workload.scenario().durationNs();
+    long progressEveryNs = Math.max(1, durationNs / PROGRESS_LINES / SECOND_NS) * SECOND_NS;
+    try (Workspace space = claim(out)) {
+      Conditions.IdleSync idleSync = Resources.idleSync(space.root());
+      Run run = withCluster(space, durationNs, trial -> trial.play(idleSync, progressEveryNs));
+      console.print("Replaying the log from its start, and checking the promises.\n");
+      Judgement judgement = Evidence.finish(run, space.root());
+      judgement.lines().forEach(console::print);
+      if (judgement.passed() && !keep) {
+        space.removeBulk();
+      }
+      return judgement.passed() ? 0 : 1;
+    } catch (IOException | InterruptedException e) {
+      return failed(e);
+    }
+  }
+
+  private Workspace claim(Path out) throws IOException {
+    Workspace space = Workspace.claim(out);
+    try {
+      Resources.check(workload, space.root());
+      return space;
+    } catch (BadInputException e) {
+      space.close();
+      throw e;
+    }
+  }
+
+  private <T> T withCluster(Workspace space, long durationNs, Use<T> use)
+      throws IOException, InterruptedException {
+    Scenario scenario = workload.scenario();
+    console.print(
+        "Starting " + scenario.cluster().nodes().size() + " nodes, each its own process.");
+    try (Rig rig = new Rig(scenario, workload.exchange(durationNs), space, console::fail)) {
+      Thread hook = new Thread(() -> onSignal(rig), "stop-lab");
+      Runtime.getRuntime().addShutdownHook(hook);
+      try {
+        rig.start();
+        try (Operator operator = new Operator(space.root())) {
+          return use.apply(new Trial(workload, rig, operator, console));
+        }
+      } finally {
+        Runtime.getRuntime().removeShutdownHook(hook);
+      }
+    }
+  }
+
+  private void onSignal(Rig rig) {
+    console.print("Stopping the cluster.");
+    console.mute();
+    try {
+      rig.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    afterSignal.run();
+  }
+
+  private int failed(Exception cause) {
+    if (cause instanceof InterruptedException) {
+      Thread.currentThread().interrupt();
+    }
+    console.print("FAIL: " + Objects.requireNonNullElse(cause.getMessage(), cause));
+    return 1;
   }
 }

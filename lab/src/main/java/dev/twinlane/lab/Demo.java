@@ -1,0 +1,49 @@
+package dev.twinlane.lab;
+
+import dev.twinlane.lab.rig.Directories;
+import dev.twinlane.lab.scenario.Scenario;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+
+/** Runs {@code scenarios/demo.toml}, with an introduction for someone new. */
+final class Demo {
+  private static final String INTRODUCTION =
+      """
+      Twinlane keeps trading strategies running when a data center dies.
+
+      This demo runs two data centers on this machine, north and south, with a witness that
+      breaks ties and a simulated exchange. Every strategy runs at both sites: one copy sends
+      orders while the other stands by. Watch south take over when north is killed, and hand
+      back when it returns. Afterwards the exchange's own record is checked against the log.
+      """;
+
+  private Demo() {}
+
+  static int run(PrintStream console) {
+    try (InputStream file = Objects.requireNonNull(Demo.class.getResourceAsStream("/demo.toml"))) {
+      String text = new String(file.readAllBytes(), StandardCharsets.UTF_8);
+      Scenario scenario = Scenario.parse(text, Path.of("demo.toml"));
+      Path directory = Files.createTempDirectory("twinlane-demo-");
+      console.println(INTRODUCTION);
+      int exitCode = new Lab(scenario, console, () -> remove(directory)).run(directory, false);
+      console.println("The evidence and the nodes' logs are in " + directory);
+      return exitCode;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void remove(Path directory) {
+    try {
+      Directories.delete(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package dev.twinlane.lab;
+
+import dev.twinlane.exchange.ExchangeControl;
+import dev.twinlane.io.Names;
+import dev.twinlane.lab.faults.Timeline;
+import dev.twinlane.server.Operator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.Optional;
+
+/** The lab's line to the exchange. */
+record ExchangeDesk(Operator operator) {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration CSV_PATIENCE = Duration.ofMinutes(5);
+  private static final int CLOCK_SAMPLES = 8;
+
+  /** Returns the exchange's status, unless it does not answer in time. */
+  Optional<ExchangeControl.Status> status(boolean withPositions, Duration timeout) {
+    try {
+      return Optional.of(askStatus(new ExchangeControl.GetStatus(withPositions), timeout));
+    } catch (IOException down) {
+      return Optional.empty();
+    }
+  }
+
+  /** Opens the market, and returns the exchange's time of the open. */
+  long open() throws IOException {
+    return askStatus(new ExchangeControl.Open(), PATIENCE).openTimeNs();
+  }
+
+  /** Reads the exchange's clock. An answer is never early, so the quickest is the truest. */
+  Timeline timeline() throws IOException {
+    long openNanoTime = Long.MAX_VALUE;
+    for (int i = 0; i < CLOCK_SAMPLES; i++) {
+      ExchangeControl.Status status = askStatus(new ExchangeControl.GetStatus(false), PATIENCE);
+      long sinceOpenNs = status.timeNs() - status.openTimeNs();
+      openNanoTime = Math.min(openNanoTime, System.nanoTime() - sinceOpenNs);
+    }
+    return new Timeline(openNanoTime);
+  }
+
+  /** Has the exchange write its record, and moves that into {@code directory}. */
+  void writeCsv(Path directory) throws IOException {
+    operator.askExchange(new ExchangeControl.WriteCsv(), CSV_PATIENCE);
+    Files.move(
+        operator.config().archiveDirectory(Names.EXCHANGE).resolve(ExchangeControl.CSV_FILE),
+        directory.resolve(ExchangeControl.CSV_FILE),
+        StandardCopyOption.REPLACE_EXISTING);
+  }
+
+  private ExchangeControl.Status askStatus(ExchangeControl request, Duration timeout)
+      throws IOException {
+    return (ExchangeControl.Status) operator.askExchange(request, timeout);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.twinlane.lab;
+
+import dev.twinlane.exchange.ExchangeControl;
+import dev.twinlane.io.Site;
+import dev.twinlane.lab.faults.Timeline;
+import dev.twinlane.lab.rig.Rig;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.server.Operator;
+import dev.twinlane.server.Survey;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Looks at a running cluster at a steady pace, records what it sees, and shows progress. */
+final class Monitor implements Closeable {
+  private static final long RESOURCES_EVERY_NS = 2_000_000_000L;
+
+  /** One look. The exchange was asked first, and is absent if it did not answer. */
+  record Look(Optional<ExchangeControl.Status> exchange, Survey survey) {}
+
+  private final Operator operator;
+  private final Timeline timeline;
+  private final Console console;
+  private final long progressEveryNs;
+  private final Samples samples;
+  private long lookedNs;
+  private long resourcesAtNs;
+  private long progressAtNs;
+
+  Monitor(Rig rig, Operator operator, Timeline timeline, Console console, long progressEveryNs)
+      throws IOException {
+    this.operator = operator;
+    this.timeline = timeline;
+    this.console = console;
+    this.progressEveryNs = progressEveryNs;
+    this.progressAtNs = progressEveryNs;
+    this.samples = new Samples(rig);
+  }
+
+  /** Looks {@code gapNs} after the last look, and waits up to {@code patience} for slow nodes. */
+  Look look(long gapNs, Duration patience) throws IOException, InterruptedException {
+    timeline.sleepUntil(lookedNs + gapNs);
+    lookedNs = timeline.nowNs();
+    Optional<ExchangeControl.Status> exchange = new ExchangeDesk(operator).status(false, patience);
+    long timeNs = timeline.nowNs();
+    Look look = new Look(exchange, operator.survey(patience));
+    samples.addStatus(timeNs, look.survey);
+    if (timeNs >= resourcesAtNs) {
+      resourcesAtNs = timeNs + RESOURCES_EVERY_NS;
+      samples.addResources(timeNs);
+    }
+    if (timeNs >= progressAtNs) {
+      progressAtNs = (timeNs / progressEveryNs + 1) * progressEveryNs;
+      console.progress(describe(look));
+    }
+    return look;
+  }
+
+  @Override
+  public void close() throws IOException {
+    samples.close();
+  }
+
+  private String describe(Look look) {
+    List<AdminMessage.StrategyStatus> strategies =
+        Readiness.strategies(look.survey, operator.config().topology());
+    Function<Site, Long> trading =
+        site ->
+            strategies.stream()
+                .filter(s -> s.trading() && s.emitter().equals(site.label()))
+                .count();
+    String market =
+        look.exchange
+            .map(
+                e ->
+                    String.format(
+                        Locale.ROOT,
+                        "%,d ticks, %,d reports",
+                        e.ticksSent(),
+                        e.nextReportSequence()))
+            .orElse("the exchange does not answer");
+    return "strategies trading from north: %d, from south: %d; standbys ready: %d; %s"
+        .formatted(
+            trading.apply(Site.NORTH),
+            trading.apply(Site.SOUTH),
+            strategies.stream().filter(AdminMessage.StrategyStatus::standbyReady).count(),
+            market);
+  }
+}

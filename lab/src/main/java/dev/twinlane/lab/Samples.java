@@ -1,0 +1,111 @@
+package dev.twinlane.lab;
+
+import dev.twinlane.lab.rig.Directories;
+import dev.twinlane.lab.rig.Machine;
+import dev.twinlane.lab.rig.Rig;
+import dev.twinlane.log.MemberStatus;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.server.Survey;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVPrinter;
+
+/** Writes {@code status.csv} and {@code resources.csv}, which show how a run went over time. */
+final class Samples implements Closeable {
+  private static final List<String> MEMBER_COLUMNS =
+      List.of("role", "term", "first_position", "commit_position", "stored_bytes", "waiting");
+  private static final List<String> WORKER_COLUMNS =
+      List.of(
+          "position",
+          "lag_ns",
+          "loading",
+          "emitting",
+          "outbox",
+          "snapshots_taken",
+          "snapshots_fetched",
+          "snapshots_pending",
+          "longest_stall_ns");
+
+  private final Rig rig;
+  private final CSVPrinter status;
+  private final CSVPrinter resources;
+
+  Samples(Rig rig) throws IOException {
+    this.rig = rig;
+    status = open("status.csv");
+    resources = open("resources.csv");
+    printStatus("time_ns", "endpoint", MEMBER_COLUMNS, WORKER_COLUMNS);
+    resources.printRecord(
+        "time_ns", "node", "pid", "resident_bytes", "cpu_seconds", "data_bytes", "archive_bytes");
+  }
+
+  /** Adds a row for each lane of each node that answered. */
+  void addStatus(long timeNs, Survey survey) throws IOException {
+    for (Map.Entry<String, MemberStatus> row : Readiness.members(survey).entrySet()) {
+      MemberStatus m = row.getValue();
+      List<?> values =
+          List.of(
+              m.role(),
+              m.term(),
+              m.firstPosition(),
+              m.commitPosition(),
+              m.storedBytes(),
+              m.waiting());
+      printStatus(timeNs, row.getKey(), values, Collections.nCopies(WORKER_COLUMNS.size(), ""));
+    }
+    for (Map.Entry<String, AdminMessage.WorkerStatus> row : survey.workers().entrySet()) {
+      AdminMessage.WorkerStatus w = row.getValue();
+      List<?> values =
+          List.of(
+              w.position(),
+              w.lagNs(),
+              w.loading(),
+              w.replicas().stream().filter(AdminMessage.ReplicaStatus::emitting).count(),
+              w.replicas().stream().mapToLong(AdminMessage.ReplicaStatus::outbox).sum(),
+              w.snapshots().taken(),
+              w.snapshots().fetched(),
+              w.snapshots().pending(),
+              w.snapshots().longestStallNs());
+      printStatus(timeNs, row.getKey(), Collections.nCopies(MEMBER_COLUMNS.size(), ""), values);
+    }
+    status.flush();
+  }
+
+  void addResources(long timeNs) throws IOException {
+    for (Machine machine : rig.machines()) {
+      resources.printRecord(
+          timeNs,
+          machine.name(),
+          machine.pid(),
+          machine.measure(),
+          String.format(Locale.ROOT, "%.2f", machine.usage().cpuSeconds()),
+          Directories.bytes(rig.config().node(machine.name()).data()),
+          Directories.bytes(rig.config().node(machine.name()).archive()));
+    }
+    resources.flush();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (resources) {
+      status.close();
+    }
+  }
+
+  private void printStatus(Object time, String endpoint, List<?> member, List<?> worker)
+      throws IOException {
+    status.printRecord(Stream.of(List.of(time, endpoint), member, worker).flatMap(List::stream));
+  }
+
+  private CSVPrinter open(String name) throws IOException {
+    CSVFormat format = CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
+    return format.print(rig.space().root().resolve(name), StandardCharsets.UTF_8);
+  }
+}

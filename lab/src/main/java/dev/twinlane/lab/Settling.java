@@ -1,0 +1,171 @@
+package dev.twinlane.lab;
+
+import dev.twinlane.evidence.Fault;
+import dev.twinlane.evidence.Reach;
+import dev.twinlane.evidence.Run;
+import dev.twinlane.exchange.ExchangeControl;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.MemberStatus;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.server.Survey;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Topology;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges from successive surveys whether a cluster has come to rest: every feed item and report is
+ * in every lane, and every replica within reach has replayed them and has an empty outbox.
+ */
+final class Settling {
+  private final Topology topology;
+  private final List<Deployment> deployments;
+  private final Reach reach;
+
+  /** For each lane, a position below which lie all the reports so far; 0 until one is seen. */
+  private final long[] completeAt;
+
+  private long reports = -1;
+
+  Settling(Topology topology, List<Deployment> deployments, List<Fault> faults) {
+    this.topology = topology;
+    this.deployments = deployments;
+    this.reach = new Reach(faults);
+    this.completeAt = new long[topology.lanes()];
+  }
+
+  /** Returns what is not yet at rest, or nothing. The survey must be the later of the two. */
+  String pending(ExchangeControl.Status exchange, Survey survey) {
+    if (exchange.nextReportSequence() != reports) {
+      reports = exchange.nextReportSequence();
+      Arrays.fill(completeAt, 0);
+      return "the exchange still gets orders or sends reports";
+    }
+    return Stream.of(
+            Stream.of(exchange.settled() ? "" : "the exchange has reports yet to send"),
+            IntStream.range(0, topology.lanes()).mapToObj(i -> laneBehind(i, exchange, survey)),
+            recovering(survey),
+            replicasBehind(survey))
+        .flatMap(Function.identity())
+        .filter(reason -> !reason.isEmpty())
+        .findFirst()
+        .orElse("");
+  }
+
+  /** Returns the replicas whose last state counts as evidence. */
+  List<Run.LastReplica> liveReplicas(Survey survey) {
+    List<Run.LastReplica> live = new ArrayList<>();
+    for (Site site : Site.values()) {
+      Map<Integer, AdminMessage.ReplicaStatus> replicas = replicas(survey, site);
+      for (Deployment deployment : deployments) {
+        AdminMessage.ReplicaStatus r = replicas.get(deployment.strategy());
+        String worker = Names.worker(site, deployment.worker());
+        if (r != null
+            && !reach.cutOffAtEnd(worker)
+            && (reach.mustBeCurrent(worker) || behind(deployment, r).isEmpty())) {
+          live.add(
+              new Run.LastReplica(
+                  r.strategy(), site, r.position(), r.hash(), r.problem(), r.positions()));
+        }
+      }
+    }
+    return live;
+  }
+
+  private String laneBehind(int lane, ExchangeControl.Status exchange, Survey survey) {
+    AdminMessage.LaneStatus status = survey.lane(lane).orElse(null);
+    if (status == null) {
+      return "no log node answers for lane " + lane;
+    }
+    if (!status.halt().isEmpty()) {
+      return "lane " + lane + " is halted: " + status.halt();
+    }
+    if (status.nextFeedSequence() < exchange.nextFeedSequence()
+        || status.nextReportSequence() < reports) {
+      return "lane %d holds %d of %d feed items and %d of %d reports %s"
+          .formatted(
+              lane,
+              status.nextFeedSequence(),
+              exchange.nextFeedSequence(),
+              status.nextReportSequence(),
+              reports,
+              status.member().waiting())
+          .strip();
+    }
+    completeAt[lane] = completeAt[lane] == 0 ? status.position() : completeAt[lane];
+    return "";
+  }
+
+  private Stream<String> recovering(Survey survey) {
+    Map<String, MemberStatus> members = Readiness.members(survey);
+    return Stream.of(Names.logNode(Site.NORTH), Names.logNode(Site.SOUTH), Names.WITNESS)
+        .filter(reach::mustBeCurrent)
+        .flatMap(n -> IntStream.range(0, topology.lanes()).mapToObj(i -> Names.endpoint(n, i)))
+        .map(
+            endpoint -> {
+              MemberStatus member = members.get(endpoint);
+              if (member == null) {
+                return endpoint + " does not answer";
+              }
+              boolean recovering = member.role().equals("recovering");
+              return recovering ? endpoint + " is recovering: " + member.waiting() : "";
+            });
+  }
+
+  /**
+   * After a lasting split, either site's replica will do, as the witness may have chosen either.
+   */
+  private Stream<String> replicasBehind(Survey survey) {
+    List<Map<Integer, AdminMessage.ReplicaStatus>> bySite =
+        Arrays.stream(Site.values()).map(site -> replicas(survey, site)).toList();
+    return deployments.stream()
+        .map(
+            deployment -> {
+              boolean anyCurrent = false;
+              String reason = "";
+              for (Site site : Site.values()) {
+                String worker = Names.worker(site, deployment.worker());
+                String why =
+                    behind(deployment, bySite.get(site.ordinal()).get(deployment.strategy()));
+                anyCurrent |= why.isEmpty();
+                reason = why.isEmpty() ? reason : deployment.name() + " on " + worker + " " + why;
+                if (!why.isEmpty() && reach.mustBeCurrent(worker)) {
+                  return reason;
+                }
+              }
+              return anyCurrent ? "" : reason;
+            });
+  }
+
+  private String behind(Deployment deployment, AdminMessage.@Nullable ReplicaStatus replica) {
+    if (replica == null) {
+      return "is not running";
+    }
+    long needed = completeAt[deployment.lane()];
+    if (replica.position() < needed) {
+      return "is at position " + replica.position() + " of " + needed;
+    }
+    return replica.outbox() == 0 ? "" : "has " + replica.outbox() + " intents with no outcome";
+  }
+
+  private static Map<Integer, AdminMessage.ReplicaStatus> replicas(Survey survey, Site site) {
+    Map<Integer, AdminMessage.ReplicaStatus> replicas = new HashMap<>();
+    survey
+        .workers()
+        .forEach(
+            (endpoint, worker) -> {
+              if (Fault.covers(site.label(), endpoint)) {
+                worker.replicas().forEach(replica -> replicas.put(replica.strategy(), replica));
+              }
+            });
+    return replicas;
+  }
+}

@@ -1,0 +1,95 @@
+package dev.twinlane.lab.child;
+
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** A disk whose writes and syncs can stall, and which can be full. */
+record AilingDisk(Disk real, Patient patient) implements Disk {
+  @Override
+  public List<String> list() throws IOException {
+    return real.list();
+  }
+
+  @Override
+  public boolean exists(String name) throws IOException {
+    return real.exists(name);
+  }
+
+  @Override
+  public DiskFile open(String name) throws IOException {
+    return new AilingFile(real.open(name), patient);
+  }
+
+  @Override
+  public DiskFile openDirect(String name) throws IOException {
+    return new AilingFile(real.openDirect(name), patient);
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    real.rename(from, to);
+  }
+
+  @Override
+  public void moveTo(String name, Disk other) throws IOException {
+    real.moveTo(name, other);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    real.delete(name);
+  }
+
+  @Override
+  public long modifiedMs(String name) throws IOException {
+    return real.modifiedMs(name);
+  }
+
+  @Override
+  public void sync() throws IOException {
+    patient.beforeSync();
+    real.sync();
+  }
+
+  @Override
+  public String toString() {
+    return real.toString();
+  }
+
+  private record AilingFile(DiskFile real, Patient patient) implements DiskFile {
+    @Override
+    public int read(long position, ByteBuffer into) throws IOException {
+      return real.read(position, into);
+    }
+
+    @Override
+    public void write(long position, ByteBuffer from) throws IOException {
+      patient.beforeWrite();
+      real.write(position, from);
+    }
+
+    @Override
+    public long size() throws IOException {
+      return real.size();
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      real.truncate(size);
+    }
+
+    @Override
+    public void sync() throws IOException {
+      patient.beforeSync();
+      real.sync();
+    }
+
+    @Override
+    public void close() throws IOException {
+      real.close();
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package dev.twinlane.lab.child;
+
+import dev.twinlane.io.Background;
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Network;
+import java.util.random.RandomGenerator;
+
+/** A node's real environment, but for its wall clock, its data disk and its order links. */
+final class AilingEnvironment implements Environment {
+  private final Environment real;
+  private final Patient patient;
+  private final Network network;
+  private final Disk disk;
+
+  AilingEnvironment(Environment real, Patient patient) {
+    this.real = real;
+    this.patient = patient;
+    this.network = new TrappedNetwork(real.network(), patient);
+    this.disk = new AilingDisk(real.disk(), patient);
+  }
+
+  @Override
+  public long nowNs() {
+    return real.nowNs();
+  }
+
+  @Override
+  public long wallClockMs() {
+    return real.wallClockMs() + patient.clockOffsetMs();
+  }
+
+  @Override
+  public Network network() {
+    return network;
+  }
+
+  @Override
+  public Disk disk() {
+    return disk;
+  }
+
+  @Override
+  public Disk archive() {
+    return real.archive();
+  }
+
+  @Override
+  public Disk scratch() {
+    return real.scratch();
+  }
+
+  @Override
+  public Background background(String name) {
+    return real.background(name);
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return real.random();
+  }
+
+  @Override
+  public void note(String message) {
+    real.note(message);
+  }
+
+  @Override
+  public void alarm(String message) {
+    real.alarm(message);
+  }
+}

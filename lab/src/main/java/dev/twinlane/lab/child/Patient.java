@@ -1,0 +1,82 @@
+package dev.twinlane.lab.child;
+
+import dev.twinlane.io.Agent;
+import java.io.IOException;
+import java.util.concurrent.locks.LockSupport;
+
+/** Holds a node's current {@link Control.Ailments}, and makes its threads suffer them. */
+final class Patient {
+  private static final long RECHECK_NS = 1_000_000;
+  private static final long ANNOUNCE_EVERY_NS = 10_000_000;
+
+  private volatile Control.Ailments ailments = (Control.Ailments) Control.next();
+
+  private Patient() {}
+
+  /** Waits for the first ailments, so that they hold from the node's first step. */
+  static Patient listen() {
+    Patient patient = new Patient();
+    Thread listener =
+        new Thread(
+            () -> {
+              while (true) {
+                patient.ailments = (Control.Ailments) Control.next();
+              }
+            },
+            "lab-control");
+    listener.setDaemon(true);
+    listener.start();
+    return patient;
+  }
+
+  long clockOffsetMs() {
+    return ailments.clockOffsetMs();
+  }
+
+  /** Polls an agent, then burns the rest of the time that a slower machine would have taken. */
+  long pollSlowly(Agent agent, long nowNs) {
+    long percent = ailments.slowPercent();
+    if (percent == 100) {
+      return agent.poll(nowNs);
+    }
+    long startNs = System.nanoTime();
+    long nextNs = agent.poll(nowNs);
+    double slowNs = (double) (System.nanoTime() - startNs) * (double) percent / 100;
+    while (System.nanoTime() - startNs < slowNs && ailments.slowPercent() == percent) {
+      Thread.onSpinWait();
+    }
+    return nextNs;
+  }
+
+  /** Waits here for the lab to pause and continue the process, if it wants to. */
+  boolean heldAtSend() {
+    if (!ailments.trapSend()) {
+      return false;
+    }
+    long announceAtNs = System.nanoTime();
+    while (ailments.trapSend()) {
+      // Said again and again, since a second fault may find the thread still held by the first.
+      if (System.nanoTime() >= announceAtNs) {
+        Control.event(Control.AT_SEND);
+        announceAtNs = System.nanoTime() + ANNOUNCE_EVERY_NS;
+      }
+      LockSupport.parkNanos(RECHECK_NS);
+    }
+    return true;
+  }
+
+  void beforeSync() {
+    while (ailments.diskStalled()) {
+      LockSupport.parkNanos(RECHECK_NS);
+    }
+  }
+
+  /** Fails even an overwrite on a full disk, as a copy-on-write file system does. */
+  void beforeWrite() throws IOException {
+    beforeSync();
+    if (ailments.diskFull()) {
+      Control.event(Control.DISK_FULL);
+      throw new IOException("No space left on device");
+    }
+  }
+}

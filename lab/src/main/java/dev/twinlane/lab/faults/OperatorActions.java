@@ -1,0 +1,99 @@
+package dev.twinlane.lab.faults;
+
+import dev.twinlane.evidence.Fault;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.lab.scenario.PlannedFault;
+import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.server.Operator;
+import dev.twinlane.wire.Entry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The faults that are an operator's commands. Each is tried until the cluster takes it. */
+final class OperatorActions {
+  private static final Duration ATTEMPT = Duration.ofSeconds(2);
+  private static final long RETRY_MS = 100;
+
+  private interface Command {
+    void send() throws IOException;
+  }
+
+  private final Operator operator;
+  private final ActiveFaults active;
+  private final Consumer<String> say;
+  private final Object drainLock = new Object();
+
+  OperatorActions(Operator operator, ActiveFaults active, Consumer<String> say) {
+    this.operator = operator;
+    this.active = active;
+    this.say = say;
+  }
+
+  /** Gives the commands, if any, that follow when a fault begins or is undone. */
+  void carryOut(PlannedFault fault, boolean begins) throws InterruptedException {
+    List<String> nodes =
+        ClusterConfig.nodeNames(operator.config().topology()).stream()
+            .filter(node -> Fault.covers(fault.target(), node))
+            .toList();
+    List<String> workers = nodes.stream().filter(node -> Names.workerOf(node) > 0).toList();
+    switch (fault.action()) {
+      case HANDOVER -> {
+        for (String worker : workers) {
+          insist(() -> drain(worker));
+        }
+      }
+      case SNAPSHOT -> {
+        if (begins && !workers.isEmpty()) {
+          int worker = Names.workerOf(fault.target());
+          insist(() -> log(new Entry.TakeSnapshots(siteOf(workers.get(0)), worker)));
+        }
+      }
+      case SITE_GONE -> {
+        if (begins) {
+          insist(() -> log(new Entry.SiteGone(siteOf(nodes.get(0)))));
+        }
+      }
+      case VOUCH -> {
+        for (String node : nodes) {
+          if (begins && !workers.contains(node) && !node.equals(Names.EXCHANGE)) {
+            insist(() -> operator.vouch(node, ATTEMPT));
+          }
+        }
+      }
+      default -> {}
+    }
+  }
+
+  /** Each attempt says what holds now, so a delayed one cannot undo a later handover. */
+  private void drain(String worker) throws IOException {
+    synchronized (drainLock) {
+      log(new Entry.Drain(siteOf(worker), Names.workerOf(worker), active.isDrained(worker)));
+    }
+  }
+
+  private void log(Entry entry) throws IOException {
+    operator.commandAllLanes(entry, ATTEMPT);
+  }
+
+  private void insist(Command command) throws InterruptedException {
+    while (true) {
+      try {
+        command.send();
+        return;
+      } catch (BadInputException refused) {
+        say.accept("the operator was refused: " + refused.getMessage());
+        return;
+      } catch (IOException noAnswer) {
+        Thread.sleep(RETRY_MS);
+      }
+    }
+  }
+
+  private static Site siteOf(String node) {
+    return Names.siteOf(node).orElseThrow();
+  }
+}

@@ -1,0 +1,89 @@
+package dev.twinlane.lab.rig;
+
+import dev.twinlane.evidence.Conditions;
+import dev.twinlane.exchange.ExchangeConfig;
+import dev.twinlane.lab.child.NodeMain;
+import dev.twinlane.lab.scenario.Scenario;
+import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.server.ClusterFiles;
+import dev.twinlane.server.NodeJvm;
+import dev.twinlane.wire.Topology;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** A cluster's processes on this machine: one for each node, and the shaper between them. */
+public final class Rig implements Closeable {
+  private final Ports ports = new Ports();
+  private final Map<String, Machine> machines = new LinkedHashMap<>();
+  private final Workspace space;
+  private final Wiring wiring;
+  private final Warden warden;
+  private final ShaperProcess shaper;
+
+  /** Lays the cluster out. {@code onLost} hears of any process that ends with no fault's help. */
+  public Rig(Scenario scenario, ExchangeConfig exchange, Workspace space, Consumer<String> onLost)
+      throws IOException {
+    this.space = space;
+    Topology topology = scenario.cluster().topology(ClusterFiles.newClusterId());
+    wiring = Wiring.of(scenario, topology, exchange, space, ports);
+    warden = new Warden(config().nodes().values().stream().map(n -> n.scratch()).toList());
+    shaper =
+        new ShaperProcess(topology, wiring.plan(), space.log(ShaperProcess.NAME), warden, onLost);
+    for (String node : ClusterConfig.nodeNames(topology)) {
+      List<String> arguments = List.of(space.root().toString(), node, space.hashLogs().toString());
+      ProcessBuilder command = NodeJvm.process(topology, node, NodeMain.class, arguments);
+      Machine.Launcher launcher = onEvent -> new Child(command, space.log(node), warden, onEvent);
+      machines.put(node, new Machine(node, launcher, onLost));
+    }
+  }
+
+  /** Writes the cluster's files and starts every node. */
+  public void start() throws IOException, InterruptedException {
+    ClusterFiles.write(space.root(), config());
+    machines().forEach(machine -> machine.become(Machine.State.HEALTHY));
+    shaper.awaitListening();
+  }
+
+  public ClusterConfig config() {
+    return wiring.config();
+  }
+
+  public Workspace space() {
+    return space;
+  }
+
+  public Collection<Machine> machines() {
+    return machines.values();
+  }
+
+  public ShaperProcess shaper() {
+    return shaper;
+  }
+
+  /** Returns what each process has used so far. */
+  public Map<String, Conditions.Usage> usage() {
+    Map<String, Conditions.Usage> usage = new TreeMap<>();
+    for (Machine machine : machines()) {
+      machine.measure();
+      usage.put(machine.name(), machine.usage());
+    }
+    usage.put(ShaperProcess.NAME, shaper.usage());
+    return usage;
+  }
+
+  /** Kills every process and waits for it. Safe to call twice, from any thread. */
+  @Override
+  public synchronized void close() throws IOException {
+    machines().forEach(Machine::retire);
+    shaper.retire();
+    machines().forEach(Machine::awaitGone);
+    warden.close();
+    ports.close();
+  }
+}

@@ -1,0 +1,105 @@
+package dev.twinlane.lab.rig;
+
+import dev.twinlane.exchange.ExchangeConfig;
+import dev.twinlane.host.Address;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.lab.faults.Symptoms;
+import dev.twinlane.lab.scenario.Scenario;
+import dev.twinlane.lab.shaper.Hop;
+import dev.twinlane.lab.shaper.ShaperPlan;
+import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.wire.Topology;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Gives every endpoint a port, and leads the links that need it through the shaper. */
+record Wiring(ClusterConfig config, ShaperPlan plan) {
+  /** Below this many ticks a second, one thread carries every link. */
+  private static final double HEAVY_TICKS_PER_SECOND = 100_000;
+
+  static Wiring of(
+      Scenario scenario, Topology topology, ExchangeConfig exchange, Workspace space, Ports ports)
+      throws IOException {
+    List<String> names = ClusterConfig.nodeNames(topology);
+    Map<String, Integer> listening = new TreeMap<>();
+    Map<String, ClusterConfig.Endpoint> endpoints = new TreeMap<>();
+    for (String node : names) {
+      for (String endpoint : ClusterConfig.endpointsOf(topology, node)) {
+        int port = ports.take();
+        listening.put(endpoint, port);
+        endpoints.put(
+            endpoint, new ClusterConfig.Endpoint(Address.loopback(port), Address.loopback(port)));
+      }
+    }
+    List<ShaperPlan.Route> routes = new ArrayList<>();
+    Map<String, ClusterConfig.Node> nodes = new TreeMap<>();
+    for (String node : names) {
+      Map<String, Address> dialed = new TreeMap<>();
+      for (Map.Entry<String, Integer> target : listening.entrySet()) {
+        Hop hop = new Hop(node, Names.nodeOf(target.getKey()));
+        if (mayDial(hop) && (!withinSite(hop) || isEverInTrouble(scenario, hop))) {
+          ShaperPlan.Route route = route(scenario, hop, ports.take(), target.getValue());
+          routes.add(route);
+          dialed.put(target.getKey(), Address.loopback(route.listenPort()));
+        }
+      }
+      nodes.put(
+          node,
+          ClusterConfig.Node.under(space.data(), space.archive(), topology.clusterId(), node)
+              .withRoutes(dialed));
+    }
+    Scenario.Links links = scenario.links();
+    return new Wiring(
+        new ClusterConfig(ClusterConfig.VERSION, topology, nodes, endpoints, exchange),
+        new ShaperPlan(scenario.seed(), links.spin(), links.witnessBitsPerSecond(), routes));
+  }
+
+  /** The exchange dials nobody, and of the workers only twins talk. */
+  private static boolean mayDial(Hop hop) {
+    int from = Names.workerOf(hop.from());
+    int to = Names.workerOf(hop.to());
+    return !hop.from().equals(hop.to())
+        && !hop.from().equals(Names.EXCHANGE)
+        && (from == 0 || to == 0 || from == to);
+  }
+
+  private static boolean withinSite(Hop hop) {
+    return Names.siteOf(hop.from()).isPresent()
+        && Names.siteOf(hop.from()).equals(Names.siteOf(hop.to()));
+  }
+
+  private static boolean isEverInTrouble(Scenario scenario, Hop hop) {
+    return scenario.faults().stream()
+        .anyMatch(f -> Symptoms.touches(f, hop) || Symptoms.touches(f, hop.reversed()));
+  }
+
+  private static ShaperPlan.Route route(Scenario scenario, Hop hop, int port, int targetPort) {
+    Scenario.Links links = scenario.links();
+    List<String> ends = List.of(hop.from(), hop.to());
+    boolean north = ends.stream().anyMatch(end -> Names.siteOf(end).orElse(null) == Site.NORTH);
+    long roundTripNs;
+    int thread;
+    if (ends.contains(Names.WITNESS)) {
+      roundTripNs = north ? links.northWitnessNs() : links.southWitnessNs();
+      thread = 0;
+    } else if (ends.contains(Names.EXCHANGE)) {
+      roundTripNs = north ? links.northExchangeNs() : links.southExchangeNs();
+      thread = north ? 1 : 2;
+    } else if (withinSite(hop)) {
+      return new ShaperPlan.Route(hop, port, targetPort, 0, 0, 0);
+    } else {
+      roundTripNs = links.northSouthNs();
+      // Snapshots travel between twins, and must not queue in front of the log.
+      thread = Names.workerOf(hop.to()) > 0 ? 0 : 3;
+    }
+    double ticksPerSecond =
+        (double) scenario.venue().ticks() * 1e9 / (double) scenario.durationNs();
+    boolean spread = links.spin() && ticksPerSecond >= HEAVY_TICKS_PER_SECOND;
+    return new ShaperPlan.Route(
+        hop, port, targetPort, (roundTripNs + 1) / 2, links.jitterNs() / 2, spread ? thread : 0);
+  }
+}

@@ -1,0 +1,53 @@
+package dev.twinlane.lab.scenario;
+
+import dev.twinlane.io.Site;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Spreads strategies over workers and lanes, by expected load and by memory. */
+final class Placement {
+  /** What one strategy asks of its worker. {@code load} is in any unit. */
+  record Need(Site home, double load, long bytes) {}
+
+  /** Where a strategy runs. */
+  record Seat(int worker, int lane) {}
+
+  private Placement() {}
+
+  /**
+   * Seats the largest first, each where it adds least to the sum of squares of the shares. Load
+   * counts for each lane of a worker, which is one thread, and memory for the worker.
+   */
+  static List<Seat> place(List<Need> needs, int workers, int lanes) {
+    double loadShare = needs.stream().mapToDouble(Need::load).sum() / (workers * lanes);
+    double bytesShare = needs.stream().mapToDouble(Need::bytes).sum() / workers;
+    double[][] load = new double[workers][lanes];
+    double[] memory = new double[workers];
+    Comparator<Integer> bySize =
+        Comparator.comparingDouble(
+            i -> needs.get(i).load / loadShare + needs.get(i).bytes / bytesShare);
+    Seat[] seats = new Seat[needs.size()];
+    for (int i : IntStream.range(0, needs.size()).boxed().sorted(bySize.reversed()).toList()) {
+      Need need = needs.get(i);
+      // Even lanes hold North's strategies, and odd lanes South's.
+      int firstLane = need.home == Site.SOUTH && lanes > 1 ? 1 : 0;
+      Seat best = new Seat(1, firstLane);
+      double bestCost = Double.MAX_VALUE;
+      for (int worker = 0; worker < workers; worker++) {
+        for (int lane = firstLane; lane < lanes; lane += 2) {
+          double cost =
+              need.load / loadShare * load[worker][lane] + need.bytes / bytesShare * memory[worker];
+          if (cost < bestCost) {
+            bestCost = cost;
+            best = new Seat(worker + 1, lane);
+          }
+        }
+      }
+      load[best.worker - 1][best.lane] += need.load / loadShare;
+      memory[best.worker - 1] += need.bytes / bytesShare;
+      seats[i] = best;
+    }
+    return List.of(seats);
+  }
+}

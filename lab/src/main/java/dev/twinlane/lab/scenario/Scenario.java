@@ -1,0 +1,86 @@
+package dev.twinlane.lab.scenario;
+
+import dev.twinlane.exchange.market.MarketConfig;
+import dev.twinlane.io.Site;
+import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Topology;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * A checked scenario file. Times count from the open. {@link Workload} turns it into what the
+ * exchange and the strategies need.
+ *
+ * @param symbols the market's symbols by number, the busiest first
+ */
+public record Scenario(
+    String name,
+    long seed,
+    long durationNs,
+    Window measure,
+    Cluster cluster,
+    Links links,
+    Venue venue,
+    List<String> symbols,
+    List<StrategyGroup> strategies,
+    List<PlannedFault> faults) {
+
+  /** The window for latency figures. */
+  public record Window(long fromNs, long toNs) {}
+
+  /** The {@code [cluster]} table. {@code crossed} has each lane led from the other site. */
+  public record Cluster(int workersPerSite, int lanes, boolean crossed, Settings settings) {
+    public Topology topology(int clusterId) {
+      List<Site> leaders =
+          Topology.crossedLanes(lanes).stream().map(s -> crossed ? s : s.other()).toList();
+      return new Topology(clusterId, workersPerSite, leaders, settings);
+    }
+
+    /** Returns the names of all nodes. */
+    public List<String> nodes() {
+      return ClusterConfig.nodeNames(topology(0));
+    }
+  }
+
+  /**
+   * The {@code [links]} table, as round trips.
+   *
+   * @param witnessBitsPerSecond the witness's bandwidth each way, or 0 for no cap
+   * @param spin whether the shaper spins
+   */
+  public record Links(
+      long northSouthNs,
+      long northWitnessNs,
+      long southWitnessNs,
+      long northExchangeNs,
+      long southExchangeNs,
+      long jitterNs,
+      long witnessBitsPerSecond,
+      boolean spin) {}
+
+  /**
+   * The {@code [market]} and {@code [exchange]} tables.
+   *
+   * @param ticks how many ticks the market sends before the close
+   */
+  public record Venue(
+      MarketConfig market,
+      long ticks,
+      List<OrderRate> orderRates,
+      long reportDelayNs,
+      double rejectRatio) {}
+
+  /** The orders a second of all strategies together, from {@code fromNs} on. */
+  public record OrderRate(long fromNs, double perSecond) {}
+
+  /** Reads and checks a file and all that it names, or throws {@link BadInputException}. */
+  public static Scenario load(Path file) {
+    return ScenarioReader.read(file);
+  }
+
+  /** Like {@link #load}, for text that stands in for the content of {@code file}. */
+  public static Scenario parse(String text, Path file) {
+    return ScenarioReader.parse(text, file);
+  }
+}

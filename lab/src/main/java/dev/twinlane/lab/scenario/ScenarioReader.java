@@ -1,0 +1,223 @@
+package dev.twinlane.lab.scenario;
+
+import static dev.twinlane.lab.scenario.Section.MAX_NS;
+import static dev.twinlane.lab.scenario.Section.SECOND_NS;
+
+import dev.twinlane.exchange.market.Market;
+import dev.twinlane.exchange.market.MarketConfig;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Ticks;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.tomlj.Toml;
+import org.tomlj.TomlParseError;
+import org.tomlj.TomlParseResult;
+
+/** Reads a scenario file, refusing any unknown key or impossible value. */
+final class ScenarioReader {
+  private static final long MILLISECOND_NS = 1_000_000;
+  private static final long MAX_FILE_BYTES = 1 << 20;
+  private static final long MAX_ROUND_TRIP_NS = 5 * SECOND_NS;
+  private static final int MAX_WORKERS = 64;
+  private static final double MAX_ORDERS_PER_SECOND = 10_000_000;
+
+  /** What each strategy aims for on a recording, which has no {@code rates}. */
+  private static final double RECORDED_ORDERS_PER_SECOND = 10;
+
+  /** With fewer cores the nodes queue for them, so timeouts must be longer and nothing may spin. */
+  private static final boolean CORES_TO_SPARE = Runtime.getRuntime().availableProcessors() >= 16;
+
+  private static final long CROWDED_FAILURE_TIMEOUT_MS = 500;
+
+  private ScenarioReader() {}
+
+  static Scenario read(Path file) {
+    try {
+      if (!Files.isRegularFile(file)) {
+        throw new BadInputException(file + ": there is no such scenario file");
+      }
+      if (Files.size(file) > MAX_FILE_BYTES) {
+        throw new BadInputException(file + ": a scenario file must be at most 1MB");
+      }
+      return parse(Files.readString(file), file);
+    } catch (CharacterCodingException e) {
+      throw new BadInputException(file + ": a scenario file must be saved as UTF-8 text");
+    } catch (IOException e) {
+      throw new BadInputException(file + ": cannot be read: " + e);
+    }
+  }
+
+  static Scenario parse(String text, Path file) {
+    TomlParseResult toml = Toml.parse(text.startsWith("\uFEFF") ? text.substring(1) : text);
+    if (toml.hasErrors()) {
+      TomlParseError error = toml.errors().get(0);
+      throw Section.refusal(file, error.position().line(), String.valueOf(error.getMessage()));
+    }
+    Section top = new Section(file, "the scenario", 1, toml);
+    top.allow(
+        "name,seed,duration,measure,cluster,links,market,exchange,strategies,faults".split(","));
+    String name = top.has("name") ? top.text("name") : String.valueOf(file.getFileName());
+    long seed = top.has("seed") ? top.whole("seed", Long.MIN_VALUE, Long.MAX_VALUE) : 1;
+    long durationNs = top.duration("duration", MILLISECOND_NS, MAX_NS);
+    Scenario.Window measure = measure(top.table("measure"), durationNs);
+    Scenario.Cluster cluster = cluster(top.table("cluster"));
+    Scenario.Links links = links(top.table("links"));
+
+    Section market = top.table("market");
+    MarketConfig config = market.has("file") ? recorded(market) : generated(market);
+    Market ticks = market.at("file", () -> Market.load(config, seed, durationNs));
+    Section exchange = top.table("exchange").allow("report_delay", "reject_ratio");
+    long reportDelayNs = exchange.duration("report_delay", 0, 30 * SECOND_NS, 0);
+    double rejectRatio = exchange.number("reject_ratio", 0, 1, 0);
+    List<StrategyGroup> groups = StrategyReader.read(top, ticks.symbols().size());
+    Scenario.Venue venue =
+        new Scenario.Venue(
+            config,
+            ticks.ticksBefore(durationNs),
+            orderRates(market, groups),
+            reportDelayNs,
+            rejectRatio);
+    List<PlannedFault> faults = FaultReader.read(top, cluster, durationNs);
+    return new Scenario(
+        name, seed, durationNs, measure, cluster, links, venue, ticks.symbols(), groups, faults);
+  }
+
+  private static Scenario.Window measure(Section measure, long durationNs) {
+    measure.allow("from", "to");
+    long fromNs = measure.duration("from", 0, durationNs, 0);
+    long toNs = measure.duration("to", 0, durationNs, durationNs);
+    measure.require(fromNs < toNs, "to", "measure must end after it starts");
+    return new Scenario.Window(fromNs, toNs);
+  }
+
+  private static Scenario.Cluster cluster(Section cluster) {
+    cluster.allow(
+        "workers_per_site",
+        "lanes",
+        "leaders",
+        "failure_timeout",
+        "snapshot_interval",
+        "snapshot_rate",
+        "segment_size",
+        "log_memory",
+        "witness_quota",
+        "archive_retention",
+        "spin");
+    return new Scenario.Cluster(
+        cluster.count("workers_per_site", 1, MAX_WORKERS, 1),
+        cluster.count("lanes", 1, OrderIds.MAX_LANES, 2),
+        !cluster.has("leaders")
+            || cluster.choice("leaders", List.of("crossed", "home")).equals("crossed"),
+        settings(cluster));
+  }
+
+  private static Settings settings(Section cluster) {
+    Settings usual = Settings.DEFAULTS;
+    long timeoutMs = CORES_TO_SPARE ? usual.failureTimeoutMs() : CROWDED_FAILURE_TIMEOUT_MS;
+    long failureTimeoutMs = millis(cluster, "failure_timeout", timeoutMs);
+    int segmentBytes = (int) cluster.bytes("segment_size", 1 << 20, 1 << 30, usual.segmentBytes());
+    int memoryBytes = (int) cluster.bytes("log_memory", 1 << 20, 1 << 30, usual.logMemoryBytes());
+    long quotaBytes = cluster.bytes("witness_quota", 1 << 20, 1L << 50, usual.witnessQuotaBytes());
+    long retentionMs = millis(cluster, "archive_retention", usual.archiveRetentionMs());
+    long intervalMs = millis(cluster, "snapshot_interval", usual.snapshotIntervalMs());
+    long rate = cluster.bytes("snapshot_rate", 1 << 20, 1L << 40, usual.snapshotBytesPerSecond());
+    boolean spin = cluster.flag("spin", usual.spin());
+    return cluster.at(
+        "failure_timeout",
+        () ->
+            new Settings(
+                failureTimeoutMs,
+                segmentBytes,
+                memoryBytes,
+                quotaBytes,
+                retentionMs,
+                intervalMs,
+                rate,
+                spin));
+  }
+
+  private static long millis(Section section, String key, long fallbackMs) {
+    return section.duration(key, MILLISECOND_NS, MAX_NS, fallbackMs * MILLISECOND_NS)
+        / MILLISECOND_NS;
+  }
+
+  private static Scenario.Links links(Section links) {
+    links.allow(
+        "north_south",
+        "north_witness",
+        "south_witness",
+        "north_exchange",
+        "south_exchange",
+        "jitter",
+        "witness_mbit",
+        "spin");
+    return new Scenario.Links(
+        links.duration("north_south", 0, MAX_ROUND_TRIP_NS, 2 * MILLISECOND_NS),
+        links.duration("north_witness", 0, MAX_ROUND_TRIP_NS, 10 * MILLISECOND_NS),
+        links.duration("south_witness", 0, MAX_ROUND_TRIP_NS, 10 * MILLISECOND_NS),
+        links.duration("north_exchange", 0, MAX_ROUND_TRIP_NS, MILLISECOND_NS),
+        links.duration("south_exchange", 0, MAX_ROUND_TRIP_NS, MILLISECOND_NS),
+        links.duration("jitter", 0, MAX_ROUND_TRIP_NS, 0),
+        (long) (links.number("witness_mbit", 0.1, 1_000_000, 0) * 1e6),
+        links.flag("spin", CORES_TO_SPARE));
+  }
+
+  private static MarketConfig recorded(Section market) {
+    market.allow("file", "speed", "orders_per_second");
+    return MarketConfig.recorded(market.path("file"), market.number("speed", 0.001, 1e9, 1));
+  }
+
+  private static MarketConfig generated(Section market) {
+    market.allow("symbols", "zipf", "rates", "bursts", "reshuffle_every", "file");
+    int symbols = (int) market.whole("symbols", 1, Ticks.MAX_SYMBOLS);
+    double zipf = market.number("zipf", 0, 10, 1);
+    List<MarketConfig.Rate> rates = new ArrayList<>();
+    for (Section rate : market.tables("rates")) {
+      rate.allow("from", "ticks_per_second", "orders_per_second");
+      long fromNs = rate.duration("from", 0, MAX_NS);
+      rate.require(
+          rates.isEmpty() || fromNs > rates.get(rates.size() - 1).fromNs(),
+          "from",
+          "each rate must start later than the one before");
+      double ticks = rate.number("ticks_per_second", 0, MarketConfig.MAX_TICKS_PER_SECOND);
+      rates.add(new MarketConfig.Rate(fromNs, ticks));
+    }
+    market.require(!rates.isEmpty(), "rates", "[market] needs rates, or a file");
+    return MarketConfig.generated(
+        symbols,
+        zipf,
+        rates,
+        market.has("bursts") ? bursts(market.table("bursts")) : null,
+        market.duration("reshuffle_every", MILLISECOND_NS, MAX_NS, 0));
+  }
+
+  private static MarketConfig.Bursts bursts(Section bursts) {
+    bursts.allow("every", "for", "factor");
+    long everyNs = bursts.duration("every", 1_000, MAX_NS);
+    return new MarketConfig.Bursts(
+        everyNs,
+        bursts.duration("for", 1_000, everyNs),
+        bursts.number("factor", 0.001, MarketConfig.MAX_BURST_FACTOR));
+  }
+
+  private static List<Scenario.OrderRate> orderRates(Section market, List<StrategyGroup> groups) {
+    if (market.has("file")) {
+      double usual = RECORDED_ORDERS_PER_SECOND * groups.stream().mapToInt(g -> g.count()).sum();
+      double perSecond = market.number("orders_per_second", 0, MAX_ORDERS_PER_SECOND, usual);
+      return List.of(new Scenario.OrderRate(0, perSecond));
+    }
+    return market.tables("rates").stream()
+        .map(
+            rate ->
+                new Scenario.OrderRate(
+                    rate.duration("from", 0, MAX_NS),
+                    rate.number("orders_per_second", 0, MAX_ORDERS_PER_SECOND)))
+        .toList();
+  }
+}

@@ -1,0 +1,113 @@
+package dev.twinlane.lab.scenario;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Ticks;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.ZipFile;
+
+/** Reads a scenario's {@code [[strategies]]} tables. */
+final class StrategyReader {
+  private static final long MAX_STATE_BYTES = 16L << 30;
+  private static final Map<String, String> EXAMPLES =
+      new TreeMap<>(
+          Map.of(
+              "market-maker", "MarketMaker",
+              "momentum", "Momentum",
+              "pairs-hedger", "PairsHedger",
+              "twap", "Twap"));
+
+  private StrategyReader() {}
+
+  static List<StrategyGroup> read(Section top, int marketSymbols) {
+    List<StrategyGroup> groups = new ArrayList<>();
+    int total = 0;
+    for (Section table : top.tables("strategies")) {
+      StrategyGroup group = group(table, marketSymbols);
+      groups.add(group);
+      total += group.count();
+      table.require(
+          total <= OrderIds.MAX_STRATEGIES,
+          "count",
+          "a cluster holds at most " + OrderIds.MAX_STRATEGIES + " strategies");
+    }
+    top.require(!groups.isEmpty(), "strategies", "the scenario needs a [[strategies]] table");
+    return groups;
+  }
+
+  private static StrategyGroup group(Section table, int marketSymbols) {
+    table.allow(
+        "kind",
+        "jar",
+        "class",
+        "parameters",
+        "count",
+        "symbols",
+        "hot_symbols",
+        "state",
+        "work",
+        "order_weight",
+        "max_age",
+        "home");
+    boolean own = table.has("jar") || table.has("class");
+    table.require(!own || !table.has("kind"), "kind", "give either kind, or jar and class");
+    String kind = own ? "" : table.choice("kind", EXAMPLES.keySet());
+    String className = own ? table.text("class") : "dev.twinlane.examples." + EXAMPLES.get(kind);
+    int hot = table.count("hot_symbols", 0, Math.min(StrategyGroup.HOT, marketSymbols), 0);
+    int symbols = table.count("symbols", hot == 0 ? 1 : 0, Ticks.MAX_SYMBOLS, hot == 0 ? 1 : 0);
+    table.require(
+        symbols + hot <= marketSymbols,
+        "symbols",
+        "a strategy cannot have %d symbols when the market has %d"
+            .formatted(symbols + hot, marketSymbols));
+    return new StrategyGroup(
+        own ? className.substring(className.lastIndexOf('.') + 1) : kind,
+        own ? jar(table, className) : null,
+        className,
+        parameters(table.table("parameters")),
+        table.count("count", 1, OrderIds.MAX_STRATEGIES, 1),
+        symbols,
+        hot,
+        table.bytes("state", 0, MAX_STATE_BYTES, 1 << 20),
+        table.duration("work", 0, Section.SECOND_NS / 10, 0),
+        table.number("order_weight", 0, 1_000_000, 1),
+        table.duration("max_age", 1_000_000, Section.MAX_NS, Deployment.Limits.DEFAULTS.maxAgeNs()),
+        table.has("home") ? home(table) : null);
+  }
+
+  private static Site home(Section table) {
+    return Site.valueOf(table.choice("home", List.of("north", "south")).toUpperCase(Locale.ROOT));
+  }
+
+  private static Map<String, String> parameters(Section table) {
+    Map<String, String> parameters = new TreeMap<>();
+    table.keys().forEach(key -> parameters.put(key, table.scalar(key)));
+    return parameters;
+  }
+
+  private static Path jar(Section table, String className) {
+    Path jar = table.path("jar");
+    try (ZipFile zip = new ZipFile(jar.toFile())) {
+      table.require(
+          Files.size(jar) <= AdminMessage.MAX_JAR_BYTES,
+          "jar",
+          "a jar must be at most " + Section.Units.BYTES.show(AdminMessage.MAX_JAR_BYTES));
+      table.require(
+          zip.getEntry(className.replace('.', '/') + ".class") != null,
+          "class",
+          jar + " has no class " + className);
+      return jar;
+    } catch (IOException e) {
+      throw table.refusal("jar", jar + " is not a readable jar: " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package dev.twinlane.lab.shaper;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.StandardSocketOptions;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SingleWriterRecorder;
+import org.agrona.CloseHelper;
+
+/** One thread of the shaper, with the connections that it carries. It makes no garbage. */
+final class Relay implements Runnable {
+  static final long MAX_ERROR_NS = 60_000_000_000L;
+
+  /** A selector sleeps in whole milliseconds, so shorter waits are naps of at most this. */
+  private static final long NAP_NS = 250_000;
+
+  private static final long MILLISECOND_NS = 1_000_000;
+  private static final int FIRST_CHUNKS = 64;
+
+  /** A listening port and where it leads. */
+  record Door(ServerSocketChannel listener, int targetPort, Leg forward, Leg backward) {}
+
+  private final boolean spin;
+  private final Selector selector = Selector.open();
+  private final SplittableRandom random;
+  private final ArrayDeque<ByteQueue.Chunk> pool = new ArrayDeque<>();
+  private final List<Connection> connections = new ArrayList<>();
+  private final SingleWriterRecorder errors = new SingleWriterRecorder(1, MAX_ERROR_NS, 2);
+  private final Consumer<SelectionKey> onReady = this::onReady;
+  private long blindSinceNs;
+  private boolean asleep;
+  private volatile boolean stopped;
+
+  Relay(boolean spin, long seed) throws IOException {
+    this.spin = spin;
+    this.random = new SplittableRandom(seed);
+    for (int i = 0; i < FIRST_CHUNKS; i++) {
+      pool.push(new ByteQueue.Chunk());
+    }
+  }
+
+  void listen(int port, int targetPort, Leg forward, Leg backward) throws IOException {
+    ServerSocketChannel listener = ServerSocketChannel.open();
+    listener.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(Shaper.loopback(port));
+    listener.configureBlocking(false);
+    listener.register(
+        selector, SelectionKey.OP_ACCEPT, new Door(listener, targetPort, forward, backward));
+  }
+
+  @Override
+  public void run() {
+    try (selector) {
+      long lookedNs = System.nanoTime();
+      while (!stopped) {
+        long nextNs = pollConnections();
+        blindSinceNs = lookedNs;
+        long waitNs = spin ? 0 : nextNs - System.nanoTime();
+        asleep = waitNs >= MILLISECOND_NS;
+        if (asleep) {
+          selector.select(onReady, Math.min(waitNs / MILLISECOND_NS, 1000));
+          lookedNs = asleep ? System.nanoTime() : blindSinceNs;
+        } else {
+          LockSupport.parkNanos(Math.min(waitNs, NAP_NS));
+          lookedNs = System.nanoTime();
+          selector.selectNow(onReady);
+        }
+      }
+      connections.forEach(Connection::close);
+      selector.keys().forEach(key -> CloseHelper.quietClose(key.channel()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Makes the thread look at its legs again. Any thread may call it. */
+  void wake() {
+    selector.wakeup();
+  }
+
+  void stop() {
+    stopped = true;
+    wake();
+  }
+
+  /** Returns the errors since the last call. Any thread may call it. */
+  Histogram takeErrors() {
+    return errors.getIntervalHistogram();
+  }
+
+  void recordError(long lateNs) {
+    errors.recordValue(Math.min(lateNs, MAX_ERROR_NS));
+  }
+
+  /** Returns the earliest time at which what is being read now may have reached its socket. */
+  long blindSinceNs() {
+    return blindSinceNs;
+  }
+
+  Selector selector() {
+    return selector;
+  }
+
+  RandomGenerator random() {
+    return random;
+  }
+
+  ArrayDeque<ByteQueue.Chunk> pool() {
+    return pool;
+  }
+
+  private long pollConnections() {
+    long nextNs = Long.MAX_VALUE;
+    for (int i = connections.size() - 1; i >= 0; i--) {
+      Connection connection = connections.get(i);
+      nextNs = Math.min(nextNs, connection.poll(System.nanoTime()));
+      if (connection.isOver()) {
+        connections.remove(i).close();
+      }
+    }
+    return nextNs;
+  }
+
+  private void onReady(SelectionKey key) {
+    if (asleep) {
+      asleep = false;
+      blindSinceNs = System.nanoTime();
+    }
+    if (key.attachment() instanceof Door door) {
+      accept(door);
+    } else if (key.isValid()) {
+      ((Connection) key.attachment()).onReady(key);
+    }
+  }
+
+  private void accept(Door door) {
+    try {
+      SocketChannel client = door.listener().accept();
+      if (client != null) {
+        connections.add(new Connection(this, door, client));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

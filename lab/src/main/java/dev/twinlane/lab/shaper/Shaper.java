@@ -1,0 +1,74 @@
+package dev.twinlane.lab.shaper;
+
+import dev.twinlane.io.Names;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.HdrHistogram.Histogram;
+
+/** Relays TCP connections with delay, jitter, a bandwidth cap and cuts. It is never early. */
+public final class Shaper implements AutoCloseable {
+  /** How much later than due the shaper delivered, counting the time it took to notice a read. */
+  public record Lateness(long p50Ns, long p99Ns, long maxNs) {}
+
+  private final Map<Hop, Leg> legs = new HashMap<>();
+  private final Map<Integer, Relay> relays = new TreeMap<>();
+  private final Bottleneck[] witnessWires = new Bottleneck[2];
+
+  /** Listens on every route's port and starts relaying. */
+  public Shaper(ShaperPlan plan) throws IOException {
+    if (plan.witnessBitsPerSecond() > 0) {
+      Arrays.setAll(witnessWires, way -> new Bottleneck(plan.witnessBitsPerSecond()));
+    }
+    for (ShaperPlan.Route route : plan.routes()) {
+      Relay relay = relays.get(route.thread());
+      if (relay == null) {
+        relay = new Relay(plan.spin(), plan.seed() + route.thread());
+        relays.put(route.thread(), relay);
+      }
+      relay.listen(
+          route.listenPort(),
+          route.targetPort(),
+          leg(route.hop(), route),
+          leg(route.hop().reversed(), route));
+    }
+    relays.forEach((number, relay) -> new Thread(relay, "relay-" + number).start());
+  }
+
+  public static InetSocketAddress loopback(int port) {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+  }
+
+  /** Replaces the trouble on a hop. A hop with no route carries nothing, so it is ignored. */
+  public void set(Hop hop, Trouble trouble) {
+    Leg leg = legs.get(hop);
+    if (leg != null) {
+      leg.trouble = trouble;
+      relays.values().forEach(Relay::wake);
+    }
+  }
+
+  /** Returns the lateness of the deliveries since the last call. */
+  public Lateness takeLateness() {
+    Histogram all = new Histogram(1, Relay.MAX_ERROR_NS, 2);
+    relays.values().forEach(relay -> all.add(relay.takeErrors()));
+    return new Lateness(
+        all.getValueAtPercentile(50), all.getValueAtPercentile(99), all.getMaxValue());
+  }
+
+  @Override
+  public void close() {
+    relays.values().forEach(Relay::stop);
+  }
+
+  private Leg leg(Hop hop, ShaperPlan.Route route) {
+    int way = List.of(hop.from(), hop.to()).indexOf(Names.WITNESS);
+    return legs.computeIfAbsent(
+        hop, key -> new Leg(route.delayNs(), route.jitterNs(), way < 0 ? null : witnessWires[way]));
+  }
+}
