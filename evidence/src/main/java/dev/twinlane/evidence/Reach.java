@@ -21,9 +21,12 @@ public final class Reach {
     this.faults = List.copyOf(faults);
   }
 
-  /** Returns whether faults that were never undone leave a node down or without a majority. */
+  /** Returns whether faults that were never undone keep a node from following the log. */
   public boolean cutOffAtEnd(String node) {
-    return cutOff(node, END_NS);
+    // A blocked disk need not stop a lease at once, but the log behind it cannot grow.
+    String member = Names.siteOf(node).map(Names::logNode).orElse(node);
+    return cutOff(node, END_NS)
+        || faults.stream().anyMatch(fault -> fault.activeAt(END_NS) && fault.blocksDisk(member));
   }
 
   /** Returns whether both log nodes end up running but apart, so that only one stays current. */

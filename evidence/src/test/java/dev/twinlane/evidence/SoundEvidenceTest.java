@@ -79,6 +79,12 @@ class SoundEvidenceTest {
   }
 
   @Test
+  void aSiteWhoseLogDiskStaysFullNeedNotCatchUp() throws IOException {
+    s.fault("disk-full", "north.log", 5000, NEVER).without("north");
+    passes();
+  }
+
+  @Test
   void faultsThatLeaveAMajorityCutNobodyOff() throws IOException {
     s.fault("kill", "witness", 1000, 9000).fault("isolate", "north.worker2", 1000, 9000);
     s.fault("vouch", "north.log", 500, NEVER).fault("site-gone", "south", 500, NEVER);
