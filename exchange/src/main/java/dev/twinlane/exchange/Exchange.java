@@ -69,7 +69,7 @@ public final class Exchange implements Agent {
     this.config = config;
     this.market = market;
     clock = new ExchangeClock(environment);
-    history = new History(clock, observer);
+    history = new History(clock, observer, market.fingerprint(config.durationNs()));
     ledger = new Ledger(market.symbolCount());
     try {
       journal = new Journal(environment, entriesInMemory);
@@ -101,7 +101,7 @@ public final class Exchange implements Agent {
 
   private void beginLife() throws IOException {
     if (journal.end() == 0) {
-      History.start(event.values, environment.random().nextLong());
+      history.start(event.values, environment.random().nextLong());
       recorder.record(Event.Kind.START, event);
     }
     reserveTime();

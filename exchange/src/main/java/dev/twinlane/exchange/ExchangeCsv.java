@@ -46,7 +46,7 @@ final class ExchangeCsv {
       reader.scan(
           end,
           (entry, event) -> {
-            Result result = event.result();
+            Result result = Result.of(event);
             if (result != null) {
               print(printer, event, result);
             }

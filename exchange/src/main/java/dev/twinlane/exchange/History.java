@@ -10,6 +10,7 @@ final class History {
 
   private final ExchangeClock clock;
   private final Observer observer;
+  private final long marketPrint;
 
   long sourceId;
   long startTimeNs;
@@ -20,7 +21,8 @@ final class History {
   /** How many entries have been taken in. */
   long entries;
 
-  History(ExchangeClock clock, Observer observer) {
+  History(ExchangeClock clock, Observer observer, long marketPrint) {
+    this.marketPrint = marketPrint;
     this.clock = clock;
     this.observer = observer;
   }
@@ -36,7 +38,7 @@ final class History {
       case REPORT -> reports++;
       case DUPLICATE_ORDER, STALE_ORDER, STALE_FENCE -> {}
     }
-    Result result = event.result();
+    Result result = Result.of(event);
     if (result != null && event.isFence()) {
       observer.onFence(
           entries, report.timeNs, event.site, report.order.strategy, report.epoch, result);
@@ -49,15 +51,21 @@ final class History {
   }
 
   /** Fills in the values of a journal's first entry. */
-  static void start(long[] values, long sourceId) {
+  void start(long[] values, long newSourceId) {
     values[0] = FORMAT_VERSION;
-    values[1] = sourceId;
+    values[1] = newSourceId;
+    values[2] = marketPrint;
   }
 
   private void onStart(Event event) {
     if (event.values[0] != FORMAT_VERSION) {
       throw new BadInputException(
           "the exchange's journal has format " + event.values[0] + ", not " + FORMAT_VERSION);
+    }
+    if (event.values[2] != marketPrint) {
+      // The same feed numbers would stand for other ticks.
+      throw new BadInputException(
+          "the exchange's journal was written for another market, seed or duration");
     }
     sourceId = event.values[1];
     startTimeNs = event.report.timeNs;

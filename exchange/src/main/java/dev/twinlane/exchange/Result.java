@@ -1,5 +1,8 @@
 package dev.twinlane.exchange;
 
+import dev.twinlane.exchange.journal.Event;
+import org.jspecify.annotations.Nullable;
+
 /** What became of a fence or an intent that reached the exchange. */
 public enum Result {
   ACCEPTED("accepted"),
@@ -11,6 +14,21 @@ public enum Result {
 
   Result(String label) {
     this.label = label;
+  }
+
+  /** Returns what became of a fence or an intent, or null if the event is neither. */
+  static @Nullable Result of(Event event) {
+    return switch (event.kind) {
+      case START, CLOCK, OPEN -> null;
+      case DUPLICATE_ORDER -> DUPLICATE;
+      case STALE_ORDER, STALE_FENCE -> STALE_EPOCH;
+      case REPORT ->
+          switch (event.report.type) {
+            case ACCEPTED, FENCED -> ACCEPTED;
+            case REJECTED -> REJECTED;
+            case FILL, CANCELLED, CANCELLED_UNSENT -> null;
+          };
+    };
   }
 
   /** Returns the spelling in {@code exchange.csv}. */

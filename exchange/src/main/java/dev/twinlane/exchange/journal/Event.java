@@ -1,12 +1,10 @@
 package dev.twinlane.exchange.journal;
 
-import dev.twinlane.exchange.Result;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Report;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
-import org.jspecify.annotations.Nullable;
 
 /** One entry of the journal. Mutable, so that one instance serves many. */
 public final class Event {
@@ -23,7 +21,7 @@ public final class Event {
 
   /** What an entry records. */
   public enum Kind {
-    /** The first entry. Its values are the format's version and the source's ID. */
+    /** The first entry. Its values are the format's version, the source and the market. */
     START,
     /** A reservation of time. Its values are the clock's business. */
     CLOCK,
@@ -60,21 +58,6 @@ public final class Event {
   /** Returns whether this is a fence, accepted or not. */
   public boolean isFence() {
     return kind == Kind.STALE_FENCE || (kind == Kind.REPORT && report.type == Report.Type.FENCED);
-  }
-
-  /** Returns what became of a fence or an intent, or null if this is neither. */
-  public @Nullable Result result() {
-    return switch (kind) {
-      case START, CLOCK, OPEN -> null;
-      case DUPLICATE_ORDER -> Result.DUPLICATE;
-      case STALE_ORDER, STALE_FENCE -> Result.STALE_EPOCH;
-      case REPORT ->
-          switch (report.type) {
-            case ACCEPTED, FENCED -> Result.ACCEPTED;
-            case REJECTED -> Result.REJECTED;
-            case FILL, CANCELLED, CANCELLED_UNSENT -> null;
-          };
-    };
   }
 
   /** Copies this entry's report, as the stream carries it, from an encoded entry to a link. */

@@ -35,4 +35,11 @@ public interface Market {
   long firstWord(long tick, long tickTimeNs);
 
   long size(long tick);
+
+  /** Returns a number that all but surely differs for another market or duration. */
+  default long fingerprint(long durationNs) {
+    long ticks = ticksBefore(durationNs);
+    long print = Dice.roll(Dice.roll(durationNs, symbolCount()), ticks);
+    return ticks == 0 ? print : Dice.roll(print, firstWord(ticks - 1, timeNs(ticks - 1)));
+  }
 }

@@ -1,0 +1,179 @@
+package dev.twinlane.exchange;
+
+import static dev.twinlane.exchange.Rig.SECOND;
+import static dev.twinlane.exchange.Rig.amend;
+import static dev.twinlane.exchange.Rig.brief;
+import static dev.twinlane.exchange.Rig.config;
+import static dev.twinlane.exchange.Rig.fence;
+import static dev.twinlane.exchange.Rig.idle;
+import static dev.twinlane.exchange.Rig.order;
+import static dev.twinlane.exchange.Rig.submit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.api.Side;
+import dev.twinlane.exchange.market.MarketConfig;
+import dev.twinlane.fakes.FakeEndpoint;
+import dev.twinlane.io.DiskFile;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Report;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MatchingTest {
+  /** 100 bid at 9.90 and 30 offered at 10.10; a trade at 10.00; then an offer at 9.95. */
+  private static final String MARKET =
+      """
+      100.0,1,1,100,99000,1
+      100.0,1,2,30,101000,-1
+      101.0,5,0,40,100000,1
+      102.0,1,3,500,99500,-1
+      """;
+
+  private Rig rig;
+  private FakeEndpoint<Peer> north;
+
+  @BeforeEach
+  void openMarket(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("XYZ_day.csv"), MARKET);
+    rig = new Rig(1, config(MarketConfig.recorded(file, 1), 3 * SECOND, 0, 0));
+    north = rig.emitter("north.worker1");
+    fence(north, 5);
+    rig.runMs(10);
+    rig.open();
+    rig.runMs(10);
+  }
+
+  @Test
+  void aMarketableOrderTakesTheQuoteAtOnceAndTheRestWaits() {
+    submit(north, 5, order(1, Side.BUY, 50, 102_000));
+    submit(north, 5, order(2, Side.SELL, 10, 99_000));
+
+    assertThat(brief(rig.allReports()))
+        .endsWith("ACCEPTED 1 50", "FILL 1 20", "ACCEPTED 2 10", "FILL 2 0");
+    assertThat(fills()).containsExactly("1: 30 at 101000", "2: 10 at 99000");
+    assertThat(rig.status().positions()).containsExactly(new ExchangeControl.Position(0, 0, 20));
+  }
+
+  @Test
+  void restingOrdersFillByPriceThenTimeAsTheMarketReachesThem() {
+    submit(north, 5, order(1, Side.BUY, 100, 100_000));
+    submit(north, 5, order(2, Side.BUY, 10, 100_000));
+    submit(north, 5, order(3, Side.BUY, 25, 100_500));
+    submit(north, 5, order(4, Side.BUY, 25, 99_400));
+    rig.runMs(2100);
+
+    assertThat(fills())
+        .containsExactly(
+            "3: 25 at 100500", "1: 15 at 100000", "1: 85 at 100000", "2: 10 at 100000");
+    assertThat(rig.observedFills).isEqualTo(4);
+  }
+
+  @Test
+  void cancelsAndReplacesNeedALiveRoot() {
+    submit(north, 5, idle(1));
+    submit(north, 5, amend(Order.Kind.REPLACE, 2, 1, 0, 5));
+    submit(north, 5, amend(Order.Kind.REPLACE, 3, 1, 70, 101_000));
+    submit(north, 5, amend(Order.Kind.CANCEL, 4, 1, 0, 0));
+    submit(north, 5, amend(Order.Kind.CANCEL, 5, 1, 0, 0));
+    submit(north, 5, amend(Order.Kind.REPLACE, 6, 99, 5, 5));
+
+    List<Report> reports = rig.allReports();
+    assertThat(brief(reports))
+        .endsWith(
+            "ACCEPTED 1 100",
+            "REJECTED 2 100",
+            "ACCEPTED 3 70",
+            "FILL 1 40",
+            "ACCEPTED 4 0",
+            "REJECTED 5 0",
+            "REJECTED 6 0");
+    assertThat(reports.get(4).order.sameTerms(idle(1))).isTrue();
+  }
+
+  @Test
+  void anOrderForAnUnknownSymbolIsRejected() {
+    Order order = idle(1);
+    order.symbol = 1;
+    submit(north, 5, order);
+
+    assertThat(brief(rig.allReports())).endsWith("REJECTED 1 0");
+  }
+
+  @Test
+  void theCloseCancelsWhatRestsAndLaterOrdersNeverRest() {
+    submit(north, 5, idle(1));
+    rig.runMs(2900);
+    assertThat(rig.status().settled()).isFalse();
+    rig.runMs(200);
+    submit(north, 5, order(2, Side.SELL, 150, 1));
+
+    assertThat(brief(rig.allReports()))
+        .endsWith("CANCELLED 1 0", "ACCEPTED 2 150", "FILL 2 50", "CANCELLED 2 0");
+    assertThat(rig.status().settled()).isTrue();
+  }
+
+  @Test
+  void rejectionsAndUnsolicitedCancelsComeAtTheirRatios() {
+    Rig chancy = new Rig(1, config(MarketConfig.steady(1, 1), SECOND, 0, 0.1));
+    FakeEndpoint<Peer> emitter = chancy.emitter("south.worker1");
+    fence(emitter, 1);
+    for (int id = 0; id < 4000; id++) {
+      submit(emitter, 1, idle(id));
+    }
+
+    List<Report> reports = chancy.allReports();
+    assertThat(reports.stream().filter(r -> r.type == Report.Type.REJECTED).count())
+        .isBetween(340L, 460L);
+    assertThat(reports.stream().filter(r -> r.type == Report.Type.CANCELLED).count())
+        .isBetween(300L, 420L);
+  }
+
+  @Test
+  void theCsvHasARowForEachFenceAndOrder() throws IOException {
+    long openNs = rig.status().openTimeNs();
+    Order order = order(OrderIds.of(12, 3), Side.SELL, 10, 99_000);
+    order.cause = Order.Cause.TIMER;
+    order.causeTimeNs = openNs + 1234;
+    submit(north, 5, order);
+    submit(north, 5, order);
+    fence(north, 4);
+    List<Report> reports = rig.allReports();
+
+    long rows = rig.ask(new ExchangeControl.WriteCsv(), ExchangeControl.CsvWritten.class).rows();
+
+    DiskFile file = rig.exchange.archive().open(ExchangeControl.CSV_FILE);
+    ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
+    file.read(0, bytes);
+    List<String> lines = new String(bytes.array(), StandardCharsets.UTF_8).lines().toList();
+    String name = "\"a,\"\"b\"\"\"";
+    String terms =
+        ",order," + name + ",5,north,0001F1000000000000nb,12,3,new,XYZ,sell,10,99000,timer,1234,";
+    assertThat(rows).isEqualTo(4);
+    assertThat(lines).hasSize(5);
+    assertThat(lines.get(0))
+        .isEqualTo(
+            "time_ns,event,strategy,epoch,site,order_id,position,ordinal,kind,symbol,side,quantity,"
+                + "price,cause,cause_time_ns,result");
+    assertThat(lines.get(1))
+        .isEqualTo(
+            (reports.get(0).timeNs - openNs) + ",fence," + name + ",5,north,,,,,,,,,,,accepted");
+    assertThat(lines.get(2)).isEqualTo((reports.get(1).timeNs - openNs) + terms + "accepted");
+    assertThat(lines.get(3)).endsWith(terms + "duplicate");
+    assertThat(lines.get(4)).endsWith(",fence," + name + ",4,north,,,,,,,,,,,stale-epoch");
+  }
+
+  private List<String> fills() {
+    return rig.allReports().stream()
+        .filter(report -> report.type == Report.Type.FILL)
+        .map(fill -> fill.order.id + ": " + fill.fillQuantity + " at " + fill.fillPrice)
+        .toList();
+  }
+}
