@@ -30,6 +30,9 @@ public record Health(
     Map<String, List<MemberStatus>> members,
     Map<String, WorkerHealth> workers,
     Map<String, String> unreachable) {
+  /** How the {@code waiting} of a suspended strategy starts. */
+  public static final String SUSPENDED = "suspended: ";
+
   /** One strategy. {@code waiting} is empty if it trades and has a ready standby. */
   public record StrategyHealth(
       int number,
@@ -60,12 +63,12 @@ public record Health(
         if (!view.halt().isEmpty()) {
           alarms.add("lane " + lane + " is halted: " + view.halt());
         }
-        if (!hasLeader(survey, lane)) {
+        if (!survey.hasLeader(lane)) {
           waiting.add("lane " + lane + ": no leader; two of the three members must serve");
         }
         view.strategies().forEach(status -> strategies.add(strategy(survey, view, status)));
       }
-      allLanesKnown &= hasLeader(survey, lane);
+      allLanesKnown &= survey.hasLeader(lane);
     }
     strategies.sort(Comparator.comparingInt(StrategyHealth::number));
     if (strategies.isEmpty() && allLanesKnown) {
@@ -104,11 +107,6 @@ public record Health(
     return new Health(ready, waiting, alarms, strategies, members, workers, survey.unreachable());
   }
 
-  private static boolean hasLeader(Survey survey, int lane) {
-    return survey.lanes().values().stream()
-        .anyMatch(view -> view.member().lane() == lane && view.member().role().equals("leader"));
-  }
-
   private static Map<String, List<MemberStatus>> members(Survey survey) {
     Map<String, List<MemberStatus>> members = new TreeMap<>();
     survey
@@ -144,7 +142,7 @@ public record Health(
     int lane = view.member().lane();
     String waiting = "";
     if (!status.suspended().isEmpty()) {
-      waiting = "suspended: " + status.suspended();
+      waiting = SUSPENDED + status.suspended();
     } else if (!status.trading()) {
       waiting = "not trading: " + obstacle(survey, emitter, status.worker(), lane);
     } else if (!status.standbyReady()) {
@@ -170,7 +168,7 @@ public record Health(
     String endpoint = Names.endpoint(Names.worker(site, workerNumber), lane);
     LaneStatus log = survey.lanes().get(logEndpoint);
     WorkerStatus worker = survey.workers().get(endpoint);
-    if (!hasLeader(survey, lane)) {
+    if (!survey.hasLeader(lane)) {
       return "lane " + lane + " has no leader";
     } else if (log == null) {
       return logEndpoint + " is unreachable";

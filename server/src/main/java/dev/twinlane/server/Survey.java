@@ -26,4 +26,9 @@ public record Survey(
         .filter(status -> status.member().lane() == lane)
         .max(Comparator.comparingLong(LaneStatus::position));
   }
+
+  public boolean hasLeader(int lane) {
+    return lanes.values().stream()
+        .anyMatch(view -> view.member().lane() == lane && view.member().role().equals("leader"));
+  }
 }

@@ -1,0 +1,127 @@
+package dev.twinlane.cli;
+
+import dev.twinlane.exchange.ExchangeControl;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.server.Health;
+import dev.twinlane.server.Operator;
+import dev.twinlane.wire.Entry;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** The operator's commands that take one request each. */
+final class ControlCommands {
+  private static final int TIMEOUT_SECONDS = 10;
+
+  private ControlCommands() {}
+
+  @Command(name = "open-market", description = "Has the simulated exchange open its market.")
+  static final class OpenMarket extends OperatorCommand {
+    OpenMarket(PrintStream out) {
+      super(out, TIMEOUT_SECONDS);
+    }
+
+    @Override
+    int run(Operator operator) throws IOException {
+      operator.config().checkRunnable(Names.EXCHANGE);
+      ExchangeControl answer = operator.askExchange(new ExchangeControl.Open(), timeout());
+      boolean closed = answer instanceof ExchangeControl.Status status && status.closed();
+      out.println(closed ? "The market has already closed." : "The market is open.");
+      return closed ? 1 : 0;
+    }
+  }
+
+  @Command(
+      name = "snapshot",
+      description = "Has every strategy on a site or worker start a snapshot.")
+  static final class Snapshot extends OperatorCommand {
+    @Parameters(paramLabel = "TARGET", description = Workers.HELP)
+    String target = "";
+
+    Snapshot(PrintStream out) {
+      super(out, TIMEOUT_SECONDS);
+    }
+
+    @Override
+    int run(Operator operator) throws IOException {
+      Workers workers = Workers.named(target, operator.config().topology());
+      operator.commandAllLanes(
+          new Entry.TakeSnapshots(workers.site(), workers.worker()), timeout());
+      out.println("Snapshots are ordered on " + target + ".");
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "rebuild",
+      description = "Suspends a strategy until both replicas are rebuilt from the log and agree.")
+  static final class Rebuild extends OperatorCommand {
+    @Parameters(paramLabel = "STRATEGY", description = "The strategy's name.")
+    String name = "";
+
+    Rebuild(PrintStream out) {
+      super(out, TIMEOUT_SECONDS);
+    }
+
+    @Override
+    int run(Operator operator) throws IOException {
+      Health.StrategyHealth strategy =
+          strategies(operator).stream()
+              .filter(candidate -> candidate.name().equals(name))
+              .findFirst()
+              .orElseThrow(() -> new BadInputException("no strategy is named " + name));
+      operator.command(strategy.lane(), List.of(new Entry.Rebuild(strategy.number())), timeout());
+      out.println(name + " is being rebuilt, and trades again once its replicas agree.");
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "vouch",
+      description = {
+        "Tells a recovering log node or the witness that its disk is current.",
+        "Vouching for a restored or replaced disk can lose saved intents."
+      })
+  static final class Vouch extends OperatorCommand {
+    @Parameters(paramLabel = "NODE", description = "north.log, south.log or witness.")
+    String node = "";
+
+    Vouch(PrintStream out) {
+      super(out, TIMEOUT_SECONDS);
+    }
+
+    @Override
+    int run(Operator operator) throws IOException {
+      operator.vouch(node, timeout());
+      out.println(node + " now trusts its disk.");
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "site-gone",
+      description = "Declares a site gone, so that no log is kept for it until it returns.")
+  static final class SiteGone extends OperatorCommand {
+    @Parameters(paramLabel = "SITE", description = "north or south.")
+    Site site = Site.NORTH;
+
+    SiteGone(PrintStream out) {
+      super(out, TIMEOUT_SECONDS);
+    }
+
+    @Override
+    int run(Operator operator) throws IOException {
+      operator.commandAllLanes(new Entry.SiteGone(site), timeout());
+      out.println(
+          site.label()
+              + " is declared gone. When it returns, it is rebuilt from "
+              + site.other().label()
+              + ".");
+      return 0;
+    }
+  }
+}

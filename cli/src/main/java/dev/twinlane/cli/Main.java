@@ -1,0 +1,72 @@
+package dev.twinlane.cli;
+
+import dev.twinlane.host.Failures;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.nio.charset.Charset;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code twinlane} command. Exit codes: 0 for success, 1 for a failure, 2 for bad input. */
+@Command(
+    name = "twinlane",
+    description = "Keeps live trading strategies running across two active data centers.",
+    synopsisSubcommandLabel = "COMMAND")
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Shows this help.")
+  boolean help;
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(run(System.out, System.err, arguments));
+  }
+
+  static int run(PrintStream out, PrintStream err, String... arguments) {
+    CommandLine commands =
+        new CommandLine(new Main())
+            .addSubcommand(new LabCommands.Demo(out))
+            .addSubcommand(new LabCommands(out))
+            .addSubcommand(new SimCommand(out))
+            .addSubcommand(new StatusCommand(out))
+            .addSubcommand(new CommandLine(new Cluster()).addSubcommand(new InitCommand(out)))
+            .addSubcommand(new NodeCommand(out))
+            .addSubcommand(new DeployCommand(out))
+            .addSubcommand(new ControlCommands.OpenMarket(out))
+            .addSubcommand(new HandoverCommand(out))
+            .addSubcommand(new ControlCommands.Snapshot(out))
+            .addSubcommand(new ControlCommands.Rebuild(out))
+            .addSubcommand(new ControlCommands.Vouch(out))
+            .addSubcommand(new ControlCommands.SiteGone(out));
+    return commands
+        .setOut(new PrintWriter(out, true, Charset.defaultCharset()))
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(
+            (mistake, given) -> {
+              String command = mistake.getCommandLine().getCommandSpec().qualifiedName();
+              String cause = String.valueOf(mistake.getMessage()).replaceAll("\\R", " ");
+              err.println(command + ": " + cause + " (see " + command + " --help)");
+              return 2;
+            })
+        .setExecutionExceptionHandler((failure, command, parsed) -> report(failure, err))
+        .execute(arguments.length == 0 ? new String[] {"--help"} : arguments);
+  }
+
+  private static int report(Exception failure, PrintStream err) {
+    err.println("twinlane: " + Failures.reason(failure));
+    if (Failures.isBug(failure)) {
+      failure.printStackTrace(err);
+    }
+    return Failures.exitCode(failure);
+  }
+
+  @Command(name = "cluster", description = "Sets up a cluster for real machines.")
+  static final class Cluster {}
+}

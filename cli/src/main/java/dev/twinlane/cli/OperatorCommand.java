@@ -1,0 +1,69 @@
+package dev.twinlane.cli;
+
+import dev.twinlane.server.Health;
+import dev.twinlane.server.Operator;
+import dev.twinlane.server.Survey;
+import dev.twinlane.wire.Topology;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Option;
+
+/** A command to a running cluster. */
+abstract class OperatorCommand implements Callable<Integer> {
+  private static final int MAX_TIMEOUT_SECONDS = 86_400;
+
+  @Option(
+      names = "--cluster",
+      required = true,
+      paramLabel = "DIR",
+      description = "The cluster's directory.")
+  Path cluster = Path.of("");
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to wait for the cluster (default: ${DEFAULT-VALUE}).")
+  int timeoutSeconds;
+
+  final PrintStream out;
+
+  OperatorCommand(PrintStream out, int timeoutSeconds) {
+    this.out = out;
+    this.timeoutSeconds = timeoutSeconds;
+  }
+
+  /** Does the command and returns its exit code. */
+  abstract int run(Operator operator) throws IOException;
+
+  @Override
+  public final Integer call() throws IOException {
+    Ranges.check("--timeout", timeoutSeconds, 1, MAX_TIMEOUT_SECONDS);
+    try (Operator operator = new Operator(cluster)) {
+      return run(operator);
+    }
+  }
+
+  Duration timeout() {
+    return Duration.ofSeconds(timeoutSeconds);
+  }
+
+  /**
+   * Returns the strategies of all lanes. A part of the list could mislead, so all must be known.
+   */
+  List<Health.StrategyHealth> strategies(Operator operator) throws IOException {
+    Topology topology = operator.config().topology();
+    Survey survey =
+        operator.survey(
+            Duration.ofSeconds(Math.min(timeoutSeconds, StatusCommand.TIMEOUT_SECONDS)));
+    for (int lane = 0; lane < topology.lanes(); lane++) {
+      if (!survey.hasLeader(lane)) {
+        throw new IOException("lane " + lane + " has no leader in reach; twinlane status says why");
+      }
+    }
+    return Health.of(topology, survey).strategies();
+  }
+}
