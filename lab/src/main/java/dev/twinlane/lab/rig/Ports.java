@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Free ports that stay free while their node is down. They lie below the range from which the
  * system numbers outgoing connections, in blocks that a lab claims by listening on the first port.
  */
-final class Ports implements AutoCloseable {
+public final class Ports implements AutoCloseable {
   private static final int FIRST_PORT = 10_240;
   private static final int BLOCK_PORTS = 128;
   private static final int BLOCKS = (32_768 - FIRST_PORT) / BLOCK_PORTS;
@@ -23,7 +23,7 @@ final class Ports implements AutoCloseable {
   private int block = -1;
   private int next = FIRST_PORT;
 
-  int take() throws IOException {
+  public int take() throws IOException {
     while (true) {
       if (next % BLOCK_PORTS == 0) {
         claimBlock();

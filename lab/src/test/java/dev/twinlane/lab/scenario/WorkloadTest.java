@@ -1,0 +1,69 @@
+package dev.twinlane.lab.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Deployment;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+class WorkloadTest {
+  private static final Path OPEN =
+      Path.of(System.getProperty("twinlane.root"), "scenarios", "open.toml");
+
+  private final List<Deployment> open = Workload.of(Scenario.load(OPEN)).deployments();
+
+  @Test
+  void eachStrategysLaneIsLedFromTheOtherSite() {
+    List<Site> leaders = Scenario.load(OPEN).cluster().topology(1).preferredLeaders();
+
+    assertThat(open).hasSize(400).allMatch(d -> leaders.get(d.lane()) == d.home().other());
+    assertThat(open).filteredOn(d -> d.home() == Site.NORTH).hasSize(200);
+  }
+
+  @Test
+  void spreadsMemoryOverWorkersAndTicksOverThreads() {
+    Map<Integer, Double> memory =
+        open.stream()
+            .collect(
+                Collectors.groupingBy(
+                    Deployment::worker, Collectors.summingDouble(d -> d.stateBytes())));
+    Map<String, Double> ticks =
+        open.stream()
+            .collect(
+                Collectors.groupingBy(
+                    d -> d.worker() + "/" + d.lane(),
+                    Collectors.summingDouble(
+                        d -> Arrays.stream(d.symbols()).mapToDouble(s -> 1.0 / (s + 1)).sum())));
+
+    assertThat(memory).hasSize(4);
+    assertThat(Collections.max(memory.values())).isLessThan(1.1 * Collections.min(memory.values()));
+    assertThat(ticks).hasSize(8);
+    assertThat(Collections.max(ticks.values())).isLessThan(1.25 * Collections.min(ticks.values()));
+  }
+
+  @Test
+  void sharesTheOrderRateByWeight() {
+    String text = ScenarioTest.GOOD + "[[strategies]]\nkind = \"momentum\"\norder_weight = 4\n";
+
+    List<Deployment> both = Workload.of(Scenario.parse(text, ScenarioTest.FILE)).deployments();
+
+    assertThat(both)
+        .extracting(d -> d.parameters().get("orders_per_second"))
+        .containsExactly("0:2,5000:6", "0:8,5000:24");
+  }
+
+  @Test
+  void theSameSeedDrawsTheSameSymbols() {
+    assertThat(Workload.of(Scenario.load(OPEN)).deployments())
+        .usingRecursiveComparison()
+        .isEqualTo(open);
+    assertThat(open.get(0).symbols()).hasSize(41).doesNotHaveDuplicates();
+    assertThat(open.subList(0, 160)).allMatch(d -> d.symbols()[0] < StrategyGroup.HOT);
+  }
+}
