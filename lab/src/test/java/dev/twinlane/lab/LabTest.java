@@ -61,7 +61,7 @@ class LabTest {
     assertThat(exitCode).as(output.toString(StandardCharsets.UTF_8)).isZero();
     assertThat(Files.readAllLines(out.resolve("faults.csv"))).hasSize(3);
     assertThat(Files.readAllLines(out.resolve("exchange.csv")))
-        .anyMatch(row -> row.matches("\\d+,fence,market-maker-0,\\d+,south,.*"));
+        .anyMatch(row -> row.matches("\\d+,fence,market-maker-\\d,\\d+,south,.*"));
     assertThat(out.resolve("status.csv")).content().contains("south.worker1/0", "leader");
     assertThat(out.resolve("data")).doesNotExist();
     assertThat(ProcessHandle.current().descendants()).isEmpty();

@@ -1,17 +1,19 @@
 package dev.twinlane.lab.scenario;
 
 import dev.twinlane.io.Site;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Spreads strategies over workers and lanes, by expected load and by memory. */
 final class Placement {
   /** What one strategy asks of its worker. {@code load} is in any unit. */
-  record Need(Site home, double load, long bytes) {}
+  record Need(@Nullable Site home, double load, long bytes) {}
 
   /** Where a strategy runs. */
-  record Seat(int worker, int lane) {}
+  record Seat(Site home, int worker, int lane) {}
 
   private Placement() {}
 
@@ -27,12 +29,14 @@ final class Placement {
     Comparator<Integer> bySize =
         Comparator.comparingDouble(
             i -> needs.get(i).load / loadShare + needs.get(i).bytes / bytesShare);
+    Site[] homes = homes(needs);
     Seat[] seats = new Seat[needs.size()];
     for (int i : IntStream.range(0, needs.size()).boxed().sorted(bySize.reversed()).toList()) {
       Need need = needs.get(i);
+      Site home = homes[i];
       // Even lanes hold North's strategies, and odd lanes South's.
-      int firstLane = need.home == Site.SOUTH && lanes > 1 ? 1 : 0;
-      Seat best = new Seat(1, firstLane);
+      int firstLane = home == Site.SOUTH && lanes > 1 ? 1 : 0;
+      Seat best = new Seat(home, 1, firstLane);
       double bestCost = Double.MAX_VALUE;
       for (int worker = 0; worker < workers; worker++) {
         for (int lane = firstLane; lane < lanes; lane += 2) {
@@ -40,7 +44,7 @@ final class Placement {
               need.load / loadShare * load[worker][lane] + need.bytes / bytesShare * memory[worker];
           if (cost < bestCost) {
             bestCost = cost;
-            best = new Seat(worker + 1, lane);
+            best = new Seat(home, worker + 1, lane);
           }
         }
       }
@@ -49,5 +53,33 @@ final class Placement {
       seats[i] = best;
     }
     return List.of(seats);
+  }
+
+  /** Takes strategies with no home two at a time, and gives the heavier to the lighter site. */
+  private static Site[] homes(List<Need> needs) {
+    Site[] homes = new Site[needs.size()];
+    List<Integer> homeless = new ArrayList<>();
+    double[] load = new double[Site.values().length];
+    for (int i = 0; i < needs.size(); i++) {
+      Site home = needs.get(i).home;
+      if (home == null) {
+        homeless.add(i);
+      } else {
+        homes[i] = home;
+        load[home.ordinal()] += needs.get(i).load;
+      }
+    }
+    for (int from = 0; from < homeless.size(); from += 2) {
+      List<Integer> pair = homeless.subList(from, Math.min(from + 2, homeless.size()));
+      pair.sort(Comparator.comparingDouble(i -> -needs.get(i).load));
+      Site home =
+          load[Site.NORTH.ordinal()] <= load[Site.SOUTH.ordinal()] ? Site.NORTH : Site.SOUTH;
+      for (int i : pair) {
+        homes[i] = home;
+        load[home.ordinal()] += needs.get(i).load;
+        home = home.other();
+      }
+    }
+    return homes;
   }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param label what its strategies' names start with
  * @param jar the user's jar, or null for the examples
- * @param home null to alternate between the sites
+ * @param home null for half at each site
  */
 public record StrategyGroup(
     String label,

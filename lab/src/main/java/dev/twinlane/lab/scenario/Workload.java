@@ -1,7 +1,6 @@
 package dev.twinlane.lab.scenario;
 
 import dev.twinlane.exchange.ExchangeConfig;
-import dev.twinlane.io.Site;
 import dev.twinlane.server.Operator;
 import dev.twinlane.wire.Deployment;
 import java.io.IOException;
@@ -34,22 +33,20 @@ public record Workload(Scenario scenario, List<Deployment> deployments, Map<Stri
   /** Roughly what a tick costs an example strategy that has no extra {@code work}. */
   private static final double TICK_NS = 200;
 
-  private record Draft(StrategyGroup group, String jarHash, Site home, int[] symbols) {}
+  private record Draft(StrategyGroup group, String jarHash, int[] symbols) {}
 
   /** Draws and places the strategies. The same scenario always gives the same workload. */
   public static Workload of(Scenario scenario) {
     Random random = new Random(scenario.seed());
     Map<String, byte[]> jars = new TreeMap<>();
     List<Draft> drafts = new ArrayList<>();
-    int homeless = 0;
     for (StrategyGroup group : scenario.strategies()) {
       byte[] jar = readJar(group.jar());
       String jarHash = Operator.jarHash(jar);
       jars.put(jarHash, jar);
       for (int i = 0; i < group.count(); i++) {
-        Site home = group.home() != null ? group.home() : Site.values()[homeless++ % 2];
         int[] symbols = drawSymbols(group, scenario.symbols().size(), random);
-        drafts.add(new Draft(group, jarHash, home, symbols));
+        drafts.add(new Draft(group, jarHash, symbols));
       }
     }
     List<Placement.Seat> seats =
@@ -92,7 +89,7 @@ public record Workload(Scenario scenario, List<Deployment> deployments, Map<Stri
     double zipf = scenario.venue().market().zipf();
     double ticks = Arrays.stream(draft.symbols).mapToDouble(s -> Math.pow(s + 1, -zipf)).sum();
     return new Placement.Need(
-        draft.home,
+        draft.group.home(),
         ticks * (TICK_NS + (double) draft.group.workNs()),
         draft.group.stateBytes() + SPARE_STATE_BYTES);
   }
@@ -113,7 +110,7 @@ public record Workload(Scenario scenario, List<Deployment> deployments, Map<Stri
         strategy,
         group.label() + "-" + strategy,
         seat.lane(),
-        draft.home,
+        seat.home(),
         seat.worker(),
         draft.jarHash,
         group.className(),

@@ -44,7 +44,7 @@ class WorkloadTest {
     assertThat(memory).hasSize(4);
     assertThat(Collections.max(memory.values())).isLessThan(1.1 * Collections.min(memory.values()));
     assertThat(ticks).hasSize(8);
-    assertThat(Collections.max(ticks.values())).isLessThan(1.25 * Collections.min(ticks.values()));
+    assertThat(Collections.max(ticks.values())).isLessThan(1.1 * Collections.min(ticks.values()));
   }
 
   @Test
