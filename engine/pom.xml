@@ -8,6 +8,9 @@
   </parent>
   <artifactId>twinlane-engine</artifactId>
   <description>Replays log entries into strategies.</description>
+  <properties>
+    <asm.version>9.11.1</asm.version>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.twinlane</groupId>
@@ -23,6 +26,16 @@
       <groupId>dev.twinlane</groupId>
       <artifactId>twinlane-state</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.ow2.asm</groupId>
+      <artifactId>asm-analysis</artifactId>
+      <version>${asm.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.ow2.asm</groupId>
+      <artifactId>asm-commons</artifactId>
+      <version>${asm.version}</version>
     </dependency>
   </dependencies>
 </project>

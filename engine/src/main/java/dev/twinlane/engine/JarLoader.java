@@ -1,30 +1,36 @@
 package dev.twinlane.engine;
 
 import dev.twinlane.api.Strategy;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
-/** Defines a jar's classes. Beside them it shows only the JDK, the API and the {@link Meter}. */
+/**
+ * Defines a jar's classes, with budgets written into them. Beside them it shows only the JDK, the
+ * API and the {@link Meter}.
+ */
 final class JarLoader extends ClassLoader {
-  private static final String API = Strategy.class.getPackageName() + ".";
+  private final Program program;
 
-  private final Function<String, byte @Nullable []> classes;
-
-  /** Takes a source of bytecode by internal name. */
-  JarLoader(Function<String, byte @Nullable []> classes) {
+  JarLoader(Program program) {
     super("strategy", ClassLoader.getPlatformClassLoader());
-    this.classes = classes;
+    this.program = program;
+    // Both replicas must skip assert statements, whatever flags their JVMs have.
+    setDefaultAssertionStatus(false);
+  }
+
+  /** Returns whether an internal name belongs to the API. */
+  static boolean isApi(String name) {
+    return name.replace('/', '.').startsWith(Strategy.class.getPackageName() + ".");
   }
 
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
-    if (name.startsWith(API) || name.equals(Meter.class.getName())) {
+    if (isApi(name) || name.equals(Meter.class.getName())) {
       return Meter.class.getClassLoader().loadClass(name);
     }
-    byte[] bytes = classes.apply(name.replace('.', '/'));
-    if (bytes == null) {
+    String internalName = name.replace('.', '/');
+    if (!program.has(internalName)) {
       throw new ClassNotFoundException(name);
     }
+    byte[] bytes = Metering.rewrite(program.parse(internalName), program);
     return defineClass(name, bytes, 0, bytes.length);
   }
 }

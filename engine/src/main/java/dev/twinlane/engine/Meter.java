@@ -8,6 +8,8 @@ public final class Meter {
   static final long EVENT_STEPS = 50_000_000;
   static final int MAX_DEPTH = 200;
 
+  private static final long STEPS_PER_ELEMENT = 4;
+  private static final long HEADER_ELEMENTS = 4;
   private static final long TOO_DEEP = Long.MIN_VALUE / 2;
   private static final ThreadLocal<Meter> CURRENT = ThreadLocal.withInitial(Meter::new);
 
@@ -28,13 +30,14 @@ public final class Meter {
     check();
   }
 
-  /** Charges a step for each element of a new array. */
-  public void allocate(int length) {
-    stepsLeft -= Math.max(length, 0);
-    check();
+  /** Charges for a new array or object, so that one event's garbage stays near 100 MB at most. */
+  public static void allocate(int elements) {
+    Meter meter = current();
+    meter.stepsLeft -= STEPS_PER_ELEMENT * (Math.max(elements, 0) + HEADER_ELEMENTS);
+    meter.check();
   }
 
-  /** Charges a call that may be recursive, and returns the depth to go back to. */
+  /** Charges a call, and returns the depth to go back to. */
   public int enter() {
     if (depth >= MAX_DEPTH && stepsLeft >= 0) {
       stepsLeft = TOO_DEEP;

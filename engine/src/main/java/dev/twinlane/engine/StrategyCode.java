@@ -6,32 +6,42 @@ import java.lang.reflect.InvocationTargetException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.objectweb.asm.tree.ClassNode;
 
-/** Loads strategies from a jar's bytes, with only the API and the JDK visible to them. */
+/**
+ * Loads strategies from a jar's bytes, with only the API and the JDK visible to them. It refuses
+ * code that is not deterministic, and gives the rest step and depth budgets.
+ */
 public final class StrategyCode {
-  private final JarLoader loader;
+  private static final int PROBLEMS_SHOWN = 5;
+
+  private final Map<String, byte[]> classes;
+
+  /** Strategies of one class share its code, so that it is compiled once. */
+  private final Map<String, Class<? extends Strategy>> loaded = new ConcurrentHashMap<>();
 
   /** Throws {@link BadInputException} if the bytes are no jar. Safe for any thread. */
   public StrategyCode(byte[] jar) {
-    loader = new JarLoader(JarClasses.read(jar)::get);
+    classes = JarClasses.read(jar);
   }
 
   /** Throws {@link BadInputException}, naming the cause, if the class is no usable strategy. */
   public Strategy create(String className) {
+    Meter.current().reset(Meter.EVENT_STEPS);
     try {
-      Class<?> type = Class.forName(className, false, loader);
-      if (!Strategy.class.isAssignableFrom(type)) {
-        throw unusable(className, "it does not implement " + Strategy.class.getName());
-      }
-      return type.asSubclass(Strategy.class).getConstructor().newInstance();
-    } catch (ClassNotFoundException e) {
-      throw unusable(className, "the jar has no such class");
+      return loaded.computeIfAbsent(className, this::load).getConstructor().newInstance();
     } catch (InvocationTargetException | ExceptionInInitializerError e) {
       throw unusable(className, "making one threw " + e.getCause());
     } catch (ReflectiveOperationException e) {
       throw unusable(
           className, "it must be a public class with a public constructor that takes nothing");
-    } catch (LinkageError e) {
+    } catch (BadInputException e) {
+      throw e;
+    } catch (RuntimeException | Error e) {
+      // A damaged class can fail in many ways, and a static initializer's Error is not wrapped.
       throw unusable(className, e.toString());
     }
   }
@@ -42,6 +52,37 @@ public final class StrategyCode {
       return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  private Class<? extends Strategy> load(String className) {
+    Program program = new Program(classes, className.replace('.', '/'));
+    if (program.classes().isEmpty()) {
+      throw unusable(className, "the jar has no such class");
+    }
+    JarLoader loader = new JarLoader(program);
+    Class<?> type = find(className, false, loader);
+    if (!Strategy.class.isAssignableFrom(type)) {
+      throw unusable(className, "it does not implement " + Strategy.class.getName());
+    }
+    List<String> problems = DeterminismCheck.problems(program);
+    if (!problems.isEmpty()) {
+      int shown = Math.min(problems.size(), PROBLEMS_SHOWN);
+      String more = shown < problems.size() ? " | and " + (problems.size() - shown) + " more" : "";
+      throw unusable(className, String.join(" | ", problems.subList(0, shown)) + more);
+    }
+    // Left until first use, an initializer's steps would count in different events at each site.
+    for (ClassNode reached : program.classes()) {
+      find(reached.name.replace('/', '.'), true, loader);
+    }
+    return type.asSubclass(Strategy.class);
+  }
+
+  private static Class<?> find(String className, boolean initialize, JarLoader loader) {
+    try {
+      return Class.forName(className, initialize, loader);
+    } catch (ClassNotFoundException e) {
+      throw unusable(className, "the jar has no such class");
     }
   }
 

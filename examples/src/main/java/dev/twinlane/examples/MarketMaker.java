@@ -1,6 +1,7 @@
 package dev.twinlane.examples;
 
 import dev.twinlane.api.Context;
+import dev.twinlane.api.Denial;
 import dev.twinlane.api.OpenOrder;
 import dev.twinlane.api.OrderEvent;
 import dev.twinlane.api.Side;
@@ -49,7 +50,8 @@ public final class MarketMaker extends PacedStrategy {
         }
       }
     }
-    return place(context, side, symbol, quantity, quotes.passive(symbol, side, cents));
+    return place(context, side, symbol, quantity, quotes.passive(symbol, side, cents))
+        == Denial.NONE;
   }
 
   /**

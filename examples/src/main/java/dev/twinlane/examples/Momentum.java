@@ -1,6 +1,7 @@
 package dev.twinlane.examples;
 
 import dev.twinlane.api.Context;
+import dev.twinlane.api.Denial;
 import dev.twinlane.api.LongArray;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.Side;
@@ -44,6 +45,6 @@ public final class Momentum extends PacedStrategy {
   }
 
   private boolean take(Context context, int symbol, Side side) {
-    return place(context, side, symbol, LOT, quotes.aggressive(symbol, side, 0));
+    return place(context, side, symbol, LOT, quotes.aggressive(symbol, side, 0)) == Denial.NONE;
   }
 }

@@ -1,6 +1,7 @@
 package dev.twinlane.examples;
 
 import dev.twinlane.api.Context;
+import dev.twinlane.api.Denial;
 import dev.twinlane.api.OpenOrder;
 import dev.twinlane.api.Receipt;
 import dev.twinlane.api.Setup;
@@ -101,10 +102,16 @@ abstract class PacedStrategy implements Strategy {
   }
 
   /** Sends an ordinary order, if it keeps the position and the open orders within bounds. */
-  final boolean place(Context context, Side side, int symbol, long quantity, long price) {
-    return context.openOrderCount() < MAX_OPEN_ORDERS
-        && hasRoom(context, side, symbol, quantity)
-        && paid(context.order(side, symbol, quantity, price).send(), 1);
+  final Denial place(Context context, Side side, int symbol, long quantity, long price) {
+    if (context.openOrderCount() >= MAX_OPEN_ORDERS) {
+      return Denial.OPEN_ORDERS;
+    }
+    if (!hasRoom(context, side, symbol, quantity)) {
+      return Denial.POSITION;
+    }
+    Receipt receipt = context.order(side, symbol, quantity, price).send();
+    paid(receipt, 1);
+    return receipt.denial();
   }
 
   /** Sends a marketable must-send order that offsets {@code exposure} shares, if there are any. */

@@ -9,7 +9,8 @@ import dev.twinlane.api.Table;
 
 /**
  * Trades the price ratio of two symbols back toward its mean: it sells the dear one and buys the
- * cheap one, as linked legs. When a leg ends without filling, a must-send order evens the pair up.
+ * cheap one, as linked legs. When one leg fills and the other does not, a must-send order evens the
+ * pair up.
  *
  * <p>Symbols pair off in the order in which they first trade here. A symbol without a partner (the
  * only one subscribed, or an odd one out) is paired with itself: the legs are then a bid and an
@@ -18,6 +19,7 @@ import dev.twinlane.api.Table;
 @SuppressWarnings("NullAway.Init")
 public final class PairsHedger extends PacedStrategy {
   private static final long LEG = HEDGE + 1;
+  private static final long SHARES_PER_SKEW_CENT = 1_000;
   private static final double MEAN_WEIGHT = 0.05;
 
   private enum Field {
@@ -50,6 +52,11 @@ public final class PairsHedger extends PacedStrategy {
     Side side = isDear(symbol) ? Side.SELL : Side.BUY;
     return context.openOrderCount() + 2 <= MAX_OPEN_ORDERS
         && (sendPair(context, symbol, side) || sendPair(context, symbol, side.opposite()));
+  }
+
+  @Override
+  public void onFill(Context context, OrderEvent fill) {
+    onLegEnded(context, fill);
   }
 
   @Override
@@ -100,25 +107,33 @@ public final class PairsHedger extends PacedStrategy {
         && hasRoom(context, other, partner, LOT)
         && paid(
             context
-                .order(side, symbol, LOT, legPrice(symbol, side))
-                .linkedWith(other, partner, LOT, legPrice(partner, other))
+                .order(side, symbol, LOT, legPrice(context, symbol, side))
+                .linkedWith(other, partner, LOT, legPrice(context, partner, other))
                 .tag(LEG)
                 .send(),
             2);
   }
 
-  private long legPrice(int symbol, Side side) {
+  /** A leg that would add to a large position backs away from the market. */
+  private long legPrice(Context context, int symbol, Side side) {
+    long skewCents = Math.max(0, side.sign() * context.position(symbol)) / SHARES_PER_SKEW_CENT;
     return partner(symbol) == symbol
-        ? quotes.passive(symbol, side, 0)
-        : quotes.aggressive(symbol, side, 1);
+        ? quotes.passive(symbol, side, skewCents)
+        : quotes.aggressive(symbol, side, 1 - skewCents);
   }
 
-  /** Evens up the pair, in whichever of its symbols is more exposed in the same direction. */
+  /**
+   * Hedges the shares that the pair holds on balance and that no open order will offset, in the
+   * symbol that is more exposed.
+   */
   private boolean rehedge(Context context, int symbol) {
     int partner = partner(symbol);
+    boolean alone = partner == symbol;
+    long held = context.position(symbol) + (alone ? 0 : context.position(partner));
     long own = exposure(context, symbol);
-    long other = partner == symbol ? 0 : exposure(context, partner);
-    return hedge(context, Math.abs(own) >= Math.abs(other) ? symbol : partner, own + other);
+    long other = alone ? 0 : exposure(context, partner);
+    long unhedged = Math.max(Math.min(held, 0), Math.min(own + other, Math.max(held, 0)));
+    return hedge(context, Math.abs(own) >= Math.abs(other) ? symbol : partner, unhedged);
   }
 
   /** Returns the position once all open orders have filled. */

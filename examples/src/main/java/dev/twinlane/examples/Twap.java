@@ -2,6 +2,7 @@ package dev.twinlane.examples;
 
 import dev.twinlane.api.Cell;
 import dev.twinlane.api.Context;
+import dev.twinlane.api.Denial;
 import dev.twinlane.api.LongArray;
 import dev.twinlane.api.OpenOrder;
 import dev.twinlane.api.Setup;
@@ -52,8 +53,7 @@ public final class Twap extends PacedStrategy {
 
   @Override
   boolean decide(Context context, int symbol, long opinion) {
-    Side side = direction(context, symbol);
-    return place(context, side, symbol, LOT, quotes.passive(symbol, side, 0));
+    return slice(context, symbol, false);
   }
 
   private void startInterval(Context context) {
@@ -79,18 +79,20 @@ public final class Twap extends PacedStrategy {
     for (int tried = 0; tried < context.symbolCount(); tried++) {
       int symbol = (int) (nextSymbol.add(1) % context.symbolCount());
       if (quotes.isPriced(symbol)) {
-        Side side = direction(context, symbol);
-        place(context, side, symbol, LOT, quotes.aggressive(symbol, side, 0));
+        slice(context, symbol, true);
         return;
       }
     }
   }
 
-  /** Returns the side of the symbol's parent order, turning round when that is complete. */
-  private Side direction(Context context, int symbol) {
-    if (!hasRoom(context, sideOf(directions.get(symbol)), symbol, LOT)) {
+  /** Sends a slice. A position limit, its own or the runtime's, completes the parent order. */
+  private boolean slice(Context context, int symbol, boolean cross) {
+    Side side = sideOf(directions.get(symbol));
+    long price = cross ? quotes.aggressive(symbol, side, 0) : quotes.passive(symbol, side, 0);
+    Denial denial = place(context, side, symbol, LOT, price);
+    if (denial == Denial.POSITION) {
       directions.set(symbol, ~directions.get(symbol));
     }
-    return sideOf(directions.get(symbol));
+    return denial == Denial.NONE;
   }
 }

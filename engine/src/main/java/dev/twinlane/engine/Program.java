@@ -1,0 +1,118 @@
+package dev.twinlane.engine;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/** The classes of a jar that one strategy's code can reach, and who calls whom among them. */
+final class Program {
+  /** A field or method that an instruction names. A class literal has no name. */
+  record Member(String owner, String name, String descriptor) {}
+
+  private final Map<String, byte[]> jar;
+  private final Map<String, ClassNode> reached = new LinkedHashMap<>();
+
+  /** Keyed by name and descriptor alone, which covers every override that a call might reach. */
+  private final Map<String, Set<String>> callees = new HashMap<>();
+
+  Program(Map<String, byte[]> jar, String strategyName) {
+    this.jar = jar;
+    ArrayDeque<String> names = new ArrayDeque<>(List.of(strategyName));
+    while (!names.isEmpty()) {
+      String name = names.remove();
+      if (has(name) && !reached.containsKey(name)) {
+        ClassNode type = parse(name);
+        reached.put(name, type);
+        names.add(type.superName);
+        names.addAll(type.interfaces);
+        type.methods.forEach(method -> scan(method, names));
+      }
+    }
+  }
+
+  boolean has(String name) {
+    return jar.containsKey(name);
+  }
+
+  Collection<ClassNode> classes() {
+    return reached.values();
+  }
+
+  ClassNode parse(String name) {
+    ClassNode type = new ClassNode();
+    try {
+      new ClassReader(Objects.requireNonNull(jar.get(name)))
+          .accept(type, ClassReader.EXPAND_FRAMES);
+    } catch (RuntimeException e) {
+      throw new ClassFormatError(name + ".class is damaged, or is for a newer Java");
+    }
+    if (type.superName == null) {
+      throw new ClassFormatError(name + ".class has no superclass");
+    }
+    return type;
+  }
+
+  boolean mayRecurse(MethodNode method) {
+    String start = method.name + method.desc;
+    Set<String> seen = new HashSet<>();
+    ArrayDeque<String> callers = new ArrayDeque<>(List.of(start));
+    while (!callers.isEmpty()) {
+      callees.getOrDefault(callers.remove(), Set.of()).stream()
+          .filter(seen::add)
+          .forEach(callers::add);
+    }
+    return seen.contains(start);
+  }
+
+  static List<Member> members(AbstractInsnNode instruction) {
+    if (instruction instanceof MethodInsnNode call) {
+      return List.of(new Member(call.owner, call.name, call.desc));
+    } else if (instruction instanceof FieldInsnNode field) {
+      return List.of(new Member(field.owner, field.name, field.desc));
+    } else if (instruction instanceof LdcInsnNode load && load.cst instanceof Type literal) {
+      return List.of(new Member(literal.getInternalName(), "", ""));
+    } else if (instruction instanceof InvokeDynamicInsnNode dynamic) {
+      return Stream.concat(Stream.of(dynamic.bsm), Arrays.stream(dynamic.bsmArgs))
+          .filter(Handle.class::isInstance)
+          .map(Handle.class::cast)
+          .map(handle -> new Member(handle.getOwner(), handle.getName(), handle.getDesc()))
+          .toList();
+    }
+    return List.of();
+  }
+
+  private void scan(MethodNode method, Collection<String> classNames) {
+    for (AbstractInsnNode instruction : method.instructions) {
+      // A lambda's body runs when its interface's method is called, not when it is made.
+      String caller =
+          instruction instanceof InvokeDynamicInsnNode lambda
+                  && lambda.bsm.getOwner().endsWith("/LambdaMetafactory")
+              ? lambda.name + lambda.bsmArgs[0]
+              : method.name + method.desc;
+      for (Member member : members(instruction)) {
+        classNames.add(member.owner());
+        callees
+            .computeIfAbsent(caller, k -> new HashSet<>())
+            .add(member.name() + member.descriptor());
+      }
+    }
+  }
+}

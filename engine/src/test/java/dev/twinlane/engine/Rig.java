@@ -1,0 +1,193 @@
+package dev.twinlane.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.api.Context;
+import dev.twinlane.api.LongArray;
+import dev.twinlane.api.OrderEvent;
+import dev.twinlane.api.Setup;
+import dev.twinlane.api.Strategy;
+import dev.twinlane.api.Tick;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.agrona.DirectBuffer;
+
+/** One replica of a scripted strategy, with a log to drive it and a record of what came out. */
+final class Rig implements Replayer.Listener {
+  static final int STRATEGY = 3;
+  static final int[] SYMBOL_IDS = {70, 20};
+
+  final TestLog log = new TestLog();
+  final List<Order> intents = new ArrayList<>();
+  final List<String> outcomes = new ArrayList<>();
+  final List<String> heard = new ArrayList<>();
+  final Replica replica;
+  final Replayer replayer;
+  int standingChanges;
+  LongArray state;
+  Consumer<Context> afterEvent = context -> {};
+  BiConsumer<Context, Integer> onTimer = (context, timer) -> {};
+
+  private Consumer<Context> onTick = context -> {};
+
+  Rig() {
+    this(Deployment.Limits.DEFAULTS);
+  }
+
+  Rig(Deployment.Limits limits) {
+    replica = Replica.start(TestLog.deployment(STRATEGY, limits, SYMBOL_IDS), 1, new Scripted());
+    replayer = new Replayer(List.of(replica), this);
+  }
+
+  /** Runs some code in the strategy's next tick. A failed assertion there shows as a fault. */
+  void tick(Consumer<Context> code) {
+    onTick = code;
+    apply(log.ticks(List.of(new TestLog.Quote(SYMBOL_IDS[0], 100))));
+  }
+
+  /** Returns what some code sees in the strategy's next tick. */
+  <T> T ask(Function<Context, T> question) {
+    List<T> answer = new ArrayList<>();
+    tick(context -> answer.add(question.apply(context)));
+    assertThat(replica.fault()).isEmpty();
+    return answer.get(0);
+  }
+
+  Order buy(long quantity) {
+    tick(context -> context.buy(0, quantity, 500));
+    return last();
+  }
+
+  Order last() {
+    return intents.get(intents.size() - 1);
+  }
+
+  long grant() {
+    apply(log.entry(new Entry.Grant(STRATEGY, Site.NORTH, 9)));
+    return log.position;
+  }
+
+  void clock(long timeNs) {
+    apply(log.entry(new Entry.Clock(timeNs, 0, 0)));
+  }
+
+  void report(Report.Type type, Order order) {
+    report(type, order, replica.epoch());
+  }
+
+  void report(Report.Type type, Order order, long epoch) {
+    apply(log.report(type, order, epoch, 0, 0));
+  }
+
+  void fill(Order order, long quantity, long leaves) {
+    apply(log.report(Report.Type.FILL, order, replica.epoch(), quantity, leaves));
+  }
+
+  void apply(DirectBuffer record) {
+    replayer.apply(record, 0);
+  }
+
+  List<Order> outbox() {
+    List<Order> orders = new ArrayList<>();
+    Order order = new Order();
+    while (replica.outbox().next(order.id, order)) {
+      orders.add(copy(order));
+    }
+    return orders;
+  }
+
+  static Order copy(Order order) {
+    Order copy = new Order();
+    copy.copyFrom(order);
+    return copy;
+  }
+
+  @Override
+  public void onIntent(Replica source, Order order) {
+    intents.add(copy(order));
+  }
+
+  @Override
+  public void onOutcome(Replica source, Order order, Report.Type outcome) {
+    outcomes.add(outcome + " " + order.id);
+  }
+
+  @Override
+  public void onStanding(Replica source) {
+    standingChanges++;
+  }
+
+  private final class Scripted implements Strategy {
+    @Override
+    public void declare(Setup setup) {
+      state = setup.array(4);
+    }
+
+    @Override
+    public void onOpen(Context context) {
+      heard.add("open " + context.isMarketOpen());
+    }
+
+    @Override
+    public void onClose(Context context) {
+      heard.add("close " + context.isMarketOpen());
+    }
+
+    @Override
+    public void onTick(Context context, Tick tick) {
+      onTick.accept(context);
+    }
+
+    @Override
+    public void onTimer(Context context, int timer) {
+      heard.add("timer " + timer);
+      onTimer.accept(context, timer);
+    }
+
+    @Override
+    public void onAccepted(Context context, OrderEvent event) {
+      hear("accepted", context, event);
+    }
+
+    @Override
+    public void onRejected(Context context, OrderEvent event) {
+      hear("rejected", context, event);
+    }
+
+    @Override
+    public void onFill(Context context, OrderEvent fill) {
+      hear("fill", context, fill);
+    }
+
+    @Override
+    public void onCancelled(Context context, OrderEvent event) {
+      hear("cancelled", context, event);
+    }
+
+    @Override
+    public void onCancelledUnsent(Context context, OrderEvent event) {
+      hear("unsent", context, event);
+    }
+
+    @Override
+    public void onFeedGap(Context context, long missedItems) {
+      heard.add("gap " + missedItems);
+    }
+
+    private void hear(String what, Context context, OrderEvent event) {
+      heard.add(
+          "%s %s %d leaves=%d tag=%d"
+              .formatted(
+                  what, event.request(), event.quantity(), event.leavesQuantity(), event.tag()));
+      afterEvent.accept(context);
+    }
+  }
+}

@@ -1,0 +1,252 @@
+package dev.twinlane.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.twinlane.api.Strategy;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Order;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.stream.Stream;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compiles strategies, packs them as a user would, and loads them. */
+class StrategyCodeTest {
+  @TempDir Path directory;
+
+  private byte[] jar(String className, String source) throws IOException {
+    Path file = Files.writeString(directory.resolve(className + ".java"), source);
+    ByteArrayOutputStream errors = new ByteArrayOutputStream();
+    String classPath = System.getProperty("java.class.path");
+    int status =
+        ToolProvider.getSystemJavaCompiler()
+            .run(
+                null,
+                null,
+                errors,
+                "--release",
+                "17",
+                "-proc:none",
+                "-cp",
+                classPath,
+                file.toString());
+    assertThat(status).as(errors.toString(StandardCharsets.UTF_8)).isZero();
+    return pack();
+  }
+
+  private byte[] pack() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (JarOutputStream jar = new JarOutputStream(bytes);
+        Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.sorted().toList()) {
+        jar.putNextEntry(new JarEntry(file.getFileName().toString()));
+        Files.copy(file, jar);
+      }
+    }
+    return bytes.toByteArray();
+  }
+
+  private StrategyCode code(String members, String onTick) throws IOException {
+    String source =
+        """
+        import dev.twinlane.api.*;
+        public class Mine implements Strategy { %s
+          public void onTick(Context context, Tick tick) { %s }
+        }
+        """;
+    return new StrategyCode(jar("Mine", source.formatted(members, onTick)));
+  }
+
+  private static Replica afterTicks(Strategy strategy, long... prices) {
+    Replica replica =
+        Replica.start(TestLog.deployment(0, Deployment.Limits.DEFAULTS, 5), 1, strategy);
+    List<TestLog.Quote> quotes =
+        Arrays.stream(prices).mapToObj(p -> new TestLog.Quote(5, p)).toList();
+    new Replayer(List.of(replica), new Replayer.Listener() {})
+        .apply(new TestLog().ticks(quotes), 0);
+    return replica;
+  }
+
+  @Test
+  void theManualsFirstStrategyTrades() throws IOException {
+    String manual =
+        Files.readString(Path.of(System.getProperty("twinlane.root"), "docs/strategies.md"));
+    String source = manual.split("```(java)?", -1)[1];
+    Strategy strategy = new StrategyCode(jar("BuyTheDip", source)).create("BuyTheDip");
+    Replica replica = afterTicks(strategy, 1_000_000, 999_900, 990_000, 990_000);
+    assertThat(replica.fault()).isEmpty();
+    assertThat(replica.outbox().size()).isEqualTo(1);
+  }
+
+  @Test
+  void ordinaryJavaIsAcceptedAndItsInstancesShareOneClass() throws IOException {
+    StrategyCode code =
+        code(
+            """
+            enum Mood { CALM, WILD }
+            record Level(long price, Mood mood) {}
+            static final long[] SIZES = {1, 2, 3};
+            static long fib(int n) { return n < 2 ? n : fib(n - 1) + fib(n - 2); }
+            static long fail(int n) { if (n == 0) throw new IllegalStateException("n" + n); return fail(n - 1); }
+            """,
+            """
+            java.util.function.LongUnaryOperator twice = x -> 2 * x;
+            long[] scratch = SIZES.clone();
+            for (int i = 0; i < 1000; i++) {
+              try { fail(150); } catch (IllegalStateException e) { scratch[0]++; } finally { scratch[1] = i; }
+            }
+            for (long size : java.util.List.of(1L, 2L)) { scratch[2] += size; }
+            Level level = new Level(tick.price() > 0 ? twice.applyAsLong(fib(10)) : 0, Mood.WILD);
+            assert false;
+            switch (level.mood()) {
+              case CALM -> {}
+              case WILD -> context.buy(0, scratch[0], level.price() + (long) StrictMath.exp(0));
+            }
+            """);
+    Strategy strategy = code.create("Mine");
+    Replica replica = afterTicks(strategy, 7);
+    Order order = new Order();
+    assertThat(replica.fault()).isEmpty();
+    assertThat(replica.outbox().next(0, order)).isTrue();
+    assertThat(List.of(order.quantity, order.price)).containsExactly(1001L, 111L);
+    assertThat(code.create("Mine")).isNotSameAs(strategy).hasSameClassAs(strategy);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          '' | while (true) {} | too many steps
+          '' | for (int i = 0; i < 9; i++) try { while (true) {} } catch (Throwable t) {} | too many steps
+          '' | while (true) { long[] garbage = new long[100_000]; } | too many steps
+          '' | Object[] huge = new Object[2_000_000_000]; | too many steps
+          int a() { return b(); } int b() { return a(); } | a(); | more than 200 nested calls
+          void a() { try { a(); } finally { a(); } } | a(); | more than 200 nested calls
+          void a() { Runnable r = () -> a(); r.run(); } | a(); | more than 200 nested calls
+          """)
+  void aRunawayEventIsStoppedAndDiscarded(String members, String bug, String budget)
+      throws IOException {
+    Replica replica =
+        afterTicks(code(members, "context.buy(0, 1, 1); " + bug).create("Mine"), 1, 2);
+    assertThat(replica.fault()).isEqualTo("onTick at position 2 took " + budget);
+    assertThat(replica.outbox().size()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          static int count; | count++; | changes the field count
+          long last; | last = tick.price(); | changes the field last
+          final long[][] seen = new long[2][2]; | long[] row = seen[0]; row[1] = 5; | changes the field seen
+          static final int[] N = {0}; | N[0]++; | changes the field N
+          '' | System.nanoTime(); | use Context.timeNs
+          '' | java.util.function.LongSupplier c = System::currentTimeMillis; | use Context.timeNs
+          '' | java.time.Instant.now(); | use Context.timeNs
+          '' | Math.random(); | is random
+          '' | new java.util.Random().nextInt(); | is random
+          '' | Math.exp(1); | use StrictMath
+          '' | tick.kind().hashCode(); | address
+          '' | System.identityHashCode(tick); | address
+          '' | Long.getLong("size"); | use a parameter
+          '' | new java.util.HashMap<Long, Long>(); | outside the snapshot
+          '' | new Thread().start(); | java.lang.Thread
+          '' | System.out.println(); | java.lang.System.out
+          '' | new java.io.File("prices").exists(); | java.io.File
+          '' | context.getClass(); | getClass
+          '' | dev.twinlane.engine.Meter.current(); | neither in the jar
+          """)
+  void codeThatCouldDivergeIsRefusedWithItsLine(String members, String onTick, String advice)
+      throws IOException {
+    StrategyCode code = code(members, onTick);
+    assertThatThrownBy(() -> code.create("Mine"))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContainingAll("Mine.onTick line 3: ", advice);
+  }
+
+  @Test
+  void helpersAreCheckedOnlyIfTheStrategyReachesThem() throws IOException {
+    String helper = "static class Helper { static long now() { return System.nanoTime(); } }";
+    assertThat(code(helper, "").create("Mine")).isNotNull();
+    StrategyCode using = code(helper, "Helper.now();");
+    assertThatThrownBy(() -> using.create("Mine")).hasMessageContaining("Mine$Helper.now line 2");
+  }
+
+  @Test
+  void anUnusableClassIsNamedWithTheCause() throws IOException {
+    StrategyCode code =
+        code(
+            """
+            public static class Plain {}
+            public static class Needy implements Strategy { public Needy(int x) {} }
+            public static class Sour implements Strategy { public Sour() { Long.parseLong("x"); } }
+            public static class Stuck implements Strategy { static { for (int i = 0; i < 1; ) {} } }
+            """,
+            "");
+    Map.of(
+            "Missing",
+            "no such class",
+            Rig.class.getName(),
+            "no such class",
+            "Mine$Plain",
+            "does not implement",
+            "Mine$Needy",
+            "public constructor",
+            "Mine$Sour",
+            "NumberFormatException",
+            "Mine$Stuck",
+            "too many steps")
+        .forEach(
+            (name, cause) ->
+                assertThatThrownBy(() -> code.create(name))
+                    .isInstanceOf(BadInputException.class)
+                    .hasMessageContainingAll(name, cause));
+  }
+
+  @Test
+  void damagedFilesAreRefused() throws IOException {
+    byte[] good = jar("Mine", "public class Mine implements dev.twinlane.api.Strategy {}");
+    for (byte[] bad : List.of(new byte[0], new byte[100], Arrays.copyOf(good, 80))) {
+      assertThatThrownBy(() -> new StrategyCode(bad)).isInstanceOf(BadInputException.class);
+    }
+    Path file = directory.resolve("Mine.class");
+    byte[] original = Files.readAllBytes(file);
+    Random random = new Random(1);
+    int refused = 0;
+    for (int i = 0; i < 500; i++) {
+      byte[] damaged = original.clone();
+      damaged[random.nextInt(damaged.length)] ^= (byte) (1 << random.nextInt(8));
+      Files.write(file, damaged);
+      try {
+        new StrategyCode(pack()).create("Mine");
+      } catch (BadInputException e) {
+        assertThat(e.getMessage()).startsWith("Mine: ").hasLineCount(1);
+        refused++;
+      }
+    }
+    assertThat(refused).isGreaterThan(100);
+  }
+
+  @Test
+  void aJarsHashIsItsSha256() {
+    assertThat(StrategyCode.hash("abc".getBytes(StandardCharsets.UTF_8)))
+        .startsWith("ba7816bf8f01cfea");
+  }
+}
