@@ -64,7 +64,7 @@ final class Figures implements Arrivals.Listener {
         "state_bytes", log.strategies.stream().mapToLong(Replayed.Deployed::stateBytes).sum());
     report.put(
         "log_bytes_per_tick",
-        ratio(overLanes(Replayed.Lane::logBytes), overLanes(Replayed.Lane::ticks)));
+        ratio((double) overLanes(Replayed.Lane::logBytes), overLanes(Replayed.Lane::ticks)));
     report.putPOJO("processes", run.processes());
   }
 
