@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * Raw storage, with no bounds checks. It is freed when its last user releases it, or by the garbage
  * collector if it is abandoned.
  *
- * <p>Small blocks are Java arrays: the collector feels their weight, so a process that abandons
- * them by the thousand, as the simulator does, reclaims them in time.
+ * <p>The blocks of a small memory are Java arrays: the collector feels their weight, so a process
+ * that abandons them by the thousand, as the simulator does, reclaims them in time.
  */
 @SuppressWarnings("ReachabilityFenceUsage") // no access can throw once it has begun
 final class Block {
@@ -27,9 +27,13 @@ final class Block {
   private final Cleaner.@Nullable Cleanable cleanable;
   private final AtomicInteger users = new AtomicInteger(1);
 
-  /** Allocates {@code bytes}, of which the first {@code zeroedBytes} are zero and resident. */
-  Block(long bytes, long zeroedBytes) {
-    if (bytes <= LARGEST_ON_HEAP_BYTES) {
+  /**
+   * Allocates {@code bytes}, of which the first {@code zeroedBytes} are zero and resident.
+   *
+   * @param memoryBytes the size of the memory that the block serves
+   */
+  Block(long bytes, long zeroedBytes, long memoryBytes) {
+    if (memoryBytes <= LARGEST_ON_HEAP_BYTES) {
       array = new long[(int) ((bytes + Long.BYTES - 1) / Long.BYTES)];
       start = UnsafeApi.arrayBaseOffset(long[].class);
       cleanable = null;

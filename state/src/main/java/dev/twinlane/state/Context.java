@@ -43,7 +43,10 @@ final class Context implements Background {
     background.submit(
         new Job() {
           @Override
+          @SuppressWarnings("ThreadPriorityCheck") // a hint that no result depends on
           public void run() throws IOException {
+            // The kernel may have woken this thread on the agent's core, in the agent's place.
+            Thread.yield();
             job.run();
           }
 

@@ -50,7 +50,7 @@ final class FrozenView {
     this.bytes = bytes;
     bitmapBytes = (lines / Long.SIZE + 1) * Long.BYTES;
     capacityBytes = bitmapBytes + lines * ENTRY_BYTES;
-    saved = new Block(capacityBytes, bitmapBytes);
+    saved = new Block(capacityBytes, bitmapBytes, bytes);
     newest = new AtomicLongArray((int) (bytes / CHUNK_BYTES + 1));
     endOfEntries = bitmapBytes;
     residentBytes = bitmapBytes;

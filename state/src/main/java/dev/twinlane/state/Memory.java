@@ -28,7 +28,7 @@ public final class Memory {
   private int undoLength = NOT_RECORDING;
   private boolean freed;
 
-  /** Allocates and touches every page, which takes about a second for 2 GB. */
+  /** Allocates and touches every page, which takes seconds for 2 GB. */
   public Memory(long bytes) {
     this(bytes, padded(bytes));
   }
@@ -39,7 +39,7 @@ public final class Memory {
     }
     this.bytes = bytes;
     words = bytes / Long.BYTES;
-    block = new Block(padded(bytes), zeroedBytes);
+    block = new Block(padded(bytes), zeroedBytes, bytes);
   }
 
   /** Returns a memory whose every byte the caller will {@link #load}. */

@@ -14,7 +14,7 @@ final class PageHashes {
   PageHashes(long memoryBytes) {
     this.memoryBytes = memoryBytes;
     long tableBytes = Memory.padded(memoryBytes) / PAGE_BYTES * Long.BYTES;
-    hashes = new Block(tableBytes, tableBytes);
+    hashes = new Block(tableBytes, tableBytes, memoryBytes);
   }
 
   long memoryBytes() {

@@ -11,10 +11,12 @@ import org.jspecify.annotations.Nullable;
  * it writes the changed pages to a slot on the way, and seals the slot if the hashes agree.
  */
 final class SnapshotPass extends Pass {
-  /** Once saved lines take more than this and 1/16 of the memory, the pace no longer applies. */
+  /**
+   * Once saved lines take more than this and an eighth of the memory, the pace no longer applies.
+   */
   private static final long SMALLEST_BUDGET_BYTES = 16 << 20;
 
-  private static final int BUDGET_SHARE = 16;
+  private static final int BUDGET_SHARE = 8;
 
   private final Stateful source;
   private final Memory memory;

@@ -167,7 +167,8 @@ public final class Snapshots implements Agent {
    * Counters.
    *
    * @param pending snapshots that are due or under way
-   * @param longestStallNs the longest that snapshot work has held the agent's thread at one time
+   * @param longestStallNs the longest that snapshot work has held the agent's thread at one time,
+   *     by the clock, so with any preemption or collection that fell within it
    */
   public record Counts(
       long taken, long fetched, long bytesWritten, int pending, long longestStallNs) {}

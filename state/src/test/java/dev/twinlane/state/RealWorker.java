@@ -12,6 +12,8 @@ import dev.twinlane.io.Disk;
 import dev.twinlane.io.Names;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -30,14 +32,17 @@ final class RealWorker implements Agent, AutoCloseable {
   private final Console console = new Console(System.out);
   private final CompletableFuture<Owner> started = new CompletableFuture<>();
   private final CompletableFuture<Object> failed = new CompletableFuture<>();
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final long bytes;
   private final Host host;
   private long writesPerSecond;
   private long busySinceNs;
   private long polledNs;
+  private long polledCpuNs;
   private long longestGapNs;
+  private long longestCpuNs;
 
-  /** {@code root} holds the certificates. Without a twin's address it can only serve. */
+  /** {@code root} holds the certificates. With no address for its twin, it cannot fetch. */
   RealWorker(Path root, String node, Snapshots.Config config, long bytes, Address twin) {
     this.bytes = bytes;
     Identity identity = new Identity(root, config.clusterId(), node);
@@ -115,13 +120,17 @@ final class RealWorker implements Agent, AutoCloseable {
     return result.join().orElseThrow();
   }
 
-  /** Returns the longest time between two polls since the last call, for whatever reason. */
-  long takeLongestGapNs() {
+  /** The longest time between two polls: by the clock, and as the agent's own CPU time. */
+  record Gap(long clockNs, long cpuNs) {}
+
+  /** Returns the longest gap since the last call. */
+  Gap takeLongestGap() {
     return ask(
         unused -> {
-          long gapNs = longestGapNs;
+          Gap gap = new Gap(longestGapNs, longestCpuNs);
+          longestCpuNs = 0;
           longestGapNs = 0;
-          return gapNs;
+          return gap;
         });
   }
 
@@ -132,7 +141,10 @@ final class RealWorker implements Agent, AutoCloseable {
       return owner.poll(nowNs);
     }
     longestGapNs = polledNs == 0 ? 0 : Math.max(longestGapNs, nowNs - polledNs);
+    long cpuNs = threads.getCurrentThreadCpuTime();
+    longestCpuNs = polledNs == 0 ? 0 : Math.max(longestCpuNs, cpuNs - polledCpuNs);
     polledNs = nowNs;
+    polledCpuNs = cpuNs;
     long due = (long) ((nowNs - busySinceNs) / 1e9 * writesPerSecond);
     for (int i = 0; i < 256 && owner.position < due; i++, owner.position++) {
       MemoryBenchmark.round(owner.memory, random.nextLong());

@@ -26,8 +26,9 @@ public final class SnapshotBenchmark {
     try (RealWorker north = new RealWorker(root, NORTH, config(SOUTH), bytes, null);
         RealWorker south = new RealWorker(root, SOUTH, config(NORTH), bytes, north.address)) {
       north.run(Long.parseLong(args[2]));
+      System.gc(); // so that no later collection has to copy what start-up left
       Thread.sleep(3000);
-      north.takeLongestGapNs();
+      north.takeLongestGap();
       long startNs = System.nanoTime();
       Thread.sleep(10_000);
       report("no snapshot", north, startNs, "");
@@ -58,11 +59,13 @@ public final class SnapshotBenchmark {
 
   private static void report(String what, RealWorker worker, long startNs, String more) {
     Snapshots.Counts counts = worker.ask(owner -> owner.snapshots.counts());
+    RealWorker.Gap gap = worker.takeLongestGap();
     System.out.printf(
-        "%s: %.1f s, longest gap %d us; so far: longest stall %d us, %d MiB written%s%n",
+        "%s: %.1f s, longest gap %d us (CPU %d us); so far: longest stall %d us, %d MiB written%s%n",
         what,
         (System.nanoTime() - startNs) / 1e9,
-        worker.takeLongestGapNs() / 1000,
+        gap.clockNs() / 1000,
+        gap.cpuNs() / 1000,
         counts.longestStallNs() / 1000,
         counts.bytesWritten() >> 20,
         more);
