@@ -2,24 +2,136 @@ package dev.twinlane.log;
 
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
+import dev.twinlane.io.Site;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The third member of every lane, at the endpoint {@code witness}. */
 public final class Witness implements Agent {
-  public Witness(Environment environment, LogConfig config) {}
+  /** The witness serves only the odd pull, so it keeps little in memory. */
+  private static final int MEMORY_BYTES = 16 << 20;
+
+  /** Appends stop this far short of the quota, since one frame may already be on its way in. */
+  private static final long MAX_MARGIN_BYTES = 4 << 20;
+
+  private final Environment environment;
+  private final long quotaBytes;
+  private final List<Member> lanes = new ArrayList<>();
+  private final TieBreak tieBreak;
+  private Usage reported = Usage.LOW;
+
+  public Witness(Environment environment, LogConfig config) {
+    this.environment = environment;
+    this.quotaBytes = config.witnessQuotaBytes();
+    int count = config.preferredLeaders().size();
+    // Space comes back a segment at a time, so segments are small beside the quota.
+    int segmentBytes = (int) Math.min(config.segmentBytes(), quotaBytes / (8L * count));
+    Limits limits =
+        new Limits(
+            config.failureTimeoutNs(), segmentBytes, Math.min(config.memoryBytes(), MEMORY_BYTES));
+    try {
+      tieBreak = new TieBreak(environment, limits.timeoutNs, lanes);
+      Seat seat = new WitnessSeat();
+      for (int lane = 0; lane < count; lane++) {
+        Store store = new Store(environment, limits, lane, null);
+        lanes.add(new Member(environment, config, lane, null, seat, store));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
   @Override
   public long poll(long nowNs) {
-    throw new UnsupportedOperationException();
+    long dueNs = Long.MAX_VALUE;
+    for (int i = 0; i < lanes.size(); i++) {
+      drop(lanes.get(i).store);
+      dueNs = Math.min(dueNs, lanes.get(i).poll(nowNs));
+    }
+    Site before = tieBreak.chosen();
+    tieBreak.poll(nowNs);
+    Usage usage = usage();
+    if (usage.compareTo(reported) > 0) {
+      environment.alarm(describe(usage));
+    }
+    reported = usage;
+    return before == tieBreak.chosen() ? dueNs : nowNs;
   }
 
   /** Returns each lane's status. */
   public List<MemberStatus> status() {
-    throw new UnsupportedOperationException();
+    List<String> alarms = new ArrayList<>();
+    if (usage() != Usage.LOW) {
+      alarms.add(describe(usage()));
+    }
+    Site chosen = tieBreak.chosen();
+    if (chosen != null) {
+      alarms.add("the tie-break has chosen " + chosen.label());
+    }
+    return lanes.stream().map(lane -> lane.status(alarms)).toList();
   }
 
   /** Ends recovery on an operator's word that the disk is current. Returns a refusal, or empty. */
   public String vouch() {
-    throw new UnsupportedOperationException();
+    for (Member lane : lanes) {
+      String refusal = lane.recovery.vouchRefusal();
+      if (!refusal.isEmpty()) {
+        return "lane " + lane.lane + ": " + refusal;
+      }
+    }
+    lanes.forEach(lane -> lane.recovery.vouch());
+    return "";
+  }
+
+  /** Drops what both sites hold. */
+  private void drop(Store store) {
+    store.archive.trim(store.floor() + 1);
+    if (reported != Usage.LOW && store.floor() == store.last() && store.bytes() > 0) {
+      store.restartAfter(store.last(), store.lastTerm());
+    }
+  }
+
+  private long storedBytes() {
+    long bytes = 0;
+    for (int i = 0; i < lanes.size(); i++) {
+      bytes += lanes.get(i).store.bytes();
+    }
+    return bytes;
+  }
+
+  private Usage usage() {
+    long bytes = storedBytes();
+    if (bytes >= quotaBytes - Math.min(quotaBytes / 8, MAX_MARGIN_BYTES)) {
+      return Usage.FULL;
+    }
+    return bytes >= quotaBytes / 2 ? Usage.HIGH : Usage.LOW;
+  }
+
+  private String describe(Usage usage) {
+    return (usage == Usage.FULL
+            ? "the witness is at its quota of " + quotaBytes + " bytes and refuses appends"
+            : "the witness has used over half of its quota of " + quotaBytes + " bytes")
+        + "; bring the missing site back, or declare it gone";
+  }
+
+  private enum Usage {
+    LOW,
+    HIGH,
+    FULL
+  }
+
+  private final class WitnessSeat implements Seat {
+    @Override
+    public @Nullable Site chosen() {
+      return tieBreak.chosen();
+    }
+
+    @Override
+    public boolean atQuota() {
+      return usage() == Usage.FULL;
+    }
   }
 }

@@ -1,0 +1,156 @@
+package dev.twinlane.log;
+
+import dev.twinlane.io.Background;
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.DiskFile;
+import dev.twinlane.io.Environment;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Takes segments out of the log: a site's go to the archive and later expire. */
+final class Archive {
+  private static final long MAX_CHECK_INTERVAL_MS = 60_000;
+
+  final Background background;
+
+  private final Environment environment;
+  private final Store store;
+  private final @Nullable Policy policy;
+  private long checkAtNs;
+  private boolean checking;
+
+  Archive(Environment environment, Store store, @Nullable Policy policy) throws IOException {
+    this.environment = environment;
+    this.store = store;
+    this.policy = policy;
+    this.background = environment.background(store.prefix + "-archive");
+    for (ArchivedSegment unmoved : ArchivedSegment.list(store.disk)) {
+      store.disk.moveTo(unmoved.name(), environment.archive());
+    }
+  }
+
+  /** Removes the committed segments that lie wholly below a position. */
+  void trim(long keepFrom) {
+    Segments segments = store.segments;
+    while (segments.count() > 1 && segments.lastOf(0) < Math.min(keepFrom, store.commit() + 1)) {
+      long last = segments.lastOf(0);
+      Segment segment = segments.removeOldest();
+      store.forgetThrough(last, segments.get(0).previousTerm);
+      if (policy == null) {
+        discard(segment);
+      } else {
+        whenUnused(() -> move(segment, last));
+      }
+    }
+  }
+
+  void discard(Segment segment) {
+    whenUnused(
+        () -> {
+          store.disk.delete(segment.name);
+          store.disk.sync();
+        });
+  }
+
+  /** Lets the writes and reads already queued finish first, since opening a file creates it. */
+  private void whenUnused(Jobs.Action action) {
+    Runnable act = () -> Jobs.submit(background, action, () -> {});
+    store.writer.submit(() -> {}, () -> Jobs.submit(store.reads, () -> {}, act));
+  }
+
+  private void move(Segment segment, long last) throws IOException {
+    if (store.disk.exists(segment.name)) {
+      try (DiskFile file = store.disk.open(segment.name)) {
+        long usedBytes = Limits.blocks(Math.toIntExact(segment.bytes));
+        if (file.size() > usedBytes) {
+          file.truncate(usedBytes);
+          file.sync();
+        }
+      }
+      String name = ArchivedSegment.name(store.prefix, segment.first, last);
+      store.disk.rename(segment.name, name);
+      store.disk.sync();
+      store.disk.moveTo(name, environment.archive());
+    }
+  }
+
+  void poll(long nowNs) {
+    Policy rules = policy;
+    if (rules == null || checking || nowNs < checkAtNs) {
+      return;
+    }
+    checking = true;
+    long intervalMs = Math.min(rules.retentionMs() / 4, MAX_CHECK_INTERVAL_MS);
+    long expiredBeforeMs = environment.wallClockMs() - rules.retentionMs();
+    background.submit(
+        () -> expireOldest(rules.owner(), expiredBeforeMs),
+        expiry -> {
+          checking = false;
+          if (expiry == Expiry.NONE_DUE) {
+            checkAtNs = nowNs + Math.max(store.limits.timeoutNs, intervalMs * 1_000_000);
+          } else if (expiry == Expiry.DAMAGED) {
+            environment.alarm(
+                store.prefix
+                    + ": an expired segment was damaged; the other site's copy has the rest");
+          }
+        });
+  }
+
+  private Expiry expireOldest(ReplicatedLog.Owner owner, long expiredBeforeMs) throws IOException {
+    Disk archive = environment.archive();
+    List<ArchivedSegment> archived = ArchivedSegment.list(archive);
+    if (archived.isEmpty() || archive.modifiedMs(archived.get(0).name()) >= expiredBeforeMs) {
+      return Expiry.NONE_DUE;
+    }
+    ArchivedSegment oldest = archived.get(0);
+    Contents contents;
+    try (DiskFile file = archive.openDirect(oldest.name())) {
+      contents = new Contents(oldest, file, new SegmentScanner(store.limits.transferBytes));
+      owner.beforeExpiry(oldest.name(), contents);
+    }
+    archive.delete(oldest.name());
+    archive.sync();
+    return contents.damaged ? Expiry.DAMAGED : Expiry.DELETED;
+  }
+
+  /** What a site does with trimmed segments. */
+  record Policy(long retentionMs, ReplicatedLog.Owner owner) {}
+
+  private enum Expiry {
+    NONE_DUE,
+    DELETED,
+    DAMAGED
+  }
+
+  /** The sound batches of one archived segment. */
+  private static final class Contents implements Iterable<Batch> {
+    private final ArchivedSegment segment;
+    private final DiskFile file;
+    private final SegmentScanner scanner;
+    private long expected;
+    private boolean damaged;
+
+    Contents(ArchivedSegment segment, DiskFile file, SegmentScanner scanner) {
+      this.segment = segment;
+      this.file = file;
+      this.scanner = scanner;
+    }
+
+    @Override
+    public Iterator<Batch> iterator() {
+      expected = segment.first();
+      scanner.start(new Segment.Spot(expected, 0), segment.last());
+      return new BatchIterator() {
+        @Override
+        @Nullable Batch read() throws IOException {
+          BatchView batch = scanner.next(file);
+          damaged |= expected != (batch == null ? segment.last() + 1 : batch.firstPosition());
+          expected = batch == null ? expected : batch.lastPosition() + 1;
+          return batch;
+        }
+      };
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package dev.twinlane.log;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Votes, candidacy and check-quorum. Only two members can stand, and the worse one yields while it
+ * is in touch with the better, so a site stands the moment it has a pre-vote, with no random wait.
+ */
+final class Election {
+  private final Member member;
+  private final Ballot ballot;
+  private final Limits limits;
+
+  // These two names hold only at a site.
+  private final Peer other;
+  private final Peer witness;
+
+  private @Nullable Peer votedFor;
+  private boolean standing;
+  private long standAgainAtNs;
+  private long supportedNs;
+  private long handoverEndsNs;
+
+  Election(Member member) {
+    this.member = member;
+    this.ballot = member.ballot;
+    this.limits = member.limits;
+    this.other = member.peers[0];
+    this.witness = member.peers[1];
+  }
+
+  boolean standing() {
+    return standing;
+  }
+
+  int flagsFor(Peer peer, Peer third) {
+    // The witness gives up on a leader a little early, so that its pre-vote is already at the other
+    // site when that site's own patience ends.
+    boolean backsThird = backs(third) && third.heardWithin(limits.timeoutNs * 7 / 10);
+    return Flags.when(standing, Flags.CANDIDATE)
+        | Flags.when(member.leader != null, Flags.LEADER)
+        | Flags.when(member.leader == null && !member.shuns(peer) && !backsThird, Flags.OPEN)
+        | Flags.when(votedFor == peer && ballot.durable(), Flags.GRANTED)
+        | Flags.when(votedFor != peer && ballot.spent(), Flags.SPENT)
+        | Flags.when(member.nowNs < handoverEndsNs, Flags.HANDOVER);
+  }
+
+  void poll() {
+    for (Peer peer : member.peers) {
+      if (!ballot.spent() && deservesVote(peer)) {
+        ballot.spend();
+        votedFor = peer;
+      }
+    }
+    if (member.site == null) {
+      return;
+    }
+    if (member.leader != null) {
+      checkQuorum(member.leader);
+    } else if (standing && ballot.durable() && (granted(other) || granted(witness))) {
+      standing = false;
+      supportedNs = member.nowNs;
+      member.leader = new Leader(member);
+      member.note("leading term " + ballot.term());
+    } else {
+      campaign();
+    }
+  }
+
+  /** Stops standing or leading. */
+  void resign(String reason) {
+    standing = false;
+    if (member.leader != null) {
+      member.leader = null;
+      member.note("no longer leading term " + ballot.term() + ": " + reason);
+    }
+  }
+
+  void onNewTerm() {
+    votedFor = null;
+    handoverEndsNs = 0;
+  }
+
+  /** A vote was judged on the log of one life of the candidate, and is not repeated to the next. */
+  void forget(Peer peer) {
+    if (votedFor == peer) {
+      votedFor = null;
+    }
+  }
+
+  private boolean deservesVote(Peer peer) {
+    return peer.site != null
+        && peer.has(Flags.CANDIDATE)
+        && inTerm(peer)
+        && member.listensTo(peer)
+        && !isBetterThan(peer);
+  }
+
+  private void checkQuorum(Leader leader) {
+    boolean shunned = witness.inTouch() && witness.has(Flags.SHUNNED);
+    if (other.active() || (witness.active() && !shunned)) {
+      supportedNs = member.nowNs;
+      if (leader.readyToHandOver()) {
+        resign("handing over to " + other.node);
+        handoverEndsNs = member.nowNs + 5 * limits.timeoutNs;
+      }
+    } else if (shunned) {
+      resign("the tie-break chose " + other.node);
+    } else if (member.nowNs - supportedNs > limits.timeoutNs) {
+      resign("no majority is in touch");
+    }
+  }
+
+  private void campaign() {
+    boolean catchUp = false;
+    if (other.has(Flags.HANDOVER) && wouldVote(other)) {
+      stand();
+    } else if (backs(other) || (member.nowNs < handoverEndsNs && other.active()) || yields()) {
+      standing = false;
+    } else if (!witness.active() || witness.has(Flags.OPEN)) {
+      if (standing ? turnedDown() : wouldVote(other) || wouldVote(witness)) {
+        stand();
+      } else if (witness.active() && witness.isAhead() && !wouldVote(other)) {
+        standing = false;
+        catchUp = true;
+      }
+    }
+    member.puller.poll(catchUp);
+  }
+
+  private void stand() {
+    member.observe(ballot.term() + 1);
+    ballot.spend();
+    standing = true;
+    standAgainAtNs = member.nowNs + limits.heartbeatNs * member.environment.random().nextInt(1, 5);
+  }
+
+  /** Returns whether a vote that this term cannot bring is to be had in the next. */
+  private boolean turnedDown() {
+    return member.nowNs >= standAgainAtNs
+        && ballot.durable()
+        && ((wouldVote(other) && other.has(Flags.SPENT))
+            || (wouldVote(witness) && witness.has(Flags.SPENT)));
+  }
+
+  private boolean yields() {
+    if (!other.active()
+        || other.has(Flags.STALLED)
+        || (witness.active() && witness.has(Flags.CHOSEN))) {
+      return false;
+    }
+    if (member.stalled() || other.isAhead()) {
+      return true;
+    }
+    if (isBetterThan(other)) {
+      return false;
+    }
+    return other.has(Flags.FIT) == member.fit() ? other.site == member.preferred : !member.fit();
+  }
+
+  /** Returns whether a peer leads, or has this member's vote and may be about to. */
+  private boolean backs(Peer peer) {
+    return peer.active()
+        && inTerm(peer)
+        && !member.shuns(peer)
+        && (peer.has(Flags.LEADER) || (peer.has(Flags.CANDIDATE) && votedFor == peer));
+  }
+
+  private boolean wouldVote(Peer peer) {
+    return peer.active() && inTerm(peer) && peer.has(Flags.OPEN) && !peer.isAhead();
+  }
+
+  private boolean granted(Peer peer) {
+    return inTerm(peer) && peer.has(Flags.GRANTED);
+  }
+
+  private boolean inTerm(Peer peer) {
+    return peer.term == ballot.term();
+  }
+
+  private boolean isBetterThan(Peer peer) {
+    Store store = member.store;
+    return !peer.isAhead() && (peer.lastTerm != store.lastTerm() || peer.last != store.last());
+  }
+}

@@ -1,0 +1,35 @@
+package dev.twinlane.log;
+
+import dev.twinlane.io.Disk;
+
+/** Times and sizes, all derived from the {@link LogConfig}. */
+final class Limits {
+  final long timeoutNs;
+  final long heartbeatNs;
+  final int segmentBytes;
+  final int memoryBytes;
+
+  /** The size of a piece of the memory tail, and of a frame of batches. */
+  final int chunkBytes;
+
+  /** The most that one disk read, group commit or pull takes, unless one batch is larger. */
+  final int transferBytes;
+
+  /** The most that a leader sends to one peer ahead of that peer's syncs. */
+  final int windowBytes;
+
+  Limits(long timeoutNs, int segmentBytes, int memoryBytes) {
+    this.timeoutNs = timeoutNs;
+    this.heartbeatNs = timeoutNs / 10;
+    this.segmentBytes = segmentBytes;
+    this.memoryBytes = memoryBytes;
+    this.chunkBytes = Math.max(1 << 10, Math.min(memoryBytes / 8, 256 << 10));
+    this.transferBytes = blocks(Math.max(16 << 10, Math.min(memoryBytes / 8, 1 << 20)));
+    this.windowBytes = Math.max(64 << 10, Math.min(memoryBytes / 8, 8 << 20));
+  }
+
+  /** Rounds up to whole disk blocks. */
+  static int blocks(int bytes) {
+    return (bytes + Disk.BLOCK_BYTES - 1) & -Disk.BLOCK_BYTES;
+  }
+}

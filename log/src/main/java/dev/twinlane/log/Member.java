@@ -1,0 +1,278 @@
+package dev.twinlane.log;
+
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One of a lane's three members. It holds the parts together and says how they stand. */
+final class Member implements Agent {
+  final Environment environment;
+  final Limits limits;
+  final Seat seat;
+  final int lane;
+  final Site preferred;
+
+  /** Null at the witness. */
+  final @Nullable Site site;
+
+  /** At a site, the other site and then the witness. At the witness, North and then South. */
+  final Peer[] peers;
+
+  final Store store;
+  final Ballot ballot;
+  final Summaries summaries;
+  final Shipment outgoing = new Shipment();
+  final Inbox inbox;
+  final Follower follower;
+  final Puller puller;
+  final Repair repair;
+  final Recovery recovery;
+  final Election election;
+  @Nullable Leader leader;
+
+  /** The time of the latest poll. */
+  long nowNs;
+
+  private final Supply[] suppliers;
+
+  Member(
+      Environment environment,
+      LogConfig config,
+      int lane,
+      @Nullable Site site,
+      Seat seat,
+      Store store)
+      throws IOException {
+    this.environment = environment;
+    this.limits = store.limits;
+    this.seat = seat;
+    this.lane = lane;
+    this.preferred = config.preferredLeaders().get(lane);
+    this.site = site;
+    this.store = store;
+    this.nowNs = environment.nowNs();
+    this.ballot = new Ballot(store.disk, store.prefix, config.clusterId(), store.writer);
+    this.summaries = new Summaries(store);
+    Control.Hello hello =
+        new Control.Hello(
+            Control.VERSION, config.clusterId(), lane, environment.random().nextLong());
+    this.peers =
+        new Peer[] {
+          new Peer(this, site == null ? Site.NORTH : site.other(), hello),
+          new Peer(this, site == null ? Site.SOUTH : null, hello)
+        };
+    this.suppliers = new Supply[] {new Supply(this, peers[0]), new Supply(this, peers[1])};
+    this.inbox = new Inbox(this);
+    this.follower = new Follower(this);
+    this.puller = new Puller(this);
+    this.repair = new Repair(this);
+    this.election = new Election(this);
+    this.recovery = new Recovery(this);
+    store.onDurable = this::onDurable;
+    connect();
+  }
+
+  /** North dials South, and both dial the witness. */
+  private void connect() {
+    String service = "log-" + lane;
+    if (site != null) {
+      peers[1].session.dial(Names.WITNESS, service);
+    }
+    if (site == Site.NORTH) {
+      peers[0].session.dial(Names.endpoint(peers[0].node, lane), service);
+      return;
+    }
+    environment
+        .network()
+        .listen(
+            service,
+            node -> node.equals(peers[0].node) || (site == null && node.equals(peers[1].node)),
+            new LinkHandler() {
+              @Override
+              public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+                sessionOf(link).onFrame(link, buffer, offset, length);
+              }
+
+              @Override
+              public void onClose(Link link) {
+                sessionOf(link).onClose(link);
+              }
+            });
+  }
+
+  private Session sessionOf(Link link) {
+    return peers[link.peer().equals(peers[0].node) ? 0 : 1].session;
+  }
+
+  Supply supplierOf(Peer peer) {
+    return suppliers[peer == peers[0] ? 0 : 1];
+  }
+
+  @Override
+  public long poll(long timeNs) {
+    long pauseNs = timeNs - nowNs - 2 * limits.heartbeatNs;
+    nowNs = timeNs;
+    if (pauseNs > 0) {
+      peers[0].excuse(pauseNs);
+      peers[1].excuse(pauseNs);
+    }
+    if (recovering()) {
+      recovery.poll();
+    } else {
+      election.poll();
+    }
+    ballot.save();
+    long dueNs = Long.MAX_VALUE;
+    for (int i = 0; i < peers.length; i++) {
+      Peer peer = peers[i];
+      dueNs = Math.min(dueNs, peer.session.poll(nowNs));
+      dueNs = Math.min(dueNs, peer.beat(flagsFor(peer, peers[1 - i])));
+      dueNs = Math.min(dueNs, peer.silentAtNs());
+      suppliers[i].poll();
+    }
+    if (leader != null) {
+      dueNs = Math.min(dueNs, leader.poll());
+    }
+    follower.advance();
+    repair.poll();
+    store.archive.poll(nowNs);
+    return Math.min(dueNs, store.writer.poll(nowNs));
+  }
+
+  private int flagsFor(Peer peer, Peer third) {
+    return Flags.when(recovering(), Flags.RECOVERING)
+        | Flags.when(peer.heardWithin(limits.timeoutNs), Flags.HEARS_YOU)
+        | Flags.when(third.heardWithin(limits.timeoutNs), Flags.HEARS_THIRD)
+        | Flags.when(listensTo(peer) && !full(), Flags.ACCEPTS)
+        | Flags.when(fit(), Flags.FIT)
+        | Flags.when(stalled(), Flags.STALLED)
+        | Flags.when(shuns(third), Flags.CHOSEN)
+        | Flags.when(shuns(peer), Flags.SHUNNED)
+        | Flags.when(site == null && store.bytes() > 0, Flags.HOLDS_BATCHES)
+        | (recovering() ? 0 : election.flagsFor(peer, third));
+  }
+
+  private void onDurable() {
+    if (leader != null) {
+      leader.onDurable();
+    } else {
+      follower.advance();
+    }
+  }
+
+  /** Takes note of a peer's term. Returns whether it is the current one. */
+  boolean observe(long term) {
+    if (term > ballot.term()) {
+      election.resign("another member is in term " + term);
+      election.onNewTerm();
+      follower.forget();
+      ballot.raiseTerm(term);
+    }
+    return term == ballot.term();
+  }
+
+  /** Discards all that a peer said, since its next link may lead to a life that remembers less. */
+  void forget(Peer peer) {
+    follower.forget(peer);
+    election.forget(peer);
+    puller.forget(peer);
+    supplierOf(peer).forget();
+    if (leader != null) {
+      leader.forget(peer);
+    }
+  }
+
+  /** At the witness, jumps over entries that both sites hold. */
+  void skipTo(Shipment shipment) {
+    long position = shipment.previousPosition();
+    if (site == null
+        && position <= shipment.floor()
+        && position > store.commit()
+        && !store.matches(position, shipment.previousTerm())) {
+      follower.forget();
+      store.restartAfter(position, shipment.previousTerm());
+    }
+  }
+
+  boolean recovering() {
+    return !recovery.ended();
+  }
+
+  boolean leading() {
+    return leader != null && leader.established();
+  }
+
+  boolean shuns(Peer peer) {
+    Site chosen = seat.chosen();
+    return chosen != null && chosen != peer.site;
+  }
+
+  /** Returns whether this member may vote for a peer and acknowledge it. */
+  boolean listensTo(Peer peer) {
+    return !recovering() && !shuns(peer);
+  }
+
+  boolean full() {
+    return seat.atQuota() || store.writer.unsyncedBytes() > 4L * limits.windowBytes;
+  }
+
+  boolean stalled() {
+    return store.writer.stalled(nowNs);
+  }
+
+  boolean fit() {
+    return seat.fit() && !stalled();
+  }
+
+  /** Returns whether this is a site that cannot account for the log below its first position. */
+  boolean lacksSummary() {
+    return site != null && summaries.missing();
+  }
+
+  void note(String message) {
+    environment.note("lane " + lane + ": " + message);
+  }
+
+  void alarm(String message) {
+    environment.alarm("lane " + lane + ": " + message);
+  }
+
+  /** Returns the commit position, which a recovering member keeps to itself. */
+  long servedCommit() {
+    return recovering() ? 0 : store.commit();
+  }
+
+  MemberStatus status(List<String> moreAlarms) {
+    List<String> alarms = new ArrayList<>(moreAlarms);
+    for (Peer peer : peers) {
+      if (!peer.inTouch()) {
+        alarms.add("out of touch with " + peer.node);
+      }
+    }
+    if (stalled()) {
+      alarms.add("a disk sync is stalled");
+    }
+    repair.problem().ifPresent(alarms::add);
+    String role = leader != null ? "leader" : election.standing() ? "candidate" : "follower";
+    return new MemberStatus(
+        lane,
+        recovering() ? "recovering" : role,
+        ballot.term(),
+        store.first(),
+        store.last(),
+        servedCommit(),
+        store.bytes(),
+        recovery.waitingFor(),
+        List.copyOf(alarms),
+        store.writer.syncNs(50),
+        store.writer.syncNs(99));
+  }
+}

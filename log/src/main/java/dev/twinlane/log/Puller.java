@@ -1,0 +1,123 @@
+package dev.twinlane.log;
+
+import dev.twinlane.io.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches a better log than its own: while recovering, and from the witness before standing. */
+final class Puller {
+  private static final int PATIENCE_TIMEOUTS = 10;
+
+  private final Member member;
+  private final Store store;
+  private final long[] restUntilNs = new long[2];
+  private @Nullable Peer source;
+  private boolean wanted;
+  private long id;
+  private long from;
+
+  /** When the request in flight is given up, or 0 if there is none. */
+  private long giveUpAtNs;
+
+  Puller(Member member) {
+    this.member = member;
+    this.store = member.store;
+  }
+
+  void poll(boolean wantMore) {
+    wanted = wantMore;
+    if (!wanted) {
+      drop();
+      return;
+    }
+    if (source != null && giveUpAtNs != 0 && member.nowNs >= giveUpAtNs) {
+      rest(source);
+    }
+    if (giveUpAtNs != 0 || store.writer.unsyncedBytes() > member.limits.windowBytes) {
+      return;
+    }
+    if (source == null || !source.isAhead()) {
+      boolean eitherWillDo = member.recovering();
+      source = eitherWillDo && usable(0) ? member.peers[0] : usable(1) ? member.peers[1] : null;
+      from = store.last() + 1;
+    }
+    if (source != null) {
+      giveUpAtNs = member.nowNs + PATIENCE_TIMEOUTS * member.limits.timeoutNs;
+      source.send(new Control.Pull(++id, from));
+    }
+  }
+
+  /** An answer proves where it belongs, so one that comes after it was given up is still used. */
+  void onPulled(Peer peer, Shipment shipment) {
+    boolean awaited = peer == source && shipment.id() == id;
+    long agreed = Store.MISMATCH;
+    if (wanted && member.leader == null && shipment.isAheadOf(store)) {
+      member.follower.forget();
+      member.skipTo(shipment);
+      agreed = member.full() ? Store.MISMATCH : store.adopt(shipment);
+      store.commit(Math.min(agreed, shipment.commit()));
+      store.raiseFloor(shipment.floor());
+    }
+    if (!awaited) {
+      return;
+    }
+    giveUpAtNs = 0;
+    if (agreed >= from) {
+      from = agreed + 1;
+    } else if (from > store.commit() + 1) {
+      from = store.commit() + 1;
+    } else {
+      rest(peer);
+    }
+  }
+
+  /** Takes what the other site sent in place of entries that it has trimmed. */
+  void onSummary(Control.Summary summary) {
+    MalformedException.check(
+        summary.baseTerm() <= member.ballot.term(), "a summary is from a term to come");
+    if (member.site == null) {
+      startFrom(summary);
+    } else {
+      member.summaries.install(summary, () -> startFrom(summary));
+    }
+  }
+
+  /** The base is committed, so a log that lacks it holds nothing that could still be needed. */
+  private void startFrom(Control.Summary summary) {
+    if (!store.matches(summary.base(), summary.baseTerm()) || member.lacksSummary()) {
+      member.note(
+          "starting again after position " + summary.base() + ", from the other site's summary");
+      member.election.resign("its log is out of date");
+      member.follower.forget();
+      store.restartAfter(summary.base(), summary.baseTerm());
+    } else {
+      store.commit(summary.base());
+      Store.Damage damage = store.damage();
+      if (damage != null && damage.start().position() <= summary.base()) {
+        store.forgetThrough(summary.base(), summary.baseTerm());
+      }
+    }
+    drop();
+  }
+
+  void forget(Peer peer) {
+    if (peer == source) {
+      drop();
+    }
+  }
+
+  private boolean usable(int index) {
+    Peer peer = member.peers[index];
+    return peer.inTouch() && peer.isAhead() && member.nowNs >= restUntilNs[index];
+  }
+
+  /** Gives the other peer a turn. */
+  private void rest(Peer peer) {
+    restUntilNs[peer == member.peers[0] ? 0 : 1] = member.nowNs + member.limits.timeoutNs / 2;
+    drop();
+  }
+
+  private void drop() {
+    source = null;
+    giveUpAtNs = 0;
+  }
+}

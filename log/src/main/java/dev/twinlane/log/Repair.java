@@ -1,0 +1,150 @@
+package dev.twinlane.log;
+
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a peer's copy over committed batches that cannot be read. After each start it also reads
+ * the older segments once, at a gentle pace, so that damage is found while a good copy exists.
+ */
+final class Repair {
+  private final Member member;
+  private final Store store;
+  private final Cursor scrub;
+  private long scrubLast;
+  private boolean scrubbingHoles;
+  private long scrubAtNs;
+  private long askAtNs;
+  private int turn;
+  private boolean patching;
+  private Store.@Nullable Damage reported;
+
+  Repair(Member member) {
+    this.member = member;
+    this.store = member.store;
+    StartupScan found = store.found;
+    scrubbingHoles = found.hole != 0;
+    scrub = new Cursor(store, scrubbingHoles ? found.hole : 1);
+    scrubLast = scrubbingHoles ? found.commit : found.scannedFrom - 1;
+  }
+
+  /** Describes what is known to be damaged and not yet repaired. */
+  Optional<String> problem() {
+    Store.Damage damage = store.damage();
+    if (member.lacksSummary()) {
+      return Optional.of("the summary of the trimmed log is damaged or missing");
+    } else if (damage != null) {
+      return Optional.of(describe(damage));
+    }
+    return scrubbingHoles
+        ? Optional.of("the log is damaged at position " + store.found.hole)
+        : Optional.empty();
+  }
+
+  private static String describe(Store.Damage damage) {
+    return damage.segment().name + " is damaged at position " + damage.start().position();
+  }
+
+  void poll() {
+    scrub();
+    Store.Damage damage = store.damage();
+    if (member.lacksSummary()) {
+      ask(0, 0);
+    } else if (damage != null && !patching) {
+      if (firstWanted(damage) >= damage.end() || !store.segments.contains(damage.segment())) {
+        store.damageMended();
+        return;
+      }
+      if (!damage.equals(reported)) {
+        reported = damage;
+        member.alarm(describe(damage) + "; fetching a sound copy");
+      }
+      ask(firstWanted(damage), damage.end() - 1);
+    }
+  }
+
+  private long firstWanted(Store.Damage damage) {
+    return Math.max(damage.start().position(), store.first());
+  }
+
+  private void ask(long from, long last) {
+    if (member.nowNs >= askAtNs) {
+      turn = member.peers[1 - turn].inTouch() ? 1 - turn : turn;
+      askAtNs = member.nowNs + member.limits.timeoutNs / 2;
+      member.peers[turn].send(
+          new Control.Mend(from, last, store.commit(), store.termAt(store.commit())));
+    }
+  }
+
+  void onMending(Shipment shipment) {
+    Store.Damage damage = store.damage();
+    if (damage == null
+        || patching
+        || !store.segments.contains(damage.segment())
+        || shipment.previousPosition() + 1 != firstWanted(damage)
+        || shipment.lastPosition() >= damage.end()
+        || shipment.batchBytes() == 0) {
+      return;
+    }
+    ByteBuffer patch = ByteBuffer.allocate(shipment.batchBytes());
+    for (BatchView batch = shipment.first(); batch != null; batch = shipment.next()) {
+      batch.copyTo(patch);
+    }
+    long last = shipment.lastPosition();
+    Segment segment = damage.segment();
+    long endOffset = damage.start().offset() + patch.capacity();
+    patching = true;
+    store.writer.seal();
+    store.writer.submit(
+        () -> write(segment, damage.start().offset(), patch.flip()),
+        () -> {
+          member.note("repaired " + segment.name + " up to position " + last);
+          store.segments.grow(segment, endOffset);
+          segment.forgetIndex();
+          store.damageMended();
+          patching = false;
+          askAtNs = 0;
+          turn = 1 - turn;
+        });
+  }
+
+  /** Batches are the same bytes on every member, so the copies fit where the lost ones were. */
+  private void write(Segment segment, long offset, ByteBuffer patch) throws IOException {
+    try (DiskFile file = store.disk.open(segment.name)) {
+      file.write(offset, patch);
+      int padding = (int) (-file.size() & (Disk.BLOCK_BYTES - 1));
+      if (padding > 0) {
+        file.write(file.size(), ByteBuffer.allocate(padding));
+      }
+      file.sync();
+    }
+    store.disk.sync();
+  }
+
+  private void scrub() {
+    while (scrubLast > 0) {
+      scrub.seek(Math.max(scrub.position(), store.first()));
+      if (scrub.position() > Math.min(scrubLast, store.commit())) {
+        scrubLast = scrubbingHoles ? store.found.scannedFrom - 1 : 0;
+        scrubbingHoles = false;
+        scrub.seek(1);
+        continue;
+      }
+      if (!scrubbingHoles && scrub.needsRead()) {
+        if (member.nowNs < scrubAtNs) {
+          return;
+        }
+        scrubAtNs = member.nowNs + member.limits.heartbeatNs / 2;
+      }
+      BatchView batch = scrub.peek();
+      if (batch == null) {
+        return;
+      }
+      scrub.pass(batch);
+    }
+  }
+}

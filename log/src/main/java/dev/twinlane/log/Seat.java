@@ -1,0 +1,30 @@
+package dev.twinlane.log;
+
+import dev.twinlane.io.Site;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** What differs between a site's member and the witness's. */
+interface Seat {
+  /** Returns whether this site has its inputs. */
+  default boolean fit() {
+    return false;
+  }
+
+  /** Returns whether the other site is declared gone. */
+  default boolean peerGone() {
+    return false;
+  }
+
+  default void onForwarded(DirectBuffer buffer, int offset, int length) {}
+
+  /** Returns the site that the witness's tie-break chose, if one is in force. */
+  default @Nullable Site chosen() {
+    return null;
+  }
+
+  /** Returns whether the witness is at its quota. */
+  default boolean atQuota() {
+    return false;
+  }
+}

@@ -1,0 +1,158 @@
+package dev.twinlane.log;
+
+import dev.twinlane.io.Link;
+import dev.twinlane.io.MalformedException;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A reusable frame of consecutive batches, with the state of the log that they come from. */
+final class Shipment {
+  private static final int TERM = 0;
+  private static final int ID = 1;
+  private static final int PREVIOUS_POSITION = 2;
+  private static final int PREVIOUS_TERM = 3;
+  private static final int DURABLE = 4;
+  private static final int COMMIT = 5;
+  private static final int FLOOR = 6;
+  private static final int SOURCE_LAST_TERM = 7;
+  private static final int SOURCE_LAST = 8;
+  private static final int HEADER_BYTES = Frames.offsetOf(9);
+
+  private final BatchView view = new BatchView();
+  private byte[] bytes = new byte[HEADER_BYTES];
+  private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
+  private int length;
+  private int at;
+  private long lastPosition;
+
+  /**
+   * Takes batches from a cursor, up to position {@code last}, until it has {@code wantedBytes}.
+   * Returns false if the first is not loaded yet.
+   */
+  boolean load(Store store, Cursor cursor, long last, int wantedBytes) {
+    BatchView batch = cursor.peek();
+    if (batch == null && cursor.position() <= store.last()) {
+      return false;
+    }
+    lastPosition = batch == null ? store.last() : batch.firstPosition() - 1;
+    put(PREVIOUS_POSITION, lastPosition);
+    put(PREVIOUS_TERM, batch == null ? store.lastTerm() : batch.previousTerm());
+    put(DURABLE, store.durable());
+    put(COMMIT, store.commit());
+    put(FLOOR, store.floor());
+    put(SOURCE_LAST_TERM, store.lastTerm());
+    put(SOURCE_LAST, store.last());
+    length = HEADER_BYTES;
+    while (batch != null && batch.lastPosition() <= last && batchBytes() < wantedBytes) {
+      bytes = batch.copyTo(bytes, length);
+      length += batch.size();
+      lastPosition = batch.lastPosition();
+      cursor.pass(batch);
+      batch = cursor.peek();
+    }
+    buffer.wrap(bytes);
+    return true;
+  }
+
+  void send(Link link, int tag, long term, long id) {
+    buffer.putByte(0, (byte) tag);
+    put(TERM, term);
+    put(ID, id);
+    link.send(buffer, 0, length);
+  }
+
+  /** Copies a frame, and checks all of it before anything acts on any of it. */
+  Shipment read(DirectBuffer frame, int offset, int frameLength) {
+    MalformedException.check(frameLength >= HEADER_BYTES, "a frame of batches is cut short");
+    if (bytes.length < frameLength) {
+      bytes = new byte[frameLength + frameLength / 2];
+      buffer.wrap(bytes);
+    }
+    frame.getBytes(offset, bytes, 0, frameLength);
+    length = frameLength;
+    for (int field = ID; field <= SOURCE_LAST; field++) {
+      get(field);
+    }
+    lastPosition = previousPosition();
+    long lastTerm = previousTerm();
+    for (at = HEADER_BYTES; at < length; at += view.size()) {
+      MalformedException.check(
+          length - at >= BatchView.HEADER_BYTES
+              && view.wrap(bytes, at).plausible()
+              && view.size() <= length - at
+              && view.checksumHolds(),
+          "a batch is damaged");
+      MalformedException.check(
+          view.firstPosition() == lastPosition + 1 && view.previousTerm() == lastTerm,
+          "a batch is out of sequence");
+      lastPosition = view.lastPosition();
+      lastTerm = view.term();
+    }
+    MalformedException.check(lastTerm <= term(), "a batch is from a term to come");
+    return this;
+  }
+
+  @Nullable BatchView first() {
+    at = HEADER_BYTES;
+    return next();
+  }
+
+  @Nullable BatchView next() {
+    if (at == length) {
+      return null;
+    }
+    at += view.wrap(bytes, at).size();
+    return view;
+  }
+
+  int batchBytes() {
+    return length - HEADER_BYTES;
+  }
+
+  long lastPosition() {
+    return lastPosition;
+  }
+
+  long term() {
+    return Frames.term(buffer, 0);
+  }
+
+  /** Returns the leader's attempt, or the pull that this answers. */
+  long id() {
+    return get(ID);
+  }
+
+  long previousPosition() {
+    return get(PREVIOUS_POSITION);
+  }
+
+  long previousTerm() {
+    return get(PREVIOUS_TERM);
+  }
+
+  long durable() {
+    return get(DURABLE);
+  }
+
+  long commit() {
+    return get(COMMIT);
+  }
+
+  long floor() {
+    return get(FLOOR);
+  }
+
+  /** Returns whether the source's log was better than a store's is now. */
+  boolean isAheadOf(Store store) {
+    return store.isBehind(get(SOURCE_LAST_TERM), get(SOURCE_LAST));
+  }
+
+  private long get(int field) {
+    return Frames.field(buffer, 0, field);
+  }
+
+  private void put(int field, long value) {
+    buffer.putLong(Frames.offsetOf(field), value);
+  }
+}

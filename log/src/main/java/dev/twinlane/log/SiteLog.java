@@ -1,0 +1,187 @@
+package dev.twinlane.log;
+
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.Site;
+import java.io.IOException;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A site's member of one lane, as its owner sees it. */
+final class SiteLog implements ReplicatedLog {
+  /** A summary travels in one frame. */
+  private static final int MAX_SUMMARY_BYTES = Link.MAX_FRAME_BYTES - 64;
+
+  private final Owner owner;
+  private final Store store;
+  private final Member member;
+  private final ExpandableArrayBuffer forwarded = new ExpandableArrayBuffer();
+  private boolean fit = true;
+  private boolean peerGone;
+
+  SiteLog(Environment environment, LogConfig config, Site site, int lane, Owner owner)
+      throws IOException {
+    this.owner = owner;
+    Limits limits =
+        new Limits(config.failureTimeoutNs(), config.segmentBytes(), config.memoryBytes());
+    this.store =
+        new Store(
+            environment, limits, lane, new Archive.Policy(config.archiveRetentionMs(), owner));
+    this.member = new Member(environment, config, lane, site, new SiteSeat(), store);
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    return member.poll(nowNs);
+  }
+
+  @Override
+  public boolean serving() {
+    return !member.recovering();
+  }
+
+  @Override
+  public boolean leading() {
+    return member.leading();
+  }
+
+  @Override
+  public long term() {
+    return member.ballot.term();
+  }
+
+  @Override
+  public long firstPosition() {
+    return store.first();
+  }
+
+  @Override
+  public long lastPosition() {
+    return store.last();
+  }
+
+  @Override
+  public long commitPosition() {
+    return member.servedCommit();
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return member.leader != null && member.leader.hasRoom();
+  }
+
+  @Override
+  public void append(DirectBuffer payload, int offset, int length, int entryCount) {
+    Leader leader = member.leader;
+    if (leader == null || !leader.established()) {
+      throw new IllegalStateException("only a leader appends");
+    }
+    if (entryCount < 1 || length < 0 || length > MAX_PAYLOAD_BYTES) {
+      throw new IllegalArgumentException(
+          "a batch of " + entryCount + " entries in " + length + " bytes");
+    }
+    leader.append(payload, offset, length, entryCount);
+  }
+
+  @Override
+  public void forward(DirectBuffer buffer, int offset, int length) {
+    Peer other = member.peers[0];
+    Link link = other.linkWithRoom();
+    if (link != null && other.has(Flags.LEADER)) {
+      forwarded.putByte(0, (byte) Frames.FORWARD);
+      forwarded.putBytes(1, buffer, offset, length);
+      link.send(forwarded, 0, 1 + length);
+    }
+  }
+
+  @Override
+  public LogReader reader(long position) {
+    return new Reader(Math.max(1, position));
+  }
+
+  @Override
+  public void trim(long keepFrom, byte[] summary) {
+    if (summary.length > MAX_SUMMARY_BYTES) {
+      throw new IllegalArgumentException("a summary of " + summary.length + " bytes is too large");
+    }
+    if (serving()) {
+      member.summaries.trim(Math.max(1, Math.min(keepFrom, store.commit() + 1)), summary);
+    }
+  }
+
+  @Override
+  public byte[] summary() {
+    return member.summaries.bytes();
+  }
+
+  @Override
+  public void setFit(boolean value) {
+    fit = value;
+  }
+
+  @Override
+  public void setPeerGone(boolean gone) {
+    peerGone = gone;
+  }
+
+  @Override
+  public String vouch() {
+    String refusal = member.recovery.vouchRefusal();
+    if (refusal.isEmpty()) {
+      member.recovery.vouch();
+    }
+    return refusal;
+  }
+
+  @Override
+  public MemberStatus status() {
+    return member.status(List.of());
+  }
+
+  private final class SiteSeat implements Seat {
+    @Override
+    public boolean fit() {
+      return fit;
+    }
+
+    @Override
+    public boolean peerGone() {
+      return peerGone;
+    }
+
+    @Override
+    public void onForwarded(DirectBuffer buffer, int offset, int length) {
+      owner.onForwarded(buffer, offset, length);
+    }
+  }
+
+  private final class Reader implements LogReader {
+    private final Cursor cursor;
+    private boolean closed;
+
+    Reader(long position) {
+      cursor = new Cursor(store, position);
+    }
+
+    @Override
+    public @Nullable Batch next() {
+      BatchView batch = closed || cursor.position() > commitPosition() ? null : cursor.peek();
+      if (batch != null) {
+        cursor.pass(batch);
+      }
+      return batch;
+    }
+
+    @Override
+    public boolean trimmed() {
+      return serving() && cursor.position() < store.first();
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+  }
+}

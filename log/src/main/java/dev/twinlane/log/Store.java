@@ -1,0 +1,251 @@
+package dev.twinlane.log;
+
+import dev.twinlane.io.Background;
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.Environment;
+import java.io.IOException;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane's log on one member. Changes show in memory at once and reach the disk later.
+ *
+ * <p>{@code first - 1 <= floor <= commit <= last}, each the end of a batch. The <em>floor</em> is
+ * the position up to which the log is committed and durable at both sites, so that the witness need
+ * not keep it. Terms are remembered only from the commit position on.
+ */
+final class Store {
+  /** What {@link #adopt} returns for batches that do not continue this log. */
+  static final long MISMATCH = -1;
+
+  final String prefix;
+  final Disk disk;
+  final Limits limits;
+  final Segments segments;
+  final MemoryTail memory;
+  final SegmentWriter writer;
+  final Archive archive;
+  final Background reads;
+  final SegmentScanner scanner;
+  final StartupScan found;
+  Runnable onDurable = () -> {};
+
+  /** Pairs of a position and the term that starts there. */
+  private final LongArrayList terms = new LongArrayList();
+
+  private final BatchView view = new BatchView();
+  private byte[] draft = new byte[0];
+  private long first = 1;
+  private long baseTerm;
+  private long commit;
+  private long floor;
+  private @Nullable Damage damage;
+  private long layout;
+
+  /** Reads the disk. A site passes its owner; the witness archives and prepares nothing. */
+  Store(Environment environment, Limits limits, int lane, Archive.@Nullable Policy policy)
+      throws IOException {
+    this.prefix = Segment.prefix(lane);
+    this.disk = environment.disk();
+    this.limits = limits;
+    this.memory = new MemoryTail(limits);
+    this.reads = environment.background(prefix + "-reader");
+    this.scanner = new SegmentScanner(limits.transferBytes);
+    disk.sync();
+    this.segments = new Segments(disk, prefix);
+    for (Segment segment : segments.takeOverridden()) {
+      disk.delete(segment.name);
+      disk.sync();
+    }
+    this.found = new StartupScan(disk, segments, scanner);
+    if (segments.count() > 0) {
+      first = segments.get(0).first;
+      baseTerm = segments.get(0).previousTerm;
+    }
+    startAfter(found.commit, found.commitTerm);
+    floor = found.floor;
+    found.tail.forEach(batch -> remember(view.wrap(batch, 0)));
+    found.tail.clear();
+    segments.overrideFrom(last() + 2);
+    this.writer = new SegmentWriter(environment, limits, this, policy != null);
+    this.archive = new Archive(environment, this, policy);
+  }
+
+  long first() {
+    return first;
+  }
+
+  /** Returns the term of the position before {@link #first}. */
+  long baseTerm() {
+    return baseTerm;
+  }
+
+  long last() {
+    return memory.last();
+  }
+
+  long lastTerm() {
+    return terms.getLong(terms.size() - 1);
+  }
+
+  long durable() {
+    return writer.durable();
+  }
+
+  long commit() {
+    return commit;
+  }
+
+  long floor() {
+    return Math.max(floor, first - 1);
+  }
+
+  long bytes() {
+    return segments.bytes() + writer.unsyncedBytes();
+  }
+
+  /** Returns the term of a position from {@link #commit} to {@link #last}. */
+  long termAt(long position) {
+    int i = terms.size() - 2;
+    while (terms.getLong(i) > position) {
+      i -= 2;
+    }
+    return terms.getLong(i + 1);
+  }
+
+  /** Returns whether another log that has this entry agrees with this one up to it. */
+  boolean matches(long position, long term) {
+    return position < commit || (position <= last() && termAt(position) == term);
+  }
+
+  /** Returns whether a log that ends so is better than this one. */
+  boolean isBehind(long term, long position) {
+    return term > lastTerm() || (term == lastTerm() && position > last());
+  }
+
+  /** Raises the commit position, as far as the log is durable here. */
+  void commit(long position) {
+    commit = Math.max(commit, Math.min(position, durable()));
+    while (terms.size() > 2 && terms.getLong(2) <= commit) {
+      terms.removeAt(0);
+      terms.removeAt(0);
+    }
+    memory.evict(commit);
+  }
+
+  void raiseFloor(long position) {
+    floor = Math.max(floor, Math.min(position, commit));
+  }
+
+  /** Makes a leader's batch. Returns its size. */
+  int append(long term, DirectBuffer payload, int offset, int length, int entryCount) {
+    if (draft.length < BatchView.HEADER_BYTES + length) {
+      draft = new byte[2 * (BatchView.HEADER_BYTES + length)];
+    }
+    view.wrap(draft, 0).place(last() + 1, entryCount, term, lastTerm());
+    add(view.seal(commit, floor(), payload, offset, length));
+    return view.size();
+  }
+
+  /**
+   * Takes another member's batches, dropping only what conflicts with them. Returns the position up
+   * to which the two logs are now known to agree, or {@link #MISMATCH}.
+   */
+  long adopt(Shipment shipment) {
+    if (!matches(shipment.previousPosition(), shipment.previousTerm())) {
+      return MISMATCH;
+    }
+    for (BatchView batch = shipment.first(); batch != null; batch = shipment.next()) {
+      long start = batch.firstPosition();
+      if (batch.lastPosition() <= commit) {
+        continue;
+      }
+      if (start <= commit || !matches(start - 1, batch.previousTerm())) {
+        return MISMATCH;
+      }
+      if (start <= last() && termAt(start) != batch.term()) {
+        truncate(start - 1);
+      }
+      if (start > last()) {
+        add(batch);
+      }
+    }
+    writer.write();
+    return shipment.lastPosition();
+  }
+
+  /** Drops the whole log, to go on after a committed entry. */
+  void restartAfter(long position, long term) {
+    first = position + 1;
+    baseTerm = term;
+    floor = position;
+    startAfter(position, term);
+    segments.overrideFrom(0);
+    writer.restarted(position);
+    damageMended();
+  }
+
+  /** Stops offering the entries up to a committed position. */
+  void forgetThrough(long position, long term) {
+    if (position >= first && position <= commit) {
+      first = position + 1;
+      baseTerm = term;
+    }
+  }
+
+  /** Returns the damage that awaits repair. Any other is found again afterwards. */
+  @Nullable Damage damage() {
+    return damage;
+  }
+
+  void damageFound(Damage seen) {
+    if (damage == null) {
+      damage = seen;
+    }
+  }
+
+  void damageMended() {
+    damage = null;
+    layout++;
+  }
+
+  /** Returns a number that changes whenever offsets in segments may have. */
+  long layout() {
+    return layout;
+  }
+
+  private void startAfter(long position, long term) {
+    commit = position;
+    memory.reset(position);
+    terms.clear();
+    terms.addLong(position);
+    terms.addLong(term);
+  }
+
+  private void add(BatchView batch) {
+    remember(batch);
+    writer.appended(batch);
+  }
+
+  private void remember(BatchView batch) {
+    if (batch.term() != lastTerm()) {
+      terms.addLong(batch.firstPosition());
+      terms.addLong(batch.term());
+    }
+    memory.add(batch);
+  }
+
+  private void truncate(long position) {
+    memory.truncate(position);
+    while (terms.getLong(terms.size() - 2) > position) {
+      terms.removeAt(terms.size() - 1);
+      terms.removeAt(terms.size() - 1);
+    }
+    segments.overrideFrom(position + 2);
+    writer.truncated(position);
+  }
+
+  /** The positions from {@code start} up to, but not including, {@code end} cannot be read. */
+  record Damage(Segment segment, Segment.Spot start, long end) {}
+}

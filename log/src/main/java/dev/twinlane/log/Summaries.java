@@ -1,0 +1,90 @@
+package dev.twinlane.log;
+
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.SmallFiles;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the owner's summary of the trimmed log. A site must have one that covers all it lacks. */
+final class Summaries {
+  private static final Codec<Stored> CODEC = new Codec<>(Stored.class, 1, List.of(Stored.class));
+  private static final Stored NONE = new Stored(1, new byte[0]);
+
+  private final Store store;
+  private final String name;
+  private final boolean damaged;
+  private Stored stored;
+  private @Nullable Stored queued;
+  private boolean writing;
+
+  Summaries(Store store) throws IOException {
+    this.store = store;
+    this.name = store.prefix + ".summary";
+    Optional<Stored> read = SmallFiles.read(store.disk, name).map(CODEC::fromBytes);
+    damaged = read.isEmpty() && store.disk.exists(name);
+    stored = read.orElse(NONE);
+  }
+
+  boolean wasDamaged() {
+    return damaged;
+  }
+
+  boolean missing() {
+    return stored.keepFrom() < store.first();
+  }
+
+  byte[] bytes() {
+    return stored.bytes();
+  }
+
+  Control.Summary message() {
+    return new Control.Summary(store.first() - 1, store.baseTerm(), stored.keepFrom(), bytes());
+  }
+
+  /** Stores the owner's summary and then trims. Of those that wait, only the newest is kept. */
+  void trim(long keepFrom, byte[] summary) {
+    queued = new Stored(keepFrom, summary);
+    writeQueued();
+  }
+
+  /** Runs {@code then} once a summary at least as good is durable. If busy, the peer resends. */
+  void install(Control.Summary theirs, Runnable then) {
+    if (writing) {
+      return;
+    }
+    if (theirs.keepFrom() <= stored.keepFrom()) {
+      then.run();
+    } else {
+      write(new Stored(theirs.keepFrom(), theirs.bytes()), then);
+    }
+  }
+
+  private void writeQueued() {
+    Stored next = queued;
+    if (next != null && !writing) {
+      queued = null;
+      // An owner that has not yet seen the peer's summary must not replace it with an older one.
+      if (next.keepFrom() >= store.first()) {
+        write(next, () -> store.archive.trim(next.keepFrom()));
+      }
+    }
+  }
+
+  private void write(Stored next, Runnable then) {
+    writing = true;
+    Jobs.submit(
+        store.archive.background,
+        () -> SmallFiles.write(store.disk, name, CODEC.toBytes(next)),
+        () -> {
+          writing = false;
+          stored = next;
+          then.run();
+          writeQueued();
+        });
+  }
+
+  /** The file's content. Its tag is the format's version. */
+  record Stored(long keepFrom, byte[] bytes) {}
+}

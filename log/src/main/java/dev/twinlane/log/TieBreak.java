@@ -1,0 +1,182 @@
+package dev.twinlane.log;
+
+import dev.twinlane.io.Background;
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Site;
+import dev.twinlane.io.SmallFiles;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The witness's one choice, for all lanes, when the sites cannot hear each other. Without it each
+ * site would keep the lanes that it leads, and both would trade. No commit's safety depends on it.
+ */
+final class TieBreak {
+  private static final String FILE = "tie-break";
+  private static final Codec<Stored> CODEC = new Codec<>(Stored.class, 1, List.of(Stored.class));
+  private static final int HEALED_TIMEOUTS = 5;
+  private static final int UNFIT_TIMEOUTS = 3;
+
+  /** After a start, the chosen site has this long to dial in before it counts as failed. */
+  private static final long START_GRACE_NS = 3_000_000_000L;
+
+  private final Environment environment;
+  private final List<Member> lanes;
+  private final long timeoutNs;
+  private final Background background;
+  private long graceEndsNs;
+  private @Nullable Site chosen;
+  private boolean writing;
+
+  /** The last time at which there was no reason to change the choice. */
+  private long settledNs;
+
+  private Reason reason = Reason.NONE;
+
+  TieBreak(Environment environment, long timeoutNs, List<Member> lanes) throws IOException {
+    this.environment = environment;
+    this.lanes = lanes;
+    this.timeoutNs = timeoutNs;
+    this.background = environment.background(FILE);
+    this.graceEndsNs = environment.nowNs() + START_GRACE_NS;
+    chosen =
+        SmallFiles.read(environment.disk(), FILE)
+            .flatMap(bytes -> CODEC.fromBytes(bytes).chosen().stream().findAny())
+            .orElse(null);
+  }
+
+  @Nullable Site chosen() {
+    return chosen;
+  }
+
+  void poll(long nowNs) {
+    Site current = chosen;
+    Reason present = current == null ? reasonToChoose() : reasonToEnd(current, nowNs);
+    if (present != reason) {
+      reason = present;
+      settledNs = nowNs;
+    }
+    if (reason == Reason.NONE || writing || nowNs - settledNs < patienceNs(reason)) {
+      return;
+    }
+    if (current == null) {
+      Site site = merit(Site.SOUTH) > merit(Site.NORTH) ? Site.SOUTH : Site.NORTH;
+      save(
+          List.of(site),
+          () -> {
+            chosen = site;
+            environment.alarm(
+                "the sites cannot hear each other; "
+                    + site.label()
+                    + " is chosen to lead all lanes");
+          });
+    } else {
+      chosen = null;
+      environment.note("the choice of " + current.label() + " has ended: " + reason.text);
+      save(List.of(), () -> {});
+    }
+    reason = Reason.NONE;
+  }
+
+  private long patienceNs(Reason why) {
+    return switch (why) {
+      case SPLIT -> timeoutNs / 2;
+      case HEALED -> HEALED_TIMEOUTS * timeoutNs;
+      case UNFIT -> UNFIT_TIMEOUTS * timeoutNs;
+      case NONE, FAILED -> 0;
+    };
+  }
+
+  private Reason reasonToChoose() {
+    for (int i = 0; i < lanes.size(); i++) {
+      Peer[] sites = lanes.get(i).peers;
+      // A site that has just died is missed by the other a moment before it is missed here.
+      boolean bothAlive =
+          sites[0].heardWithin(timeoutNs / 2) && sites[1].heardWithin(timeoutNs / 2);
+      if (bothAlive && sites[0].active() && sites[1].active() && !joined(lanes.get(i))) {
+        return Reason.SPLIT;
+      }
+    }
+    return Reason.NONE;
+  }
+
+  private Reason reasonToEnd(Site site, long nowNs) {
+    if (!able(site)) {
+      return able(site.other()) && nowNs >= graceEndsNs ? Reason.FAILED : Reason.NONE;
+    }
+    graceEndsNs = 0;
+    boolean healed = true;
+    for (int i = 0; i < lanes.size(); i++) {
+      healed &= joined(lanes.get(i));
+    }
+    if (healed) {
+      return Reason.HEALED;
+    }
+    return !fit(site) && able(site.other()) && fit(site.other()) ? Reason.UNFIT : Reason.NONE;
+  }
+
+  private static boolean joined(Member lane) {
+    return lane.peers[0].has(Flags.HEARS_THIRD) && lane.peers[1].has(Flags.HEARS_THIRD);
+  }
+
+  /** Ranks a site by whether it could lead, then whether it can trade, then the lanes it leads. */
+  private int merit(Site site) {
+    int led = 0;
+    for (Member lane : lanes) {
+      Peer peer = lane.peers[site.ordinal()];
+      led += peer.has(Flags.LEADER) && peer.term == lane.ballot.term() ? 1 : 0;
+    }
+    return ((able(site) ? 2 : 0) + (fit(site) ? 1 : 0)) * (lanes.size() + 1) + led;
+  }
+
+  /** Returns whether a site is in touch in every lane, and lacks nothing that was dropped here. */
+  private boolean able(Site site) {
+    for (int i = 0; i < lanes.size(); i++) {
+      Member lane = lanes.get(i);
+      Peer peer = lane.peers[site.ordinal()];
+      if (!peer.active() || (!peer.has(Flags.LEADER) && peer.last < lane.store.first() - 1)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean fit(Site site) {
+    for (int i = 0; i < lanes.size(); i++) {
+      if (!lanes.get(i).peers[site.ordinal()].has(Flags.FIT)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void save(List<Site> choice, Runnable then) {
+    writing = true;
+    Jobs.submit(
+        background,
+        () -> SmallFiles.write(environment.disk(), FILE, CODEC.toBytes(new Stored(choice))),
+        () -> {
+          writing = false;
+          then.run();
+        });
+  }
+
+  private enum Reason {
+    NONE(""),
+    SPLIT(""),
+    HEALED("the split has healed"),
+    FAILED("it has failed"),
+    UNFIT("it cannot trade");
+
+    final String text;
+
+    Reason(String text) {
+      this.text = text;
+    }
+  }
+
+  /** The file's content: one site or none. Its tag is the format's version. */
+  record Stored(List<Site> chosen) {}
+}
