@@ -134,7 +134,7 @@ final class LaneReplay {
       note(records, record, Records.position(records, record));
     }
     endPosition = batch.lastPosition();
-    logBytes += batch.length();
+    logBytes += Batch.HEADER_BYTES + batch.length();
   }
 
   private void note(DirectBuffer records, int record, long position) {

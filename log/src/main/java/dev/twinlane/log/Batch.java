@@ -4,6 +4,9 @@ import org.agrona.DirectBuffer;
 
 /** A view of one stored batch, valid until its reader or its member is next called. */
 public interface Batch {
+  /** What a batch takes on disk and on the wire besides its payload. */
+  int HEADER_BYTES = 40;
+
   long firstPosition();
 
   long lastPosition();

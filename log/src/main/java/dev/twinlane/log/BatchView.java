@@ -14,7 +14,6 @@ import org.agrona.concurrent.UnsafeBuffer;
  * ever being written apart.
  */
 final class BatchView implements Batch {
-  static final int HEADER_BYTES = 40;
   static final long MAX_TERM = Integer.MAX_VALUE;
   static final long MAX_POSITION = 1L << 62;
 
