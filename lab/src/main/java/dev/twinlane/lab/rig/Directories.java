@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** Works on directory trees that a running node may be changing. Links are never followed. */
@@ -14,7 +15,7 @@ public final class Directories {
   private Directories() {}
 
   /** Returns everything from {@code root} down, each directory before its content. */
-  public static TreeMap<Path, BasicFileAttributes> list(Path root) throws IOException {
+  public static NavigableMap<Path, BasicFileAttributes> list(Path root) throws IOException {
     TreeMap<Path, BasicFileAttributes> found = new TreeMap<>();
     Files.walkFileTree(
         root,
