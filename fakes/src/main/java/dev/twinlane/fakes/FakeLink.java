@@ -49,14 +49,14 @@ final class FakeLink implements Link {
     if (length <= 0 || length > MAX_FRAME_BYTES) {
       throw new IllegalArgumentException("a frame cannot have " + length + " bytes");
     }
-    if (open) {
-      world.observer().onSend(route, buffer, offset, length);
-    }
     if (open && other != null && other.hangsUpAtNs == NEVER) {
       other.inbox.add(buffer, offset, length);
       if (backlogBytes() > MAX_BACKLOG_BYTES) {
         reset();
       }
+    }
+    if (open) {
+      world.observer().onSend(route, buffer, offset, length);
     }
   }
 

@@ -12,7 +12,7 @@ final class Inode {
   private static final int SECTOR_BYTES = 512;
   private static final byte[] ZEROS = new byte[SECTOR_BYTES];
 
-  private final Map<Integer, byte[]> syncedSectors = new LinkedHashMap<>();
+  private Map<Integer, byte[]> syncedSectors = new LinkedHashMap<>();
   private byte[] bytes = new byte[0];
   private int size;
   private int syncedSize;
@@ -58,7 +58,7 @@ final class Inode {
   }
 
   void sync() {
-    syncedSectors.clear();
+    syncedSectors = new LinkedHashMap<>(); // clearing costs as much as the largest write so far
     syncedSize = size;
   }
 

@@ -1,0 +1,133 @@
+package dev.twinlane.sim;
+
+import dev.twinlane.fakes.FakeEndpoint;
+import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.fakes.Observer;
+import dev.twinlane.fakes.World;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.agrona.DirectBuffer;
+
+/** Shows the world's events to the safety checks, and digests them to prove an exact replay. */
+final class Checks implements Observer {
+  private final World world;
+  private final Events events;
+  private final Map<String, LogCheck> lanesByEndpoint = new HashMap<>();
+  private final List<LogCheck> lanes = new ArrayList<>();
+  private final Set<String> unprobed = new HashSet<>();
+  private final LogFacts facts;
+  private final OrderCheck orders;
+  private final ReplicaCheck replicas;
+  private final EmitterCheck emitters;
+  private final CRC32C frames = new CRC32C();
+  private Consumer<FakeNode> stopped = node -> {};
+  private long digest;
+
+  Checks(World world, Plan plan, Events events) {
+    this.world = world;
+    this.events = events;
+    facts = new LogFacts(plan, events);
+    orders = new OrderCheck(events, facts);
+    replicas = new ReplicaCheck(events, orders);
+    emitters = new EmitterCheck(world, plan, events, facts, orders);
+    for (int lane = 0; lane < plan.topology().lanes(); lane++) {
+      lanes.add(new LogCheck(lane, events, facts));
+      for (Site site : Site.values()) {
+        lanesByEndpoint.put(Names.endpoint(Names.logNode(site), lane), lanes.get(lane));
+      }
+    }
+  }
+
+  LogCheck lane(int lane) {
+    return lanes.get(lane);
+  }
+
+  LogFacts facts() {
+    return facts;
+  }
+
+  OrderCheck orders() {
+    return orders;
+  }
+
+  ReplicaCheck replicas() {
+    return replicas;
+  }
+
+  EmitterCheck emitters() {
+    return emitters;
+  }
+
+  /** Returns a digest of every frame sent and its time. */
+  long digest() {
+    return digest;
+  }
+
+  void whenStopped(Consumer<FakeNode> action) {
+    stopped = action;
+  }
+
+  @Override
+  public void onSend(Route route, DirectBuffer buffer, int offset, int length) {
+    digest = (digest * 31 + world.nowNs()) * 31 + length;
+    emitters.onSend(route, buffer, offset, length);
+  }
+
+  @Override
+  public void onReceive(Route route, DirectBuffer buffer, int offset, int length) {
+    frames.update(buffer.byteArray(), offset, length);
+    digest += frames.getValue();
+    if (!unprobed.isEmpty() && isMember(route.from()) && isMember(route.to())) {
+      // The first frames between a restarted member and the others are its probe and the answers.
+      if (unprobed.contains(Names.nodeOf(route.from()))) {
+        events.reach(Events.Moment.PROBE, route.to());
+      } else if (unprobed.remove(Names.nodeOf(route.to()))) {
+        events.reach(Events.Moment.PROBE, route.from());
+      }
+    }
+  }
+
+  @Override
+  public void onRound(FakeEndpoint<?> endpoint) {
+    LogCheck lane = lanesByEndpoint.get(endpoint.name());
+    if (lane != null) {
+      lane.inspect(endpoint.name());
+    }
+  }
+
+  @Override
+  public void onSync(FakeNode node) {
+    events.reach(Events.Moment.SYNC, node.name());
+  }
+
+  @Override
+  public void onMessage(String endpoint, boolean alarm, String message) {
+    events.trace(endpoint, alarm ? "ALARM:" : "note:", message);
+    if (message.startsWith("malformed frame")) {
+      throw Events.violation(endpoint, "got a", message);
+    }
+    events.reach(Events.Moment.NOTE, endpoint);
+  }
+
+  @Override
+  public void onStop(FakeNode node) {
+    node.failure().ifPresent(e -> events.log(node.name(), "stopped by its disk", e));
+    if (isMember(node.name()) || lanesByEndpoint.containsKey(Names.endpoint(node.name(), 0))) {
+      unprobed.add(node.name());
+    }
+    emitters.onStop(node);
+    stopped.accept(node);
+  }
+
+  private boolean isMember(String endpoint) {
+    return endpoint.equals(Names.WITNESS) || lanesByEndpoint.containsKey(endpoint);
+  }
+}

@@ -1,0 +1,102 @@
+package dev.twinlane.sim;
+
+import dev.twinlane.exchange.Exchange;
+import dev.twinlane.exchange.market.Market;
+import dev.twinlane.fakes.FakeEndpoint;
+import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.fakes.World;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.Nodes;
+import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.wire.Topology;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The production agents of one trial, started in a world. */
+final class Cluster {
+  private final World world;
+  private final Plan plan;
+  private final List<FakeEndpoint<?>> endpoints = new ArrayList<>();
+  private final Map<List<String>, Long> delaysNs = new HashMap<>();
+  private final List<FakeNode> nodes;
+
+  Cluster(World world, Plan plan, Checks checks) {
+    this.world = world;
+    this.plan = plan;
+    Topology topology = plan.topology();
+    Market market = plan.exchange().loadMarket();
+    start(Names.EXCHANGE, env -> new Exchange(env, plan.exchange(), market, checks.orders()));
+    start(Names.WITNESS, env -> Nodes.witness(env, topology));
+    for (Site site : Site.values()) {
+      for (int lane = 0; lane < topology.lanes(); lane++) {
+        startLane(site, lane, checks);
+      }
+    }
+    nodes = world.nodes();
+    drawSpeeds(new Dice(world.random()));
+  }
+
+  List<FakeNode> nodes() {
+    return nodes;
+  }
+
+  List<FakeEndpoint<?>> endpoints(FakeNode node) {
+    return endpoints.stream().filter(endpoint -> endpoint.node() == node).toList();
+  }
+
+  /** Returns every endpoint but the exchange. */
+  List<String> adminEndpoints() {
+    return endpoints.stream().skip(1).map(FakeEndpoint::name).toList();
+  }
+
+  /** Returns a site's log node and workers. */
+  List<FakeNode> site(Site site) {
+    return nodes.stream().filter(node -> Names.siteOf(node.name()).orElse(null) == site).toList();
+  }
+
+  /** Makes a path this much slower each way than it normally is. */
+  void addDelay(String a, String b, long extraNs) {
+    long delayNs = Objects.requireNonNull(delaysNs.get(List.of(a, b)));
+    world.network().delay(a, b, delayNs + extraNs, delayNs / 4);
+  }
+
+  private void startLane(Site site, int lane, Checks checks) {
+    Topology topology = plan.topology();
+    String log = Names.endpoint(Names.logNode(site), lane);
+    start(log, env -> Nodes.logLane(env, topology, site, lane, checks.lane(lane).hooks(log)));
+    for (int worker = 1; worker <= topology.workersPerSite(); worker++) {
+      WorkerSeat seat = new WorkerSeat(site, worker, lane);
+      String name = Names.endpoint(Names.worker(site, worker), lane);
+      start(name, env -> Nodes.workerLane(env, topology, seat, checks.replicas().hooks(name)));
+    }
+  }
+
+  private void start(String endpoint, FakeEndpoint.Factory<Agent> factory) {
+    endpoints.add(world.start(endpoint, factory));
+  }
+
+  /** A healthy round trip or sync takes at most a tenth of the failure timeout. */
+  private void drawSpeeds(Dice dice) {
+    long slowestNs = plan.timeoutNs() / 25;
+    world.network().setSocketBytes((int) dice.anyScale(8 << 10, 1 << 20));
+    for (FakeNode a : nodes) {
+      a.setSyncNs(dice.anyScale(50 * World.MICROSECOND_NS, slowestNs));
+      for (FakeNode b : nodes.subList(0, nodes.indexOf(a))) {
+        boolean local =
+            Names.siteOf(a.name()).isPresent()
+                && Names.siteOf(a.name()).equals(Names.siteOf(b.name()));
+        long delayNs =
+            dice.anyScale(
+                50 * World.MICROSECOND_NS, local ? 200 * World.MICROSECOND_NS : slowestNs);
+        delaysNs.put(List.of(a.name(), b.name()), delayNs);
+        delaysNs.put(List.of(b.name(), a.name()), delayNs);
+        addDelay(a.name(), b.name(), 0);
+      }
+    }
+  }
+}

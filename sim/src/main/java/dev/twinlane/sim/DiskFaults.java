@@ -1,0 +1,86 @@
+package dev.twinlane.sim;
+
+import dev.twinlane.fakes.FakeEndpoint;
+import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.fakes.FakeVolume;
+import dev.twinlane.fakes.World;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Faults of disks. Those that lose data keep within the {@link LossBudget}. */
+final class DiskFaults {
+  private final Stage stage;
+  private final Dice dice;
+  private final LossBudget budget;
+
+  DiskFaults(Stage stage, LossBudget budget) {
+    this.stage = stage;
+    this.budget = budget;
+    dice = stage.dice;
+  }
+
+  List<Fault> all() {
+    return List.of(
+        new Fault("wiped disk", (node, ns) -> lose(node, ns, node.data()::wipe)),
+        new Fault("old disk", this::rollBack),
+        new Fault("flipped bits", (node, ns) -> lose(node, ns, () -> flipBits(node))),
+        new Fault("stalled disk", (node, ns) -> toggle(ns, "stall", node::stallDisk)),
+        new Fault("failing sync", (node, ns) -> toggle(ns, "failing sync", node.data()::failSyncs)),
+        new Fault("full disk", this::fill));
+  }
+
+  private boolean lose(FakeNode node, long durationNs, Runnable damage) {
+    if (!budget.spend(List.of(node))) {
+      return false;
+    }
+    stage.keepDown(node, durationNs);
+    if (dice.oneIn(2)) {
+      node.powerLoss();
+    } else {
+      node.crashSilently();
+    }
+    damage.run();
+    return true;
+  }
+
+  private boolean rollBack(FakeNode node, long durationNs) {
+    FakeVolume backup = node.data().copy();
+    return stage.mendAfter(
+        dice.anyScale(World.MILLISECOND_NS, 2 * World.SECOND_NS),
+        "the ageing of a backup",
+        () -> {
+          if (lose(node, durationNs, () -> node.data().restore(backup))) {
+            stage.events.log(node.name(), "old disk put back");
+          }
+        });
+  }
+
+  /** Favours the start of a file, where headers lie and where a preallocated file has data. */
+  private void flipBits(FakeNode node) {
+    for (int flips = (int) dice.anyScale(1, 20); flips > 0; flips--) {
+      FakeEndpoint<?> endpoint = dice.pick(stage.cluster.endpoints(node));
+      List<Map.Entry<String, Integer>> files =
+          endpoint.disk().sizes().entrySet().stream().filter(f -> f.getValue() > 0).toList();
+      if (!files.isEmpty()) {
+        Map.Entry<String, Integer> file = dice.pick(files);
+        int size = file.getValue();
+        int at = dice.oneIn(2) ? dice.between(0, size - 1) : (int) dice.anyScale(1, size) - 1;
+        endpoint.disk().flipBit(file.getKey(), at, dice.between(0, 7));
+        stage.events.trace(endpoint.name(), "a bit flips in", file.getKey(), "at", at);
+      }
+    }
+  }
+
+  private boolean fill(FakeNode node, long durationNs) {
+    FakeVolume volume = dice.oneIn(4) ? node.archive() : node.data();
+    long bytes = volume.usedBytes() + dice.anyScale(1, 64 << 10);
+    return toggle(
+        durationNs, "full disk", full -> volume.setCapacityBytes(full ? bytes : Long.MAX_VALUE));
+  }
+
+  private boolean toggle(long durationNs, String what, Consumer<Boolean> setting) {
+    setting.accept(true);
+    return stage.mendAfter(durationNs, what, () -> setting.accept(false));
+  }
+}

@@ -1,0 +1,132 @@
+package dev.twinlane.sim;
+
+import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import static dev.twinlane.sim.Events.violation;
+
+import dev.twinlane.fakes.FakeNetwork;
+import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.fakes.Observer;
+import dev.twinlane.fakes.World;
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Submission;
+import dev.twinlane.wire.VenueMessage;
+import java.util.HashMap;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * At the instant of each send: the order is fresh, its grant stands, and its side is not cut off.
+ */
+final class EmitterCheck {
+  /** How far two drifting clocks can part during the longest pause. */
+  private static final long DRIFT_SLACK_NS = 5 * MILLISECOND_NS;
+
+  /** The promise is 3 s. A lease should do better, give or take its clock's drift. */
+  private final long cutOffLimitNs;
+
+  private final World world;
+  private final Plan plan;
+  private final Events events;
+  private final LogFacts facts;
+  private final OrderCheck orders;
+  private final Submission submission = new Submission();
+  private final Map<String, Long> cutOffSinceNs = new HashMap<>();
+  private final int echoTag = VenueMessage.CODEC.tagOf(VenueMessage.Echo.class);
+  private final int fenceTag = VenueMessage.CODEC.tagOf(VenueMessage.Fence.class);
+  private long exchangeTimeNs;
+  private long exchangeSeenNs = -1;
+  private long steadySplitSinceNs = Long.MAX_VALUE;
+  private @Nullable Site splitTrader;
+
+  EmitterCheck(World world, Plan plan, Events events, LogFacts facts, OrderCheck orders) {
+    this.world = world;
+    this.plan = plan;
+    this.events = events;
+    this.facts = facts;
+    this.orders = orders;
+    cutOffLimitNs = Math.min(3 * World.SECOND_NS, plan.topology().settings().leaseNs() * 102 / 100);
+  }
+
+  void onSend(Observer.Route route, DirectBuffer buffer, int offset, int length) {
+    if (!route.service().equals(VenueMessage.SERVICE)) {
+      return;
+    }
+    int tag = Codec.tag(buffer, offset);
+    if (tag == echoTag) {
+      exchangeTimeNs =
+          ((VenueMessage.Echo) VenueMessage.CODEC.decode(buffer, offset, length)).timeNs();
+      exchangeSeenNs = world.nowNs();
+    } else if (tag == fenceTag) {
+      events.reach(Events.Moment.FENCE, route.from());
+    } else if (tag == Submission.TAG) {
+      submission.read(buffer, offset, length);
+      check(route.from(), submission.order);
+      events.reach(Events.Moment.ORDER, route.from());
+    }
+  }
+
+  void onStop(FakeNode node) {
+    if (node.name().equals(Names.EXCHANGE)) {
+      exchangeSeenNs = -1;
+    }
+    review();
+  }
+
+  /** Notes who is cut off. To be called whenever a fault starts or ends. */
+  void review() {
+    for (Site site : Site.values()) {
+      String log = Names.logNode(site);
+      boolean hasMajority = joined(log, Names.WITNESS) || joined(log, Names.logNode(site.other()));
+      for (int i = 1; i <= plan.topology().workersPerSite(); i++) {
+        String worker = Names.worker(site, i);
+        if (hasMajority && joined(worker, log)) {
+          cutOffSinceNs.remove(worker);
+        } else {
+          cutOffSinceNs.putIfAbsent(worker, world.nowNs());
+        }
+      }
+    }
+    boolean split = !joined(Names.logNode(Site.NORTH), Names.logNode(Site.SOUTH));
+    steadySplitSinceNs = split ? world.nowNs() : Long.MAX_VALUE;
+    splitTrader = null;
+  }
+
+  private void check(String endpoint, Order order) {
+    long nowNs = world.nowNs();
+    String what = OrderCheck.describe(order);
+    events.trace(endpoint, "sends", what, "epoch", submission.epoch);
+    long maxAgeNs = orders.sending(endpoint, submission.epoch, order);
+    long ageNs =
+        exchangeTimeNs + (exchangeSeenNs < 0 ? 0 : nowNs - exchangeSeenNs) - order.causeTimeNs;
+    if (ageNs - DRIFT_SLACK_NS > maxAgeNs) {
+      throw violation("P7:", endpoint, "sends", what, "at the age of", ageNs, "ns");
+    }
+    if (submission.epoch != facts.epoch(order.strategy)) {
+      throw violation(
+          "P5:", endpoint, "sends", what, "after the grant at", facts.epoch(order.strategy));
+    }
+    long cutOffNs = nowNs - cutOffSinceNs.getOrDefault(Names.nodeOf(endpoint), nowNs);
+    if (cutOffNs > cutOffLimitNs) {
+      throw violation("P5:", endpoint, "sends", what, "though cut off for", cutOffNs, "ns");
+    }
+    if (nowNs - steadySplitSinceNs > 3 * World.SECOND_NS) {
+      Site site = Names.siteOf(endpoint).orElseThrow();
+      if (splitTrader == site.other()) {
+        throw violation("P5: both sites trade in a split");
+      }
+      splitTrader = site;
+      events.count("order sent in a lasting split");
+    }
+  }
+
+  private boolean joined(String a, String b) {
+    FakeNetwork network = world.network();
+    return world.node(a).up()
+        && world.node(b).up()
+        && !(network.isCut(a, b) && network.isCut(b, a));
+  }
+}

@@ -1,0 +1,81 @@
+package dev.twinlane.sim;
+
+import dev.twinlane.fakes.World;
+import java.io.PrintStream;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What happens in one trial: counted, traced if asked for, and offered to faults to aim at. */
+final class Events {
+  /** A point at which a fault is most likely to do harm. */
+  enum Moment {
+    ELECTION,
+    GRANT,
+    FENCE,
+    RESTART,
+    SYNC,
+    PROBE,
+    ORDER,
+    CANCELLATION,
+    NOTE
+  }
+
+  private final World world;
+  private final @Nullable PrintStream trace;
+  private final Map<String, Long> counts = new HashMap<>();
+  private BiConsumer<Moment, String> watcher = (moment, node) -> {};
+
+  Events(World world, @Nullable PrintStream trace) {
+    this.world = world;
+    this.trace = trace;
+  }
+
+  /** Ends the trial. An error, so that it passes through the code under test. */
+  static AssertionError violation(Object... words) {
+    return new AssertionError(join(words));
+  }
+
+  void count(String event) {
+    count(event, 1);
+  }
+
+  void count(String event, long times) {
+    if (times > 0) {
+      counts.merge(event, times, Long::sum);
+    }
+  }
+
+  Map<String, Long> counts() {
+    return counts;
+  }
+
+  void trace(String who, Object... words) {
+    if (trace != null) {
+      trace.printf(Locale.ROOT, "%10.6f %-16s %s%n", world.nowNs() / 1e9, who, join(words));
+    }
+  }
+
+  /** Counts and traces. */
+  void log(String who, String event, Object... details) {
+    count(event);
+    if (trace != null) {
+      trace(who, event, join(details));
+    }
+  }
+
+  void watch(BiConsumer<Moment, String> watcher) {
+    this.watcher = watcher;
+  }
+
+  void reach(Moment moment, String endpoint) {
+    watcher.accept(moment, endpoint);
+  }
+
+  private static String join(Object... words) {
+    return String.join(" ", Stream.of(words).map(String::valueOf).toList());
+  }
+}

@@ -1,0 +1,89 @@
+package dev.twinlane.sim;
+
+import dev.twinlane.api.Cell;
+import dev.twinlane.api.Context;
+import dev.twinlane.api.OrderEvent;
+import dev.twinlane.api.Prices;
+import dev.twinlane.api.Setup;
+import dev.twinlane.api.Side;
+import dev.twinlane.api.Strategy;
+import dev.twinlane.api.Tick;
+import dev.twinlane.api.Ticket;
+
+/**
+ * A strategy that trades for no reason but to mix linked, must-send, cancel and replace intents.
+ */
+final class Juggler implements Strategy {
+  private static final long TIMER_NS = 70_000_000L;
+
+  @SuppressWarnings("NullAway.Init") // declare runs first
+  private Cell random;
+
+  @Override
+  public void declare(Setup setup) {
+    random = setup.cell();
+  }
+
+  @Override
+  public void onOpen(Context context) {
+    context.setTimer(0, context.timeNs() + TIMER_NS);
+  }
+
+  @Override
+  public void onTick(Context context, Tick tick) {
+    if (!context.isMarketOpen() || draw(tick.price(), 3) != 0) {
+      return;
+    }
+    Side side = draw(0, 2) == 0 ? Side.BUY : Side.SELL;
+    long price = Math.max(Prices.CENT, tick.price() + (draw(0, 9) - 4) * Prices.CENT);
+    int choice = draw(0, 8);
+    if (choice < 3 && context.openOrderCount() > 0) {
+      long orderId = context.openOrder(draw(0, context.openOrderCount())).orderId();
+      if (choice == 0) {
+        context.replace(orderId, 1 + draw(0, 500), price);
+      } else {
+        context.cancel(orderId);
+      }
+      return;
+    }
+    Ticket ticket = context.order(side, tick.symbol(), 1 + draw(0, 500), price);
+    for (int legs = choice < 6 ? draw(0, 3) : 0; legs > 0; legs--) {
+      ticket.linkedWith(side.opposite(), draw(0, context.symbolCount()), 100, price);
+    }
+    (draw(0, 4) == 0 ? ticket.mustSend() : ticket).send();
+  }
+
+  @Override
+  public void onTimer(Context context, int timer) {
+    if (context.isMarketOpen()) {
+      if (context.openOrderCount() > 0) {
+        context.cancel(context.openOrder(0).orderId());
+      }
+      onOpen(context);
+    }
+  }
+
+  @Override
+  public void onFill(Context context, OrderEvent fill) {
+    hedge(context, fill);
+  }
+
+  @Override
+  public void onCancelledUnsent(Context context, OrderEvent event) {
+    hedge(context, event);
+  }
+
+  private void hedge(Context context, OrderEvent event) {
+    if (context.isMarketOpen() && draw(event.orderId(), 4) == 0) {
+      context.order(event.side().opposite(), event.symbol(), 10, event.price()).mustSend().send();
+    }
+  }
+
+  /**
+   * Stirs {@code news} into the state, so that a replica that missed an event decides otherwise.
+   */
+  private int draw(long news, int bound) {
+    random.set((random.get() + news) * 0x9e3779b97f4a7c15L + 1);
+    return (int) ((random.get() >>> 33) % bound);
+  }
+}

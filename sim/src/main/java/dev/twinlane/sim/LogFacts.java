@@ -1,0 +1,109 @@
+package dev.twinlane.sim;
+
+import static dev.twinlane.sim.Events.violation;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.log.Batch;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Records;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Ticks;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads each committed batch once: checks that its inputs are whole, and keeps what others ask. */
+final class LogFacts {
+  private final Events events;
+  private final long[] positions;
+  private final long[] nextFeedSequences;
+  private final long[] nextReportSequences;
+  private final long[] epochs;
+  private final Map<List<Long>, Site> grants = new HashMap<>();
+  private final Map<List<Object>, Long> newestSnapshots = new HashMap<>();
+  private final Report report = new Report();
+
+  LogFacts(Plan plan, Events events) {
+    this.events = events;
+    positions = new long[plan.topology().lanes()];
+    nextFeedSequences = new long[positions.length];
+    nextReportSequences = new long[positions.length];
+    epochs = new long[plan.deployments().size()];
+  }
+
+  /** Returns the highest position that any site has applied. */
+  long position(int lane) {
+    return positions[lane];
+  }
+
+  /** Returns the position of the latest grant. */
+  long epoch(int strategy) {
+    return epochs[strategy];
+  }
+
+  @Nullable Site grantee(int strategy, long epoch) {
+    return grants.get(List.of((long) strategy, epoch));
+  }
+
+  long newestSnapshot(Site site, int strategy) {
+    return newestSnapshots.getOrDefault(List.of(site, strategy), 0L);
+  }
+
+  void read(int lane, String endpoint, Batch batch) {
+    positions[lane] = batch.lastPosition();
+    DirectBuffer buffer = batch.buffer();
+    int end = batch.offset() + batch.length();
+    for (int record = batch.offset(); record < end; record += Records.length(buffer, record)) {
+      int body = Records.body(record);
+      long position = Records.position(buffer, record);
+      switch (Records.tag(buffer, record)) {
+        case Ticks.TAG -> {
+          advance(nextFeedSequences, lane, Ticks.firstSequence(buffer, body), position);
+          nextFeedSequences[lane] = Ticks.nextSequence(buffer, body);
+        }
+        case Report.TAG -> {
+          report.read(buffer, body, Records.bodyLength(buffer, record));
+          readReport(lane, endpoint, position);
+        }
+        default -> readEntry(lane, endpoint, position, Records.entry(buffer, record));
+      }
+    }
+  }
+
+  private void readReport(int lane, String endpoint, long position) {
+    if (report.type != Report.Type.CANCELLED_UNSENT) {
+      advance(nextReportSequences, lane, report.sequence, position);
+    } else if (report.epoch != epochs[report.order.strategy]) {
+      events.log(endpoint, "cancellation void after a grant", "at", position);
+    }
+  }
+
+  void readEntry(int lane, String endpoint, long position, Entry entry) {
+    if (entry instanceof Entry.Grant grant) {
+      epochs[grant.strategy()] = position;
+      grants.put(List.of((long) grant.strategy(), position), grant.site());
+      events.log(endpoint, "grant", "at", position, grant);
+      events.reach(Events.Moment.GRANT, endpoint);
+    } else if (entry instanceof Entry.Halt halt) {
+      throw violation("lane", lane, "halted with its history whole:", halt.reason());
+    } else if (entry instanceof Entry.SnapshotsHeld held) {
+      newestSnapshots.put(List.of(held.site(), held.strategy()), held.newer());
+      events.log(endpoint, "snapshot held", "at", position, held);
+    } else if (!(entry instanceof Entry.Clock
+        || entry instanceof Entry.Lease
+        || entry instanceof Entry.Checkpoint
+        || entry instanceof Entry.Hashes)) {
+      events.log(endpoint, "entry " + entry.getClass().getSimpleName(), "at", position, entry);
+    }
+  }
+
+  /** A lane logs only the items that it needs, so numbers may be skipped but never repeated. */
+  private static void advance(long[] nextSequences, int lane, long sequence, long position) {
+    if (sequence < nextSequences[lane]) {
+      throw violation("P8: lane", lane, "repeats the input", sequence, "at", position);
+    }
+    nextSequences[lane] = sequence + 1;
+  }
+}

@@ -1,0 +1,93 @@
+package dev.twinlane.sim;
+
+import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.MemberStatus;
+import dev.twinlane.node.admin.AdminMessage;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fault model's limit on lost data: one log member at a time, one of two twins, and the
+ * exchange's data disk but not its mirror. A node counts as lost until it has caught up again.
+ */
+final class LossBudget {
+  private final Stage stage;
+  private final Map<String, Loss> lossesByGroup = new TreeMap<>();
+
+  LossBudget(Stage stage) {
+    this.stage = stage;
+  }
+
+  /** Returns whether these nodes may all lose their data now. */
+  boolean spend(List<FakeNode> nodes) {
+    lossesByGroup.values().removeIf(this::repaired);
+    for (FakeNode node : nodes) {
+      Loss loss = lossesByGroup.get(group(node));
+      if (loss != null && (loss.node != node || loss.pinned)) {
+        return false;
+      }
+    }
+    nodes.forEach(node -> record(node, false));
+    return true;
+  }
+
+  /** Keeps spent nodes lost, whatever they do, or else has their repair start from now. */
+  void pin(List<FakeNode> nodes, boolean pinned) {
+    nodes.forEach(node -> record(node, pinned));
+  }
+
+  boolean anyLost() {
+    return !lossesByGroup.isEmpty();
+  }
+
+  private void record(FakeNode node, boolean pinned) {
+    long[] positions = new long[stage.plan.topology().lanes()];
+    Arrays.setAll(positions, stage.checks.facts()::position);
+    lossesByGroup.put(group(node), new Loss(node, positions, pinned));
+  }
+
+  private static String group(FakeNode node) {
+    int worker = Names.workerOf(node.name());
+    return worker > 0
+        ? "twins " + worker
+        : node.name().equals(Names.EXCHANGE) ? node.name() : "log";
+  }
+
+  private boolean repaired(Loss loss) {
+    String name = loss.node.name();
+    if (loss.pinned || !loss.node.up()) {
+      return false;
+    } else if (name.equals(Names.EXCHANGE)) {
+      return true;
+    } else if (Names.workerOf(name) == 0) {
+      return stage.cluster.endpoints(loss.node).stream()
+          .allMatch(endpoint -> caughtUp(stage.operator.statuses().get(endpoint.name()), loss));
+    }
+    Site site = stage.siteNear(loss.node);
+    return stage.plan.deployments().stream()
+        .filter(deployment -> deployment.worker() == Names.workerOf(name))
+        .allMatch(
+            d ->
+                stage.checks.facts().newestSnapshot(site, d.strategy()) > loss.positions[d.lane()]);
+  }
+
+  private static boolean caughtUp(@Nullable AdminMessage status, Loss loss) {
+    if (status instanceof AdminMessage.LaneStatus lane) {
+      return recovered(lane.member()) && lane.position() > loss.positions[lane.member().lane()];
+    }
+    return status instanceof AdminMessage.WitnessStatus witness
+        && witness.lanes().stream().allMatch(LossBudget::recovered);
+  }
+
+  private static boolean recovered(MemberStatus member) {
+    return !member.role().equals("recovering");
+  }
+
+  /** {@code positions} has how far each lane had come when the data was lost. */
+  private record Loss(FakeNode node, long[] positions, boolean pinned) {}
+}

@@ -1,0 +1,104 @@
+package dev.twinlane.sim;
+
+import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.fakes.World;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import java.util.List;
+
+/** Operators' commands at bad times, and a replica that goes wrong. */
+final class OperatorFaults {
+  private final Stage stage;
+  private final Dice dice;
+  private final LossBudget budget;
+
+  OperatorFaults(Stage stage, LossBudget budget) {
+    this.stage = stage;
+    this.budget = budget;
+    dice = stage.dice;
+  }
+
+  List<Fault> all() {
+    return List.of(
+        new Fault("drain", this::drain),
+        new Fault("snapshot command", this::snapshot),
+        new Fault("rebuild command", this::rebuild),
+        new Fault("site declared gone", this::declareGone),
+        new Fault("planted divergence", this::spoil));
+  }
+
+  private boolean drain(FakeNode node, long durationNs) {
+    Site site = stage.siteNear(node);
+    int worker = Names.workerOf(node.name());
+    Runnable lift = () -> command(new Entry.Drain(site, worker, false), () -> {});
+    command(new Entry.Drain(site, worker, true), () -> stage.mendAfter(durationNs, "drain", lift));
+    return true;
+  }
+
+  private boolean snapshot(FakeNode node, long durationNs) {
+    command(new Entry.TakeSnapshots(stage.siteNear(node), Names.workerOf(node.name())), () -> {});
+    return true;
+  }
+
+  private boolean rebuild(FakeNode node, long durationNs) {
+    Deployment deployment = dice.pick(stage.plan.deployments());
+    boolean traded = stage.checks.facts().epoch(deployment.strategy()) > 0;
+    if (traded) {
+      stage.operator.command(
+          deployment.lane(), new Entry.Rebuild(deployment.strategy()), stage.begin());
+    }
+    return traded;
+  }
+
+  /** A spoiled replica takes spoiled snapshots, so its worker's data counts as lost. */
+  private boolean spoil(FakeNode node, long durationNs) {
+    Deployment deployment = dice.pick(stage.plan.deployments());
+    String name = Names.worker(stage.siteNear(node), deployment.worker());
+    List<FakeNode> worker = List.of(stage.world.node(name));
+    if (!budget.spend(worker)) {
+      return false;
+    }
+    budget.pin(worker, true);
+    String endpoint = Names.endpoint(name, deployment.lane());
+    stage.checks.replicas().plant(endpoint, deployment.strategy(), () -> budget.pin(worker, false));
+    return true;
+  }
+
+  /** Nothing is kept for a site that is gone, so all its data counts as lost. */
+  private boolean declareGone(FakeNode node, long durationNs) {
+    Site site = stage.siteNear(node);
+    List<FakeNode> nodes = stage.cluster.site(site);
+    if (!budget.spend(nodes)) {
+      return false;
+    }
+    budget.pin(nodes, true);
+    for (FakeNode lost : nodes) {
+      stage.keepDown(lost, durationNs + dice.anyScale(1, 3 * World.SECOND_NS));
+      lost.powerLoss();
+    }
+    command(new Entry.SiteGone(site), () -> budget.pin(nodes, false));
+    return true;
+  }
+
+  /** Gives a command to each lane in turn. */
+  private void command(Entry entry, Runnable done) {
+    Runnable ended = stage.begin();
+    command(
+        0,
+        entry,
+        () -> {
+          done.run();
+          ended.run();
+        });
+  }
+
+  private void command(int lane, Entry entry, Runnable done) {
+    if (lane == stage.plan.topology().lanes()) {
+      done.run();
+    } else {
+      stage.operator.command(lane, entry, () -> command(lane + 1, entry, done));
+    }
+  }
+}

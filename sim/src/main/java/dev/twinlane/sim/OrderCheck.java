@@ -1,0 +1,187 @@
+package dev.twinlane.sim;
+
+import static dev.twinlane.sim.Events.violation;
+
+import dev.twinlane.exchange.Observer;
+import dev.twinlane.exchange.Result;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Report;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Follows each intent from the replicas that save it to the exchange and back. */
+final class OrderCheck implements Observer {
+  private final Events events;
+  private final LogFacts facts;
+  private final Map<Integer, Book> books = new TreeMap<>();
+  private long seenEntry = -1;
+
+  OrderCheck(Events events, LogFacts facts) {
+    this.events = events;
+    this.facts = facts;
+  }
+
+  /** A replica saved an intent. Whoever gets to a position first has seen all before it. */
+  void saved(String endpoint, Order order) {
+    TreeMap<Long, Intent> intents = book(order.strategy).intents;
+    Map.Entry<Long, Intent> last = intents.lastEntry();
+    if (last == null || order.id > last.getKey()) {
+      Intent first = order.linked && last != null ? last.getValue().first : null;
+      intents.put(order.id, new Intent(order, first));
+      events.count("intent");
+      events.trace(endpoint, "saves", describe(order), order.linked ? "linked" : "");
+    } else if (find(endpoint, order).order.causeTimeNs != order.causeTimeNs) {
+      throw violation("P4:", endpoint, "gives another cause for", describe(order));
+    }
+  }
+
+  /** A replica read an intent's outcome. */
+  void concluded(String endpoint, Order order, Report.Type outcome) {
+    Intent intent = find(endpoint, order);
+    boolean cancelled = outcome == Report.Type.CANCELLED_UNSENT;
+    if (intent.outcome != null && intent.outcome != outcome) {
+      throw violation("P4:", describe(order), "is both", intent.outcome, "and", outcome);
+    } else if (cancelled == intent.taken) {
+      throw violation("P1:", describe(order), "is", outcome, "but taken is", intent.taken);
+    } else if (cancelled && intent.first.taken) {
+      throw violation("a leg is left alone: its partner", describe(order), "was cancelled");
+    } else if (cancelled && intent.first.order.maxAgeNs == Order.NEVER_EXPIRES) {
+      throw violation("P1: the must-send", describe(order), "was cancelled");
+    }
+    if (intent.outcome == null) {
+      intent.outcome = outcome;
+      book(order.strategy).outcomes++;
+      if (cancelled) {
+        events.log(endpoint, order.linked ? "linked leg cancelled" : "cancelled", describe(order));
+      }
+    }
+  }
+
+  /** An emitter sends an order. Returns how old it may be. */
+  long sending(String endpoint, long epoch, Order order) {
+    Intent intent = find(endpoint, order);
+    if (intent.sentEpoch == epoch || intent.outcome != null) {
+      throw violation("P2:", endpoint, "sends", describe(order), "again or after its outcome");
+    }
+    if (intent.sentEpoch != 0) {
+      events.count("order sent again in a later epoch");
+    }
+    intent.sentEpoch = epoch;
+    return intent.first == intent ? intent.order.maxAgeNs : Order.NEVER_EXPIRES;
+  }
+
+  @Override
+  public void onFence(long entry, long timeNs, Site site, int strategy, long epoch, Result result) {
+    if (isNew(entry)) {
+      events.log(Names.EXCHANGE, "fence " + result.label(), site, strategy, "epoch", epoch);
+      requireGrant(site, strategy, epoch);
+      book(strategy).epoch = Math.max(epoch, book(strategy).epoch);
+      events.reach(Events.Moment.FENCE, Names.EXCHANGE);
+    }
+  }
+
+  @Override
+  public void onOrder(long entry, long timeNs, Site site, long epoch, Order order, Result result) {
+    if (!isNew(entry)) {
+      return;
+    }
+    events.log(Names.EXCHANGE, "order " + result.label(), describe(order), site, "epoch", epoch);
+    requireGrant(site, order.strategy, epoch);
+    Book book = book(order.strategy);
+    Intent intent = find(Names.EXCHANGE, order);
+    if ((result == Result.STALE_EPOCH) != (epoch < book.epoch) || epoch > book.epoch) {
+      throw violation("P2: an order of epoch", epoch, "is", result, "in epoch", book.epoch);
+    } else if (result == Result.STALE_EPOCH) {
+      return;
+    } else if (intent.taken || result == Result.DUPLICATE) {
+      throw violation("P2:", describe(order), "reached the exchange twice");
+    } else if (order.id < book.lastTakenId) {
+      throw violation("P3:", describe(order), "is out of order");
+    } else if (intent.outcome != null) {
+      throw violation("P1:", describe(order), "was taken after it was", intent.outcome);
+    } else if (intent.first != intent && !intent.first.taken) {
+      throw violation("a leg is left alone:", describe(order), "was taken without its first");
+    }
+    intent.taken = true;
+    book.lastTakenId = order.id;
+  }
+
+  @Override
+  public void onFill(long entry, Report fill) {
+    if (isNew(entry)) {
+      events.count("fill");
+    }
+  }
+
+  /** Returns an intent that has no outcome yet, or empty. */
+  String unfinished() {
+    return books.values().stream()
+        .filter(book -> book.outcomes < book.intents.size())
+        .flatMap(book -> book.intents.values().stream())
+        .filter(intent -> intent.outcome == null)
+        .map(intent -> "P1: " + describe(intent.order) + " has no outcome")
+        .findFirst()
+        .orElse("");
+  }
+
+  static String describe(Order order) {
+    return "intent "
+        + order.strategy
+        + ":"
+        + OrderIds.position(order.id)
+        + "."
+        + OrderIds.ordinal(order.id);
+  }
+
+  /** A restarted exchange shows its whole journal again. */
+  private boolean isNew(long entry) {
+    boolean fresh = entry > seenEntry;
+    seenEntry = Math.max(entry, seenEntry);
+    return fresh;
+  }
+
+  private void requireGrant(Site site, int strategy, long epoch) {
+    if (facts.grantee(strategy, epoch) != site) {
+      throw violation("P2:", site, "uses epoch", epoch, "of", strategy, "without a grant");
+    }
+  }
+
+  private Intent find(String where, Order order) {
+    Intent intent = book(order.strategy).intents.get(order.id);
+    if (intent == null || !intent.order.sameTerms(order)) {
+      throw violation("P4:", where, "has", describe(order), "unlike the first replica there");
+    }
+    return intent;
+  }
+
+  private Book book(int strategy) {
+    return books.computeIfAbsent(strategy, unused -> new Book());
+  }
+
+  private static final class Book {
+    final TreeMap<Long, Intent> intents = new TreeMap<>();
+    long epoch;
+    long lastTakenId;
+    int outcomes;
+  }
+
+  private static final class Intent {
+    final Order order = new Order();
+
+    /** The head of its linked group, or itself. */
+    final Intent first;
+
+    long sentEpoch;
+    boolean taken;
+    Report.@Nullable Type outcome;
+
+    Intent(Order saved, @Nullable Intent first) {
+      order.copyFrom(saved);
+      this.first = first == null ? this : first;
+    }
+  }
+}

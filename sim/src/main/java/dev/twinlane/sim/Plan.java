@@ -1,0 +1,74 @@
+package dev.twinlane.sim;
+
+import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import static dev.twinlane.fakes.World.SECOND_NS;
+
+import dev.twinlane.exchange.ExchangeConfig;
+import dev.twinlane.exchange.market.MarketConfig;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Topology;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The cluster and workload that a seed draws. Sizes are tiny, so that a few seconds see trimming,
+ * archiving and the witness's quota.
+ *
+ * @param faultsNs how long faults go on
+ */
+record Plan(
+    Topology topology, List<Deployment> deployments, ExchangeConfig exchange, long faultsNs) {
+  private static final int SYMBOLS = 6;
+
+  static Plan draw(Dice dice) {
+    long timeoutMs = dice.oneIn(12) ? dice.anyScale(300, 1500) : dice.anyScale(40, 300);
+    long faultsNs = dice.between(1500, 4000) * MILLISECOND_NS + 8 * timeoutMs * MILLISECOND_NS;
+    Settings settings =
+        new Settings(
+            timeoutMs,
+            (16 << 10) << dice.between(0, 3),
+            (16 << 10) << dice.between(0, 4),
+            dice.anyScale(256 << 10, 8 << 20),
+            dice.oneIn(3) ? dice.anyScale(200, 3000) : Settings.DEFAULTS.archiveRetentionMs(),
+            dice.anyScale(200, 2000),
+            dice.anyScale(2 << 20, 100 << 20),
+            false);
+    int lanes = dice.between(1, 2);
+    List<Site> leaders =
+        dice.oneIn(4)
+            ? IntStream.range(0, lanes).mapToObj(lane -> dice.pick(List.of(Site.values()))).toList()
+            : Topology.crossedLanes(lanes);
+    Topology topology =
+        new Topology(
+            dice.random().nextInt(OrderIds.CLUSTER_IDS), dice.between(1, 2), leaders, settings);
+    List<Deployment> deployments =
+        IntStream.range(0, dice.between(1, 4))
+            .mapToObj(strategy -> Strategies.draw(dice, topology, strategy, SYMBOLS))
+            .toList();
+    // The market outlasts the faults, so that the mended cluster has something to trade.
+    long marketNs = faultsNs + SECOND_NS;
+    double ticksPerSecond = (double) dice.anyScale(200, 2500) * SECOND_NS / marketNs;
+    MarketConfig.Bursts bursts =
+        dice.oneIn(3) ? new MarketConfig.Bursts(SECOND_NS, 5 * MILLISECOND_NS, 100) : null;
+    ExchangeConfig exchange =
+        new ExchangeConfig(
+            dice.random().nextLong(),
+            MarketConfig.generated(
+                SYMBOLS, 1, List.of(new MarketConfig.Rate(0, ticksPerSecond)), bursts, 0),
+            marketNs,
+            dice.oneIn(2) ? 0 : dice.anyScale(MILLISECOND_NS, 400 * MILLISECOND_NS),
+            dice.oneIn(2) ? 0 : 0.1,
+            0.05,
+            settings.failureTimeoutNs() / 10,
+            dice.oneIn(6) ? SECOND_NS : ExchangeConfig.DEFAULT_FEED_KEPT_NS,
+            deployments.stream().map(Deployment::name).toList());
+    return new Plan(topology, deployments, exchange, faultsNs);
+  }
+
+  long timeoutNs() {
+    return topology.settings().failureTimeoutNs();
+  }
+}

@@ -1,0 +1,107 @@
+package dev.twinlane.sim;
+
+import dev.twinlane.exchange.ExchangeControl;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Deployment;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Says what the cluster has still to do, judging by its statuses. Empty means nothing. */
+final class Progress {
+  private final Stage stage;
+
+  Progress(Stage stage) {
+    this.stage = stage;
+  }
+
+  /** Every strategy trades from home with a ready standby, and every member has recovered. */
+  String trading() {
+    for (String endpoint : stage.cluster.adminEndpoints()) {
+      AdminMessage status = stage.operator.statuses().get(endpoint);
+      if (status == null || !healthy(status)) {
+        return endpoint + " is not healthy: " + status;
+      }
+    }
+    return "";
+  }
+
+  /** Besides, the market has closed, every intent has its outcome, and all positions agree. */
+  String settled() {
+    ExchangeControl.Status exchange = stage.operator.exchangeStatus();
+    if (exchange == null || !exchange.settled()) {
+      return "the exchange has not settled: " + exchange;
+    }
+    return Stream.<Supplier<String>>of(
+            this::trading,
+            stage.checks.orders()::unfinished,
+            stage.checks.replicas()::diverged,
+            () -> inputs(exchange),
+            () -> positions(exchange))
+        .map(Supplier::get)
+        .filter(problem -> !problem.isEmpty())
+        .findFirst()
+        .orElse("");
+  }
+
+  private boolean healthy(AdminMessage status) {
+    if (status instanceof AdminMessage.LaneStatus lane) {
+      int number = lane.member().lane();
+      long hosted = stage.plan.deployments().stream().filter(d -> d.lane() == number).count();
+      return lane.strategies().size() == hosted
+          && lane.member().waiting().isEmpty()
+          && lane.strategies().stream()
+              .allMatch(
+                  s -> s.trading() && s.standbyReady() && s.emitter().equals(s.home().label()));
+    } else if (status instanceof AdminMessage.WorkerStatus worker) {
+      return worker.loading() == 0
+          && worker.replicas().stream().allMatch(r -> r.problem().isEmpty());
+    }
+    return ((AdminMessage.WitnessStatus) status)
+        .lanes().stream().allMatch(member -> member.waiting().isEmpty());
+  }
+
+  private String inputs(ExchangeControl.Status exchange) {
+    for (AdminMessage status : stage.operator.statuses().values()) {
+      if (status instanceof AdminMessage.LaneStatus lane
+          && (lane.nextFeedSequence() != exchange.nextFeedSequence()
+              || lane.nextReportSequence() != exchange.nextReportSequence())) {
+        return "a lane lacks input: " + lane + " against " + exchange;
+      }
+    }
+    return "";
+  }
+
+  private String positions(ExchangeControl.Status exchange) {
+    for (Deployment deployment : stage.plan.deployments()) {
+      Map<Integer, Long> expected = new TreeMap<>();
+      Arrays.stream(deployment.symbols()).forEach(symbol -> expected.put(symbol, 0L));
+      exchange.positions().stream()
+          .filter(position -> position.strategy() == deployment.strategy())
+          .forEach(position -> expected.put(position.symbol(), position.quantity()));
+      for (Site site : Site.values()) {
+        String endpoint =
+            Names.endpoint(Names.worker(site, deployment.worker()), deployment.lane());
+        if (!(stage.operator.statuses().get(endpoint) instanceof AdminMessage.WorkerStatus worker)
+            || worker.replicas().stream()
+                .noneMatch(
+                    replica ->
+                        replica.strategy() == deployment.strategy()
+                            && replica.outbox() == 0
+                            && replica.positions().equals(expected))) {
+          return "P8: "
+              + endpoint
+              + " lacks the positions "
+              + expected
+              + " of "
+              + deployment.name();
+        }
+      }
+    }
+    return "";
+  }
+}

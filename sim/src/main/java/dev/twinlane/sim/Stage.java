@@ -1,0 +1,87 @@
+package dev.twinlane.sim;
+
+import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.fakes.World;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What faults act on. It also restarts stopped nodes, as a service manager would. */
+final class Stage {
+  final World world;
+  final Dice dice;
+  final Plan plan;
+  final Events events;
+  final Checks checks;
+  final Cluster cluster;
+  final Operator operator;
+
+  private final Map<String, Long> downUntilNs = new HashMap<>();
+  private int unmended;
+
+  Stage(World world, Dice dice, Plan plan, Events events) {
+    this.world = world;
+    this.dice = dice;
+    this.plan = plan;
+    this.events = events;
+    checks = new Checks(world, plan, events);
+    world.observe(checks);
+    cluster = new Cluster(world, plan, checks);
+    operator = Operator.start(world, cluster.adminEndpoints());
+    checks.whenStopped(this::onStop);
+  }
+
+  /** Returns whether every fault has ended and every node is up. */
+  boolean calm() {
+    return unmended == 0 && cluster.nodes().stream().allMatch(FakeNode::up);
+  }
+
+  /** Ends a fault later. Returns true, for the convenience of a {@link Fault.Blow}. */
+  boolean mendAfter(long durationNs, String what, Runnable mend) {
+    Runnable mended = begin();
+    world.after(
+        durationNs,
+        () -> {
+          events.trace("fault", "ends:", what);
+          mend.run();
+          mended.run();
+          checks.emitters().review();
+        });
+    return true;
+  }
+
+  /** Starts something that counts as a fault until the result is run. */
+  Runnable begin() {
+    unmended++;
+    return () -> unmended--;
+  }
+
+  void keepDown(FakeNode node, long durationNs) {
+    downUntilNs.merge(node.name(), world.nowNs() + durationNs, Math::max);
+  }
+
+  /** Returns the node's site, or a random one if it has none. */
+  Site siteNear(FakeNode node) {
+    return Names.siteOf(node.name()).orElseGet(() -> dice.pick(List.of(Site.values())));
+  }
+
+  private void onStop(FakeNode node) {
+    operator.forget(node);
+    keepDown(node, node.failure().isPresent() ? dice.anyScale(20_000_000, 500_000_000) : 1);
+    world.after(0, () -> restartWhenDue(node));
+  }
+
+  private void restartWhenDue(FakeNode node) {
+    long waitNs = downUntilNs.getOrDefault(node.name(), 0L) - world.nowNs();
+    if (waitNs > 0) {
+      world.after(waitNs, () -> restartWhenDue(node));
+    } else if (!node.up()) {
+      events.log(node.name(), "restart");
+      node.restart();
+      checks.emitters().review();
+      events.reach(Events.Moment.RESTART, node.name());
+    }
+  }
+}

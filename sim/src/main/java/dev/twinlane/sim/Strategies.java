@@ -1,0 +1,74 @@
+package dev.twinlane.sim;
+
+import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.examples.MarketMaker;
+import dev.twinlane.examples.Momentum;
+import dev.twinlane.examples.PairsHedger;
+import dev.twinlane.examples.Twap;
+import dev.twinlane.fakes.World;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Topology;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** The strategies that trials deploy. They come from the class path, as loading a jar is slow. */
+final class Strategies {
+  private static final Map<String, Supplier<Strategy>> KINDS =
+      Map.of(
+          "juggler", Juggler::new,
+          "market-maker", MarketMaker::new,
+          "momentum", Momentum::new,
+          "pairs-hedger", PairsHedger::new,
+          "twap", Twap::new);
+  private static final List<String> EXAMPLES =
+      List.of("market-maker", "momentum", "pairs-hedger", "twap");
+
+  /** What a strategy needs besides its model, and a spare word for {@link ReplicaCheck}. */
+  private static final long SPARE_BYTES = 16 << 10;
+
+  private Strategies() {}
+
+  /** Returns bytes that stand in for a jar. The cluster stores, copies and checks them as one. */
+  static byte[] jar() {
+    return "strategies from the class path".getBytes(StandardCharsets.UTF_8);
+  }
+
+  static Strategy create(String kind) {
+    return Objects.requireNonNull(KINDS.get(kind)).get();
+  }
+
+  static Deployment draw(Dice dice, Topology topology, int strategy, int marketSymbols) {
+    String kind = dice.oneIn(2) ? "juggler" : dice.pick(EXAMPLES);
+    int lane = dice.between(0, topology.lanes() - 1);
+    Site leader = topology.preferredLeaders().get(lane);
+    int symbol = dice.between(0, marketSymbols - 2);
+    long modelBytes = dice.anyScale(64, dice.oneIn(10) ? 400 << 10 : 16 << 10);
+    return new Deployment(
+        strategy,
+        kind + "-" + strategy,
+        lane,
+        dice.oneIn(4) ? leader : leader.other(),
+        dice.between(1, topology.workersPerSite()),
+        StrategyCode.hash(jar()),
+        kind,
+        new TreeMap<>(
+            Map.of(
+                "orders_per_second", "0:" + dice.anyScale(10, 100),
+                "model_bytes", Long.toString(modelBytes),
+                "seed", Integer.toString(dice.between(0, 1000)))),
+        new int[] {symbol, dice.between(symbol + 1, marketSymbols - 1)},
+        modelBytes + SPARE_BYTES,
+        new Deployment.Limits(
+            dice.anyScale(20, 1000) * World.MILLISECOND_NS,
+            Deployment.Limits.DEFAULTS.maxOrderQuantity(),
+            Deployment.Limits.DEFAULTS.maxPosition(),
+            32,
+            (int) dice.anyScale(8, 128)));
+  }
+}

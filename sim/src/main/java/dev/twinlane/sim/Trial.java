@@ -1,0 +1,82 @@
+package dev.twinlane.sim;
+
+import dev.twinlane.fakes.World;
+import dev.twinlane.io.Link;
+import java.io.PrintStream;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One seed: start a cluster, deploy, trade under faults, then wait for it to mend and settle. */
+final class Trial {
+  /** Three times the silence after which a dead link closes. */
+  private static final long PATIENCE_NS = 3 * Link.SILENCE_LIMIT_NS;
+
+  private final World world;
+  private final Events events;
+  private final Dice dice;
+  private int undeployed;
+
+  /**
+   * How a seed went.
+   *
+   * @param digest of every frame and its time
+   */
+  record Outcome(
+      long seed, @Nullable Throwable failure, long endNs, long digest, Map<String, Long> counts) {}
+
+  private Trial(long seed, @Nullable PrintStream trace) {
+    SplittableRandom random = new SplittableRandom(seed);
+    world = new World(random.nextLong());
+    dice = new Dice(random);
+    events = new Events(world, trace);
+  }
+
+  static Outcome run(long seed, @Nullable PrintStream trace) {
+    Trial trial = new Trial(seed, trace);
+    try {
+      long digest = trial.run();
+      return new Outcome(seed, null, trial.world.nowNs(), digest, trial.events.counts());
+    } catch (AssertionError | RuntimeException failure) {
+      return new Outcome(seed, failure, trial.world.nowNs(), 0, Map.of());
+    }
+  }
+
+  private long run() {
+    Plan plan = Plan.draw(dice);
+    events.trace("plan", plan.topology());
+    events.trace("plan", plan.exchange());
+    plan.deployments().forEach(deployment -> events.trace("plan", deployment));
+    Stage stage = new Stage(world, dice, plan, events);
+    Progress progress = new Progress(stage);
+    Nemesis nemesis = new Nemesis(stage);
+    undeployed = plan.deployments().size();
+    plan.deployments().forEach(d -> stage.operator.deploy(d, Strategies.jar(), () -> undeployed--));
+    if (!dice.oneIn(5)) {
+      await(stage, "start", progress::trading);
+    }
+    stage.operator.openMarket();
+    nemesis.start();
+    world.runFor(plan.faultsNs());
+    await(stage, "calm", () -> stage.calm() && undeployed == 0 ? "" : "a command is unanswered");
+    stage.operator.statuses().clear();
+    await(stage, "trading", progress::trading);
+    await(stage, "settled", progress::settled);
+    return stage.checks.digest();
+  }
+
+  private void await(Stage stage, String goal, Supplier<String> obstacle) {
+    long stepNs = stage.plan.timeoutNs();
+    long endNs = world.nowNs() + PATIENCE_NS + 20 * stepNs;
+    for (String problem = obstacle.get(); !problem.isEmpty(); problem = obstacle.get()) {
+      if (world.nowNs() > endNs) {
+        stage.operator.statuses().forEach(events::trace);
+        throw Events.violation("no progress to", goal + ":", problem);
+      }
+      stage.operator.refresh();
+      world.runFor(stepNs);
+    }
+    events.trace("trial", "reached", goal);
+  }
+}
