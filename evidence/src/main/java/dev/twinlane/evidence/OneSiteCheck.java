@@ -115,11 +115,13 @@ final class OneSiteCheck extends Check {
   @Override
   String conclude() {
     OptionalLong stopNs = timeToStopNs();
-    return (stopNs.isEmpty()
-            ? "No side was cut off"
-            : "A side that was cut off sent for at most "
-                + Words.millis(stopNs.getAsLong())
-                + " more")
+    String stop =
+        stopNs.isEmpty() ? "No side was cut off" : "A side that was cut off sent nothing more";
+    if (stopNs.orElse(0) > 0) {
+      stop =
+          "A side that was cut off sent for at most " + Words.millis(stopNs.getAsLong()) + " more";
+    }
+    return stop
         + ", and no strategy's orders overlapped across "
         + Words.count(moves)
         + " changes of emitter";
