@@ -191,7 +191,10 @@ final class TlsNetwork implements Network {
       attempt.addListener(
           done -> {
             if (!done.isSuccess()) {
-              link.lose(Failures.reason(done.cause()));
+              // Netty's message starts with the name of a system call.
+              link.lose(
+                  Failures.reason(done.cause())
+                      .replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", ""));
             }
           });
     }

@@ -12,6 +12,8 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -208,6 +210,15 @@ class RefusalTest extends TwoPeers {
       Bootstrap client = new Bootstrap().group(group).channel(NioSocketChannel.class).handler(tls);
       Channel channel =
           client.connect(witness.address.host(), witness.address.port()).sync().channel();
+      channel
+          .pipeline()
+          .addLast(
+              new ChannelInboundHandlerAdapter() {
+                @Override
+                public void exceptionCaught(ChannelHandlerContext context, Throwable refusal) {
+                  context.close();
+                }
+              });
       channel.writeAndFlush(Unpooled.wrappedBuffer(bytes));
       assertThat(channel.closeFuture().await(Peer.PATIENCE_SECONDS, TimeUnit.SECONDS)).isTrue();
     } finally {

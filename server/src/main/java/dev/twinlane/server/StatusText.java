@@ -27,7 +27,7 @@ public final class StatusText {
     List<StrategyHealth> strategies = health.strategies();
     lines.add(
         format(
-            "%s: %d of %d strategies trading (%d from north, %d from south), %d with a ready standby",
+            "%s: %d of %d known strategies trading (%d from north, %d from south), %d with a ready standby",
             health.ready() ? "READY" : "NOT READY",
             count(strategies, StrategyHealth::trading),
             strategies.size(),

@@ -34,6 +34,12 @@ public record Settings(
       throw new BadInputException(
           "the failure timeout must be from 20ms to " + MAX_FAILURE_TIMEOUT_MS + "ms");
     }
+    atLeast("segmentBytes", segmentBytes, 1);
+    atLeast("logMemoryBytes", logMemoryBytes, 1);
+    atLeast("witnessQuotaBytes", witnessQuotaBytes, 1);
+    atLeast("archiveRetentionMs", archiveRetentionMs, 0);
+    atLeast("snapshotIntervalMs", snapshotIntervalMs, 1);
+    atLeast("snapshotBytesPerSecond", snapshotBytesPerSecond, 1);
   }
 
   public long failureTimeoutNs() {
@@ -48,5 +54,11 @@ public record Settings(
   /** Returns how often leases are renewed and the exchange's echo is asked for. */
   public long renewalNs() {
     return failureTimeoutNs() / 4;
+  }
+
+  private static void atLeast(String name, long value, long lowest) {
+    if (value < lowest) {
+      throw new BadInputException(name + " must be at least " + lowest);
+    }
   }
 }

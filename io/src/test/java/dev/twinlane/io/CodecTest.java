@@ -1,0 +1,126 @@
+package dev.twinlane.io;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Combinators;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import net.jqwik.api.constraints.IntRange;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.junit.jupiter.api.Test;
+
+class CodecTest {
+  interface Message {}
+
+  record Empty() implements Message {}
+
+  record Pair(int number, String text) implements Message {}
+
+  record Full(
+      long wide,
+      boolean flag,
+      Site site,
+      byte[] bytes,
+      int[] numbers,
+      List<Pair> pairs,
+      Map<String, Long> table)
+      implements Message {}
+
+  record Positive(int number) implements Message {
+    Positive {
+      if (number <= 0) {
+        throw new IllegalArgumentException("not positive");
+      }
+    }
+  }
+
+  private static final Codec<Message> CODEC =
+      new Codec<>(Message.class, 16, List.of(Empty.class, Pair.class, Full.class, Positive.class));
+
+  @Provide
+  Arbitrary<Message> messages() {
+    Arbitrary<String> text = Arbitraries.strings().withChars("a,\"\n\0é漢").ofMaxLength(12);
+    Arbitrary<Pair> pairs = Combinators.combine(Arbitraries.integers(), text).as(Pair::new);
+    Arbitrary<Full> full =
+        Combinators.combine(
+                Arbitraries.longs(),
+                Arbitraries.of(true, false),
+                Arbitraries.of(Site.class),
+                Arbitraries.bytes().array(byte[].class).ofMaxSize(200),
+                Arbitraries.integers().array(int[].class).ofMaxSize(5),
+                pairs.list().ofMaxSize(3),
+                Arbitraries.maps(text, Arbitraries.longs()).ofMaxSize(3))
+            .as(Full::new);
+    return Arbitraries.oneOf(Arbitraries.just(new Empty()), pairs, full);
+  }
+
+  @Property(seed = "1", tries = 300)
+  void aMessageReadsBackAtAnyOffset(
+      @ForAll("messages") Message message, @ForAll @IntRange(max = 300) int offset) {
+    MutableDirectBuffer buffer = new ExpandableArrayBuffer(1);
+    int length = CODEC.encode(message, buffer, offset);
+    assertThat(CODEC.decode(buffer, offset, length)).usingRecursiveComparison().isEqualTo(message);
+    assertThat(Codec.tag(buffer, offset)).isEqualTo(CODEC.tagOf(message.getClass()));
+  }
+
+  @Property(seed = "2", tries = 100)
+  void anyOtherLengthIsMalformed(@ForAll("messages") Message message) {
+    byte[] bytes = CODEC.toBytes(message);
+    for (int length = 0; length <= bytes.length + 1; length++) {
+      byte[] resized = Arrays.copyOf(bytes, length);
+      if (length != bytes.length) {
+        assertThatThrownBy(() -> CODEC.fromBytes(resized)).isInstanceOf(MalformedException.class);
+      }
+    }
+  }
+
+  @Property(seed = "3", tries = 3000)
+  void aDamagedMessageIsAnotherMessageOrMalformed(
+      @ForAll("messages") Message message, @ForAll long damageSeed) {
+    Random random = new Random(damageSeed);
+    byte[] bytes = CODEC.toBytes(message);
+    bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+    try {
+      assertThat(CODEC.toBytes(CODEC.fromBytes(bytes))).isNotEqualTo(CODEC.toBytes(message));
+    } catch (MalformedException refused) {
+      assertThat(refused).message().isNotBlank();
+    }
+  }
+
+  @Test
+  void theLayoutIsFixed() {
+    assertThat(HexFormat.of().formatHex(CODEC.toBytes(new Pair(258, "é"))))
+        .isEqualTo("11" + "02010000" + "02000000c3a9");
+  }
+
+  @Test
+  void aMapsOwnOrderDoesNotShow() {
+    Map<String, Long> ascending = new TreeMap<>(Map.of("a", 1L, "b", 2L));
+    Map<String, Long> descending = new TreeMap<>(Comparator.reverseOrder());
+    descending.putAll(ascending);
+    assertThat(CODEC.toBytes(withTable(descending))).isEqualTo(CODEC.toBytes(withTable(ascending)));
+  }
+
+  @Test
+  void aValueThatItsRecordRefusesIsMalformed() {
+    assertThatThrownBy(() -> CODEC.fromBytes(new byte[] {19, 0, 0, 0, 0}))
+        .isInstanceOf(MalformedException.class)
+        .hasMessageContaining("not positive");
+  }
+
+  private static Full withTable(Map<String, Long> table) {
+    return new Full(0, false, Site.NORTH, new byte[0], new int[0], List.of(), table);
+  }
+}

@@ -1,0 +1,113 @@
+package dev.twinlane.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.api.Side;
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.MalformedException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The fixed layouts of {@link Order}, {@link Submission} and {@link Report}. */
+class OrderTest {
+  private static final int OFFSET = 3;
+
+  private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[OFFSET + Report.BYTES]);
+
+  @Property(seed = "1", tries = 300)
+  void aReportReadsBack(@ForAll long seed, @ForAll Report.Type type) {
+    Random random = new Random(seed);
+    Report report = new Report();
+    report.type = type;
+    report.sequence = random.nextLong();
+    report.timeNs = random.nextLong();
+    report.epoch = random.nextLong();
+    report.fillQuantity = random.nextLong();
+    report.fillPrice = random.nextLong();
+    report.leavesQuantity = random.nextLong();
+    fill(report.order, random);
+    report.write(buffer, OFFSET);
+    Report read = new Report();
+    read.read(buffer, OFFSET, Report.BYTES);
+    assertThat(read).usingRecursiveComparison().isEqualTo(report);
+    assertThat(Codec.tag(buffer, OFFSET)).isEqualTo(Report.TAG);
+    assertThat(Report.strategy(buffer, OFFSET)).isEqualTo(report.order.strategy);
+  }
+
+  @Property(seed = "2", tries = 300)
+  void aSubmissionReadsBackAndItsOrderCopies(@ForAll long seed, @ForAll long epoch) {
+    Submission submission = new Submission();
+    submission.epoch = epoch;
+    fill(submission.order, new Random(seed));
+    submission.write(buffer, OFFSET);
+    Submission read = new Submission();
+    read.read(buffer, OFFSET, Submission.BYTES);
+    assertThat(read).usingRecursiveComparison().isEqualTo(submission);
+    Order copy = new Order();
+    copy.copyFrom(read.order);
+    assertThat(copy).usingRecursiveComparison().isEqualTo(submission.order);
+  }
+
+  @Property(seed = "3", tries = 50)
+  void eachTermCountsInSameTerms(@ForAll long seed) {
+    Order order = new Order();
+    fill(order, new Random(seed));
+    List<Consumer<Order>> changes =
+        List.of(
+            o -> o.id++,
+            o -> o.rootId++,
+            o -> o.symbol++,
+            o -> o.quantity++,
+            o -> o.price++,
+            o -> o.kind = o.kind == Order.Kind.NEW ? Order.Kind.CANCEL : Order.Kind.NEW,
+            o -> o.side = o.side == Side.BUY ? Side.SELL : Side.BUY);
+    for (Consumer<Order> change : changes) {
+      Order other = new Order();
+      other.copyFrom(order);
+      assertThat(other.sameTerms(order)).isTrue();
+      change.accept(other);
+      assertThat(other.sameTerms(order)).isFalse();
+    }
+  }
+
+  @Property(seed = "4", tries = 500)
+  void anyBytesAreAReportOrMalformed(
+      @ForAll @Size(max = Report.BYTES) byte[] start,
+      @ForAll @IntRange(min = -1, max = 1) int extra) {
+    UnsafeBuffer bytes = new UnsafeBuffer(Arrays.copyOf(start, Report.BYTES + extra));
+    Report report = new Report();
+    try {
+      report.read(bytes, 0, bytes.capacity());
+      assertThat(extra).isZero();
+      assertThat(report.type.ordinal()).isEqualTo(bytes.getByte(1));
+    } catch (MalformedException refused) {
+      assertThat(refused).hasMessageContaining(extra == 0 ? "unknown code" : "wrong length");
+    }
+  }
+
+  private static void fill(Order order, Random random) {
+    order.strategy = random.nextInt();
+    order.id = random.nextLong();
+    order.rootId = random.nextLong();
+    order.kind = pick(Order.Kind.values(), random);
+    order.symbol = random.nextInt();
+    order.side = pick(Side.values(), random);
+    order.quantity = random.nextLong();
+    order.price = random.nextLong();
+    order.cause = pick(Order.Cause.values(), random);
+    order.causeTimeNs = random.nextLong();
+    order.maxAgeNs = random.nextLong();
+    order.linked = random.nextBoolean();
+  }
+
+  private static <T> T pick(T[] values, Random random) {
+    return values[random.nextInt(values.length)];
+  }
+}
