@@ -136,7 +136,7 @@
           <systemPropertyVariables>
             <twinlane.root>${maven.multiModuleProjectDirectory}</twinlane.root>
             <jqwik.database />
-            <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>
+            <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
           </systemPropertyVariables>
         </configuration>
       </plugin>
