@@ -58,7 +58,12 @@ public final class Snapshots implements Agent {
   static {
     // Loading a class can take a millisecond, which a snapshot may not cost the agent.
     for (Class<?> type :
-        List.of(SnapshotPass.class, SnapshotPass.Release.class, Header.class, FetchMessage.class)) {
+        List.of(
+            CheckPass.class,
+            SnapshotPass.class,
+            SnapshotPass.Release.class,
+            Header.class,
+            FetchMessage.class)) {
       try {
         MethodHandles.lookup().ensureInitialized(type);
       } catch (IllegalAccessException e) {

@@ -74,7 +74,7 @@ public final class SnapshotBenchmark {
   private static long residentMib() {
     try {
       String statm = Files.readString(Path.of("/proc/self/statm"));
-      return Long.parseLong(statm.split(" ", -1)[1]) * Disk.BLOCK_BYTES >> 20;
+      return (Long.parseLong(statm.split(" ", -1)[1]) * Disk.BLOCK_BYTES) >> 20;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
