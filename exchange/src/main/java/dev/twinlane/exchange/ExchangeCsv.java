@@ -2,6 +2,7 @@ package dev.twinlane.exchange;
 
 import dev.twinlane.exchange.journal.Event;
 import dev.twinlane.exchange.journal.JournalReader;
+import dev.twinlane.io.Cells;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import dev.twinlane.wire.Order;
@@ -98,7 +99,9 @@ final class ExchangeCsv {
   }
 
   private static String name(List<String> names, int number) {
-    return number >= 0 && number < names.size() ? names.get(number) : Integer.toString(number);
+    return number >= 0 && number < names.size()
+        ? Cells.text(names.get(number))
+        : Integer.toString(number);
   }
 
   private static String label(Enum<?> value) {

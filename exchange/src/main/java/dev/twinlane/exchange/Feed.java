@@ -15,7 +15,7 @@ final class Feed {
   private static final long BATCH_NS = 100_000;
 
   /** What one cursor gets in one poll, so that a reader far behind holds up nothing for long. */
-  private static final int TICKS_PER_POLL = 1024;
+  private static final int TICKS_PER_POLL = 4000;
 
   /** Ticks further back than this passed while the exchange was down, and fill nothing. */
   private static final long MATCHED_PAST_NS = 250_000_000;

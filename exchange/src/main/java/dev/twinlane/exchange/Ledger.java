@@ -6,6 +6,7 @@ import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -22,11 +23,18 @@ final class Ledger {
   /** For each symbol and side, the head of a list in order of price, then time. */
   private final @Nullable RestingOrder[] best;
 
+  /**
+   * Each head's price times its side's sign, so that most ticks are dismissed by one comparison.
+   */
+  private final long[] reach;
+
   private final ArrayDeque<RestingOrder> unused = new ArrayDeque<>();
   private long restingOrders;
 
   Ledger(int symbols) {
     best = new RestingOrder[2 * symbols];
+    reach = new long[2 * symbols];
+    Arrays.fill(reach, Long.MIN_VALUE);
   }
 
   /** Returns the index of one side of one symbol in a table of twice as many slots as symbols. */
@@ -40,6 +48,11 @@ final class Ledger {
 
   @Nullable RestingOrder best(int symbol, Side side) {
     return best[slot(symbol, side)];
+  }
+
+  /** Returns whether any order on one side of a symbol would trade at {@code price}. */
+  boolean reaches(int symbol, Side side, long price) {
+    return reach[slot(symbol, side)] >= side.sign() * price;
   }
 
   long restingOrders() {
@@ -128,6 +141,7 @@ final class Ledger {
   private void join(int slot, @Nullable RestingOrder better, @Nullable RestingOrder worse) {
     if (better == null) {
       best[slot] = worse;
+      reach[slot] = worse == null ? Long.MIN_VALUE : worse.root.side.sign() * worse.price;
     } else {
       better.worse = worse;
     }

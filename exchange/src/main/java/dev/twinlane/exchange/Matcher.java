@@ -87,10 +87,10 @@ final class Matcher {
         quotePrices[slot] = price;
         quoteSizes[slot] = size;
       }
-      if (kind != TickKind.BID) {
+      if (kind != TickKind.BID && ledger.reaches(symbol, Side.BUY, price)) {
         sweep(ledger.best(symbol, Side.BUY), price, size, timeNs);
       }
-      if (kind != TickKind.ASK) {
+      if (kind != TickKind.ASK && ledger.reaches(symbol, Side.SELL, price)) {
         sweep(ledger.best(symbol, Side.SELL), price, size, timeNs);
       }
     }

@@ -68,7 +68,7 @@ public final class Event {
   void write(MutableDirectBuffer buffer, int offset) {
     buffer.putInt(offset + CLUSTER_AT, clusterId);
     buffer.putByte(offset + KIND_AT, (byte) kind.ordinal());
-    buffer.putByte(offset + ORIGIN_AT, (byte) (lane << 1 | site.ordinal()));
+    buffer.putByte(offset + ORIGIN_AT, (byte) ((lane << 1) | site.ordinal()));
     report.write(buffer, offset + REPORT_AT);
     if (hasValues()) {
       for (int i = 0; i < values.length; i++) {

@@ -7,14 +7,14 @@ public final class Dice {
   /** Returns the {@code n}th 64 random bits of the sequence that {@code key} names. */
   public static long roll(long key, long n) {
     long bits = key + (n + 1) * 0x9E3779B97F4A7C15L;
-    bits = (bits ^ bits >>> 30) * 0xBF58476D1CE4E5B9L;
-    bits = (bits ^ bits >>> 27) * 0x94D049BB133111EBL;
-    return bits ^ bits >>> 31;
+    bits = (bits ^ (bits >>> 30)) * 0xBF58476D1CE4E5B9L;
+    bits = (bits ^ (bits >>> 27)) * 0x94D049BB133111EBL;
+    return bits ^ (bits >>> 31);
   }
 
   /** Turns a roll into a number from 0 up to but excluding {@code bound}, using its high half. */
   static int below(long roll, int bound) {
-    return (int) ((roll >>> 32) * bound >>> 32);
+    return (int) (((roll >>> 32) * bound) >>> 32);
   }
 
   /** Turns a roll into a number from 0 up to but excluding 1. */

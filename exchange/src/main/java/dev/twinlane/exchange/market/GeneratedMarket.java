@@ -31,6 +31,13 @@ final class GeneratedMarket implements Market {
   private long shuffleUntilNs;
   private int busiest;
 
+  // The last draw, which an ask shares with the bid before it.
+  private long drawnTick = -1;
+  private long drawnStep;
+  private long roll;
+  private int symbol;
+  private long bid;
+
   GeneratedMarket(MarketConfig config, long seed) {
     symbolCount = config.symbols();
     long everyNs = config.reshuffleEveryNs();
@@ -45,7 +52,7 @@ final class GeneratedMarket implements Market {
 
   @Override
   public List<String> symbols() {
-    return IntStream.range(0, symbolCount).mapToObj(symbol -> "S" + symbol).toList();
+    return IntStream.range(0, symbolCount).mapToObj(number -> "S" + number).toList();
   }
 
   @Override
@@ -67,21 +74,27 @@ final class GeneratedMarket implements Market {
   public long firstWord(long tick, long tickTimeNs) {
     int place = (int) (tick % PATTERN_TICKS);
     int isAsk = place & 1;
-    long roll = Dice.roll(symbolKey, tick - isAsk);
-    int symbol = symbolOf(zipf.rank(roll), tickTimeNs);
-    long bid = walk.price(symbol, tickTimeNs) / CENT * CENT;
-    long ask = bid + CENT * (1 + (symbol & 1));
-    if (place == TRADE_PLACE) {
-      return Ticks.firstWord(TickKind.TRADE, symbol, (roll & 1) == 0 ? bid : ask);
+    long step = PriceWalk.stepOf(tickTimeNs);
+    if (tick - isAsk != drawnTick || step != drawnStep) {
+      draw(tick - isAsk, step);
     }
-    return isAsk == 0
-        ? Ticks.firstWord(TickKind.BID, symbol, bid)
-        : Ticks.firstWord(TickKind.ASK, symbol, ask);
+    long spread = CENT * (1 + (symbol & 1));
+    return place == TRADE_PLACE
+        ? Ticks.firstWord(TickKind.TRADE, symbol, bid + spread * (roll & 1))
+        : Ticks.firstWord(isAsk == 0 ? TickKind.BID : TickKind.ASK, symbol, bid + spread * isAsk);
   }
 
   @Override
   public long size(long tick) {
     return LOT * (1 + Dice.below(Dice.roll(sizeKey, tick), MAX_LOTS));
+  }
+
+  private void draw(long tick, long step) {
+    drawnTick = tick;
+    drawnStep = step;
+    roll = Dice.roll(symbolKey, tick);
+    symbol = symbolOf(zipf.rank(roll), PriceWalk.endOf(step));
+    bid = walk.price(symbol, step) / CENT * CENT;
   }
 
   private int symbolOf(int rank, long timeNs) {
@@ -90,10 +103,10 @@ final class GeneratedMarket implements Market {
       shuffleFromNs = shuffle * reshuffleEveryNs;
       shuffleUntilNs = shuffleFromNs + reshuffleEveryNs;
       // A fixed stride of a third to two thirds of the list moves the busy symbols every time.
-      long stride = (symbolCount + 2) / 3 + Dice.below(shuffleKey, symbolCount / 3);
+      long stride = (symbolCount + 2L) / 3 + Dice.below(shuffleKey, symbolCount / 3);
       busiest = (int) (shuffle % symbolCount * stride % symbolCount);
     }
-    int symbol = busiest + rank;
-    return symbol < symbolCount ? symbol : symbol - symbolCount;
+    int past = busiest + rank - symbolCount;
+    return past + (symbolCount & (past >> 31));
   }
 }

@@ -29,7 +29,7 @@ final class ItchReader {
       for (int high = in.read(); high >= 0; high = in.read()) {
         int low = in.read();
         MalformedException.check(low >= 0, "the file ends inside a message");
-        int length = high << 8 | low;
+        int length = (high << 8) | low;
         if (length == 0) {
           // An empty message marks the end of a session.
           MalformedException.check(in.read() < 0, "a message has no length");

@@ -3,6 +3,7 @@ package dev.twinlane.exchange.market;
 import dev.twinlane.api.Side;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Ticks;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
@@ -23,6 +24,7 @@ final class LobsterReader {
   private static final CSVFormat FORMAT =
       CSVFormat.DEFAULT.builder().setIgnoreSurroundingSpaces(true).setTrim(true).get();
   private static final int COLUMNS = 6;
+  private static final int DELIMITER_SEARCH_CHARS = 256;
   private static final Pattern HEADER =
       Pattern.compile(
           "(?i)[^,]*time[^,]*,[^,]*(type|event)[^,]*,[^,]*id,size,price,(direction|side),*");
@@ -45,7 +47,8 @@ final class LobsterReader {
 
   /** Reads to the end, or throws {@link MalformedException} naming the line. */
   void read(Reader in) throws IOException {
-    CSVParser parser = FORMAT.parse(in);
+    BufferedReader text = new BufferedReader(in);
+    CSVParser parser = FORMAT.builder().setDelimiter(delimiter(text)).get().parse(text);
     try {
       boolean first = true;
       for (CSVRecord row : parser) {
@@ -67,10 +70,25 @@ final class LobsterReader {
     }
   }
 
+  /** Returns the first comma, semicolon or tab: spreadsheets save with any of them. */
+  private static char delimiter(BufferedReader text) throws IOException {
+    text.mark(DELIMITER_SEARCH_CHARS);
+    int found = ',';
+    for (int i = 0; i < DELIMITER_SEARCH_CHARS; i++) {
+      int next = text.read();
+      if (next == ',' || next == ';' || next == '\t') {
+        found = next;
+        break;
+      }
+    }
+    text.reset();
+    return (char) found;
+  }
+
   private void onRow(CSVRecord row) {
     if (row.size() < COLUMNS) {
       throw new MalformedException(
-          "neither ITCH 5.0 nor a LOBSTER message, which has 6 columns between commas (time, type,"
+          "neither ITCH 5.0 nor a LOBSTER message, which has 6 columns (time, type,"
               + " order ID, size, price, side); found "
               + row.size());
     }

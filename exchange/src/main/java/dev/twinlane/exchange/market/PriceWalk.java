@@ -24,21 +24,30 @@ final class PriceWalk {
     this.key = key;
   }
 
+  /** Prices stand still for a step of about a millisecond. */
+  static long stepOf(long timeNs) {
+    return timeNs >>> STEP_SHIFT;
+  }
+
+  static long endOf(long step) {
+    return ((step + 1) << STEP_SHIFT) - 1;
+  }
+
   /** Returns a symbol's fair price, in 1/10,000. */
-  long price(int symbol, long timeNs) {
-    if (timeNs >>> STEP_SHIFT != step) {
-      enterStep(timeNs >>> STEP_SHIFT);
+  long price(int symbol, long atStep) {
+    if (atStep != step) {
+      enterStep(atStep);
     }
     long symbolKey = Dice.roll(key, symbol) | 1;
     long displacement = 0;
     for (int level = 0; level < LEVELS; level++) {
       // The top of a product with a random key is a fair draw from -1 to 1, in 2^-31.
-      displacement += (symbolKey * bumpKeys[level] >> 32) * bumpHeights[level];
+      displacement += ((symbolKey * bumpKeys[level]) >> 32) * bumpHeights[level];
     }
     return LOWEST_START + Dice.below(symbolKey, START_RANGE) + (displacement >> 31);
   }
 
-  /** Works out what all symbols share for about a millisecond. */
+  /** Works out what all symbols share in a step. */
   private void enterStep(long newStep) {
     step = newStep;
     double peak = SHORTEST_BUMP_HEIGHT;

@@ -36,6 +36,8 @@ final class Zipf {
   int rank(long roll) {
     int column = Dice.below(roll, columns.length);
     long entry = columns[column];
-    return (roll & 0xffff_ffffL) < entry >>> 32 ? column : (int) entry;
+    // All ones if the column yields itself. A branch here would be mispredicted half the time.
+    int itself = (int) (((roll & 0xffff_ffffL) - (entry >>> 32)) >> 63);
+    return (column & itself) | ((int) entry & ~itself);
   }
 }

@@ -135,7 +135,12 @@ class GeneratedMarketTest {
     double squares = 0;
     for (int i = 0; i < 4000; i++) {
       long fromNs = i * 777 * MS;
-      squares += Math.pow((double) (walk.price(i, fromNs + spanNs) - walk.price(i, fromNs)), 2);
+      squares +=
+          Math.pow(
+              (double)
+                  (walk.price(i, PriceWalk.stepOf(fromNs + spanNs))
+                      - walk.price(i, PriceWalk.stepOf(fromNs))),
+              2);
     }
     return Math.sqrt(squares / 4000);
   }

@@ -116,7 +116,8 @@ class MarketFileTest {
             utf8("\uFEFF" + LOBSTER.replace("\n", "\r\n\r\n") + ",,,,,\n  \n"),
             utf8("Time,Type,OrderID,Size,Price,Direction\n" + LOBSTER.replace(",", " , ").strip()),
             utf8(LOBSTER.replaceAll("[^,\n]+", "\"$0\"").replace("\n", ",null\n")),
-            LOBSTER.getBytes(StandardCharsets.UTF_16),
+            utf8(LOBSTER.replace(',', ';')),
+            LOBSTER.replace(',', '\t').getBytes(StandardCharsets.UTF_16),
             gzipped.toByteArray());
     for (byte[] form : forms) {
       assertThat(ticks(load(form, 1, Market.NEVER_NS - 1))).isEqualTo(LOBSTER_TICKS);
