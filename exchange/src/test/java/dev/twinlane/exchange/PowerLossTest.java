@@ -55,7 +55,7 @@ class PowerLossTest {
 
     Run(int seed) {
       ExchangeConfig config =
-          config(MarketConfig.steady(2, 300), 6 * SECOND, seed % 3 * 4 * MS, 0.05);
+          config(MarketConfig.steady(2, 300), 6 * SECOND, 4 * MS * (seed % 3), 0.05);
       rig = new Rig(seed, config);
       random = rig.world.random();
       market = config.loadMarket();
