@@ -21,6 +21,7 @@ import dev.twinlane.node.link.Streaming;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
@@ -48,6 +49,11 @@ public final class LogLane implements Agent {
   private @Nullable LogReader reader;
   private @Nullable Leadership leadership;
   private long trimAtNs;
+
+  /**
+   * A witness at its quota lets nothing commit, so this takes effect before its entry is logged.
+   */
+  private boolean peerDeclaredGone;
 
   public LogLane(
       Environment environment,
@@ -126,7 +132,7 @@ public final class LogLane implements Agent {
       hooks.onCommitted(batch);
       state.apply(batch);
     }
-    log.setPeerGone(state.gone == site.other());
+    log.setPeerGone(peerDeclaredGone || state.gone == site.other());
     return bytes >= APPLY_SLICE_BYTES;
   }
 
@@ -177,7 +183,16 @@ public final class LogLane implements Agent {
       jars.put(put.jar(), () -> AdminMessage.CODEC.send(link, AdminMessage.Answer.DONE));
     } else if (!(request instanceof AdminMessage.Command command)) {
       throw new BadInputException("a log node does not take that request");
-    } else if (leadership == null || !leadership.takesCommands()) {
+    } else {
+      onCommand(link, command);
+    }
+  }
+
+  private void onCommand(Link link, AdminMessage.Command command) {
+    byte[] peerGone = Entry.CODEC.toBytes(new Entry.SiteGone(site.other()));
+    peerDeclaredGone |=
+        command.entries().stream().anyMatch(entry -> Arrays.equals(entry, peerGone));
+    if (leadership == null || !leadership.takesCommands()) {
       String why = leadership == null ? "is not led from " + site.label() : "is busy";
       AdminMessage.CODEC.send(link, new AdminMessage.Answer("lane " + lane + " " + why, true));
     } else {
@@ -206,6 +221,8 @@ public final class LogLane implements Agent {
         seats.at(lease.site(), lease.worker()).renew(lease, state.timeNs, environment.nowNs());
         if (lease.site() == site) {
           controls.send(lease.worker(), new Control.Renewed(lease.holder(), lease.askedNs()));
+        } else if (state.position >= log.commitPosition()) {
+          peerDeclaredGone = false;
         }
       } else if (entry instanceof Entry.TakeSnapshots wish && wish.site() == site) {
         controls.send(wish.worker(), new Control.SnapshotsDue(state.position));
