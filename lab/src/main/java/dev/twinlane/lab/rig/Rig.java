@@ -3,6 +3,7 @@ package dev.twinlane.lab.rig;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.lab.child.NodeMain;
+import dev.twinlane.lab.child.ShaperMain;
 import dev.twinlane.lab.scenario.Scenario;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
@@ -33,11 +34,11 @@ public final class Rig implements Closeable {
     Topology topology = scenario.cluster().topology(ClusterFiles.newClusterId());
     wiring = Wiring.of(scenario, topology, exchange, space, ports);
     warden = new Warden(config().nodes().values().stream().map(n -> n.scratch()).toList());
-    shaper =
-        new ShaperProcess(topology, wiring.plan(), space.log(ShaperProcess.NAME), warden, onLost);
+    ProcessBuilder relay = jvm(scenario, ShaperProcess.NAME, ShaperMain.class, List.of());
+    shaper = new ShaperProcess(relay, wiring.plan(), space.log(ShaperProcess.NAME), warden, onLost);
     for (String node : ClusterConfig.nodeNames(topology)) {
       List<String> arguments = List.of(space.root().toString(), node, space.hashLogs().toString());
-      ProcessBuilder command = NodeJvm.process(topology, node, NodeMain.class, arguments);
+      ProcessBuilder command = jvm(scenario, node, NodeMain.class, arguments);
       Machine.Launcher launcher = onEvent -> new Child(command, space.log(node), warden, onEvent);
       machines.put(node, new Machine(node, launcher, onLost));
     }
@@ -85,5 +86,15 @@ public final class Rig implements Closeable {
     machines().forEach(Machine::awaitGone);
     warden.close();
     ports.close();
+  }
+
+  private ProcessBuilder jvm(
+      Scenario scenario, String name, Class<?> main, List<String> arguments) {
+    ProcessBuilder process = NodeJvm.process(config().topology(), name, main, arguments);
+    if (!Scenario.CORES_TO_SPARE && !scenario.isHeavy()) {
+      // Seven optimizing compilers on a few cores cost a light run more than they ever save it.
+      process.command().add(1, "-XX:TieredStopAtLevel=1");
+    }
+    return process;
   }
 }

@@ -2,13 +2,10 @@ package dev.twinlane.lab.rig;
 
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.lab.child.Control;
-import dev.twinlane.lab.child.ShaperMain;
 import dev.twinlane.lab.shaper.Hop;
 import dev.twinlane.lab.shaper.Shaper;
 import dev.twinlane.lab.shaper.ShaperPlan;
 import dev.twinlane.lab.shaper.Trouble;
-import dev.twinlane.server.NodeJvm;
-import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -37,9 +34,8 @@ public final class ShaperProcess {
 
   /** Starts the process. Call {@link #awaitListening} before any other method. */
   ShaperProcess(
-      Topology topology, ShaperPlan plan, Path log, Warden warden, Consumer<String> onLost)
+      ProcessBuilder command, ShaperPlan plan, Path log, Warden warden, Consumer<String> onLost)
       throws IOException {
-    ProcessBuilder command = NodeJvm.process(topology, NAME, ShaperMain.class, List.of());
     // The selector boxes a file descriptor for each event, which would be its only garbage.
     command.command().add(1, "-XX:AutoBoxCacheMax=65536");
     child = new Child(command, log, warden, answers::add);

@@ -18,9 +18,6 @@ import java.util.TreeMap;
 
 /** Gives every endpoint a port, and leads the links that need it through the shaper. */
 record Wiring(ClusterConfig config, ShaperPlan plan) {
-  /** Below this many ticks a second, one thread carries every link. */
-  private static final double HEAVY_TICKS_PER_SECOND = 100_000;
-
   static Wiring of(
       Scenario scenario, Topology topology, ExchangeConfig exchange, Workspace space, Ports ports)
       throws IOException {
@@ -96,9 +93,7 @@ record Wiring(ClusterConfig config, ShaperPlan plan) {
       // Snapshots travel between twins, and must not queue in front of the log.
       thread = Names.workerOf(hop.to()) > 0 ? 0 : 3;
     }
-    double ticksPerSecond =
-        (double) scenario.venue().ticks() * 1e9 / (double) scenario.durationNs();
-    boolean spread = links.spin() && ticksPerSecond >= HEAVY_TICKS_PER_SECOND;
+    boolean spread = links.spin() && scenario.isHeavy();
     return new ShaperPlan.Route(
         hop, port, targetPort, (roundTripNs + 1) / 2, links.jitterNs() / 2, spread ? thread : 0);
   }

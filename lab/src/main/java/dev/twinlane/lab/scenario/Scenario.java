@@ -26,6 +26,11 @@ public record Scenario(
     List<StrategyGroup> strategies,
     List<PlannedFault> faults) {
 
+  /** With fewer cores the nodes queue for them, so timeouts must be longer and nothing may spin. */
+  public static final boolean CORES_TO_SPARE = Runtime.getRuntime().availableProcessors() >= 16;
+
+  private static final double HEAVY_TICKS_PER_SECOND = 100_000;
+
   /** The window for latency figures. */
   public record Window(long fromNs, long toNs) {}
 
@@ -73,6 +78,11 @@ public record Scenario(
 
   /** The orders a second of all strategies together, from {@code fromNs} on. */
   public record OrderRate(long fromNs, double perSecond) {}
+
+  /** Returns whether the feed, on average, is fast enough to keep cores busy. */
+  public boolean isHeavy() {
+    return (double) venue.ticks * 1e9 / (double) durationNs >= HEAVY_TICKS_PER_SECOND;
+  }
 
   /** Reads and checks a file and all that it names, or throws {@link BadInputException}. */
   public static Scenario load(Path file) {

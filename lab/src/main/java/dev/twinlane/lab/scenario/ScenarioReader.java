@@ -30,9 +30,6 @@ final class ScenarioReader {
   /** What each strategy aims for on a recording, which has no {@code rates}. */
   private static final double RECORDED_ORDERS_PER_SECOND = 10;
 
-  /** With fewer cores the nodes queue for them, so timeouts must be longer and nothing may spin. */
-  private static final boolean CORES_TO_SPARE = Runtime.getRuntime().availableProcessors() >= 16;
-
   private static final long CROWDED_FAILURE_TIMEOUT_MS = 500;
 
   private ScenarioReader() {}
@@ -119,7 +116,8 @@ final class ScenarioReader {
 
   private static Settings settings(Section cluster) {
     Settings usual = Settings.DEFAULTS;
-    long timeoutMs = CORES_TO_SPARE ? usual.failureTimeoutMs() : CROWDED_FAILURE_TIMEOUT_MS;
+    long timeoutMs =
+        Scenario.CORES_TO_SPARE ? usual.failureTimeoutMs() : CROWDED_FAILURE_TIMEOUT_MS;
     long failureTimeoutMs = millis(cluster, "failure_timeout", timeoutMs);
     int segmentBytes = (int) cluster.bytes("segment_size", 1 << 20, 1 << 30, usual.segmentBytes());
     int memoryBytes = (int) cluster.bytes("log_memory", 1 << 20, 1 << 30, usual.logMemoryBytes());
@@ -165,7 +163,7 @@ final class ScenarioReader {
         links.duration("south_exchange", 0, MAX_ROUND_TRIP_NS, MILLISECOND_NS),
         links.duration("jitter", 0, MAX_ROUND_TRIP_NS, 0),
         (long) (links.number("witness_mbit", 0.1, 1_000_000, 0) * 1e6),
-        links.flag("spin", CORES_TO_SPARE));
+        links.flag("spin", Scenario.CORES_TO_SPARE));
   }
 
   private static MarketConfig recorded(Section market) {
