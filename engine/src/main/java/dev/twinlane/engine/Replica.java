@@ -1,6 +1,7 @@
 package dev.twinlane.engine;
 
 import dev.twinlane.api.Strategy;
+import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.state.Memory;
 import dev.twinlane.state.Stateful;
@@ -8,6 +9,7 @@ import dev.twinlane.wire.Deployment;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /** One strategy's replicated state. */
 public final class Replica implements Stateful {
@@ -23,9 +25,28 @@ public final class Replica implements Stateful {
     bookkeeper = new Bookkeeper(this, runner, ledger);
   }
 
-  /** Returns the size of the {@link Memory} that a deployment needs. */
+  /**
+   * Returns the size of the {@link Memory} that a deployment needs. Throws {@link
+   * BadInputException} if no replica could have its size or limits.
+   */
   public static long memoryBytes(Deployment deployment) {
-    return Ledger.bytes(deployment) + (deployment.stateBytes() & -Long.BYTES);
+    Deployment.Limits limits = deployment.limits();
+    String name = "strategy " + deployment.name();
+    if (LongStream.of(
+            limits.maxAgeNs(),
+            limits.maxOrderQuantity(),
+            limits.maxPosition(),
+            limits.openOrders(),
+            limits.outboxIntents())
+        .anyMatch(limit -> limit <= 0)) {
+      throw new BadInputException(name + " needs limits above zero, not " + limits);
+    }
+    long runtimeBytes = Ledger.bytes(deployment);
+    long mostBytes = Memory.MAX_BYTES - runtimeBytes;
+    if (deployment.stateBytes() < 0 || deployment.stateBytes() > mostBytes) {
+      throw new BadInputException(name + " needs from 0 to " + mostBytes + " bytes of state");
+    }
+    return runtimeBytes + (deployment.stateBytes() & -Long.BYTES);
   }
 
   /**

@@ -9,12 +9,15 @@ import dev.twinlane.api.Setup;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Ticket;
+import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Site;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -148,6 +151,31 @@ class ContainmentTest {
     for (long bytes : new long[] {64, Replica.memoryBytes(deployment)}) {
       assertThatThrownBy(() -> Replica.resume(deployment, 5, new Strategy() {}, new Memory(bytes)))
           .isInstanceOf(MalformedException.class);
+    }
+  }
+
+  @Test
+  void impossibleLimitsAndSizesAreBadInput() {
+    Deployment noOutbox = TestLog.deployment(0, new Deployment.Limits(1, 1, 1, 1, -4), 1);
+    assertThatThrownBy(() -> Replica.start(noOutbox, 1, new Strategy() {}))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("outboxIntents=-4");
+    for (long bytes : new long[] {-8, Long.MAX_VALUE}) {
+      Deployment odd =
+          new Deployment(
+              0,
+              "odd",
+              0,
+              Site.NORTH,
+              1,
+              "",
+              "",
+              Map.of(),
+              new int[0],
+              bytes,
+              Deployment.Limits.DEFAULTS);
+      assertThatThrownBy(() -> Replica.memoryBytes(odd))
+          .hasMessageStartingWith("strategy odd needs from 0");
     }
   }
 
