@@ -134,7 +134,7 @@ class GeneratedMarketTest {
     PriceWalk walk = new PriceWalk(1);
     double squares = 0;
     for (int i = 0; i < 4000; i++) {
-      long fromNs = i * 777 * MS;
+      long fromNs = 777 * MS * i;
       squares +=
           Math.pow(
               (double)
