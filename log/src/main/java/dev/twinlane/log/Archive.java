@@ -31,10 +31,13 @@ final class Archive {
     }
   }
 
-  /** Removes the committed segments that lie wholly below a position. */
+  /**
+   * Removes the segments that lie wholly below a position, but never passes the floor: what the
+   * other site still lacks may have no other copy once the witness has to skip it.
+   */
   void trim(long keepFrom) {
     Segments segments = store.segments;
-    while (segments.count() > 1 && segments.lastOf(0) < Math.min(keepFrom, store.commit() + 1)) {
+    while (segments.count() > 1 && segments.lastOf(0) < Math.min(keepFrom, store.floor() + 1)) {
       long last = segments.lastOf(0);
       Segment segment = segments.removeOldest();
       store.forgetThrough(last, segments.get(0).previousTerm);

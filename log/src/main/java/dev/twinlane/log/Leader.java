@@ -89,7 +89,8 @@ final class Leader {
     if (member.seat.peerGone() && !other.active()) {
       store.raiseFloor(store.commit());
     }
-    boolean more = toOther.poll(true) | toWitness.poll(witnessNeeded());
+    boolean more = toOther.poll(true);
+    more |= toWitness.poll(witnessNeeded());
     boolean otherCouldLead =
         otherTakesPart && other.has(Flags.FIT) && !(witness.active() && witness.has(Flags.CHOSEN));
     if (!otherCouldLead || lagNs > limits.timeoutNs) {

@@ -12,10 +12,10 @@ final class Limits {
   /** The size of a piece of the memory tail, and of a frame of batches. */
   final int chunkBytes;
 
-  /** The most that one disk read, group commit or pull takes, unless one batch is larger. */
+  /** The most that one disk read or group commit takes, unless one batch is larger. */
   final int transferBytes;
 
-  /** The most that a leader sends to one peer ahead of that peer's syncs. */
+  /** The most that is sent to one peer ahead of that peer's syncs, or for one pull. */
   final int windowBytes;
 
   Limits(long timeoutNs, int segmentBytes, int memoryBytes) {

@@ -136,13 +136,14 @@ final class Member implements Agent {
       dueNs = Math.min(dueNs, peer.session.poll(nowNs));
       dueNs = Math.min(dueNs, peer.beat(flagsFor(peer, peers[1 - i])));
       dueNs = Math.min(dueNs, peer.silentAtNs());
-      suppliers[i].poll();
+      dueNs = suppliers[i].poll() ? nowNs : dueNs;
     }
     if (leader != null) {
       dueNs = Math.min(dueNs, leader.poll());
     }
     follower.advance();
     repair.poll();
+    summaries.poll();
     store.archive.poll(nowNs);
     return Math.min(dueNs, store.writer.poll(nowNs));
   }
@@ -221,7 +222,7 @@ final class Member implements Agent {
   }
 
   boolean full() {
-    return seat.atQuota() || store.writer.unsyncedBytes() > 4L * limits.windowBytes;
+    return seat.atQuota() || store.writer.unwrittenBytes() > 4L * limits.windowBytes;
   }
 
   boolean stalled() {

@@ -32,7 +32,7 @@ final class Puller {
     if (source != null && giveUpAtNs != 0 && member.nowNs >= giveUpAtNs) {
       rest(source);
     }
-    if (giveUpAtNs != 0 || store.writer.unsyncedBytes() > member.limits.windowBytes) {
+    if (giveUpAtNs != 0 || store.writer.unwrittenBytes() > member.limits.windowBytes) {
       return;
     }
     if (source == null || !source.isAhead()) {
@@ -58,6 +58,10 @@ final class Puller {
       store.raiseFloor(shipment.floor());
     }
     if (!awaited) {
+      // The frames before the last show that the source is at work.
+      if (peer == source && giveUpAtNs != 0 && agreed != Store.MISMATCH) {
+        giveUpAtNs = member.nowNs + PATIENCE_TIMEOUTS * member.limits.timeoutNs;
+      }
       return;
     }
     giveUpAtNs = 0;

@@ -42,7 +42,8 @@ public interface ReplicatedLog extends Agent {
 
   /**
    * Stores the owner's summary of the committed log, and then lets the entries below {@code
-   * keepFrom} move to the archive. The summary must cover at least those.
+   * keepFrom} move to the archive. The summary must cover at least those. Entries that the other
+   * site lacks stay until it has them, or is declared gone.
    */
   void trim(long keepFrom, byte[] summary);
 

@@ -28,7 +28,7 @@ final class SegmentWriter implements Job {
   private final Background background;
   private final @Nullable SpareSegment spare;
   private final Histogram syncUs = new Histogram(2);
-  private final Backlog unsynced = new Backlog();
+  private final Backlog unwritten = new Backlog();
 
   private @Nullable Segment active;
   private boolean activeIsPrepared;
@@ -69,8 +69,8 @@ final class SegmentWriter implements Job {
     return durable;
   }
 
-  long unsyncedBytes() {
-    return unsynced.bytes();
+  long unwrittenBytes() {
+    return unwritten.bytes();
   }
 
   /** Returns whether the disk has been at one job for far longer than it lately needed. */
@@ -95,7 +95,7 @@ final class SegmentWriter implements Job {
   }
 
   void appended(BatchView batch) {
-    unsynced.add(batch.lastPosition(), batch.size());
+    unwritten.add(batch.lastPosition(), batch.size());
   }
 
   /** Forgets what was written past a position. The next segment overrides it on disk. */
@@ -114,7 +114,7 @@ final class SegmentWriter implements Job {
     durable = 0;
     reached = 0;
     baseIsDue = true;
-    unsynced.clear();
+    unwritten.clear();
     seal();
   }
 
@@ -148,6 +148,7 @@ final class SegmentWriter implements Job {
       written = batch.lastPosition();
       stagedTerm = batch.term();
     }
+    unwritten.releaseThrough(written == store.last() ? Long.MAX_VALUE : written);
     stagedBytes = bytes.position();
     bytes.put(ZEROS, 0, Limits.blocks(stagedBytes) - stagedBytes).flip();
     stagedPosition = written;
@@ -233,7 +234,7 @@ final class SegmentWriter implements Job {
       }
     }
     durable = Math.max(durable, reached);
-    unsynced.releaseThrough(durable == store.last() ? Long.MAX_VALUE : durable);
+
     write();
     store.onDurable.run();
   }

@@ -102,7 +102,7 @@ final class Store {
   }
 
   long bytes() {
-    return segments.bytes() + writer.unsyncedBytes();
+    return segments.bytes() + writer.unwrittenBytes();
   }
 
   /** Returns the term of a position from {@link #commit} to {@link #last}. */

@@ -43,7 +43,7 @@ final class Summaries {
     return new Control.Summary(store.first() - 1, store.baseTerm(), stored.keepFrom(), bytes());
   }
 
-  /** Stores the owner's summary and then trims. Of those that wait, only the newest is kept. */
+  /** Stores the owner's summary. Of those that wait, only the newest is kept. */
   void trim(long keepFrom, byte[] summary) {
     queued = new Stored(keepFrom, summary);
     writeQueued();
@@ -61,13 +61,20 @@ final class Summaries {
     }
   }
 
+  /** Trims as far as the stored summary and, by now, the floor allow. */
+  void poll() {
+    if (!writing) {
+      store.archive.trim(stored.keepFrom());
+    }
+  }
+
   private void writeQueued() {
     Stored next = queued;
     if (next != null && !writing) {
       queued = null;
       // An owner that has not yet seen the peer's summary must not replace it with an older one.
       if (next.keepFrom() >= store.first()) {
-        write(next, () -> store.archive.trim(next.keepFrom()));
+        write(next, () -> {});
       }
     }
   }

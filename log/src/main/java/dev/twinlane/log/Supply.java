@@ -12,6 +12,7 @@ final class Supply {
   private final Cursor mendCursor;
   private Control.@Nullable Pull pull;
   private Control.@Nullable Mend mend;
+  private long pulledBytes;
 
   Supply(Member member, Peer peer) {
     this.member = member;
@@ -23,6 +24,7 @@ final class Supply {
 
   void onPull(Control.Pull request) {
     pull = request;
+    pulledBytes = 0;
   }
 
   void onMend(Control.Mend request) {
@@ -37,50 +39,59 @@ final class Supply {
     mend = null;
   }
 
-  void poll() {
+  /** Sends at most one frame for each request. Returns whether more could be sent at once. */
+  boolean poll() {
     Link link = pull == null && mend == null ? null : peer.linkWithRoom();
     if (link == null) {
-      return;
-    }
-    if (pull != null && answer(link, pull)) {
-      pull = null;
+      return false;
     }
     if (mend != null && answer(link, mend)) {
       mend = null;
     }
+    return pull != null && answer(link, pull);
   }
 
+  /** Streams up to a window of batches. Only the last frame carries the request's ID. */
   private boolean answer(Link link, Control.Pull request) {
-    boolean betweenSites = member.site != null && peer.site != null;
-    if (betweenSites && request.from() < store.first()) {
-      return sendSummary();
+    long from = pulledBytes == 0 ? request.from() : pullCursor.position();
+    if (member.site != null && peer.site != null && from < store.first()) {
+      sendSummary();
+      pull = null;
+      return false;
     }
-    long lowest = peer.site == null ? store.floor() + 1 : store.first();
-    pullCursor.seek(Math.max(request.from(), lowest));
-    return ship(link, Frames.PULLED, request.id(), pullCursor, store.last());
+    pullCursor.seek(Math.max(from, peer.site == null ? store.floor() + 1 : store.first()));
+    if (!load(pullCursor, store.last())) {
+      return false;
+    }
+    pulledBytes += member.outgoing.batchBytes();
+    boolean more = pulledBytes < member.limits.windowBytes && pullCursor.position() <= store.last();
+    member.outgoing.send(link, Frames.PULLED, member.ballot.term(), more ? 0 : request.id());
+    pull = more ? request : null;
+    return more;
   }
 
+  /** Returns whether the request is dealt with. */
   private boolean answer(Link link, Control.Mend request) {
-    if (request.from() < store.first()) {
-      return sendSummary();
-    }
-    mendCursor.seek(request.from());
     long last = Math.min(request.last(), store.commit());
-    return request.from() > last || ship(link, Frames.MENDING, 0, mendCursor, last);
-  }
-
-  private boolean sendSummary() {
-    if (member.site != null && !member.lacksSummary()) {
-      peer.send(member.summaries.message());
+    if (request.from() < store.first()) {
+      sendSummary();
+    } else if (request.from() <= last) {
+      mendCursor.seek(request.from());
+      if (!load(mendCursor, last)) {
+        return false;
+      }
+      member.outgoing.send(link, Frames.MENDING, member.ballot.term(), 0);
     }
     return true;
   }
 
-  private boolean ship(Link link, int tag, long id, Cursor cursor, long last) {
-    boolean loaded = member.outgoing.load(store, cursor, last, member.limits.transferBytes);
-    if (loaded) {
-      member.outgoing.send(link, tag, member.ballot.term(), id);
+  private void sendSummary() {
+    if (member.site != null && !member.lacksSummary()) {
+      peer.send(member.summaries.message());
     }
-    return loaded;
+  }
+
+  private boolean load(Cursor cursor, long last) {
+    return member.outgoing.load(store, cursor, last, member.limits.chunkBytes);
   }
 }

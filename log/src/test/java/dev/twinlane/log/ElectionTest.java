@@ -1,0 +1,161 @@
+package dev.twinlane.log;
+
+import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import static dev.twinlane.io.Site.NORTH;
+import static dev.twinlane.io.Site.SOUTH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.io.Site;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Times here are the fake world's, so they count timeouts and round trips, not the machine. */
+class ElectionTest {
+  private final Cluster cluster = Cluster.running(2);
+
+  @ParameterizedTest
+  @EnumSource
+  void failoverTakesOneTimeoutAndTwoRoundTripsToTheWitness(Site lost) {
+    cluster.node(lost).crashSilently();
+
+    assertThat(cluster.await(() -> cluster.leadsAll(lost.other()))).isLessThan(130);
+    cluster.awaitProgress();
+    assertThat(cluster.world.node(Cluster.WITNESS).alarms()).isEmpty();
+  }
+
+  @Test
+  void laneGoesHomeWithNoWaitOnceHomeIsStable() {
+    cluster.node(SOUTH).crashSilently();
+    cluster.await(() -> cluster.leadsAll(NORTH));
+    cluster.node(SOUTH).restart();
+
+    assertThat(cluster.await(() -> !cluster.leads(NORTH, 0))).isGreaterThan(1_000);
+    assertThat(cluster.await(() -> cluster.leads(SOUTH, 0))).isLessThan(10);
+  }
+
+  @Test
+  void unfitLeaderHandsOverAtOnceButNotToAnUnfitSite() {
+    cluster.setFit(SOUTH, false);
+    assertThat(cluster.await(() -> cluster.leadsAll(NORTH))).isLessThan(10);
+
+    cluster.setFit(NORTH, false);
+    assertStable(NORTH);
+    cluster.setFit(SOUTH, true);
+    cluster.await(() -> cluster.leadsAll(SOUTH));
+  }
+
+  @Test
+  void isolatedFollowerDoesNotDisturbTheLeaderWhenItReturns() {
+    long term = cluster.log(SOUTH, 0).term();
+    cluster.network.isolate(Cluster.NORTH);
+    cluster.runMs(2_000);
+    assertThat(cluster.leads(NORTH, 1)).isFalse();
+    cluster.network.healAll();
+    cluster.awaitHome();
+
+    assertThat(cluster.log(SOUTH, 0).term()).isEqualTo(term);
+  }
+
+  @Test
+  void h7LeaderStuckInASyncLosesTheLaneAndCommitsNothingOfItsOwn() {
+    cluster.node(SOUTH).stallDisk(true);
+    cluster.runMs(20);
+    long commit = cluster.log(SOUTH).commitPosition();
+    cluster.await(() -> cluster.leadsAll(NORTH));
+
+    assertThat(cluster.log(SOUTH).commitPosition()).isEqualTo(commit);
+    cluster.node(SOUTH).stallDisk(false);
+    cluster.awaitHome();
+    cluster.checkHistory();
+  }
+
+  @Test
+  void h7FrozenLeadersLateAppendsHaveNoEffect() {
+    cluster.node(SOUTH).pause();
+    cluster.runMs(3_000);
+    cluster.node(SOUTH).resume();
+    cluster.endpoint(SOUTH, 0).call(driver -> driver.append(100));
+    cluster.awaitProgress();
+    cluster.checkHistory();
+  }
+
+  @Test
+  void electsAndRecoversWhenRoundTripsTakeSixTimeouts() {
+    cluster.network.delay(Cluster.NORTH, Cluster.SOUTH, 300 * MILLISECOND_NS, 0);
+    cluster.network.delay(Cluster.NORTH, Cluster.WITNESS, 300 * MILLISECOND_NS, 0);
+    cluster.network.delay(Cluster.SOUTH, Cluster.WITNESS, 300 * MILLISECOND_NS, 0);
+    cluster.node(NORTH).powerLoss();
+    cluster.node(NORTH).restart();
+    cluster.awaitProgress();
+    cluster.node(SOUTH).crashSilently();
+    cluster.await(() -> cluster.leadsAll(NORTH));
+    assertStable(NORTH);
+  }
+
+  @Test
+  void electsWhenEverySyncTakesLongerThanTheTimeout() {
+    cluster.world.nodes().forEach(node -> node.setSyncNs(450 * MILLISECOND_NS));
+    cluster.world.nodes().forEach(node -> node.restart());
+    cluster.awaitProgress();
+    cluster.checkHistory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"both ways", "from north", "from south"})
+  void h15OneSiteLeadsAllLanesInASplit(String cut) {
+    if (!cut.equals("from south")) {
+      cluster.network.cutOneWay(Cluster.NORTH, Cluster.SOUTH);
+    }
+    if (!cut.equals("from north")) {
+      cluster.network.cutOneWay(Cluster.SOUTH, Cluster.NORTH);
+    }
+
+    assertThat(cluster.await(() -> cluster.leadsAll(NORTH))).isLessThan(250);
+    assertStable(NORTH);
+    cluster.network.healAll();
+    cluster.awaitHome();
+    assertThat(cluster.witnessStatus().alarms()).isEmpty();
+    cluster.checkHistory();
+  }
+
+  @Test
+  void h15ChoiceOutlivesTheWitnessAndEndsWithTheChosenSite() {
+    cluster.network.cut(Cluster.NORTH, Cluster.SOUTH);
+    cluster.setFit(NORTH, false);
+    cluster.await(() -> cluster.leadsAll(SOUTH));
+    cluster.setFit(NORTH, true);
+    cluster.world.node(Cluster.WITNESS).powerLoss();
+    cluster.runMs(500);
+    cluster.world.node(Cluster.WITNESS).restart();
+    cluster.await(() -> cluster.leadsAll(SOUTH));
+    assertStable(SOUTH);
+
+    cluster.node(SOUTH).crashSilently();
+    cluster.await(() -> cluster.leadsAll(NORTH));
+    cluster.node(SOUTH).restart();
+    assertStable(NORTH);
+    cluster.checkHistory();
+  }
+
+  @Test
+  void h15ChoiceMovesWhenOnlyTheOtherSiteCanTrade() {
+    cluster.network.cut(Cluster.NORTH, Cluster.SOUTH);
+    cluster.await(() -> cluster.leadsAll(NORTH));
+    cluster.setFit(NORTH, false);
+    cluster.await(() -> cluster.leadsAll(SOUTH));
+    assertStable(SOUTH);
+  }
+
+  private void assertStable(Site leader) {
+    long committed = cluster.committed();
+    BooleanSupplier changed =
+        () ->
+            !cluster.leadsAll(leader)
+                || cluster.lanes().anyMatch(lane -> cluster.leads(leader.other(), lane));
+    assertThat(cluster.world.tryRunUntil(changed, 4_000 * MILLISECOND_NS)).isFalse();
+    assertThat(cluster.committed()).isGreaterThan(committed);
+  }
+}
