@@ -103,6 +103,12 @@ final class InitCommand implements Callable<Integer> {
       description = "A scenario whose market the simulated exchange plays, with no close.")
   @Nullable Path market;
 
+  @Option(
+      names = "--failure-timeout-ms",
+      paramLabel = "N",
+      description = "How long a silent peer is trusted (default: ${DEFAULT-VALUE}).")
+  long failureTimeoutMs = Settings.DEFAULTS.failureTimeoutMs();
+
   private final PrintStream out;
 
   InitCommand(PrintStream out) {
@@ -145,7 +151,7 @@ final class InitCommand implements Callable<Integer> {
             ClusterFiles.newClusterId(),
             workersPerSite,
             Topology.crossedLanes(lanes),
-            Settings.DEFAULTS);
+            Settings.DEFAULTS.withFailureTimeoutMs(failureTimeoutMs));
     Map<String, ClusterConfig.Node> nodes = new TreeMap<>();
     Map<String, ClusterConfig.Endpoint> endpoints = new TreeMap<>();
     for (String node : ClusterConfig.nodeNames(topology)) {

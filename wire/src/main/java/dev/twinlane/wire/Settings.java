@@ -42,6 +42,18 @@ public record Settings(
     atLeast("snapshotBytesPerSecond", snapshotBytesPerSecond, 1);
   }
 
+  public Settings withFailureTimeoutMs(long timeoutMs) {
+    return new Settings(
+        timeoutMs,
+        segmentBytes,
+        logMemoryBytes,
+        witnessQuotaBytes,
+        archiveRetentionMs,
+        snapshotIntervalMs,
+        snapshotBytesPerSecond,
+        spin);
+  }
+
   public long failureTimeoutNs() {
     return failureTimeoutMs * 1_000_000;
   }

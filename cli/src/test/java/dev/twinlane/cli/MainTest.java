@@ -1,0 +1,126 @@
+package dev.twinlane.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.server.ClusterFiles;
+import dev.twinlane.server.Health;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Topology;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MainTest {
+  private static final String HOSTS =
+      " --north 127.0.0.1 --south 127.0.0.1 --witness 127.0.0.1 --exchange 127.0.0.1";
+  private static final String DISKS = " --data DIR/data --archive DIR/archive";
+
+  @TempDir static Path directory;
+
+  @BeforeAll
+  static void initCluster() {
+    Outcome.of("cluster init --cluster DIR/c" + HOSTS + DISKS, directory).succeeded();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          frobnicate | frobnicate
+          lab | Missing required subcommand
+          lab run DIR/none.toml | --out
+          lab run DIR/none.toml --out DIR/out | none.toml
+          lab check DIR/none | none
+          sim --seeds 1-5 | is not a range of seeds
+          sim --seeds 99999999999999999999..1 | is not a range of seeds
+          sim --seeds 9..1 | 9..1
+          status --cluster DIR | has no cluster.json
+          status --cluster DIR/c --timeout 0 | --timeout: 0 is not from 1
+          node --cluster DIR/c east.log | no node is named east.log
+          node --cluster DIR/c exchange | no simulated exchange
+          vouch --cluster DIR/c north.worker1 | only a log node or the witness
+          handover --cluster DIR/c north.worker2 | neither a site nor a worker
+          site-gone --cluster DIR/c east | east
+          cluster init --cluster DIR/c HOSTS DISKS | already holds a cluster
+          cluster init --cluster DIR/new HOSTS DISKS --lanes 63 | --lanes: 63 is not from 1 to 62
+          cluster init --cluster DIR/new HOSTS DISKS --base-port 65530 | --base-port
+          cluster init --cluster DIR/new HOSTS DISKS --market DIR/none.toml | none.toml
+          cluster init --cluster DIR/new HOSTS --data DIR --archive DIR | directories overlap
+          deploy --cluster DIR/c --jar DIR/none.jar --class A --name a --symbols 1 --home north | none.jar: no such file
+          deploy --cluster DIR/c --jar DIR/c/cluster.json --class A --name =a --symbols 1 --home north | --name
+          deploy --cluster DIR/c --jar DIR/c/cluster.json --class A --name a --symbols X --home north | --symbols
+          """)
+  void badInputGetsOneLineAndChangesNothing(String line, String cause) {
+    Outcome.of(line.replace(" HOSTS", HOSTS).replace(" DISKS", DISKS), directory).refused(cause);
+    assertThat(directory.toFile().list()).containsExactly("c");
+  }
+
+  @Test
+  void withNoArgumentsItListsItsCommands() {
+    assertThat(Outcome.of(List.of()).succeeded()).contains("demo", "status", "site-gone");
+  }
+
+  @Test
+  void workersTakeTheirHostsInTurn(@TempDir Path other) {
+    Outcome.of(
+            "cluster init --cluster DIR --north n,a,b --south s --witness w --exchange x --workers 3"
+                + DISKS,
+            other)
+        .succeeded();
+    ClusterConfig config = ClusterFiles.read(other);
+    assertThat(ClusterConfig.nodeNames(config.topology()))
+        .map(
+            node ->
+                config
+                    .endpoint(ClusterConfig.endpointsOf(config.topology(), node).get(0))
+                    .dial()
+                    .host())
+        .containsExactly("x", "w", "n", "a", "b", "a", "s", "s", "s", "s");
+    assertThat(config.endpoints().values())
+        .map(endpoint -> endpoint.dial().port())
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aShellReadsQuotedWordsBackUnchanged() throws Exception {
+    Random random = new Random(1);
+    String characters = "a '\"\\$`*?;&|<>(){}#~!\n\t";
+    List<String> words = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      StringBuilder word = new StringBuilder();
+      random
+          .ints(random.nextInt(5), 0, characters.length())
+          .forEach(at -> word.append(characters.charAt(at)));
+      words.add(word.toString());
+    }
+    String script =
+        words.stream()
+            .map(NodeCommand::quote)
+            .collect(Collectors.joining(" ", "printf '%s,' ", ""));
+    assertThat(
+            Outcome.of(new ProcessBuilder("sh", "-c", script).directory(directory.toFile()).start())
+                .succeeded())
+        .isEqualTo(String.join(",", words) + ",");
+  }
+
+  @Test
+  void strategiesDeployedAtOnceInDifferentLanesGetDifferentNumbers() {
+    Topology topology = new Topology(1, 2, Topology.crossedLanes(2), Settings.DEFAULTS);
+    List<Health.StrategyHealth> deployed =
+        List.of(new Health.StrategyHealth(4, "old", 0, 1, "north", "north", 1, true, true, 0, ""));
+    assertThat(Seat.choose(topology, deployed, "a", Site.NORTH, null)).isEqualTo(new Seat(6, 0, 2));
+    assertThat(Seat.choose(topology, deployed, "b", Site.SOUTH, null)).isEqualTo(new Seat(5, 1, 2));
+    assertThat(Seat.choose(topology, deployed, "old", Site.NORTH, null))
+        .isEqualTo(new Seat(4, 0, 1));
+  }
+}
