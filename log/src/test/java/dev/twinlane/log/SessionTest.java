@@ -11,8 +11,6 @@ import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Random;
 import org.agrona.DirectBuffer;
@@ -57,12 +55,27 @@ class SessionTest {
     cluster.runMs(10);
     Control.Hello answer = earlier.agent().answer;
 
-    send(earlier, beat(50));
+    send(earlier, Puppet.numbers(Frames.BEAT, 50, 0, 0, 0));
     cluster.runMs(10);
 
     assertThat(answer).isNotNull();
     assertThat(alarms).hasSize(1);
     assertUnharmed();
+  }
+
+  @Test
+  void earlierLifeCannotConfirmOnceALaterOneIsAnswered() {
+    FakeEndpoint<Caller> earlier = caller("north.log/x");
+    send(earlier, Control.CODEC.toBytes(HELLO));
+    cluster.runMs(10);
+    Link held = earlier.agent().dialer.link();
+    FakeEndpoint<Caller> later = caller("north.log/y");
+    send(later, Control.CODEC.toBytes(HELLO));
+    cluster.runMs(10);
+    send(later, Control.CODEC.toBytes(new Control.Confirm(later.agent().answer.incarnation())));
+    cluster.runMs(10);
+
+    assertThat(earlier.agent().dialer.link()).isNotSameAs(held);
   }
 
   @Test
@@ -93,14 +106,6 @@ class SessionTest {
     assertThat(cluster.leads(SOUTH, 0)).isTrue();
     assertThat(cluster.log(NORTH).term()).isLessThan(50);
     cluster.checkHistory();
-  }
-
-  private static byte[] beat(long term) {
-    return ByteBuffer.allocate(Frames.SHORT_BYTES)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .put((byte) Frames.BEAT)
-        .putLong(term)
-        .array();
   }
 
   private FakeEndpoint<Caller> caller(String endpoint) {
