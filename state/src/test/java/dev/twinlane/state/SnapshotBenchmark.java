@@ -26,6 +26,7 @@ public final class SnapshotBenchmark {
     try (RealWorker north = new RealWorker(root, NORTH, config(SOUTH), bytes, null);
         RealWorker south = new RealWorker(root, SOUTH, config(NORTH), bytes, north.address)) {
       north.run(Long.parseLong(args[2]));
+      Thread.sleep(1000);
       System.gc(); // so that no later collection has to copy what start-up left
       Thread.sleep(3000);
       north.takeLongestGap();
