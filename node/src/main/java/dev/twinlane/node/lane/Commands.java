@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.engine.Replica;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
@@ -80,6 +81,7 @@ final class Commands {
         name + " needs symbols from 0 to " + (Ticks.MAX_SYMBOLS - 1));
     require(jars.has(deployment.jarHash()), name + " names a jar that was not uploaded");
     checkWorker(deployment.worker(), 1);
+    long unused = Replica.memoryBytes(deployment); // refuses impossible limits and sizes
   }
 
   private void checkWorker(int worker, int lowest) {

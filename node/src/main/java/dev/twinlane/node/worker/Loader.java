@@ -6,6 +6,7 @@ import dev.twinlane.io.Agent;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;
+import dev.twinlane.io.MalformedException;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.node.link.JarClient;
@@ -135,7 +136,9 @@ final class Loader implements Agent {
                     .map(from -> Replica.resume(deployment, from.position(), code, from.memory()))
                     .orElseGet(() -> Replica.start(deployment, slot.deployedAt, code));
             return () -> loaded.accept(slot, replica);
-          } catch (BadInputException e) {
+          } catch (BadInputException | MalformedException | OutOfMemoryError e) {
+            // One strategy that cannot run here must not stop the worker's others.
+            restored.ifPresent(from -> from.memory().free());
             return () -> environment.alarm(deployment.name() + " cannot run: " + e.getMessage());
           }
         },
