@@ -9,9 +9,14 @@ final class LaneReport {
   private LaneReport() {}
 
   static AdminMessage.LaneStatus of(
-      ReplicatedLog log, boolean hasInputs, LaneState state, Seats seats, long nowNs) {
+      ReplicatedLog log,
+      boolean hasInputs,
+      boolean caughtUp,
+      LaneState state,
+      Seats seats,
+      long nowNs) {
     // Leases read back during catch-up look fresh, but say nothing of the present.
-    boolean present = log.serving() && state.position >= log.commitPosition();
+    boolean present = log.serving() && caughtUp;
     return new AdminMessage.LaneStatus(
         log.status(),
         hasInputs,

@@ -50,6 +50,9 @@ public final class LogLane implements Agent {
   private @Nullable Leadership leadership;
   private long trimAtNs;
 
+  /** Whether the last poll applied all that was committed. More may have committed since. */
+  private boolean caughtUp;
+
   /**
    * A witness at its quota lets nothing commit, so this takes effect before its entry is logged.
    */
@@ -97,6 +100,7 @@ public final class LogLane implements Agent {
     if (log.serving()) {
       more = follow();
     }
+    caughtUp = log.serving() && state.position >= log.commitPosition();
     long lastPosition = log.lastPosition();
     deadlineNs = Math.min(deadlineNs, lead(nowNs));
     if (log.serving()) {
@@ -172,7 +176,8 @@ public final class LogLane implements Agent {
   private void onRequest(Link link, AdminMessage request) {
     long nowNs = environment.nowNs();
     if (request instanceof AdminMessage.GetStatus) {
-      AdminMessage.CODEC.send(link, LaneReport.of(log, inputs.heard(nowNs), state, seats, nowNs));
+      AdminMessage.CODEC.send(
+          link, LaneReport.of(log, inputs.heard(nowNs), caughtUp, state, seats, nowNs));
     } else if (request instanceof AdminMessage.Vouch) {
       AdminMessage.CODEC.send(link, new AdminMessage.Answer(log.vouch(), false));
     } else if (request instanceof AdminMessage.PutJar put) {
