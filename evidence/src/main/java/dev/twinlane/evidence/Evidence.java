@@ -4,10 +4,21 @@ import dev.twinlane.io.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Writes the evidence of a run, and judges it. */
 public final class Evidence {
   private Evidence() {}
+
+  /** Returns the names of all the files that make up the evidence. */
+  public static List<String> files() {
+    return Stream.concat(
+            Arrays.stream(Table.values()).map(table -> table.file),
+            Stream.of(Json.RUN, Json.REPORT))
+        .toList();
+  }
 
   /**
    * Replays the log, writes all the evidence but {@code exchange.csv} into {@code directory}, and

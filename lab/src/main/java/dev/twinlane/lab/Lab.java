@@ -114,8 +114,16 @@ public final class Lab {
           return use.apply(new Trial(workload, rig, operator, console));
         }
       } finally {
-        Runtime.getRuntime().removeShutdownHook(hook);
+        dismiss(hook);
       }
+    }
+  }
+
+  private static void dismiss(Thread hook) throws InterruptedException {
+    try {
+      Runtime.getRuntime().removeShutdownHook(hook);
+    } catch (IllegalStateException alreadyStopping) {
+      hook.join();
     }
   }
 

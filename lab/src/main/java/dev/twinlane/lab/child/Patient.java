@@ -2,6 +2,8 @@ package dev.twinlane.lab.child;
 
 import dev.twinlane.io.Agent;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.locks.LockSupport;
 
 /** Holds a node's current {@link Control.Ailments}, and makes its threads suffer them. */
@@ -39,10 +41,13 @@ final class Patient {
     if (percent == 100) {
       return agent.poll(nowNs);
     }
-    long startNs = System.nanoTime();
+    // CPU time, since multiplying the time that the thread spent preempted would freeze it.
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long startCpuNs = threads.getCurrentThreadCpuTime();
     long nextNs = agent.poll(nowNs);
-    double slowNs = (double) (System.nanoTime() - startNs) * (double) percent / 100;
-    while (System.nanoTime() - startNs < slowNs && ailments.slowPercent() == percent) {
+    double extraNs = (threads.getCurrentThreadCpuTime() - startCpuNs) * (percent / 100.0 - 1);
+    long startNs = System.nanoTime();
+    while (System.nanoTime() - startNs < extraNs && ailments.slowPercent() == percent) {
       Thread.onSpinWait();
     }
     return nextNs;

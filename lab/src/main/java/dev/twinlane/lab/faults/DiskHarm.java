@@ -1,5 +1,6 @@
 package dev.twinlane.lab.faults;
 
+import dev.twinlane.io.Disk;
 import dev.twinlane.lab.rig.Directories;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -10,9 +11,9 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.random.RandomGenerator;
 
 /** Copies and damages a node's data directory. */
 final class DiskHarm {
@@ -54,11 +55,15 @@ final class DiskHarm {
     }
   }
 
-  /** Flips a few bits in the written part of every file, and returns how many. */
-  static int corrupt(Path directory, Random random) throws IOException {
+  /**
+   * Flips a few bits in the written part of each file, and returns how many. A small record is
+   * spared half the time, since its loss forces a full recovery that could hide a faulty repair.
+   */
+  static int corrupt(Path directory, RandomGenerator random) throws IOException {
     int flips = 0;
     for (Map.Entry<Path, BasicFileAttributes> entry : Directories.list(directory).entrySet()) {
-      if (entry.getValue().isRegularFile()) {
+      boolean small = entry.getValue().size() < Disk.BLOCK_BYTES;
+      if (entry.getValue().isRegularFile() && (!small || random.nextBoolean())) {
         try (RandomAccessFile file = new RandomAccessFile(entry.getKey().toFile(), "rw")) {
           flips += corrupt(file, random);
         }
@@ -68,7 +73,7 @@ final class DiskHarm {
   }
 
   /** Only bytes that are not zero are hit, since preallocated space and padding are zeros. */
-  private static int corrupt(RandomAccessFile file, Random random) throws IOException {
+  private static int corrupt(RandomAccessFile file, RandomGenerator random) throws IOException {
     long last = lastWritten(file, file.length() - 1);
     Set<Long> places = new TreeSet<>();
     for (int i = 0; i < FLIPS_PER_FILE && last >= 0; i++) {

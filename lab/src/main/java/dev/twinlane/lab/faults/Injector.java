@@ -17,12 +17,13 @@ import java.nio.file.attribute.FileTime;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
 
 /** Plays a scenario's faults, each on a thread of its own so that none can make another late. */
 public final class Injector implements AutoCloseable {
@@ -105,9 +106,10 @@ public final class Injector implements AutoCloseable {
     }
     active.add(fault);
     Fault begun = begin(fault);
+    RandomGenerator random = new SplittableRandom(scenario.seed() + 31L * number);
     for (Machine machine : kills ? hit(fault) : List.<Machine>of()) {
       machine.awaitGone();
-      harmDisk(fault, machine.name(), copies, new Random(scenario.seed() + 31L * number));
+      harmDisk(fault, machine.name(), copies, random);
     }
     command(fault, true);
     if (fault.isUndone()) {
@@ -173,7 +175,7 @@ public final class Injector implements AutoCloseable {
     }
   }
 
-  private void harmDisk(PlannedFault fault, String name, Path copies, Random random)
+  private void harmDisk(PlannedFault fault, String name, Path copies, RandomGenerator random)
       throws IOException {
     ClusterConfig.Node node = rig.config().node(name);
     synchronized (diskLock(name)) {

@@ -1,5 +1,6 @@
 package dev.twinlane.lab.rig;
 
+import dev.twinlane.evidence.Evidence;
 import dev.twinlane.io.BadInputException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,20 +18,7 @@ public final class Workspace implements Closeable {
   private static final String MARKER = ".twinlane-lab";
   private static final List<String> BULK = List.of("data", "archive", "copies", "hash-logs");
   private static final List<String> RESULTS =
-      List.of(
-          "cluster.json",
-          "certificates",
-          "logs",
-          "exchange.csv",
-          "intents.csv",
-          "hashes.csv",
-          "positions.csv",
-          "faults.csv",
-          "resources.csv",
-          "status.csv",
-          "run.json",
-          "report.json",
-          "report.html");
+      List.of("cluster.json", "certificates", "logs", "resources.csv", "status.csv");
 
   private final Path root;
   private final FileChannel marker;
@@ -43,7 +31,11 @@ public final class Workspace implements Closeable {
   /** Takes a directory for one run and clears out the last, or throws {@link BadInputException}. */
   public static Workspace claim(Path directory) {
     Path root = directory.toAbsolutePath().normalize();
-    List<Path> ours = Stream.concat(BULK.stream(), RESULTS.stream()).map(root::resolve).toList();
+    List<Path> ours =
+        Stream.of(BULK, RESULTS, Evidence.files())
+            .flatMap(List::stream)
+            .map(root::resolve)
+            .toList();
     refuse(Files.exists(root) && !Files.isDirectory(root), directory, "it is not a directory");
     for (Path path : Files.exists(root.resolve(MARKER)) ? List.<Path>of() : ours) {
       refuse(
