@@ -128,7 +128,7 @@ class LinkTest extends TwoPeers {
     UnsafeBuffer frame = new UnsafeBuffer(new byte[frameBytes]);
     north.agent =
         nowNs -> {
-          while (link.backlogBytes() < 8 * frameBytes) {
+          while (link.backlogBytes() < 8L * frameBytes) {
             link.send(frame, 0, frameBytes);
           }
           return Long.MAX_VALUE;
