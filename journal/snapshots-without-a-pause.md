@@ -52,8 +52,9 @@ Two runs side by side, each with 16 snapshots of 512 MiB, at a load average of a
 | Yield | 5 | 0.82 ms |
 
 Chunks of 256 KiB, tried over 8 snapshots, gave 15 such stalls, the longest 0.99 ms: shorter but no rarer, so they were
-dropped. On an overloaded machine the gap by the clock still reached 8.6 ms, with at most 0.82 ms of it the thread's own
-CPU time. The 1 ms goal has not been shown by the clock on a quiet machine with the final code.
+dropped. On an overloaded machine the gap by the clock still reached 8.6 ms. In the thread's own CPU time it
+stayed under 0.83 ms in ten snapshots of 2 GiB, and reached 1.9 ms in one, for a reason not found.
+The 1 ms goal has not been shown by the clock on a quiet machine with the final code.
 
 ## The cost of a write
 
