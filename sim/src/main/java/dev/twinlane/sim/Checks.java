@@ -1,5 +1,6 @@
 package dev.twinlane.sim;
 
+import dev.twinlane.io.Disk;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.Observer;
@@ -18,11 +19,28 @@ import org.agrona.DirectBuffer;
 
 /** Shows the world's events to the safety checks, and digests them to prove an exact replay. */
 final class Checks implements Observer {
+  /** Events that show only in what a node tells the operator, by the words that it uses. */
+  private static final Map<String, String> TALLIED =
+      Map.of(
+          "the disk is current", "log restarted by its sync counter",
+          "the disk is old", "log found its disk old",
+          "from the other site's summary", "log restarted from a summary",
+          "repaired", "log repaired",
+          "is chosen to lead", "tie-break",
+          "handing over", "lane handed over",
+          "quota", "witness near its quota",
+          "replicas differed", "divergence detected",
+          "is not used", "damaged snapshot passed over",
+          "stopped echoing", "exchange stopped echoing");
+
   private final World world;
   private final Events events;
   private final Map<String, LogCheck> lanesByEndpoint = new HashMap<>();
   private final List<LogCheck> lanes = new ArrayList<>();
-  private final Set<String> unprobed = new HashSet<>();
+  
+  /** For each restarted member, how many more frames pass before the moment of its probe. */
+  private final Map<String, Integer> unprobed = new HashMap<>();
+
   private final LogFacts facts;
   private final OrderCheck orders;
   private final ReplicaCheck replicas;
@@ -79,6 +97,9 @@ final class Checks implements Observer {
   public void onSend(Route route, DirectBuffer buffer, int offset, int length) {
     digest = (digest * 31 + world.nowNs()) * 31 + length;
     emitters.onSend(route, buffer, offset, length);
+    if (length > Disk.BLOCK_BYTES && route.service().startsWith("snapshots")) {
+      events.log(route.from(), "snapshot piece sent to the twin");
+    }
   }
 
   @Override
@@ -87,10 +108,12 @@ final class Checks implements Observer {
     digest += frames.getValue();
     if (!unprobed.isEmpty() && isMember(route.from()) && isMember(route.to())) {
       // The first frames between a restarted member and the others are its probe and the answers.
-      if (unprobed.contains(Names.nodeOf(route.from()))) {
-        events.reach(Events.Moment.PROBE, route.to());
-      } else if (unprobed.remove(Names.nodeOf(route.to()))) {
-        events.reach(Events.Moment.PROBE, route.from());
+      for (String end : List.of(route.from(), route.to())) {
+        String node = Names.nodeOf(end);
+        if (unprobed.containsKey(node) && unprobed.merge(node, -1, Integer::sum) == 0) {
+          unprobed.remove(node);
+          events.reach(Events.Moment.PROBE, route.from());
+        }
       }
     }
   }
@@ -111,6 +134,7 @@ final class Checks implements Observer {
   @Override
   public void onMessage(String endpoint, boolean alarm, String message) {
     events.trace(endpoint, alarm ? "ALARM:" : "note:", message);
+    TALLIED.forEach((words, event) -> events.count(event, message.contains(words) ? 1 : 0));
     if (message.startsWith("malformed frame")) {
       throw Events.violation(endpoint, "got a", message);
     }
@@ -121,7 +145,7 @@ final class Checks implements Observer {
   public void onStop(FakeNode node) {
     node.failure().ifPresent(e -> events.log(node.name(), "stopped by its disk", e));
     if (isMember(node.name()) || lanesByEndpoint.containsKey(Names.endpoint(node.name(), 0))) {
-      unprobed.add(node.name());
+      unprobed.put(node.name(), world.random().nextInt(1, 20));
     }
     emitters.onStop(node);
     stopped.accept(node);

@@ -55,7 +55,9 @@ final class Events {
 
   void trace(String who, Object... words) {
     if (trace != null) {
-      trace.printf(Locale.ROOT, "%10.6f %-16s %s%n", world.nowNs() / 1e9, who, join(words));
+      // An array prints as its identity, which would differ between two runs of a seed.
+      String text = join(words).replaceAll("\\[[IJB]@\\p{XDigit}+", "...");
+      trace.printf(Locale.ROOT, "%10.6f %-16s %s%n", world.nowNs() / 1e9, who, text);
     }
   }
 

@@ -20,6 +20,7 @@ final class Nemesis {
   private final LossBudget budget;
   private final List<Fault> enabled = new ArrayList<>();
   private final EnumMap<Events.Moment, Fault> aimed = new EnumMap<>(Events.Moment.class);
+  private final OperatorFaults operatorFaults;
   private final long meanGapNs;
   private long endNs;
 
@@ -30,7 +31,8 @@ final class Nemesis {
     List<Fault> all = new ArrayList<>(new ProcessFaults(stage).all());
     all.addAll(new NetworkFaults(stage).all());
     all.addAll(new DiskFaults(stage, budget).all());
-    all.addAll(new OperatorFaults(stage, budget).all());
+    operatorFaults = new OperatorFaults(stage, budget);
+    all.addAll(operatorFaults.all());
     for (long kinds = dice.anyScale(2, all.size() + 1L); kinds > 0; kinds--) {
       enabled.add(all.remove(dice.between(0, all.size() - 1)));
     }
@@ -45,7 +47,11 @@ final class Nemesis {
     drawLater();
   }
 
-  boolean finished() {
+  OperatorFaults operatorFaults() {
+    return operatorFaults;
+  }
+
+  private boolean finished() {
     return stage.world.nowNs() >= endNs;
   }
 

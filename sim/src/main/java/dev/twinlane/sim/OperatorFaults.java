@@ -1,5 +1,6 @@
 package dev.twinlane.sim;
 
+import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
@@ -14,10 +15,14 @@ final class OperatorFaults {
   private final Dice dice;
   private final LossBudget budget;
 
+  /** For each strategy, how many rebuilds were ordered or provoked. */
+  private final int[] upsets;
+
   OperatorFaults(Stage stage, LossBudget budget) {
     this.stage = stage;
     this.budget = budget;
     dice = stage.dice;
+    upsets = new int[stage.plan.deployments().size()];
   }
 
   List<Fault> all() {
@@ -46,10 +51,33 @@ final class OperatorFaults {
     Deployment deployment = dice.pick(stage.plan.deployments());
     boolean traded = stage.checks.facts().epoch(deployment.strategy()) > 0;
     if (traded) {
-      stage.operator.command(
-          deployment.lane(), new Entry.Rebuild(deployment.strategy()), stage.begin());
+      upsets[deployment.strategy()]++;
+      rebuild(deployment);
     }
     return traded;
+  }
+
+  private void rebuild(Deployment deployment) {
+    stage.operator.command(deployment.lane(), new Entry.Rebuild(deployment.strategy()), stage.begin());
+  }
+
+  /**
+   * A replica spoiled during a rebuild looks like code that is not deterministic, which by design
+   * waits for an operator. One upset alone earns no such help.
+   */
+  void rebuildIfSpoiledDuringRebuild() {
+    for (AdminMessage status : stage.operator.statuses().values()) {
+      if (status instanceof AdminMessage.LaneStatus lane) {
+        for (AdminMessage.StrategyStatus strategy : lane.strategies()) {
+          int number = strategy.strategy();
+          if (strategy.suspended().contains("not deterministic") && upsets[number] > 1 && stage.calm()) {
+            upsets[number]--;
+            stage.events.log(Names.OPERATOR, "second rebuild needed", strategy.name());
+            rebuild(stage.plan.deployments().get(number));
+          }
+        }
+      }
+    }
   }
 
   /** A spoiled replica takes spoiled snapshots, so its worker's data counts as lost. */
@@ -61,6 +89,7 @@ final class OperatorFaults {
       return false;
     }
     budget.pin(worker, true);
+    upsets[deployment.strategy()]++;
     String endpoint = Names.endpoint(name, deployment.lane());
     stage.checks.replicas().plant(endpoint, deployment.strategy(), () -> budget.pin(worker, false));
     return true;

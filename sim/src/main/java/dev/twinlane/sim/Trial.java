@@ -16,6 +16,7 @@ final class Trial {
   private final World world;
   private final Events events;
   private final Dice dice;
+  private Runnable afterEachLook = () -> {};
   private int undeployed;
 
   /**
@@ -61,6 +62,7 @@ final class Trial {
     world.runFor(plan.faultsNs());
     await(stage, "calm", () -> stage.calm() && undeployed == 0 ? "" : "a command is unanswered");
     stage.operator.statuses().clear();
+    afterEachLook = nemesis.operatorFaults()::rebuildIfSpoiledDuringRebuild;
     await(stage, "trading", progress::trading);
     await(stage, "settled", progress::settled);
     return stage.checks.digest();
@@ -76,6 +78,7 @@ final class Trial {
       }
       stage.operator.refresh();
       world.runFor(stepNs);
+      afterEachLook.run();
     }
     events.trace("trial", "reached", goal);
   }
