@@ -45,7 +45,11 @@ final class OrderLinks implements LinkHandler {
     }
     VenueMessage message = VenueMessage.CODEC.decode(buffer, offset, length);
     if (message instanceof VenueMessage.Ping ping) {
-      VenueMessage.CODEC.send(link, new VenueMessage.Echo(ping.sentNs(), clock.shownNs()));
+      // While the disk holds the shown time back, an echo would make old orders look fresh.
+      long timeNs = clock.nowNs();
+      if (timeNs <= clock.reservedUntilNs()) {
+        VenueMessage.CODEC.send(link, new VenueMessage.Echo(ping.sentNs(), timeNs));
+      }
     } else if (message instanceof VenueMessage.Fence fence) {
       request.report.order.copyFrom(NO_ORDER);
       request.report.order.strategy = fence.strategy();
