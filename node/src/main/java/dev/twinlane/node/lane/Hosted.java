@@ -60,7 +60,9 @@ final class Hosted {
     int site = snapshots.site().ordinal();
     held.set(site, snapshots);
     // Only agreed state may cost log: a rebuild goes back to it.
-    covered[site] = Math.max(covered[site], Math.min(snapshots.older(), agreement.agreed()));
+    if (snapshots.older() <= agreement.agreed()) {
+      covered[site] = Math.max(covered[site], snapshots.older());
+    }
   }
 
   /** Returns the position up to which a site's replica can do without the log. */
