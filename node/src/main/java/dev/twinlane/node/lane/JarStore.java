@@ -29,7 +29,8 @@ final class JarStore implements Agent, LinkHandler {
   private int reads;
 
   JarStore(Environment environment, String peerEndpoint) {
-    disk = environment.disk();
+    // Not the data disk: a log counts as recovered before it knows which jars it has to get back.
+    disk = environment.archive();
     background = environment.background("jars");
     peer = new JarClient(environment, peerEndpoint, (hash, jar) -> put(jar, () -> {}));
     try {
