@@ -1,18 +1,16 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.io.Disk;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.Observer;
 import dev.twinlane.fakes.World;
+import dev.twinlane.io.Disk;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
@@ -28,7 +26,7 @@ final class Checks implements Observer {
           "repaired", "log repaired",
           "is chosen to lead", "tie-break",
           "handing over", "lane handed over",
-          "quota", "witness near its quota",
+          "at its quota", "witness at its quota",
           "replicas differed", "divergence detected",
           "is not used", "damaged snapshot passed over",
           "stopped echoing", "exchange stopped echoing");
@@ -37,7 +35,7 @@ final class Checks implements Observer {
   private final Events events;
   private final Map<String, LogCheck> lanesByEndpoint = new HashMap<>();
   private final List<LogCheck> lanes = new ArrayList<>();
-  
+
   /** For each restarted member, how many more frames pass before the moment of its probe. */
   private final Map<String, Integer> unprobed = new HashMap<>();
 
@@ -112,7 +110,7 @@ final class Checks implements Observer {
         String node = Names.nodeOf(end);
         if (unprobed.containsKey(node) && unprobed.merge(node, -1, Integer::sum) == 0) {
           unprobed.remove(node);
-          events.reach(Events.Moment.PROBE, route.from());
+          events.reach(Events.Moment.PROBE, route.from(), route.to());
         }
       }
     }
@@ -144,7 +142,7 @@ final class Checks implements Observer {
   @Override
   public void onStop(FakeNode node) {
     node.failure().ifPresent(e -> events.log(node.name(), "stopped by its disk", e));
-    if (isMember(node.name()) || lanesByEndpoint.containsKey(Names.endpoint(node.name(), 0))) {
+    if (Cluster.isLogMember(node.name())) {
       unprobed.put(node.name(), world.random().nextInt(1, 20));
     }
     emitters.onStop(node);

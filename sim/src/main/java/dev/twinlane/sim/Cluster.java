@@ -41,6 +41,10 @@ final class Cluster {
     drawSpeeds(new Dice(world.random()));
   }
 
+  static boolean isLogMember(String node) {
+    return !node.equals(Names.EXCHANGE) && Names.workerOf(node) == 0;
+  }
+
   List<FakeNode> nodes() {
     return nodes;
   }

@@ -4,6 +4,8 @@ import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.FakeVolume;
 import dev.twinlane.fakes.World;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -13,16 +15,18 @@ final class DiskFaults {
   private final Stage stage;
   private final Dice dice;
   private final LossBudget budget;
+  private final String fragileArchive;
 
   DiskFaults(Stage stage, LossBudget budget) {
     this.stage = stage;
     this.budget = budget;
     dice = stage.dice;
+    fragileArchive = Names.logNode(dice.pick(List.of(Site.values())));
   }
 
   List<Fault> all() {
     return List.of(
-        new Fault("wiped disk", (node, ns) -> lose(node, ns, node.data()::wipe)),
+        new Fault("wiped disk", (node, ns) -> lose(node, ns, () -> wipe(node))),
         new Fault("old disk", this::rollBack),
         new Fault("flipped bits", (node, ns) -> lose(node, ns, () -> flipBits(node))),
         new Fault("stalled disk", (node, ns) -> toggle(ns, "stall", node::stallDisk)),
@@ -42,6 +46,14 @@ final class DiskFaults {
     }
     damage.run();
     return true;
+  }
+
+  /** One site may lose its archive too, and must then get its jars from the other. */
+  private void wipe(FakeNode node) {
+    node.data().wipe();
+    if (node.name().equals(fragileArchive)) {
+      node.archive().wipe();
+    }
   }
 
   private boolean rollBack(FakeNode node, long durationNs) {

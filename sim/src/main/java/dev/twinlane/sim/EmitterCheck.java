@@ -11,6 +11,7 @@ import dev.twinlane.io.Codec;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Submission;
 import dev.twinlane.wire.VenueMessage;
 import java.util.HashMap;
@@ -52,20 +53,25 @@ final class EmitterCheck {
   }
 
   void onSend(Observer.Route route, DirectBuffer buffer, int offset, int length) {
+    int tag = Codec.tag(buffer, offset);
     if (!route.service().equals(VenueMessage.SERVICE)) {
+      if (tag == Report.TAG
+          && length == Report.BYTES
+          && Names.workerOf(Names.nodeOf(route.from())) > 0) {
+        events.reach(Events.Moment.CANCELLATION, route.from(), route.to());
+      }
       return;
     }
-    int tag = Codec.tag(buffer, offset);
     if (tag == echoTag) {
       exchangeTimeNs =
           ((VenueMessage.Echo) VenueMessage.CODEC.decode(buffer, offset, length)).timeNs();
       exchangeSeenNs = world.nowNs();
     } else if (tag == fenceTag) {
-      events.reach(Events.Moment.FENCE, route.from());
+      events.reach(Events.Moment.FENCE, route.from(), route.to());
     } else if (tag == Submission.TAG) {
       submission.read(buffer, offset, length);
       check(route.from(), submission.order);
-      events.reach(Events.Moment.ORDER, route.from());
+      events.reach(Events.Moment.ORDER, route.from(), route.to());
     }
   }
 
@@ -113,7 +119,7 @@ final class EmitterCheck {
     if (cutOffNs > cutOffLimitNs) {
       throw violation("P5:", endpoint, "sends", what, "though cut off for", cutOffNs, "ns");
     }
-    if (nowNs - steadySplitSinceNs > 3 * World.SECOND_NS) {
+    if (nowNs - steadySplitSinceNs > Math.min(3 * World.SECOND_NS, 8 * plan.timeoutNs())) {
       Site site = Names.siteOf(endpoint).orElseThrow();
       if (splitTrader == site.other()) {
         throw violation("P5: both sites trade in a split");

@@ -5,7 +5,6 @@ import java.io.PrintStream;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +23,15 @@ final class Events {
     NOTE
   }
 
+  /** {@code peer} is the endpoint that a frame is for, or empty. */
+  interface Watcher {
+    void onMoment(Moment moment, String endpoint, String peer);
+  }
+
   private final World world;
   private final @Nullable PrintStream trace;
   private final Map<String, Long> counts = new HashMap<>();
-  private BiConsumer<Moment, String> watcher = (moment, node) -> {};
+  private Watcher watcher = (moment, endpoint, peer) -> {};
 
   Events(World world, @Nullable PrintStream trace) {
     this.world = world;
@@ -69,12 +73,16 @@ final class Events {
     }
   }
 
-  void watch(BiConsumer<Moment, String> watcher) {
+  void watch(Watcher watcher) {
     this.watcher = watcher;
   }
 
   void reach(Moment moment, String endpoint) {
-    watcher.accept(moment, endpoint);
+    reach(moment, endpoint, "");
+  }
+
+  void reach(Moment moment, String endpoint, String peer) {
+    watcher.onMoment(moment, endpoint, peer);
   }
 
   private static String join(Object... words) {

@@ -41,6 +41,11 @@ final class LossBudget {
     nodes.forEach(node -> record(node, pinned));
   }
 
+  boolean lost(FakeNode node) {
+    Loss loss = lossesByGroup.get(group(node));
+    return loss != null && !repaired(loss);
+  }
+
   boolean anyLost() {
     return !lossesByGroup.isEmpty();
   }

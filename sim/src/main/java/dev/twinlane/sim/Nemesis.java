@@ -9,18 +9,36 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 
 /**
- * Draws the faults. A seed enables only some kinds, since a few kinds often repeated reach states
- * that all kinds together do not. Half of its faults wait for a moment that matters.
+ * Draws the faults. A seed keeps to some kinds, some targets and a few ambushes, since a few things
+ * often repeated reach states that all things together do not.
  */
 final class Nemesis {
+  /** Ambushes that chance alone would too seldom lay. */
+  private static final List<Map.Entry<Events.Moment, String>> CLASSICS =
+      List.of(
+          Map.entry(Events.Moment.ORDER, "pause"),
+          Map.entry(Events.Moment.ORDER, "cut"),
+          Map.entry(Events.Moment.FENCE, "cut"),
+          Map.entry(Events.Moment.CANCELLATION, "pause"),
+          Map.entry(Events.Moment.CANCELLATION, "cut"),
+          Map.entry(Events.Moment.SYNC, "power loss"),
+          Map.entry(Events.Moment.ELECTION, "isolated node"),
+          Map.entry(Events.Moment.ELECTION, "stalled disk"),
+          Map.entry(Events.Moment.PROBE, "cut"));
+
   private final Stage stage;
   private final Dice dice;
   private final LossBudget budget;
-  private final List<Fault> enabled = new ArrayList<>();
-  private final EnumMap<Events.Moment, Fault> aimed = new EnumMap<>(Events.Moment.class);
+  private final NetworkFaults networkFaults;
   private final OperatorFaults operatorFaults;
+  private final List<Fault> enabled = new ArrayList<>();
+  private final List<Map.Entry<Events.Moment, Fault>> ambushes = new ArrayList<>();
+  private final EnumMap<Events.Moment, Fault> armed = new EnumMap<>(Events.Moment.class);
+  private final List<FakeNode> targets;
   private final long meanGapNs;
   private long endNs;
 
@@ -28,15 +46,30 @@ final class Nemesis {
     this.stage = stage;
     dice = stage.dice;
     budget = new LossBudget(stage);
-    List<Fault> all = new ArrayList<>(new ProcessFaults(stage).all());
-    all.addAll(new NetworkFaults(stage).all());
-    all.addAll(new DiskFaults(stage, budget).all());
+    networkFaults = new NetworkFaults(stage);
     operatorFaults = new OperatorFaults(stage, budget);
+    List<Fault> all = new ArrayList<>(new ProcessFaults(stage).all());
+    all.addAll(networkFaults.all());
+    all.addAll(new DiskFaults(stage, budget).all());
     all.addAll(operatorFaults.all());
+    if (dice.oneIn(2)) {
+      var classic = dice.pick(CLASSICS);
+      Fault fault =
+          all.stream().filter(f -> f.name().equals(classic.getValue())).findAny().orElseThrow();
+      ambushes.add(Map.entry(classic.getKey(), fault));
+    }
     for (long kinds = dice.anyScale(2, all.size() + 1L); kinds > 0; kinds--) {
       enabled.add(all.remove(dice.between(0, all.size() - 1)));
     }
-    meanGapNs = stage.plan.faultsNs() / dice.anyScale(3, 40);
+    for (long more = dice.anyScale(1, 10); more > 0; more--) {
+      ambushes.add(Map.entry(dice.pick(List.of(Events.Moment.values())), dice.pick(enabled)));
+    }
+    boolean membersOnly = dice.oneIn(3);
+    targets =
+        stage.cluster.nodes().stream()
+            .filter(node -> !membersOnly || Cluster.isLogMember(node.name()))
+            .toList();
+    meanGapNs = stage.plan.faultsNs() / dice.anyScale(4, 100);
   }
 
   /** Injects faults for the plan's time. Some end later. */
@@ -65,48 +98,49 @@ final class Nemesis {
         stage.operator.refresh();
       }
       if (dice.oneIn(2)) {
-        aimed.put(dice.pick(List.of(Events.Moment.values())), dice.pick(enabled));
+        var ambush = dice.pick(ambushes);
+        armed.put(ambush.getKey(), ambush.getValue());
       } else {
-        strike(dice.pick(enabled), dice.pick(stage.cluster.nodes()));
+        strike(dice.pick(enabled), dice.pick(targets), "");
       }
       drawLater();
     }
   }
 
-  private void onMoment(Events.Moment moment, String endpoint) {
-    // Syncs are so frequent at log nodes that the first would hardly ever be a worker's.
-    boolean passedOver =
-        moment == Events.Moment.SYNC
-            && !aimed.isEmpty()
-            && Names.workerOf(endpoint) == 0
-            && !dice.oneIn(30);
-    Fault fault = passedOver ? null : aimed.remove(moment);
-    if (fault == null || finished()) {
+  private void onMoment(Events.Moment moment, String endpoint, String peer) {
+    if (!armed.containsKey(moment) || finished()) {
       return;
     }
-    stage.events.log(endpoint, "aimed at " + moment.name().toLowerCase(Locale.ROOT));
-    FakeNode target =
-        dice.oneIn(3) ? dice.pick(stage.cluster.nodes()) : stage.world.node(Names.nodeOf(endpoint));
-    if (dice.oneIn(2)) {
-      strike(fault, target);
+    // Log members sync so often that the next sync would hardly ever be a worker's.
+    if (moment == Events.Moment.SYNC && Names.workerOf(endpoint) == 0 && !dice.oneIn(30)) {
+      return;
+    }
+    Fault fault = Objects.requireNonNull(armed.remove(moment));
+    stage.events.log(endpoint, "ambush at " + moment.name().toLowerCase(Locale.ROOT));
+    FakeNode target = dice.oneIn(4) ? dice.pick(targets) : stage.world.node(Names.nodeOf(endpoint));
+    if (dice.oneIn(3)) {
+      long delayNs = dice.anyScale(10_000, stage.plan.timeoutNs());
+      stage.world.after(delayNs, () -> strike(fault, target, peer));
     } else {
-      stage.world.after(dice.anyScale(10_000, stage.plan.timeoutNs()), () -> strike(fault, target));
+      strike(fault, target, peer);
     }
   }
 
-  private void strike(Fault fault, FakeNode target) {
+  private void strike(Fault fault, FakeNode target, String peer) {
     if (finished()) {
       return;
     }
+    // Outages are kept near the gap between faults, or a busy seed would have nothing up to hit.
     long timeoutNs = stage.plan.timeoutNs();
     long durationNs =
-        switch (dice.between(0, 9)) {
+        switch (dice.between(0, 11)) {
           case 0, 1 -> dice.anyScale(MILLISECOND_NS, timeoutNs);
-          case 2 -> dice.anyScale(World.SECOND_NS, 5 * World.SECOND_NS);
-          default -> dice.anyScale(timeoutNs / 2, 10 * timeoutNs);
+          case 2 -> dice.anyScale(3 * timeoutNs, Math.max(10 * timeoutNs, 10 * meanGapNs));
+          default -> dice.anyScale(timeoutNs / 2, Math.max(4 * timeoutNs, 3 * meanGapNs));
         };
     durationNs = Math.min(durationNs, endNs + World.SECOND_NS - stage.world.nowNs());
     stage.events.trace("fault", fault.name(), "at", target.name(), "for", durationNs / 1e9, "s");
+    networkFaults.favour(Names.nodeOf(peer));
     if (fault.blow().strike(target, durationNs)) {
       stage.events.count("fault: " + fault.name());
       stage.checks.emitters().review();

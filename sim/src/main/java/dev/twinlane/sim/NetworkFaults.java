@@ -18,6 +18,8 @@ final class NetworkFaults {
   /** How many faults cut each direction, since they overlap. */
   private final Map<List<String>, Integer> cuts = new HashMap<>();
 
+  private String favoured = "";
+
   NetworkFaults(Stage stage) {
     this.stage = stage;
     dice = stage.dice;
@@ -39,10 +41,17 @@ final class NetworkFaults {
         new Fault("reset", this::reset));
   }
 
+  /** Has faults of one path choose the one to this node, where there is such a path. */
+  void favour(String node) {
+    favoured = node;
+  }
+
   /** Picks a node that this one talks to. */
   private FakeNode peer(FakeNode node) {
+    List<FakeNode> peers =
+        stage.cluster.nodes().stream().filter(other -> talk(node, other)).toList();
     FakeNode peer =
-        dice.pick(stage.cluster.nodes().stream().filter(other -> talk(node, other)).toList());
+        peers.stream().filter(p -> p.name().equals(favoured)).findAny().orElse(dice.pick(peers));
     stage.events.trace("fault", "its peer is", peer.name());
     return peer;
   }

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Deploys, gives commands and reads statuses, through the same messages as a real operator. */
@@ -53,12 +54,40 @@ final class Operator implements Agent {
   void deploy(Deployment deployment, byte[] jar, Runnable done) {
     int lane = deployment.lane();
     AdminMessage put = new AdminMessage.PutJar(jar);
-    Runnable deploy = () -> command(lane, new Entry.Deploy(deployment), done);
-    request(Site.NORTH, lane, put, () -> request(Site.SOUTH, lane, put, deploy));
+    Consumer<String> answered =
+        refusal -> {
+          if (refusal.contains("not uploaded")) { // a disk was lost since the upload
+            deploy(deployment, jar, done);
+          } else {
+            expectNone(done).accept(refusal);
+          }
+        };
+    Runnable deploy =
+        () -> request(Site.NORTH, lane, order(new Entry.Deploy(deployment)), answered);
+    request(
+        Site.NORTH,
+        lane,
+        put,
+        expectNone(() -> request(Site.SOUTH, lane, put, expectNone(deploy))));
   }
 
+  /** A site may be back, and leading, by the time that it is declared gone. It then refuses. */
   void command(int lane, Entry entry, Runnable done) {
-    request(Site.NORTH, lane, new AdminMessage.Command(List.of(Entry.CODEC.toBytes(entry))), done);
+    boolean mayRefuse = entry instanceof Entry.SiteGone;
+    request(Site.NORTH, lane, order(entry), mayRefuse ? refusal -> done.run() : expectNone(done));
+  }
+
+  private static AdminMessage order(Entry entry) {
+    return new AdminMessage.Command(List.of(Entry.CODEC.toBytes(entry)));
+  }
+
+  private static Consumer<String> expectNone(Runnable done) {
+    return refusal -> {
+      if (!refusal.isEmpty()) {
+        throw Events.violation("a sound request was refused:", refusal);
+      }
+      done.run();
+    };
   }
 
   void openMarket() {
@@ -118,7 +147,7 @@ final class Operator implements Agent {
   }
 
   /** A command goes to whichever site leads, and anything else to the site named. */
-  private void request(Site site, int lane, AdminMessage message, Runnable done) {
+  private void request(Site site, int lane, AdminMessage message, Consumer<String> done) {
     boolean anySite = message instanceof AdminMessage.Command;
     boolean asleep = !world.node(Names.logNode(site)).up();
     Runnable again =
@@ -135,12 +164,10 @@ final class Operator implements Agent {
             message,
             reply -> {
               AdminMessage.Answer answer = (AdminMessage.Answer) reply;
-              if (answer.refusal().isEmpty() || answer.refusal().contains("is not gone")) {
-                done.run();
-              } else if (answer.retry()) {
+              if (answer.retry()) {
                 again.run();
               } else {
-                throw Events.violation("a sound request was refused:", answer.refusal());
+                done.accept(answer.refusal());
               }
             });
     wake.run();

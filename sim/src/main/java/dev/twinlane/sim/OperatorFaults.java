@@ -1,10 +1,10 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.List;
@@ -58,7 +58,8 @@ final class OperatorFaults {
   }
 
   private void rebuild(Deployment deployment) {
-    stage.operator.command(deployment.lane(), new Entry.Rebuild(deployment.strategy()), stage.begin());
+    stage.operator.command(
+        deployment.lane(), new Entry.Rebuild(deployment.strategy()), stage.begin());
   }
 
   /**
@@ -70,7 +71,9 @@ final class OperatorFaults {
       if (status instanceof AdminMessage.LaneStatus lane) {
         for (AdminMessage.StrategyStatus strategy : lane.strategies()) {
           int number = strategy.strategy();
-          if (strategy.suspended().contains("not deterministic") && upsets[number] > 1 && stage.calm()) {
+          if (strategy.suspended().contains("not deterministic")
+              && upsets[number] > 1
+              && stage.calm()) {
             upsets[number]--;
             stage.events.log(Names.OPERATOR, "second rebuild needed", strategy.name());
             rebuild(stage.plan.deployments().get(number));
@@ -80,12 +83,18 @@ final class OperatorFaults {
     }
   }
 
-  /** A spoiled replica takes spoiled snapshots, so its worker's data counts as lost. */
+  /**
+   * A spoiled replica takes spoiled snapshots, so its worker's data counts as lost, and its twin
+   * needs a snapshot of its own.
+   */
   private boolean spoil(FakeNode node, long durationNs) {
     Deployment deployment = dice.pick(stage.plan.deployments());
-    String name = Names.worker(stage.siteNear(node), deployment.worker());
+    Site site = stage.siteNear(node);
+    String name = Names.worker(site, deployment.worker());
     List<FakeNode> worker = List.of(stage.world.node(name));
-    if (!budget.spend(worker)) {
+    if (stage.checks.facts().newestSnapshot(site.other(), deployment.strategy()) == 0
+        || budget.lost(worker.get(0))
+        || !budget.spend(worker)) {
       return false;
     }
     budget.pin(worker, true);

@@ -31,7 +31,7 @@ record Plan(
             timeoutMs,
             (16 << 10) << dice.between(0, 3),
             (16 << 10) << dice.between(0, 4),
-            dice.anyScale(256 << 10, 8 << 20),
+            dice.anyScale(64 << 10, 2 << 20),
             dice.oneIn(3) ? dice.anyScale(200, 3000) : Settings.DEFAULTS.archiveRetentionMs(),
             dice.anyScale(200, 2000),
             dice.anyScale(2 << 20, 100 << 20),

@@ -23,6 +23,7 @@ final class ReplicaCheck {
   private final OrderCheck orders;
   private final Map<List<Long>, Long> hashes = new HashMap<>();
   private final Map<List<Object>, Long> furthest = new HashMap<>();
+  private final Map<Integer, Long> newest = new HashMap<>();
   private final List<Plant> plants = new ArrayList<>();
 
   ReplicaCheck(Events events, OrderCheck orders) {
@@ -30,7 +31,7 @@ final class ReplicaCheck {
     this.orders = orders;
   }
 
-  /** Spoils a replica at its next new checkpoint; {@code cured} runs once it is right again. */
+  /** Spoils a replica at its next live checkpoint; {@code cured} runs once it is right again. */
   void plant(String endpoint, int strategy, Runnable cured) {
     plants.add(new Plant(endpoint, strategy, cured));
   }
@@ -81,7 +82,8 @@ final class ReplicaCheck {
     List<Object> who = List.of(endpoint, strategy);
     boolean isNew = position > furthest.getOrDefault(who, 0L);
     furthest.merge(who, position, Math::max);
-    if (plant != null && plant.position == 0 && isNew) {
+    boolean isLive = position == newest.merge(strategy, position, Math::max);
+    if (plant != null && plant.position == 0 && isNew && isLive) {
       plant.position = position;
       memory.putLong(lastWord, position);
       events.log(endpoint, "replica spoiled", "strategy", strategy, "at", position);
