@@ -7,12 +7,17 @@ wipes, rolls back and corrupts the exchange's data disk, and a long run must sho
 
 ## Decisions
 
-**Two identical files of fixed-size, chained entries.** Choosing the better of two whole copies fails
+**Two identical copies of fixed-size, chained entries.** Choosing the better of two whole copies fails
 when each is damaged in a different place; equal offsets let recovery choose entry by entry. The archive
 wins a tie, because a rolled-back disk can hold entries that never became durable, and the chain of
 checksums then rejects the rest of that history. Each entry notes its place in its sync, which tells
 damage from a torn tail. Every entry carries the next report number, so old reports are found by binary
 search, with no index in memory.
+
+**The second copy moves to the archive in pieces.** Kept whole on the data disk, it grows by 128 bytes for
+every order and fill, without end. Trimming it would need a checkpoint of the ledger, and exact answers about
+old order IDs and reports would still need the entries. Moving full pieces keeps two copies of every entry and
+leaves recovery as it is. The price is that old entries survive damage to a file, but not the loss of the archive.
 
 **Duplicates by high-water mark.** Keeping every ID costs 8 bytes an order: 432 MB for 30 minutes at
 30,000 orders/s. A correct emitter's IDs only grow, so memory holds the highest. An ID at or below it is

@@ -117,11 +117,11 @@ class RestartTest {
   }
 
   @Test
-  void damageWhileRunningIsReadAroundFromTheArchive() {
+  void damageWhileRunningIsReadAroundFromTheOtherCopy() {
     trade();
     rig.runMs(5000);
     List<String> reports = brief(rig.allReports());
-    flip(rig.exchange.disk(), 3, 4, 5, 6);
+    flip(rig.exchange.archive(), 3, 4, 5, 6);
 
     assertThat(brief(rig.allReports())).isEqualTo(reports).hasSize(6);
   }
@@ -161,6 +161,41 @@ class RestartTest {
   }
 
   @Test
+  void theDataDiskHoldsOnePieceAndBothCopiesStayWhole() {
+    FakeVolume older = trade();
+    rig.runMs(30_000);
+    Status before = rig.status();
+    List<String> reports = brief(rig.allReports());
+    assertThat(rig.exchange.disk().list()).hasSize(1).doesNotContain(JOURNAL + ".0");
+
+    rig.node.crash();
+    rig.node.data().restore(older);
+    rig.node.restart();
+    rig.node.crash();
+    rig.exchange.archive().delete(JOURNAL);
+    rig.node.restart();
+
+    assertThat(rig.status().source()).isEqualTo(before.source());
+    assertThat(rig.status().positions()).isEqualTo(before.positions());
+    assertThat(brief(rig.allReports())).isEqualTo(reports);
+    assertThat(rig.exchange.disk().list()).hasSize(1);
+    assertThat(rig.node.alarms()).isEmpty();
+  }
+
+  @Test
+  void losingTheArchiveOnceItHoldsBothCopiesRaisesAnAlarm() {
+    trade();
+    rig.runMs(30_000);
+    Status before = rig.status();
+    rig.node.crash();
+    rig.node.archive().wipe();
+    rig.node.restart();
+
+    assertThat(rig.status().source()).isNotEqualTo(before.source());
+    assertThat(rig.node.alarms()).hasSize(1);
+  }
+
+  @Test
   void aFailedSyncStopsTheExchangeAndPublishesNothing() {
     Peer reader = rig.subscribe(StreamMessage.REPORTS, 0, Long.MAX_VALUE).agent();
     rig.node.archive().failSyncs(true);
@@ -192,7 +227,7 @@ class RestartTest {
 
   private static void flip(FakeDisk disk, int... entries) {
     for (int entry : entries) {
-      disk.flipBit(JOURNAL, entry * Event.BYTES + 70, 2);
+      disk.flipBit(disk.exists(JOURNAL) ? JOURNAL : JOURNAL + ".0", entry * Event.BYTES + 70, 2);
     }
   }
 }

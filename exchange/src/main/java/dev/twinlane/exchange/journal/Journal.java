@@ -34,11 +34,12 @@ public final class Journal {
   /**
    * Opens the journal and mends it. This blocks.
    *
-   * @param keptEntries how many of the newest entries stay in memory although nothing pins them
+   * @param keptEntries how many of the newest entries stay in memory although nothing pins them.
+   *     The data disk holds up to twice as many.
    */
   public Journal(Environment environment, int keptEntries) throws IOException {
     this.keptEntries = keptEntries;
-    mirror = Mirror.open(environment);
+    mirror = Mirror.open(environment, 2 * keptEntries);
     writer = environment.background("journal");
     Recovery recovery = new Recovery(mirror);
     recovery.run(environment);

@@ -65,7 +65,7 @@ public final class JournalReader {
   /** Returns checked entries, valid until the next call. */
   public Chunk read(long first, int count) throws IOException {
     chunk.reset(first, count);
-    chunk.readFrom(mirror.data());
+    chunk.readFrom(mirror.archive());
     boolean spareRead = false;
     for (long entry = first; entry < chunk.end(); entry++) {
       if (seal.isIntact(chunk.buffer, chunk.offset(entry))) {
@@ -73,7 +73,7 @@ public final class JournalReader {
       }
       if (!spareRead) {
         spare.reset(first, count);
-        spare.readFrom(mirror.archive());
+        spare.readFrom(mirror.data());
         spareRead = true;
       }
       chunk.take(spare, entry);

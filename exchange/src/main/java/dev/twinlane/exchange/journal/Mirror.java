@@ -1,17 +1,20 @@
 package dev.twinlane.exchange.journal;
 
+import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import dev.twinlane.io.Environment;
 import java.io.IOException;
 
-/** The journal's two files, which hold the same bytes. Every call blocks. */
+/** The journal's two copies, which hold the same bytes. Every call blocks. */
 record Mirror(DiskFile data, DiskFile archive) {
   static final String FILE = "exchange.journal";
 
-  static Mirror open(Environment environment) throws IOException {
-    Mirror mirror = new Mirror(environment.disk().open(FILE), environment.archive().open(FILE));
-    environment.disk().sync();
-    environment.archive().sync();
+  static Mirror open(Environment environment, int segmentEntries) throws IOException {
+    Disk archive = environment.archive();
+    DiskFile pieces =
+        new Segments(environment.disk(), archive, (long) segmentEntries * Event.BYTES);
+    Mirror mirror = new Mirror(pieces, archive.open(FILE));
+    archive.sync();
     return mirror;
   }
 

@@ -1,0 +1,160 @@
+package dev.twinlane.exchange.journal;
+
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * One copy of the journal, read and written like a file but kept in pieces. A sync moves all but
+ * the newest piece to the archive, which bounds the data disk. What is missing reads as zeros.
+ */
+final class Segments implements DiskFile {
+  private static final String PREFIX = Mirror.FILE + ".";
+
+  private final Disk data;
+  private final Disk archive;
+  private final long segmentBytes;
+
+  /** The disk that holds each piece, by its number. */
+  private final TreeMap<Long, Disk> places = new TreeMap<>();
+
+  /** The newest piece, once written, and the others that were written since the last sync. */
+  private final TreeMap<Long, DiskFile> written = new TreeMap<>();
+
+  private boolean directoryChanged = true;
+
+  Segments(Disk data, Disk archive, long segmentBytes) throws IOException {
+    this.data = data;
+    this.archive = archive;
+    this.segmentBytes = segmentBytes;
+    find(data);
+    for (long number : places.keySet()) {
+      // After a crash without a reboot, the piece may be in the page cache alone.
+      written.put(number, data.open(name(number)));
+    }
+    find(archive);
+  }
+
+  private void find(Disk disk) throws IOException {
+    for (String name : disk.list()) {
+      if (name.startsWith(PREFIX) && name.substring(PREFIX.length()).matches("[0-9]{1,12}")) {
+        long number = Long.parseLong(name.substring(PREFIX.length()));
+        if (places.containsKey(number)) {
+          remove(number); // a move was cut short, or the data disk is an old one
+        }
+        places.put(number, disk);
+      }
+    }
+  }
+
+  @Override
+  public synchronized int read(long position, ByteBuffer into) throws IOException {
+    int length = into.remaining();
+    for (long at = position; into.hasRemaining(); ) {
+      ByteBuffer part = nextPart(at, into);
+      Disk disk = places.get(at / segmentBytes);
+      if (disk != null) {
+        try (DiskFile file = disk.open(name(at / segmentBytes))) {
+          file.read(at % segmentBytes, part);
+        }
+      }
+      part.put(new byte[part.remaining()]);
+      at += part.limit();
+    }
+    return length;
+  }
+
+  @Override
+  public synchronized void write(long position, ByteBuffer from) throws IOException {
+    for (long at = position; from.hasRemaining(); ) {
+      ByteBuffer part = nextPart(at, from);
+      openToWrite(at / segmentBytes).write(at % segmentBytes, part);
+      at += part.limit();
+    }
+  }
+
+  @Override
+  public synchronized long size() throws IOException {
+    Map.Entry<Long, Disk> last = places.lastEntry();
+    if (last == null) {
+      return 0;
+    }
+    try (DiskFile file = last.getValue().open(name(last.getKey()))) {
+      return last.getKey() * segmentBytes + file.size();
+    }
+  }
+
+  @Override
+  public synchronized void truncate(long size) throws IOException {
+    long last = size / segmentBytes;
+    while (!places.isEmpty() && places.lastKey() > last) {
+      remove(places.lastKey());
+    }
+    if (places.containsKey(last)) {
+      openToWrite(last).truncate(size % segmentBytes);
+    }
+  }
+
+  @Override
+  public synchronized void sync() throws IOException {
+    for (DiskFile file : written.values()) {
+      file.sync();
+    }
+    if (directoryChanged) {
+      directoryChanged = false;
+      data.sync();
+    }
+    while (!written.isEmpty() && written.firstKey() < places.lastKey()) {
+      long number = written.firstKey();
+      written.pollFirstEntry().getValue().close();
+      if (!archive.exists(name(number))) {
+        data.moveTo(name(number), archive);
+        places.put(number, archive);
+      }
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    while (!written.isEmpty()) {
+      written.pollFirstEntry().getValue().close();
+    }
+  }
+
+  private DiskFile openToWrite(long number) throws IOException {
+    DiskFile file = written.get(number);
+    if (file == null) {
+      directoryChanged |= !places.containsKey(number);
+      file = places.computeIfAbsent(number, absent -> data).open(name(number));
+      written.put(number, file);
+    }
+    return file;
+  }
+
+  private void remove(long number) throws IOException {
+    DiskFile file = written.remove(number);
+    if (file != null) {
+      file.close();
+    }
+    Disk disk = places.remove(number);
+    if (disk != null) {
+      disk.delete(name(number));
+      disk.sync();
+    }
+  }
+
+  /** Takes from {@code bytes} what falls into the piece that holds {@code position}. */
+  private ByteBuffer nextPart(long position, ByteBuffer bytes) {
+    int length = (int) Math.min(bytes.remaining(), segmentBytes - position % segmentBytes);
+    ByteBuffer part = bytes.slice(bytes.position(), length);
+    bytes.position(bytes.position() + length);
+    return part;
+  }
+
+  private static String name(long number) {
+    return PREFIX + number;
+  }
+}
