@@ -60,7 +60,8 @@ final class Trial {
       Settling settling =
           new Settling(rig.config().topology(), workload.deployments(), injector.happened());
       String unsettled = settle(settling, monitor, timeline);
-      List<Run.LastReplica> replicas = settling.liveReplicas(operator.survey(PATIENCE));
+      List<Run.LastReplica> replicas =
+          settling.liveReplicas(operator.surveyWithPositions(PATIENCE));
       return new Collector(workload, rig, operator, idleSync)
           .collect(openNs, injector.happened(), replicas, unsettled, PATIENCE);
     }

@@ -49,7 +49,16 @@ public final class Operator implements AutoCloseable {
 
   /** Asks all log nodes, workers and the witness at once for their status. */
   public Survey survey(Duration timeout) {
-    byte[] request = AdminMessage.CODEC.toBytes(new AdminMessage.GetStatus());
+    return survey(new AdminMessage.GetStatus(false), timeout);
+  }
+
+  /** Like {@link #survey(Duration)}, with each replica's positions. */
+  public Survey surveyWithPositions(Duration timeout) {
+    return survey(new AdminMessage.GetStatus(true), timeout);
+  }
+
+  private Survey survey(AdminMessage.GetStatus question, Duration timeout) {
+    byte[] request = AdminMessage.CODEC.toBytes(question);
     Map<String, Calls.Call> asked = new TreeMap<>();
     for (String endpoint : config.endpoints().keySet()) {
       if (!endpoint.equals(Names.EXCHANGE)) {

@@ -100,7 +100,7 @@ final class Operator implements Agent {
     statusLines.forEach(
         (endpoint, line) -> {
           if (line.idle()) {
-            line.ask(new AdminMessage.GetStatus(), status -> statuses.put(endpoint, status));
+            line.ask(new AdminMessage.GetStatus(true), status -> statuses.put(endpoint, status));
           }
         });
     if (exchange.idle()) {

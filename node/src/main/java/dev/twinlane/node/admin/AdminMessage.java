@@ -29,8 +29,12 @@ public sealed interface AdminMessage {
               WorkerStatus.class,
               WitnessStatus.class));
 
-  /** Answered by a {@link LaneStatus}, {@link WorkerStatus} or {@link WitnessStatus}. */
-  record GetStatus() implements AdminMessage {}
+  /**
+   * Answered by a {@link LaneStatus}, {@link WorkerStatus} or {@link WitnessStatus}.
+   *
+   * @param withPositions whether a worker lists positions, which holds up its replay for a moment
+   */
+  record GetStatus(boolean withPositions) implements AdminMessage {}
 
   /** Stores a jar durably at a log node's lane. Both sites need it before it is deployed. */
   record PutJar(byte[] jar) implements AdminMessage {}

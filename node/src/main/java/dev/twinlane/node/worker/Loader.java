@@ -10,6 +10,7 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.node.link.JarClient;
+import dev.twinlane.state.Memory;
 import dev.twinlane.state.Snapshots;
 import dev.twinlane.wire.Deployment;
 import java.util.ArrayList;
@@ -74,6 +75,17 @@ final class Loader implements Agent {
   void load(Slot slot) {
     waiting.add(slot);
     retryAtNs = 0;
+  }
+
+  /** Frees a slot's old replica, which can take many milliseconds, and then loads it again. */
+  void replace(Slot slot, Replica old) {
+    Memory memory = old.memory();
+    background.submit(
+        () -> {
+          memory.free();
+          return slot;
+        },
+        this::load);
   }
 
   /** Notes that the log no longer holds what comes before {@code position}. */

@@ -161,9 +161,8 @@ final class Replicas implements Agent {
 
   private void onLoaded(Slot slot, Replica replica) {
     if (slot.rebuild != slot.standing.rebuild()) {
-      replica.memory().free();
       slot.distrusted = true;
-      loader.load(slot);
+      loader.replace(slot, replica);
       return;
     }
     slot.replica = replica;
@@ -183,8 +182,7 @@ final class Replicas implements Agent {
       cohort.regroup(cohort.slots().stream().filter(other -> !other.equals(slot)).toList());
       slot.unload();
       snapshots.untrack(slot.strategy());
-      replica.memory().free();
-      loader.load(slot);
+      loader.replace(slot, replica);
       environment.note("rebuilding " + slot.deployment.name());
     }
   }

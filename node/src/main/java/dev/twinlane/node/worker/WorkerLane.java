@@ -46,11 +46,13 @@ public final class WorkerLane implements Agent {
     AdminService.listen(
         environment,
         (link, request) -> {
-          if (!(request instanceof AdminMessage.GetStatus)) {
+          if (!(request instanceof AdminMessage.GetStatus get)) {
             throw new BadInputException("a worker only reports its status");
           }
           AdminMessage.CODEC.send(
-              link, WorkerReport.of(replicas, venue.arrivalTimeNs(environment.nowNs())));
+              link,
+              WorkerReport.of(
+                  replicas, get.withPositions(), venue.arrivalTimeNs(environment.nowNs())));
         });
   }
 

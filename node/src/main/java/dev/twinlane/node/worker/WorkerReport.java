@@ -4,12 +4,14 @@ import dev.twinlane.engine.Replica;
 import dev.twinlane.node.admin.AdminMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Describes a worker's lane for operators. */
 final class WorkerReport {
   private WorkerReport() {}
 
-  static AdminMessage.WorkerStatus of(Replicas replicas, long exchangeTimeNs) {
+  static AdminMessage.WorkerStatus of(
+      Replicas replicas, boolean withPositions, long exchangeTimeNs) {
     List<AdminMessage.ReplicaStatus> statuses = new ArrayList<>();
     int loading = 0;
     for (Slot slot : replicas.slots()) {
@@ -25,7 +27,7 @@ final class WorkerReport {
                 replica.outbox().size(),
                 slot.emitting(),
                 problem(replica),
-                replica.positions()));
+                withPositions ? replica.positions() : Map.of()));
       }
     }
     long timeNs = replicas.main().timeNs();
