@@ -18,8 +18,8 @@ final class Cursor {
   private int loadedAt;
   private int loadedEnd;
 
-  /** The store's layout when this cursor ran into damage: it waits for that to change. */
-  private long blockedInLayout = -1;
+  /** How many repairs there had been when this cursor ran into damage: it waits for the next. */
+  private long blockedAtRepairs = -1;
 
   Cursor(Store store, long position) {
     this.store = store;
@@ -35,7 +35,7 @@ final class Cursor {
     if (target != position) {
       position = target;
       loadedAt = loadedEnd;
-      blockedInLayout = -1;
+      blockedAtRepairs = -1;
     }
   }
 
@@ -53,7 +53,7 @@ final class Cursor {
       }
       loadedAt += view.size();
     }
-    if (!loading && blockedInLayout != store.layout()) {
+    if (!loading && blockedAtRepairs != store.repairs()) {
       load.start();
     }
     return null;
@@ -75,7 +75,8 @@ final class Cursor {
     private int length;
     private @Nullable Segment segment;
     private Segment.Spot spot = new Segment.Spot(0, 0);
-    private long layout;
+    private int arrangement;
+    private long repairs;
     private long wanted;
     private long last;
     private Store.@Nullable Damage damage;
@@ -85,13 +86,14 @@ final class Cursor {
       Segment holder = store.segments.get(index);
       Segment.Spot indexed = holder.spotBefore(position);
       if (holder != segment
-          || layout != store.layout()
+          || arrangement != holder.arrangement
           || spot.position() > position
           || spot.position() < indexed.position()) {
         spot = indexed;
       }
       segment = holder;
-      layout = store.layout();
+      arrangement = holder.arrangement;
+      repairs = store.repairs();
       wanted = position;
       last = Math.min(store.segments.lastOf(index), store.memory.first() - 1);
       loading = true;
@@ -135,10 +137,10 @@ final class Cursor {
       loading = false;
       loadedAt = 0;
       loadedEnd = wanted == position ? length : 0;
-      if (damage != null && layout == store.layout()) {
+      if (damage != null && repairs == store.repairs()) {
         store.damageFound(damage);
         if (length == 0 && wanted == position) {
-          blockedInLayout = layout;
+          blockedAtRepairs = repairs;
         }
       }
     }

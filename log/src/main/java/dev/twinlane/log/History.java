@@ -39,10 +39,19 @@ public final class History {
     for (int d = 0; d < disks.size(); d++) {
       Disk disk = disks.get(d);
       Segments segments = new Segments(disk, "");
+      // The other site's tail may never have been committed.
+      long commit =
+          d == 0
+              ? Long.MAX_VALUE
+              : new StartupScan(disk, segments, new SegmentScanner(readBytesFor(segments.bytes())))
+                  .commit;
       for (int i = 0; i < segments.count(); i++) {
         Segment segment = segments.get(i);
-        (d == 0 ? sure : unsure)
-            .add(new Source(disk, segment.name, segment.first, segments.lastOf(i), d == 0));
+        long last = segments.lastOf(i);
+        sure.add(new Source(disk, segment.name, segment.first, Math.min(last, commit), true));
+        if (last > commit) {
+          unsure.add(new Source(disk, segment.name, segment.first, last, false));
+        }
       }
       for (ArchivedSegment segment : ArchivedSegment.list(disk)) {
         sure.add(new Source(disk, segment.name(), segment.first(), segment.last(), true));
@@ -50,6 +59,10 @@ public final class History {
     }
     sure.addAll(unsure);
     return sure;
+  }
+
+  private static int readBytesFor(long fileBytes) {
+    return Limits.blocks((int) Math.max(1, Math.min(fileBytes, MAX_READ_BYTES)));
   }
 
   private record Source(Disk disk, String name, long first, long last, boolean sure) {}
@@ -95,22 +108,13 @@ public final class History {
       close();
       DiskFile opened = source.disk().openDirect(source.name());
       file = opened;
-      int readBytes = Limits.blocks((int) Math.max(1, Math.min(opened.size(), MAX_READ_BYTES)));
+      int readBytes = readBytesFor(opened.size());
       if (scanner == null || scanner.readBytes < readBytes) {
         scanner = new SegmentScanner(readBytes);
       }
       scanner.start(new Segment.Spot(source.first(), 0), source.last());
-      fileLast = source.last();
-      if (!source.sure()) {
-        // The other site's tail may never have been committed: trust it only as far as its own
-        // batches say, and past that for one batch at a time.
-        long named = 0;
-        for (BatchView batch = scanner.next(opened); batch != null; batch = scanner.next(opened)) {
-          named = Math.max(named, batch.commit());
-        }
-        fileLast = named;
-        scanner.start(new Segment.Spot(source.first(), 0), source.last());
-      }
+      // An unsure file is a last resort, for one batch at a time.
+      fileLast = source.sure() ? source.last() : position;
     }
 
     /** Returns the open file's batch at the position, if it has one that continues the log. */

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * disk is only ever read for batches that can no longer change.
  */
 final class MemoryTail {
-  private static final int MAX_FREE_CHUNKS = 4;
 
   private final Limits limits;
   private final List<Chunk> chunks = new ArrayList<>();
@@ -82,7 +81,8 @@ final class MemoryTail {
     heldBytes -= chunk.bytes.length;
     chunk.length = 0;
     chunk.version++;
-    if (chunk.bytes.length == limits.chunkBytes && free.size() < MAX_FREE_CHUNKS) {
+    if (chunk.bytes.length == limits.chunkBytes
+        && free.size() < limits.memoryBytes / limits.chunkBytes) {
       free.push(chunk);
     }
   }

@@ -19,7 +19,7 @@ final class Repair {
   private boolean scrubbingHoles;
   private long scrubAtNs;
   private long askAtNs;
-  private int turn;
+  private int turn = 1;
   private boolean patching;
   private Store.@Nullable Damage reported;
 
@@ -97,6 +97,8 @@ final class Repair {
     long last = shipment.lastPosition();
     Segment segment = damage.segment();
     long endOffset = damage.start().offset() + patch.capacity();
+    // If the start of the hole has been trimmed, the rest moves up to where the hole begins.
+    boolean shifted = firstWanted(damage) > damage.start().position();
     patching = true;
     store.writer.seal();
     store.writer.submit(
@@ -104,7 +106,9 @@ final class Repair {
         () -> {
           member.note("repaired " + segment.name + " up to position " + last);
           store.segments.grow(segment, endOffset);
-          segment.forgetIndex();
+          if (shifted) {
+            segment.rearranged();
+          }
           store.damageMended();
           patching = false;
           askAtNs = 0;

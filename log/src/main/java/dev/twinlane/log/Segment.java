@@ -23,6 +23,9 @@ final class Segment {
   final boolean base;
   long bytes;
 
+  /** Changes whenever offsets into the file lose their meaning. */
+  int arrangement;
+
   /** Pairs of a batch's first position and its offset. Only segments of this life have any. */
   private final LongArrayList index = new LongArrayList();
 
@@ -82,8 +85,10 @@ final class Segment {
     return new Spot(first, 0);
   }
 
-  void forgetIndex() {
+  /** Notes that a repair has put batches at other offsets than they had. */
+  void rearranged() {
     index.clear();
+    arrangement++;
   }
 
   /** Where in the file the batch that starts at a position belongs. */

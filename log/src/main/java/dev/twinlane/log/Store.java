@@ -41,7 +41,7 @@ final class Store {
   private long commit;
   private long floor;
   private @Nullable Damage damage;
-  private long layout;
+  private long repairs;
 
   /** Reads the disk. A site passes its owner; the witness archives and prepares nothing. */
   Store(Environment environment, Limits limits, int lane, Archive.@Nullable Policy policy)
@@ -207,12 +207,12 @@ final class Store {
 
   void damageMended() {
     damage = null;
-    layout++;
+    repairs++;
   }
 
-  /** Returns a number that changes whenever offsets in segments may have. */
-  long layout() {
-    return layout;
+  /** Returns how often damage has been mended or has ceased to matter. */
+  long repairs() {
+    return repairs;
   }
 
   private void startAfter(long position, long term) {

@@ -22,6 +22,7 @@ final class Puppet implements Agent, LinkHandler {
   int heardFlags;
   long heardTerm;
   long acknowledged;
+  long announced;
   long pullId;
 
   private final Session session;
@@ -84,6 +85,8 @@ final class Puppet implements Agent, LinkHandler {
     if (tag == Frames.BEAT) {
       heardTerm = Frames.term(buffer, offset);
       heardFlags = (int) Frames.field(buffer, offset, 1);
+    } else if (tag == Frames.ANNOUNCE || tag == Frames.APPEND) {
+      announced = Math.max(announced, Frames.field(buffer, offset, tag == Frames.APPEND ? 4 : 1));
     } else if (tag == Frames.ACK) {
       acknowledged = Math.max(acknowledged, Frames.field(buffer, offset, 1));
     } else if (Control.CODEC.knows(tag)

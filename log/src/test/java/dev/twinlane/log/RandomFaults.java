@@ -72,7 +72,7 @@ final class RandomFaults {
           }
         };
     String pair = name + " " + peer;
-    switch (random.nextInt(17)) {
+    switch (random.nextInt(18)) {
       case 0 -> fault("crash " + name, node::crash, restart);
       case 1 -> fault("silent crash " + name, node::crashSilently, restart);
       case 2 -> fault("power loss " + name, node::powerLoss, restart);
@@ -119,6 +119,11 @@ final class RandomFaults {
         Runnable all = () -> NODES.forEach(n -> cluster.world.node(n).powerLoss());
         fault("power loss at all", all, () -> NODES.forEach(n -> cluster.world.node(n).restart()));
       }
+      case 15 ->
+          fault(
+              "throttle " + pair,
+              () -> cluster.network.throttle(name, peer, 100_000),
+              () -> cluster.network.throttle(name, peer, 0));
       case 14 -> backups.put(name, node.data().copy());
       default -> {
         if (badDisk == null || (!flipped && recovered(badDisk)) || badDisk.equals(name)) {
@@ -143,12 +148,13 @@ final class RandomFaults {
     } else {
       // Damage can lie unseen in old segments, so no other disk may fail after this.
       flipped = true;
+      int mostFlips = random.nextInt(4) == 0 ? 12 : 3;
       boolean isWitness = node.name().equals(Cluster.WITNESS);
       FakeDisk disk = node.data().directory(isWitness ? node.name() : node.name() + "/0");
       disk.sizes()
           .forEach(
               (file, size) -> {
-                for (int flips = random.nextInt(-3, 3); size > 0 && flips > 0; flips--) {
+                for (int flips = random.nextInt(-3, mostFlips); size > 0 && flips > 0; flips--) {
                   disk.flipBit(file, random.nextInt(size), random.nextInt(8));
                 }
               });

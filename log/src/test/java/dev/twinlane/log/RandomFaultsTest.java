@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class RandomFaultsTest {
   @Test
   void oneHistorySurvivesAndProgressResumes() {
-    String[] range = System.getProperty("seeds", "1..150").split("\\.\\.", 2);
+    String[] range = System.getProperty("seeds", "1..250").split("\\.\\.", 2);
     List<String> failures =
         LongStream.rangeClosed(Long.parseLong(range[0]), Long.parseLong(range[1]))
             .parallel()

@@ -57,6 +57,27 @@ class RulesTest implements ReplicatedLog.Owner {
   }
 
   @Test
+  void leaderAnnouncesOnlyWhatItHasSynced() {
+    lead(2, 0, 2);
+    electSouth();
+    act(
+        north,
+        puppet -> {
+          puppet.flags = Flags.ACCEPTS;
+          puppet.send(Frames.ACK, 3, 2, 0, 0);
+        });
+    southNode.setSyncNs(20 * World.MILLISECOND_NS);
+    appendAtSouth();
+    world.runFor(5 * World.MILLISECOND_NS);
+    southNode.stallDisk(true);
+    appendAtSouth();
+    settle();
+
+    assertThat(south.agent().lastPosition()).isEqualTo(4);
+    assertThat(north.agent().announced).isEqualTo(3);
+  }
+
+  @Test
   void announcementCountsOnlyInItsOwnTerm() {
     lead(2, 0, 2);
     act(north, puppet -> puppet.send(Frames.ANNOUNCE, 1, 1, 0, 0));
@@ -85,7 +106,7 @@ class RulesTest implements ReplicatedLog.Owner {
     electSouth();
     act(north, puppet -> puppet.send(Frames.ACK, 3, 2, 0, 0));
     southNode.stallDisk(true);
-    south.call(log -> log.append(new UnsafeBuffer(new byte[1]), 0, 1, 1));
+    appendAtSouth();
     act(north, puppet -> puppet.send(Frames.ACK, 3, 3, 0, 0));
     north.node().restart();
     settle();
@@ -208,6 +229,10 @@ class RulesTest implements ReplicatedLog.Owner {
           puppet.flags = Flags.GRANTED;
         });
     assertThat(south.agent().status().role()).isEqualTo("leader");
+  }
+
+  private void appendAtSouth() {
+    south.call(log -> log.append(new UnsafeBuffer(new byte[1]), 0, 1, 1));
   }
 
   private boolean granted() {
