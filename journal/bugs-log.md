@@ -1,0 +1,15 @@
+# Bugs found in the log
+
+| Symptom | Found by | Cause | Fix |
+|---|---|---|---|
+| Both sites recovered for ever, behind a witness that had dropped what they lacked | The random-fault test, in 2 of its first 1,500 seeds | With South down, North trimmed entries that South lacked, so the witness had to skip them. North's disk was then wiped, and it had the only copy. | The log never trims past the floor, whatever its owner asks. |
+| No leader for over 20 s, with round trips of 600 ms | `electsAndRecoversWhenRoundTripsTakeSixTimeouts` | A pull brought one frame for each round trip. | A pull streams a whole window. |
+| The witness raised each quota alarm several times | The quota test | A write in flight was counted twice, so usage went back and forth over the threshold. | Only bytes not yet handed to the writer are added to the segments' size. |
+
+## Do the tests see a dropped rule?
+
+Fourteen mutants were made by editing a copy of the source: one for each rule of the commit model that has a
+counterpart here (acknowledging and deciding while recovering share one check), and one for a leader that commits an
+older term's entry. The random-fault test, at 150 seeds, caught only four. `RulesTest` and the scripted tests caught
+thirteen. The survivor, announcing before the sync, showed only when a second batch waited behind a write;
+`leaderAnnouncesOnlyWhatItHasSynced` now catches it.
