@@ -23,3 +23,5 @@ that has just failed, and a half-alive node is harder to read than a dead one.
 - Maven runs without the optimizing JIT compiler. On 32 cores a build took about 75 s of CPU with it (three builds, which
   stopped in the last module) and 21 s without (one complete build), in about the same 13 s.
 - `twinlane node` replaces the shell with the node's JVM. A parent JVM would hold memory, and killing it would leave the node running.
+- A class-data archive cut the time of `status` from 1.6 s to 1.0 s (three runs each, on a busy machine). It is not used: it needs a
+  training run in each build, and is tied to one JDK. Nodes would gain about as much at each start.
