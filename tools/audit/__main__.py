@@ -1,0 +1,109 @@
+"""The command line. Exit code 0: every run passed. 1: one failed. 2: bad input."""
+
+from __future__ import annotations
+
+import argparse
+import fnmatch
+import os
+import re
+import sys
+from pathlib import Path
+
+from . import runner
+from .drawn import drawn
+from .scenario import Scenario
+from .systematic import systematic
+
+CORES_PER_LAB = 4
+PEAK_TICKS_PER_SECOND = 40_000
+SHORT_TICKS_PER_SECOND = 10_000
+SHORT_SET = (
+    "isolate-north-keep-exchange", "cut-north-and-south", "cut-south-to-north", "wipe-north",
+    "rollback-south", "corrupt-north.log", "pause-at-send-south", "kill-exchange",
+    "all-members-kill", "all-members-reboot",
+)  # fmt: skip
+SHORT_SEEDS = range(1, 5)
+
+
+def _pair(separator: str, text: str) -> tuple[int, int]:
+    match = re.fullmatch(rf"(\d+){re.escape(separator)}(\d+)", text)
+    if not match or not 1 <= int(match[1]) <= int(match[2]):
+        raise argparse.ArgumentTypeError(f"expected A{separator}B with 1 <= A <= B, not {text!r}")
+    return int(match[1]), int(match[2])
+
+
+def _positive(text: str) -> int:
+    if not text.isdecimal() or int(text) < 1:
+        raise argparse.ArgumentTypeError(f"expected a whole number from 1, not {text!r}")
+    return int(text)
+
+
+def _parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="python3 -m tools.audit", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run", help="run scenarios and apply both checkers")
+    add = run.add_argument
+    add("--out", type=Path, required=True, help="where results and failed runs are kept")
+    add("--short", action="store_true", help="the fixed set that CI runs")
+    add("--systematic", action="store_true", help="each single fault on each target")
+    add("--seeds", type=lambda text: _pair("..", text), metavar="A..B", help="random scenarios")
+    add("--only", metavar="GLOB", default="*", help="just the scenarios with such names")
+    add("--shard", type=lambda text: _pair("/", text), metavar="I/N", default=(1, 1),
+        help="every Nth scenario from the Ith, to share a set between machines")  # fmt: skip
+    add("--jobs", type=_positive, help=f"labs at a time (default: one for {CORES_PER_LAB} cores)")
+    add("--failure-timeout", metavar="100ms", help="for the systematic set (default: the lab's)")
+    check = commands.add_parser("check", help="judge lab directories with this checker alone")
+    check.add_argument("paths", type=Path, nargs="+", metavar="DIR")
+    total = commands.add_parser("summary", help=f"sum up {runner.RESULTS} files")
+    total.add_argument("paths", type=Path, nargs="+", metavar="FILE")
+    return parser
+
+
+def _chosen(options: argparse.Namespace) -> list[Scenario]:
+    scenarios: list[Scenario] = []
+    if options.short:
+        # Few cores cannot keep a short timeout, so this set takes the one that suits them.
+        slow = {"failure_timeout": "500ms"}
+        scenarios += [s for s in systematic(slow, SHORT_TICKS_PER_SECOND) if s.name in SHORT_SET]
+        scenarios += [drawn(seed, slow, SHORT_TICKS_PER_SECOND) for seed in SHORT_SEEDS]
+    if options.systematic:
+        cluster = {"failure_timeout": options.failure_timeout} if options.failure_timeout else {}
+        scenarios += systematic(cluster, PEAK_TICKS_PER_SECOND)
+    if options.seeds:
+        first, last = options.seeds
+        scenarios += [drawn(seed, {}, PEAK_TICKS_PER_SECOND) for seed in range(first, last + 1)]
+    named = {s.name: s for s in scenarios if fnmatch.fnmatchcase(s.name, options.only)}
+    index, shards = options.shard
+    return list(named.values())[index - 1 :: shards]
+
+
+def _cores() -> int:
+    if hasattr(os, "sched_getaffinity"):
+        return len(os.sched_getaffinity(0))
+    return os.cpu_count() or 1
+
+
+def main() -> int:
+    parser = _parser()
+    options = parser.parse_args()
+    try:
+        if options.command == "run":
+            scenarios = _chosen(options)
+            if not scenarios:
+                parser.error("no scenario is chosen: give --short, --systematic or --seeds")
+            jobs = options.jobs or max(1, _cores() // CORES_PER_LAB)
+            results = runner.run_all(scenarios, options.out, jobs)
+            print(runner.summary(results))
+        elif options.command == "check":
+            results = [runner.judge(path) for path in options.paths]
+            print("\n".join(result.lines() for result in results))
+        else:
+            results = [result for path in options.paths for result in runner.read_results(path)]
+            print(runner.summary(results))
+    except (OSError, ValueError) as error:
+        parser.exit(2, f"audit: {error}\n")
+    return 0 if results and not any(result.breaches for result in results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

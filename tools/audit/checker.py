@@ -1,0 +1,64 @@
+"""Judges one run's record against every promise."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator
+
+from . import safety, timing
+from .faults import SITES
+from .record import Record
+
+CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
+    "P1": (safety.nothing_lost,),
+    "P2": (safety.nothing_twice,),
+    "P3": (safety.in_log_order,),
+    "P4": (safety.same_hashes,),
+    "P5": (safety.one_emitter, timing.stops_in_time, timing.one_site_in_a_split),
+    "P6": (safety.recovers_first, safety.one_leader),
+    "P7": (timing.nothing_stale,),
+    "P8": (safety.fills_count_once,),
+    "failover": (timing.trades_through_one_fault,),
+    "resume": (timing.trades_again,),
+}
+
+
+def breaches(record: Record) -> dict[str, str]:
+    """Returns the first breach of each promise that was broken."""
+    found = {}
+    for promise, checks in CHECKS.items():
+        every = [breach for check in checks for breach in check(record)]
+        if every:
+            found[promise] = every[0] + (f" (and {len(every) - 1} more)" if every[1:] else "")
+    return found
+
+
+def times(record: Record) -> dict[str, float]:
+    """Returns how long stopping, failing over and resuming took, in seconds."""
+    measured = {}
+    stops = [time for _, time in timing.stop_times(record)]
+    if stops:
+        measured["stop"] = max(stops)
+    if record.faults:
+        start = min(fault.start for fault in record.faults)
+        end = min(max(fault.over for fault in record.faults), record.duration)
+        measured["during"] = timing.longest_wait(record, start, end)
+        measured["after"] = timing.longest_wait(record, end, record.duration)
+    return {name: round(time, 3) for name, time in measured.items()}
+
+
+def hazards(record: Record) -> dict[str, int]:
+    """Counts what a run exercised, so that a campaign can show that its faults bit."""
+
+    def above(column: str, least: int) -> int:
+        rows = (r for r in record.status if r["endpoint"].startswith(SITES) and r[column])
+        return int(any(int(row[column]) > least for row in rows))
+
+    fences = sum(row["event"] == "fence" for row in record.exchange)
+    return {
+        "intents": len(record.intents),
+        "takeovers": fences - len(record.workers),
+        "cancelled unsent": sum(i["outcome"] == "cancelled-unsent" for i in record.intents),
+        "stale-epoch orders": sum(o["result"] == "stale-epoch" for o in record.orders()),
+        "runs that trimmed the log": above("first_position", 1),
+        "runs that fetched a twin's snapshot": above("snapshots_fetched", 0),
+    }

@@ -1,0 +1,112 @@
+"""Scenarios with random, overlapping faults. A seed always gives the same scenario."""
+
+from __future__ import annotations
+
+import itertools
+import math
+import random
+from collections.abc import Sequence
+
+from .faults import DISK_LOSSES, INSTANT, MEMBERS, SITES, Fault, covers, phases
+from .scenario import Scenario, Table, under_load
+
+WEIGHTS = {
+    "kill": 4, "reboot": 3, "wipe": 3, "rollback": 3, "corrupt": 3, "pause": 3,
+    "pause-at-send": 2, "isolate": 3, "cut": 5, "delay": 2, "slow": 1, "clock-jump": 1,
+    "disk-full": 2, "disk-stall": 2, "snapshot": 1, "handover": 2, "vouch": 1, "site-gone": 1,
+}  # fmt: skip
+# The last faults end this long before the close, so that the run shows trading resume.
+CALM_END_S = 8.0
+# A lost disk counts as lost until the cluster has been free of faults for this long.
+CATCH_UP_S = 4.0
+
+
+def drawn(seed: int, cluster: Table, peak_ticks_per_second: int) -> Scenario:
+    rng = random.Random(f"faults {seed}")
+    duration = rng.randint(18, 25)
+    workers = rng.randint(1, 2)
+    faults: list[Fault] = []
+    wanted = rng.randint(3, 9)
+    while len(faults) < wanted:
+        fault = _draw_fault(rng, workers, duration - CALM_END_S, faults)
+        if within_model([*faults, fault]):
+            faults.append(fault)
+    settings = {
+        "lanes": rng.choice([2, 2, 2, 1, 4]),
+        "leaders": rng.choice(["crossed", "crossed", "crossed", "home"]),
+        "failure_timeout": rng.choice(["100ms", "100ms", "200ms", "500ms"]),
+        **cluster,
+    }
+    faults.sort(key=lambda fault: fault.start)
+    name = f"random-{seed}"
+    return under_load(name, seed, duration, workers, faults, settings, peak_ticks_per_second)
+
+
+def within_model(faults: Sequence[Fault]) -> bool:
+    """Whether no two log members, and no two twins, are ever without a good disk at once.
+
+    Declaring a site gone gives up its copy, so it counts as the loss of its disks. Vouching for
+    a bad disk is the operator's error.
+    """
+    losses = [f for f in faults if f.do in DISK_LOSSES or f.do == "site-gone"]
+    for first, second in itertools.combinations(sorted(losses, key=lambda f: f.start), 2):
+        if _are_copies(first, second) and second.start < _caught_up(first, faults):
+            return False
+    vouched = [m for m in MEMBERS if any(f.do == "vouch" and f.hits(m) for f in faults)]
+    return not any(f.do in DISK_LOSSES and f.hits(m) for f in faults for m in vouched)
+
+
+def _are_copies(first: Fault, second: Fault) -> bool:
+    groups = [MEMBERS, *([f"{site}.worker{n}" for site in SITES] for n in (1, 2))]
+    pairs = (pair for group in groups for pair in itertools.permutations(group, 2))
+    return any(first.hits(one) and second.hits(other) for one, other in pairs)
+
+
+def _caught_up(loss: Fault, faults: Sequence[Fault]) -> float:
+    calm = (p for p in phases(faults) if not p.faults and p.start >= loss.over)
+    return next(p.start + CATCH_UP_S for p in calm if p.end - p.start >= CATCH_UP_S)
+
+
+def _draw_fault(rng: random.Random, workers: int, last: float, others: Sequence[Fault]) -> Fault:
+    [do] = rng.choices(list(WEIGHTS), list(WEIGHTS.values()))
+    worker_names = [f"{site}.worker{n + 1}" for site in SITES for n in range(workers)]
+    anyone = [*SITES, *SITES, *MEMBERS, *MEMBERS, "exchange", *worker_names]
+    if do == "site-gone":
+        target = rng.choice(SITES)
+    elif do == "vouch":
+        target = rng.choice(MEMBERS)
+    elif do in ("pause-at-send", "slow", "snapshot", "handover"):
+        target = rng.choice([*SITES, *worker_names])
+    else:
+        target = rng.choice(anyone)
+    start = _draw_start(rng, last - 0.5, others)
+    length = rng.choice([rng.uniform(0.05, 0.6), rng.uniform(0.6, 3), rng.uniform(3, 6)])
+    end = math.inf if do in INSTANT else min(start + length, last)
+    peer = rng.choice([n for n in anyone if not covers(target, n) and not covers(n, target)])
+    amounts = {
+        "delay": rng.choice([0.02, 0.08, 0.3, 1.0, 2.5]),
+        "slow": rng.choice([10, 100, 1000]),
+        "clock-jump": rng.choice([-3600, -2, 2, 3600]),
+        "rollback": rng.uniform(0.2, start),
+    }
+    keep = rng.choice([(), ("exchange",), (peer,)]) if target != "exchange" else ()
+    return Fault(
+        do,
+        target,
+        start,
+        end,
+        peer=peer if do in ("cut", "delay") else "",
+        keep=keep if do == "isolate" else (),
+        one_way=do == "cut" and rng.random() < 0.5,
+        amount=amounts.get(do, 0),
+    )
+
+
+def _draw_start(rng: random.Random, latest: float, others: Sequence[Fault]) -> float:
+    """Half the faults strike just after another's start or end, in mid-failover or mid-recovery."""
+    if others and rng.random() < 0.5:
+        other = rng.choice(others)
+        soon = rng.choice([other.start, other.over]) + rng.choice([0.2, 2]) * rng.random()
+        if soon <= latest:
+            return soon
+    return rng.uniform(1, latest)

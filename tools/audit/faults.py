@@ -1,0 +1,103 @@
+"""Faults, and what a list of them does to nodes and links. Times are in seconds."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+SITES = ("north", "south")
+MEMBERS = ("north.log", "south.log", "witness")
+DISK_LOSSES = frozenset({"wipe", "rollback", "corrupt"})
+KILLS = DISK_LOSSES | {"kill", "reboot"}
+STOPS = KILLS | {"pause", "pause-at-send"}
+DISK_BLOCKS = frozenset({"disk-full", "disk-stall"})
+# These stop no node and silence no link.
+HARMLESS = frozenset({"snapshot", "clock-jump", "vouch"})
+INSTANT = frozenset({"snapshot", "vouch", "site-gone"})
+
+
+def covers(target: str, node: str) -> bool:
+    return node == target or node.startswith(target + ".")
+
+
+@dataclass(frozen=True)
+class Fault:
+    do: str
+    target: str
+    start: float
+    end: float = math.inf
+    peer: str = ""
+    keep: tuple[str, ...] = ()
+    one_way: bool = False
+    # Seconds for `delay`, `clock-jump` and `rollback` (its copy_at); the factor for `slow`.
+    amount: float = 0
+
+    @property
+    def over(self) -> float:
+        """When it stops being in force. A command is over as soon as it is given."""
+        return self.start if self.do in INSTANT else self.end
+
+    def hits(self, node: str) -> bool:
+        return covers(self.target, node)
+
+    def stops(self, node: str) -> bool:
+        return self.do in STOPS and self.hits(node)
+
+    def lies_on(self, sender: str, receiver: str) -> bool:
+        return bool(self.peer) and self.hits(sender) and covers(self.peer, receiver)
+
+    def silences(self, sender: str, receiver: str) -> bool:
+        if self.do == "cut":
+            backward = not self.one_way and self.lies_on(receiver, sender)
+            return backward or self.lies_on(sender, receiver)
+        if self.do == "isolate" and self.hits(sender) != self.hits(receiver):
+            outsider = receiver if self.hits(sender) else sender
+            return not any(covers(kept, outsider) for kept in self.keep)
+        return False
+
+
+@dataclass(frozen=True)
+class Phase:
+    """A stretch of time during which the same faults are in force."""
+
+    start: float
+    end: float
+    faults: tuple[Fault, ...]
+
+    def runs(self, node: str) -> bool:
+        return not any(fault.stops(node) for fault in self.faults)
+
+    def talk(self, one: str, other: str) -> bool:
+        silent = any(f.silences(one, other) or f.silences(other, one) for f in self.faults)
+        return self.runs(one) and self.runs(other) and not silent
+
+    def has_majority(self, worker: str) -> bool:
+        log = worker.split(".")[0] + ".log"
+        return self.talk(worker, log) and any(self.talk(log, m) for m in MEMBERS if m != log)
+
+    def is_split(self) -> bool:
+        """Whether the log nodes have lost each other, and no other link or node is affected."""
+        ends = {"north", "south", "north.log", "south.log"}
+        only_cuts = all(f.do == "cut" and {f.target, f.peer} <= ends for f in self.faults)
+        inner = any(f.target[:5] == f.peer[:5] for f in self.faults)
+        return only_cuts and not inner and not self.talk("north.log", "south.log")
+
+
+def phases(faults: Sequence[Fault]) -> Iterator[Phase]:
+    """Divides all time at the starts and ends of the faults that are not harmless."""
+    harmful = [fault for fault in faults if fault.do not in HARMLESS]
+    edges = sorted({-math.inf, math.inf, *(t for f in harmful for t in (f.start, f.over))})
+    for start, end in zip(edges, edges[1:]):
+        yield Phase(start, end, tuple(f for f in harmful if f.start <= start < f.over))
+
+
+def merged(spans: Sequence[tuple[float, float]]) -> list[tuple[float, float]]:
+    """Joins spans that touch or overlap."""
+    joined: list[tuple[float, float]] = []
+    for start, end in sorted(spans):
+        if joined and start <= joined[-1][1]:
+            joined[-1] = (joined[-1][0], max(end, joined[-1][1]))
+        else:
+            joined.append((start, end))
+    return joined

@@ -1,0 +1,118 @@
+"""Runs scenarios in the lab, applies both checkers, and sums up the results."""
+
+from __future__ import annotations
+
+import json
+import shutil
+import subprocess
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from statistics import median
+
+from . import checker, record
+from .scenario import Scenario
+
+TWINLANE = Path(__file__).resolve().parents[2] / "twinlane"
+RESULTS = "results.jsonl"
+LAB_TIMEOUT_S = 600
+
+
+@dataclass
+class Result:
+    name: str
+    kind: str = ""
+    breaches: dict[str, str] = field(default_factory=dict)
+    times: dict[str, float] = field(default_factory=dict)
+    hazards: dict[str, int] = field(default_factory=dict)
+
+    def lines(self) -> str:
+        times = "".join(f"  {name} {time:.2f} s" for name, time in self.times.items())
+        causes = "".join(f"\n       {name}: {text}" for name, text in self.breaches.items())
+        return f"{'FAIL' if self.breaches else 'pass'} {self.name}{times}{causes}"
+
+
+def judge(directory: Path) -> Result:
+    result = Result(directory.name)
+    try:
+        run = record.read(directory)
+        result.breaches = checker.breaches(run)
+        result.times = checker.times(run)
+        result.hazards = checker.hazards(run)
+    except (OSError, KeyError, ValueError) as error:
+        result.breaches["record"] = f"missing or malformed: {error}"
+    return result
+
+
+def run_all(scenarios: Sequence[Scenario], out: Path, jobs: int) -> list[Result]:
+    """Keeps only the failed runs' directories, and a line for each run in results.jsonl."""
+    # One build up front, so that no lab's time limit has to cover it.
+    subprocess.run([TWINLANE, "--help"], stdout=subprocess.DEVNULL, check=True)
+    out.mkdir(parents=True, exist_ok=True)
+    results = []
+    pool = ThreadPoolExecutor(jobs)
+    try:
+        with open(out / RESULTS, "w", encoding="utf-8") as file:
+            for done in as_completed([pool.submit(_run, scenario, out) for scenario in scenarios]):
+                results.append(done.result())
+                print(json.dumps(asdict(results[-1])), file=file, flush=True)
+                print(results[-1].lines(), flush=True)
+    finally:
+        pool.shutdown(cancel_futures=True)
+    return results
+
+
+def _run(scenario: Scenario, out: Path) -> Result:
+    directory = out / scenario.name
+    source, output = out / f"{scenario.name}.toml", out / f"{scenario.name}.txt"
+    source.write_text(scenario.toml(), encoding="utf-8")
+    command = [str(TWINLANE), "lab", "run", str(source), "--out", str(directory)]
+    with open(output, "w", encoding="utf-8") as file:
+        try:
+            code = subprocess.call(command, stdout=file, stderr=file, timeout=LAB_TIMEOUT_S)
+        except subprocess.TimeoutExpired:
+            code = -1
+    result = judge(directory)
+    if code != 0:
+        said = output.read_text(encoding="utf-8").splitlines()
+        reasons = [line for line in said if line.startswith("FAIL")] or said[-1:]
+        result.breaches["lab"] = f"exit code {code}: {' '.join(reasons)}"
+    if len({(fault.do, fault.start) for fault in scenario.faults}) == 1:
+        first, *others = scenario.faults
+        spared = ", keeping the exchange" * bool(first.keep)
+        exchange = " (exchange)" * (first.target == "exchange" and not first.peer)
+        result.kind = scenario.name if others else first.do + spared + exchange
+    if not result.breaches:
+        shutil.rmtree(directory)
+        source.unlink()
+        output.unlink()
+    return result
+
+
+def read_results(path: Path) -> list[Result]:
+    return [Result(**json.loads(line)) for line in path.read_text(encoding="utf-8").splitlines()]
+
+
+def summary(results: Sequence[Result]) -> str:
+    lines = ["", "| Fault | Runs | Stop | During | After |", "|---|---|---|---|---|"]
+    by_kind: dict[str, list[Result]] = defaultdict(list)
+    totals: Counter[str] = Counter()
+    for result in results:
+        by_kind[result.kind or "random"].append(result)
+        totals.update(result.hazards)
+    for kind, group in sorted(by_kind.items()):
+        cells = [_spread(group, name) for name in ("stop", "during", "after")]
+        lines.append(f"| {kind} | {len(group)} | {' | '.join(cells)} |")
+    lines += ["", "Times are median / worst, in seconds."]
+    lines.append("In all: " + "; ".join(f"{n:,} {name}" for name, n in totals.items()) + ".")
+    failed = [result for result in results if result.breaches]
+    lines += [result.lines() for result in failed]
+    lines.append(f"{len(results) - len(failed)} of {len(results)} runs passed.")
+    return "\n".join(lines)
+
+
+def _spread(results: Sequence[Result], name: str) -> str:
+    times = [result.times[name] for result in results if name in result.times]
+    return f"{median(times):.2f} / {max(times):.2f}" if times else ""

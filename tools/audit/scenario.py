@@ -1,0 +1,116 @@
+"""A lab scenario, and its TOML form."""
+
+from __future__ import annotations
+
+import json
+import math
+import random
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from .faults import Fault
+
+Table = Mapping[str, Any]
+
+KINDS = ("market-maker", "momentum", "pairs-hedger", "twap")
+AMOUNT_KEYS = {"delay": "add", "clock-jump": "by", "rollback": "copy_at"}
+
+
+@dataclass(frozen=True)
+class Scenario:
+    name: str
+    seed: int
+    duration: float
+    tables: Mapping[str, Table]
+    strategies: Sequence[Table]
+    faults: Sequence[Fault]
+
+    def toml(self) -> str:
+        top = {"name": self.name, "seed": self.seed, "duration": millis(self.duration)}
+        sections = [("", top), *((f"[{name}]\n", table) for name, table in self.tables.items())]
+        sections += [("[[strategies]]\n", table) for table in self.strategies]
+        sections += [("[[faults]]\n", _fault_table(fault)) for fault in self.faults]
+        return "\n".join(
+            header + "".join(f"{key} = {_value(value)}\n" for key, value in table.items())
+            for header, table in sections
+        )
+
+
+def millis(seconds: float) -> str:
+    return f"{round(seconds * 1000)}ms"
+
+
+def under_load(
+    name: str,
+    seed: int,
+    duration: float,
+    workers: int,
+    faults: Sequence[Fault],
+    cluster: Table,
+    peak_ticks_per_second: int,
+) -> Scenario:
+    """Draws uneven traffic for the faults, with files so small that the log is trimmed."""
+    rng = random.Random(f"load {seed}")
+    strategies = [
+        {
+            "kind": kind,
+            "count": 2 * rng.randint(1, workers + 1),
+            "symbols": rng.randint(4, 12),
+            "hot_symbols": 2,
+            "state": rng.choice(["64KB", "1MB", "4MB"]),
+        }
+        for kind in KINDS
+    ]
+    count = sum(group["count"] for group in strategies)
+    rates = [
+        {
+            "from": millis(duration * step / 4),
+            "ticks_per_second": round(peak_ticks_per_second * share),
+            "orders_per_second": count * rng.randint(15, 50),
+        }
+        for step, share in enumerate(rng.sample([0.2, 0.4, 0.7, 1.0], 4))
+    ]
+    tables: dict[str, Table] = {
+        "cluster": {
+            "workers_per_site": workers,
+            "segment_size": "1MB",
+            "log_memory": rng.choice(["1MB", "8MB"]),
+            "snapshot_interval": rng.choice(["1s", "2s", "3s"]),
+            **cluster,
+        },
+        "links": {"jitter": rng.choice(["0ms", "0ms", "1ms"]), "spin": False},
+        "market": {
+            "symbols": rng.choice([20, 40, 80]),
+            "zipf": rng.choice([0.8, 1.0, 1.2]),
+            "rates": rates,
+            "bursts": {"every": "1s", "for": "50ms", "factor": rng.randint(2, 5)},
+            "reshuffle_every": "5s",
+        },
+        "exchange": {
+            "report_delay": rng.choice(["0ms", "0ms", "20ms", "200ms"]),
+            "reject_ratio": 0.01,
+        },
+    }
+    return Scenario(name, seed, duration, tables, strategies, faults)
+
+
+def _fault_table(fault: Fault) -> Table:
+    table: dict[str, Any] = {"at": millis(fault.start), "do": fault.do, "target": fault.target}
+    if fault.end != math.inf:
+        table["for"] = millis(fault.end - fault.start)
+    optional = {"peer": fault.peer, "keep": fault.keep, "one_way": fault.one_way}
+    table.update({key: value for key, value in optional.items() if value})
+    if fault.do in AMOUNT_KEYS:
+        table[AMOUNT_KEYS[fault.do]] = millis(fault.amount)
+    elif fault.do == "slow":
+        table["factor"] = fault.amount
+    return table
+
+
+def _value(value: Any) -> str:
+    if isinstance(value, dict):
+        return "{ " + ", ".join(f"{key} = {_value(item)}" for key, item in value.items()) + " }"
+    if isinstance(value, (list, tuple)):
+        return "[" + ", ".join(_value(item) for item in value) + "]"
+    return json.dumps(value)

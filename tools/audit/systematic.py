@@ -1,0 +1,69 @@
+"""Each single fault on each target, and the loss of all three log members at once."""
+
+from __future__ import annotations
+
+import itertools
+import zlib
+from collections.abc import Iterator
+from dataclasses import replace
+
+from .faults import MEMBERS, SITES, Fault
+from .scenario import Scenario, Table, under_load
+
+START_S = 4.0
+END_S = 10.0
+DURATION_S = 17.0
+WORKERS = ("north.worker1", "south.worker1")
+TARGETS = (*SITES, *MEMBERS, "exchange", *WORKERS)
+ON_ANY_TARGET = {
+    "kill": 0, "reboot": 0, "wipe": 0, "rollback": 1.5, "corrupt": 0, "pause": 0, "isolate": 0,
+    "disk-full": 0, "disk-stall": 0, "clock-jump": -3600,
+}  # fmt: skip
+LINKS = (
+    *itertools.combinations((*SITES, "witness", "exchange"), 2),
+    *((f"{site}.log", "exchange") for site in SITES),
+    *((worker, "exchange") for worker in WORKERS),
+    *((f"{site}.log", f"{site}.worker1") for site in SITES),
+)
+
+
+def systematic(cluster: Table, peak_ticks_per_second: int) -> Iterator[Scenario]:
+    for name, faults in _cases():
+        seed = zlib.crc32(name.encode())
+        yield under_load(name, seed, DURATION_S, 1, faults, cluster, peak_ticks_per_second)
+
+
+def _cases() -> Iterator[tuple[str, list[Fault]]]:
+    for fault in _single_faults():
+        words = [fault.do, fault.target]
+        words += ["to" if fault.one_way or fault.do == "delay" else "and"] * bool(fault.peer)
+        words += [fault.peer] * bool(fault.peer) + [f"keep-{kept}" for kept in fault.keep]
+        yield "-".join(words), [fault]
+    for do in ("kill", "reboot"):
+        yield f"all-members-{do}", [_fault(do, member) for member in MEMBERS]
+        yield f"all-nodes-{do}", [_fault(do, t) for t in (*SITES, "witness", "exchange")]
+
+
+def _single_faults() -> Iterator[Fault]:
+    for (do, amount), target in itertools.product(ON_ANY_TARGET.items(), TARGETS):
+        yield _fault(do, target, amount)
+    for target in (*SITES, "north.log", "south.log", *WORKERS):
+        yield replace(_fault("isolate", target), keep=("exchange",))
+    for one, other in LINKS:
+        if (one, other) == ("witness", "exchange"):
+            continue
+        yield replace(_fault("cut", one), peer=other)
+        for sender, receiver in ((one, other), (other, one)):
+            yield replace(_fault("cut", sender), peer=receiver, one_way=True)
+            yield replace(_fault("delay", sender, 0.7), peer=receiver)
+    for target in (*SITES, *WORKERS):
+        yield _fault("pause-at-send", target)
+        yield _fault("slow", target, 1000)
+        yield _fault("handover", target)
+        yield Fault("snapshot", target, START_S)
+    yield from (Fault("vouch", member, START_S) for member in MEMBERS)
+    yield from (Fault("site-gone", site, START_S) for site in SITES)
+
+
+def _fault(do: str, target: str, amount: float = 0) -> Fault:
+    return Fault(do, target, START_S, END_S, amount=amount)

@@ -1,0 +1,188 @@
+"""The checker passes a sound record, and fails each planted breach."""
+
+from __future__ import annotations
+
+import tempfile
+import unittest
+from pathlib import Path
+
+from . import checker, runner
+from .faults import SITES, Fault
+from .record import Record, Row
+
+SECOND = 10**9
+SPLIT = Fault("cut", "north", 2, 9, peer="south")
+ISOLATION = Fault("isolate", "north", 2, 9, keep=("exchange",))
+
+
+def sound(*faults: Fault, south_from: float = 99) -> Record:
+    """Two strategies order twice a second for 20 s: `a` from North at first, and `b` from South."""
+    record = Record(20, list(faults), {"a": "1", "b": "1"}, [], [], [], [], [])
+    fenced = set()
+    for position in range(1, 40):
+        cause = position * SECOND // 2
+        for strategy in record.workers:
+            north = strategy == "a" and position / 2 < south_from
+            grant = {
+                "strategy": strategy,
+                "epoch": "1" if north else "2",
+                "site": "north" if north else "south",
+                "time_ns": str(cause + 1000),
+                "result": "accepted",
+            }
+            if (strategy, north) not in fenced:
+                fenced.add((strategy, north))
+                record.exchange.append({**grant, "event": "fence", "order_id": ""})
+            terms = {
+                "strategy": strategy, "order_id": f"{strategy}{position}", "ordinal": "0",
+                "position": str(position), "kind": "new", "symbol": "S", "side": "buy",
+                "quantity": "1", "price": "5", "cause": "tick", "cause_time_ns": str(cause),
+            }  # fmt: skip
+            record.exchange.append({**grant, **terms, "event": "order"})
+            record.intents.append({**terms, "max_age_ns": "500000000", "outcome": "accepted"})
+    for strategy in record.workers:
+        for site in SITES:
+            record.hashes.append({"strategy": strategy, "site": site, "position": "7", "hash": "f"})
+        for source in ("exchange", *SITES):
+            row = {"strategy": strategy, "symbol": "S", "source": source, "position": "3"}
+            record.positions.append(row)
+    return record
+
+
+def find(rows: list[Row], order_id: str) -> Row:
+    return next(row for row in rows if row["order_id"] == order_id)
+
+
+def expire(record: Record, strategies: str, start: float, end: float) -> None:
+    """Makes intents be cancelled unsent, which breaks no promise of safety."""
+    for intent in record.intents:
+        if intent["strategy"] in strategies and start <= int(intent["position"]) / 2 <= end:
+            intent["outcome"] = "cancelled-unsent"
+            record.exchange.remove(find(record.exchange, intent["order_id"]))
+
+
+def member(time: int, endpoint: str, role: str) -> Row:
+    return {"time_ns": str(time * SECOND), "endpoint": endpoint, "role": role, "term": "1"}
+
+
+class CheckerTest(unittest.TestCase):
+    def assert_broken(self, record: Record, *promises: str) -> None:
+        self.assertEqual(sorted(promises), sorted(checker.breaches(record)))
+
+    def test_sound_records_pass(self) -> None:
+        self.assert_broken(sound())
+        self.assert_broken(sound(SPLIT, south_from=3))
+        self.assert_broken(sound(ISOLATION, south_from=3))
+
+    def test_missing_files_fail(self) -> None:
+        with tempfile.TemporaryDirectory() as empty:
+            self.assertIn("record", runner.judge(Path(empty)).breaches)
+
+    def test_p1_saved_intent_never_arrives(self) -> None:
+        record = sound()
+        record.exchange.remove(find(record.exchange, "a5"))
+        self.assert_broken(record, "P1")
+
+    def test_p1_order_is_not_in_the_log(self) -> None:
+        record = sound()
+        record.intents.remove(find(record.intents, "a5"))
+        self.assert_broken(record, "P1")
+
+    def test_p1_order_differs_from_the_log(self) -> None:
+        record = sound()
+        find(record.exchange, "a5")["price"] = "6"
+        self.assert_broken(record, "P1")
+
+    def test_p1_hedge_expires(self) -> None:
+        record = sound()
+        expire(record, "a", 2.5, 2.5)
+        self.assert_broken(record)
+        find(record.intents, "a5")["max_age_ns"] = ""
+        self.assert_broken(record, "P1")
+
+    def test_p2_successor_resends(self) -> None:
+        record = sound(south_from=3)
+        again = {"epoch": "2", "site": "south", "result": "duplicate"}
+        record.exchange.append({**find(record.exchange, "a5"), **again})
+        self.assert_broken(record, "P2")
+
+    def test_p2_only_a_refusal_may_follow_a_fence(self) -> None:
+        record = sound(south_from=3)
+        old = {"epoch": "1", "site": "north"}
+        record.exchange.append({**find(record.exchange, "a6"), **old, "result": "stale-epoch"})
+        self.assert_broken(record)
+        find(record.exchange, "a7").update(old)
+        self.assert_broken(record, "P2")
+
+    def test_p3_orders_swap(self) -> None:
+        record = sound()
+        record.exchange.append(record.exchange.pop(-4))
+        self.assert_broken(record, "P3")
+
+    def test_p4_hashes_differ(self) -> None:
+        record = sound()
+        record.hashes[0]["hash"] = "e"
+        self.assert_broken(record, "P4")
+
+    def test_p4_twins_share_no_position(self) -> None:
+        record = sound()
+        record.hashes[0]["position"] = "8"
+        self.assert_broken(record, "P4")
+
+    def test_p5_isolated_side_goes_on(self) -> None:
+        record = sound(ISOLATION, south_from=6)
+        self.assert_broken(record, "P5")
+        self.assertEqual(3.5, checker.times(record)["stop"])
+
+    def test_p5_both_sites_trade_in_a_split(self) -> None:
+        self.assert_broken(sound(SPLIT), "P5")
+        self.assert_broken(sound(Fault("cut", "south", 2, 9, "north", one_way=True)), "P5")
+
+    def test_p5_neither_site_trades_in_a_split(self) -> None:
+        record = sound(SPLIT)
+        expire(record, "ab", 2, 9)
+        self.assert_broken(record, "P5", "failover")
+
+    def test_p5_sites_share_an_epoch(self) -> None:
+        record = sound()
+        find(record.exchange, "a5")["site"] = "south"
+        self.assert_broken(record, "P5")
+
+    def test_p6_wiped_member_serves_without_hearing_both_others(self) -> None:
+        record = sound(Fault("wipe", "witness", 2, 3), Fault("kill", "north", 2, 9), south_from=2)
+        record.status = [member(5, "witness/0", "recovering"), member(10, "witness/0", "follower")]
+        self.assert_broken(record)
+        record.status[0]["role"] = "follower"
+        self.assert_broken(record, "P6")
+
+    def test_p6_two_leaders_in_a_term(self) -> None:
+        record = sound()
+        record.status = [member(1, f"{site}.log/0", "leader") for site in SITES]
+        self.assert_broken(record, "P6")
+
+    def test_p7_stale_order_is_excused_only_by_a_fault_that_began_in_time(self) -> None:
+        for start, broken in ((19.7, ()), (20.3, ("P7",))):
+            record = sound(Fault("pause", "north.worker1", start, 21))
+            find(record.exchange, "a39")["time_ns"] = str(21 * SECOND)
+            self.assert_broken(record, *broken)
+
+    def test_p8_fill_counts_twice(self) -> None:
+        record = sound()
+        record.positions[1]["position"] = "4"
+        self.assert_broken(record, "P8")
+
+    def test_p8_site_gives_no_positions(self) -> None:
+        record = sound()
+        record.positions = [row for row in record.positions if row["source"] != "south"]
+        self.assert_broken(record, "P8")
+
+    def test_strategy_waits_for_its_site_to_return(self) -> None:
+        record = sound(Fault("kill", "north", 2, 9))
+        expire(record, "a", 2, 9)
+        self.assert_broken(record, "failover")
+        self.assertEqual(7.5, checker.times(record)["during"])
+
+    def test_strategy_never_trades_again(self) -> None:
+        record = sound(Fault("kill", "exchange", 2, 9))
+        expire(record, "b", 2, 20)
+        self.assert_broken(record, "resume")

@@ -1,0 +1,138 @@
+"""The promises about time: stopping, staleness, and trading again. Checks yield breaches."""
+
+from __future__ import annotations
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from .faults import DISK_BLOCKS, SITES, Fault, Phase, merged, phases
+from .record import Record, Row, seconds
+
+STOP_LIMIT_S = 3.0
+# The links' own delay, scheduling, and the error in a fault's recorded times.
+ALLOWANCE_S = 0.1
+# Under a single fault every strategy trades again within this time.
+FAILOVER_LIMIT_S = 5.0
+# Once all faults have ended, every strategy trades again within this time.
+RESUME_LIMIT_S = 7.0
+# A strategy that trades makes at least one order in this time.
+ORDER_GAP_S = 1.0
+
+
+def earliest_send(record: Record, order: Row) -> float:
+    """The exchange sees only arrivals, so this takes off the time that faults can have added."""
+    sender = record.sender(order)
+    time = seconds(order["time_ns"])
+    holds = [(f.start, f.end + ALLOWANCE_S) for f in record.faults if _holds(f, sender)]
+    delays = [f for f in record.faults if f.do == "delay" and f.lies_on(sender, "exchange")]
+    added = sum(f.amount for f in delays)
+    # A held order may also be delayed, before or after it is held.
+    for start, end in reversed(merged(holds)):
+        delayed = any(f.start <= time and start <= f.end + added for f in delays)
+        if start <= time <= end + (added if delayed else 0):
+            time = start
+    time -= sum(f.amount for f in delays if f.start <= time <= f.end + added + ALLOWANCE_S)
+    return max(time, seconds(order["cause_time_ns"]))
+
+
+def _holds(fault: Fault, sender: str) -> bool:
+    blocked = fault.do in DISK_BLOCKS and fault.hits("exchange")
+    paused = fault.do == "pause" and fault.hits("exchange")
+    return blocked or paused or fault.stops(sender) or fault.silences(sender, "exchange")
+
+
+def stop_times(record: Record) -> Iterator[tuple[str, float]]:
+    """Yields, for each time that a worker lost the majority, how long it went on sending."""
+    by_sender: dict[str, list[Row]] = defaultdict(list)
+    for order in record.orders():
+        by_sender[record.sender(order)].append(order)
+    for worker, orders in by_sender.items():
+        cut_off = [(p.start, p.end) for p in phases(record.faults) if not p.has_majority(worker)]
+        for start, end in merged(cut_off):
+            sends = (earliest_send(record, o) for o in orders if seconds(o["time_ns"]) > start)
+            during = [time - start for time in sends if start < time < end - ALLOWANCE_S]
+            yield worker, max(during, default=0)
+
+
+def stops_in_time(record: Record) -> Iterator[str]:
+    for worker, time in stop_times(record):
+        if time > STOP_LIMIT_S:
+            yield f"{worker} sent an order {time:.2f} s after it was cut off"
+
+
+def one_site_in_a_split(record: Record) -> Iterator[str]:
+    for phase in filter(Phase.is_split, phases(record.faults)):
+        start, end = phase.start + STOP_LIMIT_S, min(phase.end, record.duration) - ALLOWANCE_S
+        sites = {o["site"] for o in record.orders() if start < seconds(o["time_ns"]) < end}
+        if len(sites) == len(SITES):
+            yield f"both sites traded in the split that began at {phase.start:.2f} s"
+        if not sites and end - start > ORDER_GAP_S and _follows_calm(record, phase):
+            yield f"neither site traded in the split that began at {phase.start:.2f} s"
+
+
+def nothing_stale(record: Record) -> Iterator[str]:
+    limits = {i["order_id"]: seconds(i["max_age_ns"]) for i in record.intents if i["max_age_ns"]}
+    for order in record.orders():
+        cause = seconds(order["cause_time_ns"])
+        deadline = cause + limits.get(order["order_id"], math.inf) + ALLOWANCE_S
+        if seconds(order["time_ns"]) > deadline and earliest_send(record, order) > deadline:
+            yield f"{order['order_id']} came {seconds(order['time_ns']) - cause:.3f} s after its cause"
+
+
+def trades_through_one_fault(record: Record) -> Iterator[str]:
+    """The exchange has no twin, so only faults that leave it working and in reach count."""
+    for phase in phases(record.faults):
+        if len(phase.faults) != 1 or not _follows_calm(record, phase):
+            continue
+        [fault] = phase.faults
+        if fault.hits("exchange") and not (fault.peer or fault.keep):
+            continue
+        end = min(phase.end, record.duration)
+        if end - phase.start >= FAILOVER_LIMIT_S and "witness" not in fault.keep:
+            for strategy in _idle(record, phase.start + FAILOVER_LIMIT_S - ORDER_GAP_S, end):
+                yield f"{strategy} did not trade under the {fault.do} of {fault.target}"
+
+
+def trades_again(record: Record) -> Iterator[str]:
+    *_, last = phases(record.faults)
+    if last.faults or record.duration - max(last.start, 0) < RESUME_LIMIT_S - ORDER_GAP_S:
+        return
+    start = max(last.start, 0)
+    for strategy in _idle(record, start, min(start + RESUME_LIMIT_S, record.duration)):
+        yield f"{strategy} did not trade again after the faults ended at {start:.2f} s"
+    for strategy in _idle(record, record.duration - 2 * ORDER_GAP_S, record.duration):
+        yield f"{strategy} was not trading at the close"
+
+
+def _idle(record: Record, start: float, end: float) -> list[str]:
+    """The strategies of which the exchange took no order that was both caused and sent then."""
+    active = {
+        order["strategy"]
+        for order in record.taken()
+        if start <= seconds(order["cause_time_ns"]) and seconds(order["time_ns"]) <= end
+    }
+    return sorted(record.workers.keys() - active)
+
+
+def _follows_calm(record: Record, phase: Phase) -> bool:
+    """Whether the cluster was whole when the phase began, with no node still catching up."""
+    before = [p for p in phases(record.faults) if p.end == phase.start]
+    return all(not p.faults and p.end - p.start >= RESUME_LIMIT_S for p in before)
+
+
+def longest_wait(record: Record, start: float, end: float) -> float:
+    """The longest that an intent caused before `end` waited, counting from `start` at the earliest.
+
+    One that was cancelled unsent waits until the exchange takes its strategy's next order.
+    """
+    arrivals = {order["order_id"]: seconds(order["time_ns"]) for order in record.taken()}
+    next_taken: dict[str, float] = {}
+    longest = 0.0
+    for intent in reversed(record.intents):
+        strategy, cause = intent["strategy"], seconds(intent["cause_time_ns"])
+        if intent["order_id"] in arrivals:
+            next_taken[strategy] = arrivals[intent["order_id"]]
+        if cause < end:
+            longest = max(longest, next_taken.get(strategy, record.duration) - max(cause, start))
+    return longest
