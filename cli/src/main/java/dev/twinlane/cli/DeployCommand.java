@@ -102,7 +102,7 @@ final class DeployCommand extends OperatorCommand {
   int run(Operator operator) throws IOException {
     Topology topology = operator.config().topology();
     checkOptions(topology);
-    byte[] jar = readJar();
+    byte[] jar = readJar(jarFile);
     int[] symbolNumbers = symbolNumbers(operator.config().exchange());
     Seat seat = Seat.choose(topology, strategies(operator), name, home, worker);
     Deployment.Limits limits =
@@ -144,7 +144,7 @@ final class DeployCommand extends OperatorCommand {
     Ranges.check("--max-position", maxPosition, 1, Long.MAX_VALUE / 4);
   }
 
-  private byte[] readJar() {
+  static byte[] readJar(Path jarFile) {
     try {
       Ranges.check(jarFile + ": its size", Files.size(jarFile), 1, AdminMessage.MAX_JAR_BYTES);
       return Files.readAllBytes(jarFile);

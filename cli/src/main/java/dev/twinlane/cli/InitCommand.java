@@ -100,8 +100,13 @@ final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--market",
       paramLabel = "FILE",
-      description = "A scenario whose market the simulated exchange plays, with no close.")
+      description = "A scenario whose market the simulated exchange plays.")
   @Nullable Path market;
+
+  @Option(
+      names = "--closes",
+      description = "Closes that market after the scenario's duration (default: never).")
+  boolean closes;
 
   @Option(
       names = "--failure-timeout-ms",
@@ -141,6 +146,9 @@ final class InitCommand implements Callable<Integer> {
   }
 
   private ClusterConfig config() {
+    if (closes && market == null) {
+      throw new BadInputException("--closes needs --market");
+    }
     int hosted = Math.max(1, Math.max(north.size(), south.size()) - 1);
     int workersPerSite = workers == null ? hosted : workers;
     Ranges.check("--workers", workersPerSite, hosted, MAX_WORKERS);
@@ -181,13 +189,13 @@ final class InitCommand implements Callable<Integer> {
         .strip();
   }
 
-  private static ExchangeConfig simulatedExchange(Path file, Settings settings) {
+  private ExchangeConfig simulatedExchange(Path file, Settings settings) {
     Scenario scenario = Scenario.load(file.toAbsolutePath());
     Scenario.Venue venue = scenario.venue();
     return ExchangeConfig.of(
         scenario.seed(),
         venue.market(),
-        ExchangeConfig.ENDLESS,
+        closes ? scenario.durationNs() : ExchangeConfig.ENDLESS,
         venue.reportDelayNs(),
         venue.rejectRatio(),
         settings,

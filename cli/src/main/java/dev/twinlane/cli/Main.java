@@ -32,7 +32,10 @@ public final class Main {
     CommandLine commands =
         new CommandLine(new Main())
             .addSubcommand(new LabCommands.Demo(out))
-            .addSubcommand(new LabCommands(out))
+            .addSubcommand(
+                new CommandLine(new LabCommands(out))
+                    .addSubcommand(new AuditCommand(out))
+                    .addSubcommand(new AuditCommand.Node(out)))
             .addSubcommand(new SimCommand(out))
             .addSubcommand(new StatusCommand(out))
             .addSubcommand(new CommandLine(new Cluster()).addSubcommand(new InitCommand(out)))

@@ -43,17 +43,24 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    ClusterConfig config = ClusterFiles.read(cluster);
-    config.checkRunnable(node);
     if (!printCommand) {
+      ClusterFiles.read(cluster).checkRunnable(node);
       NodeProcess.run(cluster, node, Decorators.NONE);
     }
+    out.println(shellCommand(cluster, node, NodeProcess.class, List.of()));
+    return 0;
+  }
+
+  /** Returns a command that runs {@code main} as a node, given its cluster, its name and more. */
+  static String shellCommand(Path cluster, String node, Class<?> main, List<String> more) {
+    ClusterConfig config = ClusterFiles.read(cluster);
+    config.checkRunnable(node);
     List<String> words = new ArrayList<>(List.of("env"));
     NodeJvm.environment(node).forEach((name, value) -> words.add(name + "=" + value));
-    List<String> arguments = List.of(cluster.toAbsolutePath().toString(), node);
-    words.addAll(NodeJvm.command(config.topology(), node, NodeProcess.class, arguments));
-    out.println(words.stream().map(NodeCommand::quote).collect(Collectors.joining(" ")));
-    return 0;
+    List<String> arguments = new ArrayList<>(List.of(cluster.toAbsolutePath().toString(), node));
+    arguments.addAll(more);
+    words.addAll(NodeJvm.command(config.topology(), node, main, arguments));
+    return words.stream().map(NodeCommand::quote).collect(Collectors.joining(" "));
   }
 
   /** Returns a word that a POSIX shell reads back as it is. */

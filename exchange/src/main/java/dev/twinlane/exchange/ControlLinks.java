@@ -19,7 +19,7 @@ final class ControlLinks implements LinkHandler {
     ExchangeControl.Status status(boolean withPositions);
 
     /** Returns the blocking work of writing the entries below {@code end} as CSV. */
-    Background.Work<Long> csvWriter(long end);
+    Background.Work<Long> csvWriter(long end, List<String> strategyNames);
   }
 
   private final Desk desk;
@@ -57,12 +57,12 @@ final class ControlLinks implements LinkHandler {
   void poll() {
     while (!waiting.isEmpty() && waiting.element().entries <= journal.durable()) {
       Request request = waiting.remove();
-      if (request.message instanceof ExchangeControl.Open) {
-        answer(request.link, desk.status(false));
-      } else {
+      if (request.message instanceof ExchangeControl.WriteCsv csv) {
         background.submit(
-            desk.csvWriter(request.entries),
+            desk.csvWriter(request.entries, csv.strategyNames()),
             rows -> answer(request.link, new ExchangeControl.CsvWritten(rows)));
+      } else {
+        answer(request.link, desk.status(false));
       }
     }
   }

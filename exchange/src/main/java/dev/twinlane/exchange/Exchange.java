@@ -210,9 +210,10 @@ public final class Exchange implements Agent {
     }
 
     @Override
-    public Background.Work<Long> csvWriter(long end) {
+    public Background.Work<Long> csvWriter(long end, List<String> strategyNames) {
+      List<String> names = strategyNames.isEmpty() ? config.strategyNames() : strategyNames;
       long zeroNs = history.openTimeNs == 0 ? history.startTimeNs : history.openTimeNs;
-      ExchangeCsv csv = new ExchangeCsv(config.strategyNames(), market.symbols(), zeroNs);
+      ExchangeCsv csv = new ExchangeCsv(names, market.symbols(), zeroNs);
       JournalReader reader = journal.newReader();
       Disk archive = environment.archive();
       return () -> csv.write(reader, end, archive);

@@ -27,7 +27,12 @@ public sealed interface ExchangeControl {
   record GetStatus(boolean withPositions) implements ExchangeControl {}
 
   /** Writes {@link #CSV_FILE} with all that was handled so far. A {@link CsvWritten} answers. */
-  record WriteCsv() implements ExchangeControl {}
+  record WriteCsv(List<String> strategyNames) implements ExchangeControl {
+    /** With no names, by number, the exchange uses those of its configuration. */
+    public WriteCsv() {
+      this(List.of());
+    }
+  }
 
   /**
    * The exchange's state. Times are on its clock, in nanoseconds since the Unix epoch.

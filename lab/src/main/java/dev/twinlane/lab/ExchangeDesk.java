@@ -3,12 +3,14 @@ package dev.twinlane.lab;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.io.Names;
 import dev.twinlane.lab.faults.Timeline;
+import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.Operator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /** The lab's line to the exchange. */
@@ -42,11 +44,15 @@ record ExchangeDesk(Operator operator) {
     return new Timeline(openNanoTime);
   }
 
-  /** Has the exchange write its record, and moves that into {@code directory}. */
-  void writeCsv(Path directory) throws IOException {
-    operator.askExchange(new ExchangeControl.WriteCsv(), CSV_PATIENCE);
+  /** Has the exchange write its record into its archive, with these names of the strategies. */
+  void writeCsv(List<String> strategyNames) throws IOException {
+    operator.askExchange(new ExchangeControl.WriteCsv(strategyNames), CSV_PATIENCE);
+  }
+
+  /** Moves that record into {@code directory}, from the archive where {@code layout} has it. */
+  static void takeCsv(ClusterConfig layout, Path directory) throws IOException {
     Files.move(
-        operator.config().archiveDirectory(Names.EXCHANGE).resolve(ExchangeControl.CSV_FILE),
+        layout.archiveDirectory(Names.EXCHANGE).resolve(ExchangeControl.CSV_FILE),
         directory.resolve(ExchangeControl.CSV_FILE),
         StandardCopyOption.REPLACE_EXISTING);
   }

@@ -3,7 +3,6 @@ package dev.twinlane.lab;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.io.Site;
 import dev.twinlane.lab.faults.Timeline;
-import dev.twinlane.lab.rig.Rig;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.server.Operator;
 import dev.twinlane.server.Survey;
@@ -18,6 +17,8 @@ import java.util.function.Function;
 /** Looks at a running cluster at a steady pace, records what it sees, and shows progress. */
 final class Monitor implements Closeable {
   private static final long RESOURCES_EVERY_NS = 2_000_000_000L;
+  private static final long SETTLE_NS = 60_000_000_000L;
+  private static final long QUIET_NS = 1_000_000_000L;
 
   /** One look. The exchange was asked first, and is absent if it did not answer. */
   record Look(Optional<ExchangeControl.Status> exchange, Survey survey) {}
@@ -31,14 +32,18 @@ final class Monitor implements Closeable {
   private long resourcesAtNs;
   private long progressAtNs;
 
-  Monitor(Rig rig, Operator operator, Timeline timeline, Console console, long progressEveryNs)
-      throws IOException {
+  Monitor(
+      Samples samples,
+      Operator operator,
+      Timeline timeline,
+      Console console,
+      long progressEveryNs) {
     this.operator = operator;
     this.timeline = timeline;
     this.console = console;
     this.progressEveryNs = progressEveryNs;
     this.progressAtNs = progressEveryNs;
-    this.samples = new Samples(rig);
+    this.samples = samples;
   }
 
   /** Looks {@code gapNs} after the last look, and waits up to {@code patience} for slow nodes. */
@@ -58,6 +63,29 @@ final class Monitor implements Closeable {
       console.progress(describe(look));
     }
     return look;
+  }
+
+  /** Waits until nothing has been pending for a while. Returns why not, if time runs out. */
+  String settle(Settling settling) throws IOException, InterruptedException {
+    console.progress("The market has closed. Waiting for the last orders and reports.");
+    long deadlineNs = timeline.nowNs() + SETTLE_NS;
+    long busyAtNs = timeline.nowNs();
+    while (console.failure().isEmpty()) {
+      Look look = look(QUIET_NS / 5, Duration.ofSeconds(1));
+      String pending =
+          look.exchange()
+              .map(exchange -> settling.pending(exchange, look.survey()))
+              .orElse("the exchange does not answer");
+      if (!pending.isEmpty()) {
+        busyAtNs = timeline.nowNs();
+        if (busyAtNs > deadlineNs) {
+          return pending;
+        }
+      } else if (timeline.nowNs() - busyAtNs >= QUIET_NS) {
+        break;
+      }
+    }
+    return console.failure();
   }
 
   @Override

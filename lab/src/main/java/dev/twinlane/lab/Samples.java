@@ -2,13 +2,15 @@ package dev.twinlane.lab;
 
 import dev.twinlane.lab.rig.Directories;
 import dev.twinlane.lab.rig.Machine;
-import dev.twinlane.lab.rig.Rig;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.Survey;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -33,12 +35,16 @@ final class Samples implements Closeable {
           "snapshots_pending",
           "longest_stall_ns");
 
-  private final Rig rig;
+  private final Path directory;
+  private final ClusterConfig config;
+  private final Collection<Machine> machines;
   private final CSVPrinter status;
   private final CSVPrinter resources;
 
-  Samples(Rig rig) throws IOException {
-    this.rig = rig;
+  Samples(Path directory, ClusterConfig config, Collection<Machine> machines) throws IOException {
+    this.directory = directory;
+    this.config = config;
+    this.machines = machines;
     status = open("status.csv");
     resources = open("resources.csv");
     printStatus("time_ns", "endpoint", MEMBER_COLUMNS, WORKER_COLUMNS);
@@ -79,15 +85,15 @@ final class Samples implements Closeable {
   }
 
   void addResources(long timeNs) throws IOException {
-    for (Machine machine : rig.machines()) {
+    for (Machine machine : machines) {
       resources.printRecord(
           timeNs,
           machine.name(),
           machine.pid(),
           machine.measure(),
           String.format(Locale.ROOT, "%.2f", machine.usage().cpuSeconds()),
-          Directories.bytes(rig.config().node(machine.name()).data()),
-          Directories.bytes(rig.config().node(machine.name()).archive()));
+          Directories.bytes(config.node(machine.name()).data()),
+          Directories.bytes(config.node(machine.name()).archive()));
     }
     resources.flush();
   }
@@ -106,6 +112,6 @@ final class Samples implements Closeable {
 
   private CSVPrinter open(String name) throws IOException {
     CSVFormat format = CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
-    return format.print(rig.space().root().resolve(name), StandardCharsets.UTF_8);
+    return format.print(directory.resolve(name), StandardCharsets.UTF_8);
   }
 }

@@ -26,8 +26,15 @@ import org.jspecify.annotations.Nullable;
  * in every lane, and every replica within reach has replayed them and has an empty outbox.
  */
 final class Settling {
+  /** A strategy, and where it runs. */
+  record Seated(int number, String name, int lane, int worker) {
+    static Seated of(Deployment d) {
+      return new Seated(d.strategy(), d.name(), d.lane(), d.worker());
+    }
+  }
+
   private final Topology topology;
-  private final List<Deployment> deployments;
+  private final List<Seated> strategies;
   private final Reach reach;
 
   /** For each lane, a position below which lie all the reports so far; 0 until one is seen. */
@@ -35,9 +42,9 @@ final class Settling {
 
   private long reports = -1;
 
-  Settling(Topology topology, List<Deployment> deployments, List<Fault> faults) {
+  Settling(Topology topology, List<Seated> strategies, List<Fault> faults) {
     this.topology = topology;
-    this.deployments = deployments;
+    this.strategies = strategies;
     this.reach = new Reach(faults);
     this.completeAt = new long[topology.lanes()];
   }
@@ -65,12 +72,12 @@ final class Settling {
     List<Run.LastReplica> live = new ArrayList<>();
     for (Site site : Site.values()) {
       Map<Integer, AdminMessage.ReplicaStatus> replicas = replicas(survey, site);
-      for (Deployment deployment : deployments) {
-        AdminMessage.ReplicaStatus r = replicas.get(deployment.strategy());
-        String worker = Names.worker(site, deployment.worker());
+      for (Seated strategy : strategies) {
+        AdminMessage.ReplicaStatus r = replicas.get(strategy.number());
+        String worker = Names.worker(site, strategy.worker());
         if (r != null
             && !reach.cutOffAtEnd(worker)
-            && (reach.mustBeCurrent(worker) || behind(deployment, r).isEmpty())) {
+            && (reach.mustBeCurrent(worker) || behind(strategy, r).isEmpty())) {
           live.add(
               new Run.LastReplica(
                   r.strategy(), site, r.position(), r.hash(), r.problem(), r.positions()));
@@ -126,17 +133,16 @@ final class Settling {
   private Stream<String> replicasBehind(Survey survey) {
     List<Map<Integer, AdminMessage.ReplicaStatus>> bySite =
         Arrays.stream(Site.values()).map(site -> replicas(survey, site)).toList();
-    return deployments.stream()
+    return strategies.stream()
         .map(
-            deployment -> {
+            strategy -> {
               boolean anyCurrent = false;
               String reason = "";
               for (Site site : Site.values()) {
-                String worker = Names.worker(site, deployment.worker());
-                String why =
-                    behind(deployment, bySite.get(site.ordinal()).get(deployment.strategy()));
+                String worker = Names.worker(site, strategy.worker());
+                String why = behind(strategy, bySite.get(site.ordinal()).get(strategy.number()));
                 anyCurrent |= why.isEmpty();
-                reason = why.isEmpty() ? reason : deployment.name() + " on " + worker + " " + why;
+                reason = why.isEmpty() ? reason : strategy.name() + " on " + worker + " " + why;
                 if (!why.isEmpty() && reach.mustBeCurrent(worker)) {
                   return reason;
                 }
@@ -145,11 +151,11 @@ final class Settling {
             });
   }
 
-  private String behind(Deployment deployment, AdminMessage.@Nullable ReplicaStatus replica) {
+  private String behind(Seated strategy, AdminMessage.@Nullable ReplicaStatus replica) {
     if (replica == null) {
       return "is not running";
     }
-    long needed = completeAt[deployment.lane()];
+    long needed = completeAt[strategy.lane()];
     if (replica.position() < needed) {
       return "is at position " + replica.position() + " of " + needed;
     }

@@ -21,8 +21,6 @@ import java.util.function.Function;
 /** Takes a started cluster through a scenario: deploy, open, faults, settle. */
 final class Trial {
   private static final long SECOND_NS = 1_000_000_000;
-  private static final long SETTLE_NS = 60 * SECOND_NS;
-  private static final long QUIET_NS = SECOND_NS;
   private static final long HOMECOMING_NS = 15 * SECOND_NS;
   private static final Duration START_PATIENCE = Duration.ofSeconds(90);
   private static final long SLOWEST_FILL_BYTES_PER_SECOND = 25 << 20;
@@ -50,16 +48,18 @@ final class Trial {
     long openNs = open();
     Timeline timeline = timeline();
     try (Injector injector = new Injector(scenario, rig, operator, timeline, console);
-        Monitor monitor = new Monitor(rig, operator, timeline, console, progressEveryNs)) {
+        Monitor monitor = new Monitor(samples(), operator, timeline, console, progressEveryNs)) {
       injector.start();
       while (console.failure().isEmpty()
           && (timeline.nowNs() < scenario.durationNs() || !injector.isDone())) {
         monitor.look(lookEveryNs(), GLANCE);
       }
-      console.progress("The market has closed. Waiting for the last orders and reports.");
       Settling settling =
-          new Settling(rig.config().topology(), workload.deployments(), injector.happened());
-      String unsettled = settle(settling, monitor, timeline);
+          new Settling(
+              rig.config().topology(),
+              workload.deployments().stream().map(Settling.Seated::of).toList(),
+              injector.happened());
+      String unsettled = monitor.settle(settling);
       List<Run.LastReplica> replicas =
           settling.liveReplicas(operator.surveyWithPositions(PATIENCE));
       return new Collector(workload, rig, operator, idleSync)
@@ -77,7 +77,7 @@ final class Trial {
     console.print("  ./twinlane status --cluster " + rig.space().root());
     Timeline timeline = timeline();
     try (Injector injector = new Injector(scenario, rig, operator, timeline, console);
-        Monitor monitor = new Monitor(rig, operator, timeline, console, progressEveryNs)) {
+        Monitor monitor = new Monitor(samples(), operator, timeline, console, progressEveryNs)) {
       injector.start();
       while (true) {
         monitor.look(injector.isDone() ? SECOND_NS : lookEveryNs(), GLANCE);
@@ -120,6 +120,10 @@ final class Trial {
     return new ExchangeDesk(operator).open();
   }
 
+  private Samples samples() throws IOException {
+    return new Samples(rig.space().root(), rig.config(), rig.machines());
+  }
+
   private Timeline timeline() throws IOException {
     Timeline timeline = new ExchangeDesk(operator).timeline();
     console.countFrom(timeline);
@@ -144,28 +148,5 @@ final class Trial {
       }
       TimeUnit.NANOSECONDS.sleep(QUICK_LOOK_NS);
     }
-  }
-
-  /** Waits until nothing has been pending for a while. Returns why not, if time runs out. */
-  private String settle(Settling settling, Monitor monitor, Timeline timeline)
-      throws IOException, InterruptedException {
-    long deadlineNs = timeline.nowNs() + SETTLE_NS;
-    long busyAtNs = timeline.nowNs();
-    while (console.failure().isEmpty()) {
-      Monitor.Look look = monitor.look(QUICK_LOOK_NS, Duration.ofSeconds(1));
-      String pending =
-          look.exchange()
-              .map(exchange -> settling.pending(exchange, look.survey()))
-              .orElse("the exchange does not answer");
-      if (!pending.isEmpty()) {
-        busyAtNs = timeline.nowNs();
-        if (busyAtNs > deadlineNs) {
-          return pending;
-        }
-      } else if (timeline.nowNs() - busyAtNs >= QUIET_NS) {
-        break;
-      }
-    }
-    return console.failure();
   }
 }

@@ -6,8 +6,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** A disk whose writes and syncs can stall, and which can be full. */
-record AilingDisk(Disk real, Patient patient) implements Disk {
+/** A disk that can stall, be full or break its word. */
+record AilingDisk(Disk real, DiskHabits habits) implements Disk {
   @Override
   public List<String> list() throws IOException {
     return real.list();
@@ -20,12 +20,12 @@ record AilingDisk(Disk real, Patient patient) implements Disk {
 
   @Override
   public DiskFile open(String name) throws IOException {
-    return new AilingFile(real.open(name), patient);
+    return new AilingFile(real.open(name), habits);
   }
 
   @Override
   public DiskFile openDirect(String name) throws IOException {
-    return new AilingFile(real.openDirect(name), patient);
+    return habits.cachesAll() ? open(name) : new AilingFile(real.openDirect(name), habits);
   }
 
   @Override
@@ -50,8 +50,9 @@ record AilingDisk(Disk real, Patient patient) implements Disk {
 
   @Override
   public void sync() throws IOException {
-    patient.beforeSync();
-    real.sync();
+    if (habits.admitsSync()) {
+      real.sync();
+    }
   }
 
   @Override
@@ -59,7 +60,7 @@ record AilingDisk(Disk real, Patient patient) implements Disk {
     return real.toString();
   }
 
-  private record AilingFile(DiskFile real, Patient patient) implements DiskFile {
+  private record AilingFile(DiskFile real, DiskHabits habits) implements DiskFile {
     @Override
     public int read(long position, ByteBuffer into) throws IOException {
       return real.read(position, into);
@@ -67,7 +68,7 @@ record AilingDisk(Disk real, Patient patient) implements Disk {
 
     @Override
     public void write(long position, ByteBuffer from) throws IOException {
-      patient.beforeWrite();
+      habits.beforeWrite();
       real.write(position, from);
     }
 
@@ -83,8 +84,9 @@ record AilingDisk(Disk real, Patient patient) implements Disk {
 
     @Override
     public void sync() throws IOException {
-      patient.beforeSync();
-      real.sync();
+      if (habits.admitsSync()) {
+        real.sync();
+      }
     }
 
     @Override

@@ -4,20 +4,22 @@ import dev.twinlane.io.Background;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Network;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** A node's real environment, but for its wall clock, its data disk and its order links. */
 final class AilingEnvironment implements Environment {
   private final Environment real;
-  private final Patient patient;
+  private final LongSupplier clockOffsetMs;
   private final Network network;
   private final Disk disk;
 
-  AilingEnvironment(Environment real, Patient patient) {
+  AilingEnvironment(
+      Environment real, Network network, DiskHabits habits, LongSupplier clockOffsetMs) {
     this.real = real;
-    this.patient = patient;
-    this.network = new TrappedNetwork(real.network(), patient);
-    this.disk = new AilingDisk(real.disk(), patient);
+    this.clockOffsetMs = clockOffsetMs;
+    this.network = network;
+    this.disk = new AilingDisk(real.disk(), habits);
   }
 
   @Override
@@ -27,7 +29,7 @@ final class AilingEnvironment implements Environment {
 
   @Override
   public long wallClockMs() {
-    return real.wallClockMs() + patient.clockOffsetMs();
+    return real.wallClockMs() + clockOffsetMs.getAsLong();
   }
 
   @Override

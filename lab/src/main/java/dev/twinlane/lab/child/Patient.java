@@ -7,7 +7,7 @@ import java.lang.management.ThreadMXBean;
 import java.util.concurrent.locks.LockSupport;
 
 /** Holds a node's current {@link Control.Ailments}, and makes its threads suffer them. */
-final class Patient {
+final class Patient implements DiskHabits {
   private static final long RECHECK_NS = 1_000_000;
   private static final long ANNOUNCE_EVERY_NS = 10_000_000;
 
@@ -70,15 +70,22 @@ final class Patient {
     return true;
   }
 
-  void beforeSync() {
+  @Override
+  public boolean admitsSync() {
+    waitOutStall();
+    return true;
+  }
+
+  private void waitOutStall() {
     while (ailments.diskStalled()) {
       LockSupport.parkNanos(RECHECK_NS);
     }
   }
 
   /** Fails even an overwrite on a full disk, as a copy-on-write file system does. */
-  void beforeWrite() throws IOException {
-    beforeSync();
+  @Override
+  public void beforeWrite() throws IOException {
+    waitOutStall();
     if (ailments.diskFull()) {
       Control.event(Control.DISK_FULL);
       throw new IOException("No space left on device");

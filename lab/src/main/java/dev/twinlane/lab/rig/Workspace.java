@@ -18,7 +18,7 @@ public final class Workspace implements Closeable {
   private static final String MARKER = ".twinlane-lab";
   private static final List<String> BULK = List.of("data", "archive", "copies", "hash-logs");
   private static final List<String> RESULTS =
-      List.of("cluster.json", "certificates", "logs", "resources.csv", "status.csv");
+      List.of("cluster.json", "certificates", "logs", "resources.csv", "status.csv", "open-ns.txt");
 
   private final Path root;
   private final FileChannel marker;
