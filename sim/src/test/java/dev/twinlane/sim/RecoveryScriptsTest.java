@@ -1,0 +1,181 @@
+package dev.twinlane.sim;
+
+import static dev.twinlane.fakes.World.SECOND_NS;
+import static dev.twinlane.sim.Script.NORTH_LOG;
+import static dev.twinlane.sim.Script.NORTH_WORKER;
+import static dev.twinlane.sim.Script.SOUTH_LOG;
+import static dev.twinlane.sim.Script.SOUTH_WORKER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.fakes.FakeDisk;
+import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.DiskFile;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Report;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Lost or spoiled state comes back, with the operator's help where that is needed. */
+class RecoveryScriptsTest {
+  @Seeds
+  void rebootWhileAnotherMemberIsGoneWaitsForAVouch(long seed) {
+    Setting setting = Setting.northTrades(seed);
+    setting.marketNs = 12 * SECOND_NS;
+    Script script = new Script(setting);
+    script.powerOff(7000, NORTH_LOG, NORTH_WORKER);
+    script.awaitTradingFrom(Site.SOUTH);
+    script.powerOff(100, SOUTH_LOG);
+    script.runMs(500);
+    long stoppedNs = script.nowNs();
+    script.runMs(2000);
+    assertThat(script.lane(SOUTH_LOG).member().waiting()).contains("north", "vouch");
+    assertThat(script.tap.sentSince(stoppedNs)).isEmpty();
+
+    assertThat(script.ask("south.log/0", new AdminMessage.Vouch()))
+        .isEqualTo(AdminMessage.Answer.DONE);
+    script.awaitTradingFrom(Site.SOUTH);
+    assertThat(script.node(NORTH_LOG).up()).isFalse();
+    script.finish();
+  }
+
+  @Seeds
+  void fullWitnessPausesTradingUntilTheLostSiteIsDeclaredGone(long seed) {
+    Setting setting = new Setting(seed);
+    setting.witnessQuotaBytes = 1 << 20;
+    setting.marketNs = 28 * SECOND_NS;
+    Script script = new Script(setting);
+    FakeNode witness = script.node(Names.WITNESS);
+    script.powerOff(22_000, NORTH_LOG, NORTH_WORKER);
+    script.runUntil(() -> alarmed(witness, "over half of its quota"));
+    script.awaitTradingFrom(Site.SOUTH);
+    script.runUntil(() -> alarmed(witness, "at its quota"));
+    script.runMs(1000);
+    long fullNs = script.nowNs();
+    script.runMs(1000);
+    assertThat(script.tap.sentSince(fullNs)).isEmpty();
+
+    script.command(new Entry.SiteGone(Site.NORTH));
+    script.awaitTradingFrom(Site.SOUTH);
+    script.runUntil(() -> script.node(NORTH_LOG).up());
+    assertThat(script.tap.sentSince(script.nowNs() - SECOND_NS)).isNotEmpty();
+    assertThat(witness.data().usedBytes()).isLessThan(setting.witnessQuotaBytes);
+    script.finish();
+  }
+
+  @Seeds
+  void h6DivergenceOfALaggingReplicaSuspendsItsStrategyUntilBothAreRebuilt(long seed) {
+    Script script = new Script(Setting.northTrades(seed));
+    script.node(SOUTH_WORKER).pause();
+    script.runMs(2000);
+    script.stage.checks.replicas().plant("south.worker1/0", 0, () -> {});
+    script.node(SOUTH_WORKER).resume();
+    script.runUntil(() -> alarmed(script.node(NORTH_LOG), "juggler-0 is suspended"));
+    assertThat(script.lane(NORTH_LOG).strategies())
+        .extracting(AdminMessage.StrategyStatus::trading)
+        .containsExactly(false, true, true, true);
+
+    script.finish();
+    assertThat(script.count("spoiled replica cured")).isOne();
+    for (String worker : List.of(NORTH_WORKER, SOUTH_WORKER)) {
+      assertThat(script.node(worker).notes())
+          .filteredOn(note -> note.startsWith("rebuilding"))
+          .containsExactly("rebuilding juggler-0");
+    }
+  }
+
+  @Seeds
+  void h6PowerFailsAtEachStepOfTheEmittersSnapshots(long seed) {
+    Setting setting = Setting.northTrades(seed);
+    setting.marketNs = 30 * SECOND_NS;
+    Script script = new Script(setting);
+    FakeNode worker = script.node(NORTH_WORKER);
+    for (int calls = 0; calls < 12; calls++) {
+      script.awaitHealth();
+      int lives = worker.lives();
+      worker.afterDiskCalls(calls, worker::powerLoss);
+      script.runUntil(() -> worker.lives() > lives);
+    }
+    script.finish();
+    assertThat(script.count("log trimmed")).as("so each restart needed a snapshot").isPositive();
+  }
+
+  @Seeds
+  void wipedWorkerIsRebuiltFromItsTwinOnceTheLogIsTrimmed(long seed) {
+    Script script = new Script(Setting.northTrades(seed));
+    script.runMs(3000);
+    assertThat(script.lane(NORTH_LOG).member().firstPosition()).isGreaterThan(1000);
+    script.powerOff(500, NORTH_WORKER);
+    script.node(NORTH_WORKER).data().wipe();
+    script.awaitTradingFrom(Site.SOUTH);
+    script.awaitTradingFrom(Site.NORTH);
+    assertThat(script.worker(NORTH_WORKER).snapshots().fetched()).isEqualTo(Setting.KINDS.size());
+    script.finish();
+  }
+
+  @Seeds
+  void handoverAndTheMoveHomeCancelAndResendNothing(long seed) {
+    Script script = new Script(new Setting(seed));
+    script.command(new Entry.Drain(Site.NORTH, 0, true));
+    script.awaitTradingFrom(Site.SOUTH);
+    long awayNs = script.nowNs();
+    script.runMs(2000);
+    assertThat(script.tap.sentSince(awayNs)).allMatch(seen -> seen.site() == Site.SOUTH);
+
+    script.command(new Entry.Drain(Site.NORTH, 0, false));
+    script.finish();
+    assertThat(script.count("entry Release")).isGreaterThanOrEqualTo(4);
+    assertThat(script.count("cancelled")).isZero();
+    assertThat(script.tap.sent).extracting(Tap.Seen::intent).doesNotHaveDuplicates();
+  }
+
+  @Seeds
+  void outcomesOutliveTheArchivedLog(long seed) throws IOException {
+    Setting setting = Setting.northTrades(seed);
+    setting.archiveRetentionMs = 500;
+    Script script = new Script(setting);
+    script.finish();
+    script.runMs(10_000);
+
+    List<String> accepted =
+        script.tap.reports(Report.Type.ACCEPTED).stream()
+            .map(heard -> heard.report().order)
+            .map(order -> OrderIds.text(7, 0, order.strategy, order.id))
+            .distinct()
+            .toList();
+    for (String node : List.of(NORTH_LOG, SOUTH_LOG)) {
+      FakeDisk archive = script.firstLane(node).archive();
+      List<String[]> rows = new ArrayList<>();
+      for (String name : archive.list()) {
+        if (name.startsWith("outcomes-")) {
+          read(archive, name).lines().skip(1).forEach(line -> rows.add(line.split(",")));
+        }
+      }
+      rows.sort(Comparator.comparingLong(row -> Long.parseLong(row[0])));
+      assertThat(rows.stream().filter(row -> row[2].equals("ACCEPTED")).map(row -> row[5]))
+          .isNotEmpty()
+          .containsExactlyElementsOf(accepted);
+      assertThat(rows).filteredOn(row -> row[2].equals("FILL")).hasSize((int) script.count("fill"));
+    }
+  }
+
+  private static String read(Disk disk, String name) throws IOException {
+    try (DiskFile file = disk.open(name)) {
+      ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
+      file.read(0, bytes);
+      return new String(bytes.array(), StandardCharsets.US_ASCII);
+    }
+  }
+
+  private static boolean alarmed(FakeNode node, String words) {
+    return node.alarms().stream().anyMatch(alarm -> alarm.contains(words));
+  }
+}

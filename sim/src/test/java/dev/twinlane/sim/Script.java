@@ -1,0 +1,162 @@
+package dev.twinlane.sim;
+
+import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import static dev.twinlane.fakes.World.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.fakes.FakeEndpoint;
+import dev.twinlane.fakes.FakeNetwork;
+import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.fakes.World;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Entry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * A whole cluster that has traded for a second, for a test to inflict chosen faults on. The
+ * simulator's safety checks watch every step, and stopped nodes restart by themselves.
+ */
+final class Script {
+  static final long PATIENCE_NS = 30 * SECOND_NS;
+  static final String NORTH_LOG = "north.log";
+  static final String SOUTH_LOG = "south.log";
+  static final String NORTH_WORKER = "north.worker1";
+  static final String SOUTH_WORKER = "south.worker1";
+
+  final World world;
+  final FakeNetwork network;
+  final Stage stage;
+  final Tap tap;
+  private final Progress progress;
+  private int callers;
+
+  Script(Setting setting) {
+    world = new World(setting.seed);
+    network = world.network();
+    stage = new Stage(world, new Dice(world.random()), setting.plan(), new Events(world, null));
+    tap = new Tap(world, stage.checks);
+    world.observe(tap);
+    progress = new Progress(stage);
+    stage.plan.deployments().forEach(d -> stage.operator.deploy(d, Strategies.jar(), () -> {}));
+    await(progress::trading);
+    stage.operator.openMarket();
+    runMs(1000);
+  }
+
+  long nowNs() {
+    return world.nowNs();
+  }
+
+  /** Runs on, with the checks told of the network as it now is. */
+  void runMs(long durationMs) {
+    stage.checks.emitters().review();
+    world.runFor(durationMs * MILLISECOND_NS);
+  }
+
+  void runUntil(BooleanSupplier condition) {
+    stage.checks.emitters().review();
+    world.runUntil(condition, PATIENCE_NS);
+  }
+
+  /** Returns how often one of the simulator's events has occurred. */
+  long count(String event) {
+    return stage.events.counts().getOrDefault(event, 0L);
+  }
+
+  FakeNode node(String name) {
+    return world.node(name);
+  }
+
+  FakeEndpoint<?> firstLane(String node) {
+    return stage.cluster.endpoints(node(node)).get(0);
+  }
+
+  /** Cuts the power of nodes, which start again after the time given. */
+  void powerOff(long downMs, String... nodes) {
+    for (String name : nodes) {
+      stage.keepDown(node(name), downMs * MILLISECOND_NS);
+      node(name).powerLoss();
+    }
+  }
+
+  /** Gives a command to every lane, and waits until it is committed. */
+  void command(Entry entry) {
+    List<Integer> done = new ArrayList<>();
+    int lanes = stage.plan.topology().lanes();
+    IntStream.range(0, lanes)
+        .forEach(lane -> stage.operator.command(lane, entry, () -> done.add(lane)));
+    runUntil(() -> done.size() == lanes);
+  }
+
+  /** Returns a new endpoint of a node, which peers trust as they trust the node. */
+  String extraEndpoint(String node) {
+    return Names.endpoint(node, 100 + callers++);
+  }
+
+  AdminMessage ask(String endpoint, AdminMessage request) {
+    List<AdminMessage> answers = new ArrayList<>();
+    world
+        .start(
+            extraEndpoint(Names.OPERATOR),
+            env -> new AdminLine<>(env, endpoint, AdminMessage.SERVICE, AdminMessage.CODEC))
+        .call(line -> line.ask(request, answers::add));
+    runUntil(() -> !answers.isEmpty());
+    return answers.get(0);
+  }
+
+  AdminMessage.LaneStatus lane(String node) {
+    return (AdminMessage.LaneStatus) ask(firstLane(node).name(), new AdminMessage.GetStatus(true));
+  }
+
+  AdminMessage.WorkerStatus worker(String node) {
+    return (AdminMessage.WorkerStatus)
+        ask(firstLane(node).name(), new AdminMessage.GetStatus(true));
+  }
+
+  /** Runs until every strategy has sent a new order from a site. */
+  void awaitTradingFrom(Site site) {
+    int from = tap.sent.size();
+    await(
+        () -> {
+          long trading =
+              tap.sent.subList(from, tap.sent.size()).stream()
+                  .filter(seen -> seen.site() == site)
+                  .map(seen -> seen.order().strategy)
+                  .distinct()
+                  .count();
+          return trading == Setting.KINDS.size() ? "" : trading + " strategies trade from " + site;
+        });
+  }
+
+  /** Runs until every strategy trades from home, with a ready standby. */
+  void awaitHealth() {
+    stage.operator.statuses().clear();
+    await(progress::trading);
+  }
+
+  /**
+   * Requires that the cluster mends in time to trade again, and that after the close every intent
+   * has an outcome and both sites' positions equal the exchange's.
+   */
+  void finish() {
+    awaitHealth();
+    long mendedNs = nowNs();
+    await(progress::settled);
+    assertThat(tap.sentSince(mendedNs)).as("orders after the cluster mended").isNotEmpty();
+  }
+
+  private void await(Supplier<String> obstacle) {
+    long endNs = nowNs() + PATIENCE_NS;
+    for (String problem = obstacle.get(); !problem.isEmpty(); problem = obstacle.get()) {
+      assertThat(nowNs()).as(problem).isLessThan(endNs);
+      stage.operator.refresh();
+      runMs(50);
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.twinlane.sim;
+
+import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import static dev.twinlane.fakes.World.SECOND_NS;
+
+import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.exchange.ExchangeConfig;
+import dev.twinlane.exchange.market.MarketConfig;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Topology;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** The cluster and workload of a script. A test changes the fields that matter to it. */
+final class Setting {
+  static final List<String> KINDS = List.of("juggler", "juggler", "pairs-hedger", "market-maker");
+  private static final int SYMBOLS = 4;
+
+  final long seed;
+
+  /** Strategies are dealt to the lanes in turn. Each is at home away from its lane's leader. */
+  List<Site> leaders = Topology.crossedLanes(2);
+
+  long marketNs = 8 * SECOND_NS;
+  long reportDelayNs;
+  long feedKeptNs = ExchangeConfig.DEFAULT_FEED_KEPT_NS;
+  long witnessQuotaBytes = 64 << 20;
+  long archiveRetentionMs = Settings.DEFAULTS.archiveRetentionMs();
+  long maxAgeNs = 300 * MILLISECOND_NS;
+
+  Setting(long seed) {
+    this.seed = seed;
+  }
+
+  /** Returns a setting with one lane, led from South, whose strategies all trade from North. */
+  static Setting northTrades(long seed) {
+    Setting setting = new Setting(seed);
+    setting.leaders = List.of(Site.SOUTH);
+    return setting;
+  }
+
+  Plan plan() {
+    Settings settings =
+        new Settings(
+            100, 32 << 10, 256 << 10, witnessQuotaBytes, archiveRetentionMs, 700, 20 << 20, false);
+    List<Deployment> deployments =
+        IntStream.range(0, KINDS.size()).mapToObj(this::deployment).toList();
+    ExchangeConfig exchange =
+        new ExchangeConfig(
+            seed,
+            MarketConfig.generated(SYMBOLS, 1, List.of(new MarketConfig.Rate(0, 300)), null, 0),
+            marketNs,
+            reportDelayNs,
+            0.02,
+            0.05,
+            settings.failureTimeoutNs() / 10,
+            feedKeptNs,
+            deployments.stream().map(Deployment::name).toList());
+    return new Plan(new Topology(7, 1, leaders, settings), deployments, exchange, 0);
+  }
+
+  private Deployment deployment(int strategy) {
+    int lane = strategy % leaders.size();
+    return new Deployment(
+        strategy,
+        KINDS.get(strategy) + "-" + strategy,
+        lane,
+        leaders.get(lane).other(),
+        1,
+        StrategyCode.hash(Strategies.jar()),
+        KINDS.get(strategy),
+        new TreeMap<>(Map.of("orders_per_second", "0:50", "model_bytes", "16384")),
+        IntStream.range(0, SYMBOLS).toArray(),
+        32 << 10,
+        new Deployment.Limits(maxAgeNs, 1_000_000, 100_000_000, 64, 256));
+  }
+}
