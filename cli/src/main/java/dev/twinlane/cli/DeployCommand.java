@@ -1,6 +1,5 @@
 package dev.twinlane.cli;
 
-import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.StrategyCode;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.host.Failures;
@@ -156,11 +155,7 @@ final class DeployCommand extends OperatorCommand {
   /** A deployment cannot be taken back, so one that would fault at its start is stopped here. */
   private void checkStarts(Deployment deployment, byte[] jar) {
     try {
-      Replica replica = Replica.start(deployment, 1, new StrategyCode(jar).create(className));
-      replica.memory().free();
-      if (!replica.fault().isEmpty()) {
-        throw new BadInputException(className + " does not start: " + replica.fault());
-      }
+      new StrategyCode(jar).checkStarts(deployment);
     } catch (BadInputException e) {
       throw new BadInputException(jarFile + ": " + e.getMessage());
     }

@@ -2,6 +2,7 @@ package dev.twinlane.engine;
 
 import dev.twinlane.api.Strategy;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.Deployment;
 import java.lang.reflect.InvocationTargetException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -43,6 +44,15 @@ public final class StrategyCode {
     } catch (RuntimeException | Error e) {
       // A damaged class can fail in many ways, and a static initializer's Error is not wrapped.
       throw unusable(className, e.toString());
+    }
+  }
+
+  /** Starts a replica on trial, and throws {@link BadInputException} if it would fault at once. */
+  public void checkStarts(Deployment deployment) {
+    Replica replica = Replica.start(deployment, 1, create(deployment.className()));
+    replica.memory().free();
+    if (!replica.fault().isEmpty()) {
+      throw new BadInputException(deployment.className() + " does not start: " + replica.fault());
     }
   }
 

@@ -23,10 +23,14 @@ public final class Reach {
 
   /** Returns whether faults that were never undone keep a node from following the log. */
   public boolean cutOffAtEnd(String node) {
-    // A blocked disk need not stop a lease at once, but the log behind it cannot grow.
+    // A blocked disk need not stop a lease at once, but the log behind it cannot grow. A worker
+    // may stop on its own full disk.
     String member = Names.siteOf(node).map(Names::logNode).orElse(node);
     return cutOff(node, END_NS)
-        || faults.stream().anyMatch(fault -> fault.activeAt(END_NS) && fault.blocksDisk(member));
+        || faults.stream()
+            .anyMatch(
+                fault ->
+                    fault.activeAt(END_NS) && (fault.blocksDisk(member) || fault.blocksDisk(node)));
   }
 
   /** Returns whether both log nodes end up running but apart, so that only one stays current. */

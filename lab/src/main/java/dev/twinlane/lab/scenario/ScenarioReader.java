@@ -81,8 +81,20 @@ final class ScenarioReader {
             reportDelayNs,
             rejectRatio);
     List<PlannedFault> faults = FaultReader.read(top, cluster, durationNs);
-    return new Scenario(
-        name, seed, durationNs, measure, cluster, links, venue, ticks.symbols(), groups, faults);
+    Scenario scenario =
+        new Scenario(
+            name,
+            seed,
+            durationNs,
+            measure,
+            cluster,
+            links,
+            venue,
+            ticks.symbols(),
+            groups,
+            faults);
+    StrategyReader.checkStarts(top, scenario);
+    return scenario;
   }
 
   private static Scenario.Window measure(Section measure, long durationNs) {

@@ -80,6 +80,15 @@ final class Section {
     }
   }
 
+  void check(String key, Runnable check) {
+    at(
+        key,
+        () -> {
+          check.run();
+          return key;
+        });
+  }
+
   /** Refuses the first key that is not listed. Call it first, so that a typo is named as one. */
   Section allow(String... known) {
     Optional<String> unknown =

@@ -1,19 +1,19 @@
 package dev.twinlane.lab.scenario;
 
+import dev.twinlane.engine.StrategyCode;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Ticks;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.zip.ZipFile;
+import java.util.function.Predicate;
 
 /** Reads a scenario's {@code [[strategies]]} tables. */
 final class StrategyReader {
@@ -44,6 +44,29 @@ final class StrategyReader {
     return groups;
   }
 
+  /** Starts one strategy of each table that brings its own code or parameters, on trial. */
+  static void checkStarts(Section top, Scenario scenario) {
+    List<StrategyGroup> groups = scenario.strategies();
+    Predicate<StrategyGroup> custom = group -> group.jar() != null || !group.parameters().isEmpty();
+    if (groups.stream().noneMatch(custom)) {
+      return;
+    }
+    Workload workload = Workload.of(scenario);
+    List<Section> tables = top.tables("strategies");
+    int first = 0;
+    for (int i = 0; i < groups.size(); i++) {
+      Deployment deployment = workload.deployments().get(first);
+      first += groups.get(i).count();
+      if (custom.test(groups.get(i))) {
+        Section table = tables.get(i);
+        byte[] jar = Objects.requireNonNull(workload.jars().get(deployment.jarHash()));
+        StrategyCode code = table.at("jar", () -> new StrategyCode(jar));
+        table.check(
+            table.has("class") ? "class" : "parameters", () -> code.checkStarts(deployment));
+      }
+    }
+  }
+
   private static StrategyGroup group(Section table, int marketSymbols) {
     table.allow(
         "kind",
@@ -71,7 +94,7 @@ final class StrategyReader {
             .formatted(symbols + hot, marketSymbols));
     return new StrategyGroup(
         own ? className.substring(className.lastIndexOf('.') + 1) : kind,
-        own ? jar(table, className) : null,
+        own ? jar(table) : null,
         className,
         parameters(table.table("parameters")),
         table.count("count", 1, OrderIds.MAX_STRATEGIES, 1),
@@ -94,20 +117,12 @@ final class StrategyReader {
     return parameters;
   }
 
-  private static Path jar(Section table, String className) {
+  private static Path jar(Section table) {
     Path jar = table.path("jar");
-    try (ZipFile zip = new ZipFile(jar.toFile())) {
-      table.require(
-          Files.size(jar) <= AdminMessage.MAX_JAR_BYTES,
-          "jar",
-          "a jar must be at most " + Section.Units.BYTES.show(AdminMessage.MAX_JAR_BYTES));
-      table.require(
-          zip.getEntry(className.replace('.', '/') + ".class") != null,
-          "class",
-          jar + " has no class " + className);
-      return jar;
-    } catch (IOException e) {
-      throw table.refusal("jar", jar + " is not a readable jar: " + e.getMessage());
-    }
+    table.require(
+        jar.toFile().length() <= AdminMessage.MAX_JAR_BYTES,
+        "jar",
+        "a jar must be at most " + Section.Units.BYTES.show(AdminMessage.MAX_JAR_BYTES));
+    return jar;
   }
 }

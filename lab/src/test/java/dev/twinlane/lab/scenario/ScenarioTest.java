@@ -118,6 +118,7 @@ class ScenarioTest {
           kind = "twap"        | class = "A"                   | 15: [[strategies]] needs jar
           symbols = 3          | symbols = 21                  | 17: a strategy cannot have 21 symbols
           "2MB"                | "2 furlongs"                  | 18: state must be a number with a unit
+          symbols = 3          | parameters = { seed = "x" }   | 17: dev.twinlane.examples.Twap does not start
           "4s"                 | "11s"                         | 20: at must be from 0s to 10s
           "cut"                | "kill"                        | 23: kill takes no peer
           "south.log"          | "north"                       | 23: peer must differ from target
@@ -148,7 +149,7 @@ class ScenarioTest {
 
     assertThatThrownBy(() -> Scenario.parse(badJar, file))
         .hasMessageStartingWith(file + ":16: ")
-        .hasMessageContaining("not a readable jar");
+        .hasMessageContaining("jar");
     assertThatThrownBy(() -> Scenario.parse(badMarket, file))
         .hasMessageStartingWith(file + ":3: " + directory.resolve("junk"));
     assertThatThrownBy(() -> Scenario.load(file)).hasMessageContaining("no such scenario file");
