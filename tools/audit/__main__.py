@@ -51,7 +51,6 @@ def _parser() -> argparse.ArgumentParser:
     add("--shard", type=lambda text: _pair("/", text), metavar="I/N", default=(1, 1),
         help="every Nth scenario from the Ith, to share a set between machines")  # fmt: skip
     add("--jobs", type=_positive, help=f"labs at a time (default: one for {CORES_PER_LAB} cores)")
-    add("--failure-timeout", metavar="100ms", help="for the systematic set (default: the lab's)")
     check = commands.add_parser("check", help="judge lab directories with this checker alone")
     check.add_argument("paths", type=Path, nargs="+", metavar="DIR")
     total = commands.add_parser("summary", help=f"sum up {runner.RESULTS} files")
@@ -67,8 +66,7 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
         scenarios += [s for s in systematic(slow, SHORT_TICKS_PER_SECOND) if s.name in SHORT_SET]
         scenarios += [drawn(seed, slow, SHORT_TICKS_PER_SECOND) for seed in SHORT_SEEDS]
     if options.systematic:
-        cluster = {"failure_timeout": options.failure_timeout} if options.failure_timeout else {}
-        scenarios += systematic(cluster, PEAK_TICKS_PER_SECOND)
+        scenarios += systematic({"failure_timeout": "100ms"}, PEAK_TICKS_PER_SECOND)
     if options.seeds:
         first, last = options.seeds
         scenarios += [drawn(seed, {}, PEAK_TICKS_PER_SECOND) for seed in range(first, last + 1)]

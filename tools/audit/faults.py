@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -88,7 +89,7 @@ def phases(faults: Sequence[Fault]) -> Iterator[Phase]:
     """Divides all time at the starts and ends of the faults that are not harmless."""
     harmful = [fault for fault in faults if fault.do not in HARMLESS]
     edges = sorted({-math.inf, math.inf, *(t for f in harmful for t in (f.start, f.over))})
-    for start, end in zip(edges, edges[1:]):
+    for start, end in itertools.pairwise(edges):
         yield Phase(start, end, tuple(f for f in harmful if f.start <= start < f.over))
 
 

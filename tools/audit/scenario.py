@@ -52,7 +52,7 @@ def under_load(
 ) -> Scenario:
     """Draws uneven traffic for the faults, with files so small that the log is trimmed."""
     rng = random.Random(f"load {seed}")
-    strategies = [
+    strategies: list[Table] = [
         {
             "kind": kind,
             "count": 2 * rng.randint(1, workers + 1),

@@ -18,6 +18,8 @@ FAILOVER_LIMIT_S = 5.0
 RESUME_LIMIT_S = 7.0
 # A strategy that trades makes at least one order in this time.
 ORDER_GAP_S = 1.0
+# Cancels and hedges arrive however late, so an older order does not show that a strategy trades.
+FRESH_S = 0.5
 
 
 def earliest_send(record: Record, order: Row) -> float:
@@ -76,8 +78,9 @@ def nothing_stale(record: Record) -> Iterator[str]:
     for order in record.orders():
         cause = seconds(order["cause_time_ns"])
         deadline = cause + limits.get(order["order_id"], math.inf) + ALLOWANCE_S
-        if seconds(order["time_ns"]) > deadline and earliest_send(record, order) > deadline:
-            yield f"{order['order_id']} came {seconds(order['time_ns']) - cause:.3f} s after its cause"
+        arrival = seconds(order["time_ns"])
+        if arrival > deadline and earliest_send(record, order) > deadline:
+            yield f"{order['order_id']} came {arrival - cause:.3f} s after its cause"
 
 
 def trades_through_one_fault(record: Record) -> Iterator[str]:
@@ -106,12 +109,12 @@ def trades_again(record: Record) -> Iterator[str]:
 
 
 def _idle(record: Record, start: float, end: float) -> list[str]:
-    """The strategies of which the exchange took no order that was both caused and sent then."""
-    active = {
-        order["strategy"]
-        for order in record.taken()
-        if start <= seconds(order["cause_time_ns"]) and seconds(order["time_ns"]) <= end
-    }
+    """The strategies of which the exchange took no fresh order that was caused and sent then."""
+    active = set()
+    for order in record.taken():
+        cause = seconds(order["cause_time_ns"])
+        if start <= cause and seconds(order["time_ns"]) <= min(end, cause + FRESH_S):
+            active.add(order["strategy"])
     return sorted(record.workers.keys() - active)
 
 

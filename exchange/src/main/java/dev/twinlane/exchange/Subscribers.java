@@ -57,8 +57,10 @@ final class Subscribers implements LinkHandler {
       subscriber.until = subscribe.until();
     } else if (message instanceof StreamMessage.Credit credit) {
       subscriber.until = Math.max(subscriber.until, credit.until());
+    } else if (message instanceof StreamMessage.Ping) {
+      link.send(buffer, offset, length);
     } else {
-      throw new MalformedException("a subscriber may only subscribe and give credit");
+      throw new MalformedException("a subscriber may only subscribe, give credit and ping");
     }
   }
 

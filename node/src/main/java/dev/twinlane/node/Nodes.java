@@ -32,11 +32,10 @@ public final class Nodes {
   /** Makes one lane of a log node that its host watches. */
   public static Agent logLane(
       Environment environment, Topology topology, Site site, int lane, LaneHooks hooks) {
-    long timeoutNs = topology.settings().failureTimeoutNs();
     Inputs inputs =
         new Inputs(
-            new SimulatedSource(environment, StreamMessage.FEED, timeoutNs),
-            new SimulatedSource(environment, StreamMessage.REPORTS, timeoutNs));
+            new SimulatedSource(environment, StreamMessage.FEED, topology.settings()),
+            new SimulatedSource(environment, StreamMessage.REPORTS, topology.settings()));
     return new LogLane(environment, topology, logConfig(topology), site, lane, inputs, hooks);
   }
 

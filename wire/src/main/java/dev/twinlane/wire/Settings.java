@@ -29,6 +29,8 @@ public record Settings(
   /** The most that keeps a lease, and so a cut-off side's last order, well within 3 s. */
   public static final long MAX_FAILURE_TIMEOUT_MS = 1_500;
 
+  private static final long MIN_READY_LAG_NS = 100_000_000L;
+
   public Settings {
     if (failureTimeoutMs < 20 || failureTimeoutMs > MAX_FAILURE_TIMEOUT_MS) {
       throw new BadInputException(
@@ -66,6 +68,11 @@ public record Settings(
   /** Returns how often leases are renewed and the exchange's echo is asked for. */
   public long renewalNs() {
     return failureTimeoutNs() / 4;
+  }
+
+  /** Returns how far behind a replica, or an input, may be and still be fit to trade on. */
+  public long readyLagNs() {
+    return Math.max(MIN_READY_LAG_NS, failureTimeoutNs());
   }
 
   private static void atLeast(String name, long value, long lowest) {

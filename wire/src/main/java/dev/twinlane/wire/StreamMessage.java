@@ -16,7 +16,13 @@ public sealed interface StreamMessage {
       new Codec<>(
           StreamMessage.class,
           16,
-          List.of(Subscribe.class, Credit.class, Heartbeat.class, Gap.class, Session.class));
+          List.of(
+              Subscribe.class,
+              Credit.class,
+              Heartbeat.class,
+              Gap.class,
+              Session.class,
+              Ping.class));
 
   /** Identifies a numbering of items. A venue that loses its history has a new {@code id}. */
   record Source(long id, int tradingDay) {}
@@ -36,6 +42,9 @@ public sealed interface StreamMessage {
    * @param next how many items are published; on the feed, later ones are no older than timeNs
    */
   record Heartbeat(Source source, long timeNs, long next) implements StreamMessage {}
+
+  /** The exchange sends this straight back. {@code sentNs} is on the subscriber's clock. */
+  record Ping(long sentNs) implements StreamMessage {}
 
   /** The items from {@code from} up to but excluding {@code to} cannot be supplied. */
   record Gap(long from, long to) implements StreamMessage {}

@@ -9,6 +9,11 @@ public record Inputs(Source feed, Source reports) implements Agent {
     return feed.identity(nowNs) != null && reports.identity(nowNs) != null;
   }
 
+  /** Returns whether a leader here would get its input in time to trade on it. */
+  boolean fit(long nowNs) {
+    return heard(nowNs) && feed.prompt(nowNs) && reports.prompt(nowNs);
+  }
+
   @Override
   public long poll(long nowNs) {
     return Math.min(feed.poll(nowNs), reports.poll(nowNs));

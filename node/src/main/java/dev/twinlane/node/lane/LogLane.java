@@ -94,7 +94,7 @@ public final class LogLane implements Agent {
   @Override
   public long poll(long nowNs) {
     long deadlineNs = inputs.poll(nowNs);
-    log.setFit(inputs.heard(nowNs));
+    log.setFit(inputs.fit(nowNs));
     long logDeadlineNs = log.poll(nowNs);
     boolean more = false;
     if (log.serving()) {

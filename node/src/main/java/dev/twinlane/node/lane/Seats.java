@@ -11,8 +11,6 @@ import java.util.Arrays;
  * is chosen to emit. No safety rests on it.
  */
 final class Seats {
-  private static final long MIN_READY_LAG_NS = 100_000_000L;
-
   private final Seat[][] seats;
 
   Seats(Topology topology) {
@@ -40,7 +38,7 @@ final class Seats {
 
     private Seat(Settings settings) {
       this.settings = settings;
-      this.readyLagNs = Math.max(MIN_READY_LAG_NS, settings.failureTimeoutNs());
+      this.readyLagNs = settings.readyLagNs();
     }
 
     void renew(Entry.Lease lease, long logTimeNs, long nowNs) {

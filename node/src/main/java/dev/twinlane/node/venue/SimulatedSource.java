@@ -7,6 +7,7 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Names;
+import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -14,21 +15,29 @@ import org.jspecify.annotations.Nullable;
 /** One of the simulated exchange's streams. */
 public final class SimulatedSource implements Source, LinkHandler {
   private static final int HEARTBEAT_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Heartbeat.class);
+  private static final int PING_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Ping.class);
 
   private final Dialer dialer;
-  private final long timeoutNs;
+  private final Settings settings;
   private StreamMessage.@Nullable Source identity;
   private Source.@Nullable Consumer consumer;
   private long until;
+  private long pingAtNs;
+  private long promptUntilNs = Long.MIN_VALUE;
 
-  public SimulatedSource(Environment environment, String service, long timeoutNs) {
+  public SimulatedSource(Environment environment, String service, Settings settings) {
     this.dialer = new Dialer(environment, Names.EXCHANGE, service, this);
-    this.timeoutNs = timeoutNs;
+    this.settings = settings;
   }
 
   @Override
   public StreamMessage.@Nullable Source identity(long nowNs) {
-    return nowNs - dialer.heardNs() <= timeoutNs ? identity : null;
+    return nowNs - dialer.heardNs() <= settings.failureTimeoutNs() ? identity : null;
+  }
+
+  @Override
+  public boolean prompt(long nowNs) {
+    return nowNs <= promptUntilNs;
   }
 
   @Override
@@ -58,11 +67,17 @@ public final class SimulatedSource implements Source, LinkHandler {
 
   @Override
   public long poll(long nowNs) {
+    // Heartbeats wake the agent more often than this is due, so it needs no deadline of its own.
+    if (nowNs >= pingAtNs) {
+      pingAtNs = nowNs + settings.renewalNs();
+      StreamMessage.CODEC.send(dialer.link(), new StreamMessage.Ping(nowNs));
+    }
     return dialer.poll(nowNs);
   }
 
   @Override
   public void onOpen(Link link) {
+    pingAtNs = 0;
     if (consumer != null) {
       subscribe(consumer.next());
     }
@@ -76,6 +91,9 @@ public final class SimulatedSource implements Source, LinkHandler {
       if (consumer != null) {
         consumer.onHeartbeat(heartbeat.source(), heartbeat.timeNs(), heartbeat.next());
       }
+    } else if (Codec.tag(buffer, offset) == PING_TAG) {
+      var echo = (StreamMessage.Ping) StreamMessage.CODEC.decode(buffer, offset, length);
+      promptUntilNs = echo.sentNs() + settings.renewalNs() + 2 * settings.readyLagNs();
     } else if (consumer != null) {
       MalformedException.check(identity != null, "an item came before the first heartbeat");
       consumer.onItem(buffer, offset, length);

@@ -10,6 +10,12 @@ public interface Source extends Agent {
   /** Returns which numbering it uses, or null while it is not being heard. */
   StreamMessage.@Nullable Source identity(long nowNs);
 
+  /**
+   * Returns whether it answers quickly. One that is heard may still deliver too late to trade on,
+   * or be deaf to {@link #start} and {@link #allow}.
+   */
+  boolean prompt(long nowNs);
+
   /** Starts to deliver items from {@code from}. Items before it may come too. */
   void start(long from, Consumer consumer);
 
