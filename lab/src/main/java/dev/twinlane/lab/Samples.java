@@ -33,7 +33,8 @@ final class Samples implements Closeable {
           "snapshots_taken",
           "snapshots_fetched",
           "snapshots_pending",
-          "longest_stall_ns");
+          "longest_stall_ns",
+          "longest_step_ns");
 
   private final Path directory;
   private final ClusterConfig config;
@@ -78,7 +79,8 @@ final class Samples implements Closeable {
               w.snapshots().taken(),
               w.snapshots().fetched(),
               w.snapshots().pending(),
-              w.snapshots().longestStallNs());
+              w.snapshots().longestStallNs(),
+              w.longestStepNs());
       printStatus(timeNs, row.getKey(), Collections.nCopies(MEMBER_COLUMNS.size(), ""), values);
     }
     status.flush();

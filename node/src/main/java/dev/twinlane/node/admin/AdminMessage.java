@@ -108,11 +108,15 @@ public sealed interface AdminMessage {
    * One lane at one worker. Counters start with the process.
    *
    * @param lagNs how far its replicas are behind the exchange's clock
+   * @param longestStepNs the longest that replaying one record has taken in the last one to two
+   *     seconds, by the clock: with the saving of memory for a snapshot, page faults and
+   *     collections
    * @param loading how many of its strategies have no caught-up replica yet
    */
   record WorkerStatus(
       long position,
       long lagNs,
+      long longestStepNs,
       long deliveries,
       int loading,
       Snapshots.Counts snapshots,

@@ -36,6 +36,7 @@ final class Cohort implements LinkHandler {
   private final Owner owner;
   private final int windowBytes;
   private final ExpandableArrayBuffer inbox = new ExpandableArrayBuffer();
+  private final RecentPeak stepsNs = new RecentPeak();
   private List<Slot> slots = List.of();
   private @Nullable Replayer replayer;
   private int subscription;
@@ -67,6 +68,11 @@ final class Cohort implements LinkHandler {
 
   long deliveries() {
     return earlierDeliveries + (replayer == null ? 0 : replayer.deliveries());
+  }
+
+  /** Returns the longest that one record has lately taken, by the clock. */
+  long longestStepNs() {
+    return stepsNs.get(environment.nowNs());
   }
 
   /** Changes the members, which must all be loaded, and goes on from the one furthest behind. */
@@ -108,9 +114,10 @@ final class Cohort implements LinkHandler {
   }
 
   private void replay(Replayer target) {
-    long untilNs = environment.nowNs() + SLICE_NS;
+    long nowNs = environment.nowNs();
+    long untilNs = nowNs + SLICE_NS;
     int start = readAt;
-    for (int i = 0; i < SLICE_RECORDS && readAt < writeAt && environment.nowNs() < untilNs; i++) {
+    for (int i = 0; i < SLICE_RECORDS && readAt < writeAt && nowNs < untilNs; i++) {
       if (Records.tag(inbox, readAt) == Streaming.PROGRESS_TAG) {
         target.advanceTo(Records.position(inbox, readAt));
       } else {
@@ -118,6 +125,9 @@ final class Cohort implements LinkHandler {
         owner.afterRecord();
       }
       readAt += Records.length(inbox, readAt);
+      long beganNs = nowNs;
+      nowNs = environment.nowNs();
+      stepsNs.add(nowNs - beganNs, nowNs);
     }
     uncreditedBytes += readAt - start;
     if (uncreditedBytes >= windowBytes / 4) {

@@ -34,6 +34,7 @@ final class WorkerReport {
     return new AdminMessage.WorkerStatus(
         replicas.main().position(),
         timeNs == 0 ? 0 : Math.max(0, exchangeTimeNs - timeNs),
+        replicas.main().longestStepNs(),
         replicas.deliveries(),
         loading,
         replicas.snapshots().counts(),
