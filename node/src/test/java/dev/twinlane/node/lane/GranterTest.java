@@ -1,0 +1,137 @@
+package dev.twinlane.node.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Topology;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class GranterTest {
+  private static final long MS = 1_000_000;
+  private static final long LEASE_MS = SoloLog.SETTINGS.leaseNs() / MS;
+  private static final Entry.Grant TO_NORTH = new Entry.Grant(0, Site.NORTH, 1);
+  private static final Entry.Grant TO_SOUTH = new Entry.Grant(0, Site.SOUTH, 2);
+
+  private final SoloLog log = new SoloLog();
+  private final Seats seats = new Seats(new Topology(1, 1, List.of(Site.SOUTH), SoloLog.SETTINGS));
+
+  /** How far behind each site's worker is. One that is missing does not renew. */
+  private final Map<Site, Long> lagsMs = new EnumMap<>(Map.of(Site.NORTH, 0L, Site.SOUTH, 0L));
+
+  private long nowNs = 1000 * MS;
+  private Granter granter = newLeader();
+
+  GranterTest() {
+    log.commit(SoloLog.deploy(0));
+    runMs(500);
+    assertThat(grants()).containsExactly(TO_NORTH);
+  }
+
+  @Test
+  void silentHolderKeepsItsRightForAWholeLease() {
+    lagsMs.remove(Site.NORTH);
+    runMs(LEASE_MS - 1);
+    assertThat(grants()).containsExactly(TO_NORTH);
+    runMs(1);
+    assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH);
+  }
+
+  @Test
+  void newLeaderWaitsAWholeLeaseOfItsOwn() {
+    lagsMs.remove(Site.NORTH);
+    runMs(LEASE_MS - 1);
+    granter = newLeader();
+    runMs(LEASE_MS - 1);
+    assertThat(grants()).containsExactly(TO_NORTH);
+    runMs(1);
+    assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH);
+  }
+
+  @Test
+  void laggingHolderIsRecalledAndItsReleaseEndsTheWait() {
+    lagsMs.put(Site.NORTH, 1000L);
+    runMs(150);
+    long epoch = log.hosted(0).right.epoch();
+    assertThat(log.entries(Entry.Recall.class)).containsExactly(new Entry.Recall(0, epoch));
+    assertThat(grants()).containsExactly(TO_NORTH);
+
+    log.commit(new Entry.Release(0, epoch));
+    granter.wake();
+    runMs(1);
+    assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH);
+  }
+
+  @Test
+  void holderThatIgnoresARecallIsRefusedRenewalsUntilItsLeaseRunsOut() {
+    log.commit(new Entry.Drain(Site.NORTH, 0, true));
+    runMs(2 * LEASE_MS);
+    assertThat(granter.admit(lease(Site.NORTH), nowNs)).isFalse();
+    assertThat(grants()).containsExactly(TO_NORTH);
+    runMs(LEASE_MS);
+    assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH);
+  }
+
+  @Test
+  void holderIsNotRecalledForATwinThatLagsToo() {
+    lagsMs.putAll(Map.of(Site.NORTH, 3000L, Site.SOUTH, 1000L));
+    runMs(2000);
+    assertThat(log.entries(Entry.Recall.class)).isEmpty();
+  }
+
+  @Test
+  void whenNeitherIsReadyTheOneLessBehindIsGranted() {
+    lagsMs.putAll(Map.of(Site.NORTH, 3000L, Site.SOUTH, 1000L));
+    runMs(100);
+    log.commit(new Entry.Release(0, log.hosted(0).right.epoch()));
+    runMs(100);
+    assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH);
+  }
+
+  @Test
+  void emitterIsCalledHomeOnlyOnceHomeIsStable() {
+    lagsMs.remove(Site.NORTH);
+    runMs(500);
+    lagsMs.put(Site.NORTH, 0L);
+    runMs(900);
+    assertThat(log.entries(Entry.Recall.class)).isEmpty();
+    runMs(200);
+    assertThat(log.entries(Entry.Recall.class)).hasSize(1);
+  }
+
+  @Test
+  void suspendedStrategyIsGrantedToNobody() {
+    log.commit(new Entry.Rebuild(0), new Entry.Release(0, log.hosted(0).right.epoch()));
+    runMs(1000);
+    assertThat(grants()).containsExactly(TO_NORTH);
+  }
+
+  private Granter newLeader() {
+    return new Granter(log.state, seats, log.appender, SoloLog.SETTINGS, nowNs);
+  }
+
+  private List<Entry.Grant> grants() {
+    return log.entries(Entry.Grant.class);
+  }
+
+  private Entry.Lease lease(Site site) {
+    long appliedNs = nowNs - lagsMs.getOrDefault(site, 0L) * MS;
+    return new Entry.Lease(site, 1, site.ordinal() + 1, nowNs, appliedNs, 0, new int[] {0});
+  }
+
+  private void runMs(long durationMs) {
+    for (int i = 0; i < durationMs; i++) {
+      nowNs += MS;
+      for (Site site : lagsMs.keySet()) {
+        if (granter.admit(lease(site), nowNs)) {
+          seats.at(site, 1).renew(lease(site), nowNs, nowNs);
+        }
+      }
+      granter.poll(nowNs);
+      log.commit();
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package dev.twinlane.node.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.fakes.FakeVolume;
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.DiskFile;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.StreamMessage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LaneStateTest {
+  private final SoloLog log = new SoloLog();
+  private final long deployedAt = log.commit(SoloLog.deploy(0));
+  private final long oldEpoch = log.commit(new Entry.Grant(0, Site.NORTH, 1));
+  private final long epoch = log.commit(new Entry.Grant(0, Site.SOUTH, 2));
+
+  @Test
+  void whatAnEarlierHolderProposedIsVoid() {
+    log.commit(new Entry.Release(0, oldEpoch), new Entry.Recall(0, oldEpoch));
+    log.commitReport(Report.Type.CANCELLED_UNSENT, 0, oldEpoch);
+    log.commitReport(Report.Type.FENCED, 0, oldEpoch);
+
+    assertThat(log.hosted(0).right).isEqualTo(new Right(epoch, Site.SOUTH, 2, false, false, 0));
+  }
+
+  @Test
+  void reportOfAnUnknownEpochHaltsEveryStrategy() {
+    log.commit(SoloLog.deploy(1));
+    log.commitReport(Report.Type.ACCEPTED, 0, epoch + 100);
+
+    assertThat(log.state.suspension(log.hosted(1))).startsWith("history is lost");
+    assertThat(log.alarms).singleElement().asString().startsWith("trading is halted");
+  }
+
+  @Test
+  void logIsKeptUntilBothSitesHoldAnAgreedSnapshotAndANewerOne() {
+    long checkpoint = log.commit(new Entry.Checkpoint());
+    log.commit(held(Site.NORTH, epoch), held(Site.SOUTH, oldEpoch));
+    assertThat(log.state.keepFrom()).isEqualTo(deployedAt + 1);
+
+    log.commit(hashes(Site.NORTH, checkpoint), hashes(Site.SOUTH, checkpoint));
+    log.commit(held(Site.NORTH, epoch), held(Site.SOUTH, oldEpoch));
+    assertThat(log.state.keepFrom()).isEqualTo(oldEpoch + 1);
+
+    log.commit(new Entry.SiteGone(Site.SOUTH));
+    assertThat(log.state.keepFrom()).isEqualTo(epoch + 1);
+    log.commit(new Entry.Lease(Site.SOUTH, 1, 3, 0, 0, 0, new int[0]));
+    assertThat(log.state.keepFrom()).as("once South is back").isEqualTo(oldEpoch + 1);
+  }
+
+  @Test
+  void lastDrainThatCoversAWorkerDecides() {
+    log.commit(new Entry.Drain(Site.NORTH, 0, true), new Entry.Drain(Site.NORTH, 2, false));
+
+    assertThat(log.state.drained(Site.NORTH, 1)).isTrue();
+    assertThat(log.state.drained(Site.NORTH, 2)).isFalse();
+    assertThat(log.state.drained(Site.SOUTH, 1)).isFalse();
+  }
+
+  @Test
+  void summaryRestoresEveryField() {
+    StreamMessage.Source source = new StreamMessage.Source(5, 6);
+    log.commit(
+        new Entry.Sources(source, source),
+        new Entry.Session(0, 10, true),
+        new Entry.Clock(11, 12, 13),
+        hashes(Site.NORTH, epoch),
+        held(Site.NORTH, epoch),
+        new Entry.Drain(Site.NORTH, 1, true),
+        new Entry.SiteGone(Site.NORTH),
+        new Entry.Halt("a reason"));
+
+    assertThat(new LaneState(log.state.summary(), log.listener))
+        .usingRecursiveComparison()
+        .ignoringFields("listener", "report", "byNumber")
+        .isEqualTo(log.state);
+  }
+
+  @Test
+  void outcomesFileShowsThatACancellationCameAfterALaterGrant() throws IOException {
+    log.commitReport(Report.Type.CANCELLED_UNSENT, 0, oldEpoch);
+    log.commitReport(Report.Type.ACCEPTED, 0, epoch);
+    Disk archive = new FakeVolume(1).directory("archive");
+    Outcomes.save(archive, "segment", List.copyOf(log.batches), 1, 0);
+
+    ByteBuffer bytes = ByteBuffer.allocate(4096);
+    try (DiskFile file = archive.open("outcomes-segment.csv")) {
+      int length = file.read(0, bytes);
+      assertThat(new String(bytes.array(), 0, length, StandardCharsets.US_ASCII).lines())
+          .map(line -> line.split(",", -1))
+          .allMatch(cells -> cells.length == 14)
+          .map(cells -> cells[2] + " " + cells[4])
+          .containsExactly("type epoch", "GRANT 2", "GRANT 3", "CANCELLED_UNSENT 2", "ACCEPTED 3");
+    }
+  }
+
+  private static Entry held(Site site, long older) {
+    return new Entry.SnapshotsHeld(site, 0, older, older + 1);
+  }
+
+  private static Entry hashes(Site site, long checkpoint) {
+    return new Entry.Hashes(site, checkpoint, List.of(new Entry.Hash(0, 0, 42)));
+  }
+}

@@ -1,0 +1,171 @@
+package dev.twinlane.node.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.twinlane.api.TickKind;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.node.venue.Source;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.Ticks;
+import java.util.List;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class SequencerTest {
+  private static final StreamMessage.Source TODAY = new StreamMessage.Source(1, 1);
+
+  private final SoloLog log = new SoloLog();
+  private final Input feed = new Input();
+  private final Input reports = new Input();
+  private Sequencer sequencer;
+
+  SequencerTest() {
+    log.commit(SoloLog.deploy(0));
+    sequencer = newLeader();
+  }
+
+  @Test
+  void onlyWantedTicksAreLoggedAndNoneTwice() {
+    feed.give(ticks(0, 1, 2, 1));
+    feed.give(ticks(1, 2, 1, 1));
+    feed.give(ticks(5, 1));
+    log.commit();
+
+    assertThat(log.state.ticks).isEqualTo(3);
+    assertThat(log.state.nextFeedSequence).isEqualTo(4);
+  }
+
+  @Test
+  void h19NewLeaderResumesFromTheLastReportInTheLog() {
+    for (long sequence : new long[] {0, 1, 1, 3}) {
+      reports.give(SoloLog.report(Report.Type.FILL, 0, 0, sequence));
+    }
+    long before = log.state.position;
+    assertThat(log.commit()).isEqualTo(before + 2);
+
+    sequencer = newLeader();
+    assertThat(reports.from).isEqualTo(2);
+  }
+
+  @Test
+  void reportsOfOtherLanesOnlyMoveTheCursor() {
+    long before = log.commit();
+    reports.give(SoloLog.report(Report.Type.FILL, 9, 0, 0));
+    assertThat(log.commit()).isEqualTo(before);
+
+    heartbeat(10_000_000, 0);
+    assertThat(log.state.nextReportSequence).isOne();
+  }
+
+  @Test
+  void logTimeNeitherPassesTicksThatAreStillToComeNorGoesBack() {
+    heartbeat(10_000_000, 0);
+    heartbeat(20_000_000, 1);
+    heartbeat(5_000_000, 0);
+
+    assertThat(log.entries(Entry.Clock.class)).containsExactly(new Entry.Clock(10_000_000, 0, 0));
+  }
+
+  @Test
+  void feedGapIsLoggedFromTheCursorOn() {
+    feed.give(ticks(0, 1, 1));
+    feed.give(new StreamMessage.Gap(1, 7));
+    feed.give(new StreamMessage.Gap(1, 7));
+
+    assertThat(log.entries(Entry.FeedGap.class)).containsExactly(new Entry.FeedGap(2, 7));
+    assertThat(log.state.halt).isEmpty();
+  }
+
+  @Test
+  void gapInTheReportsHaltsTheLaneAndItsNextLeader() {
+    reports.give(new StreamMessage.Gap(0, 5));
+    feed.give(ticks(0, 1));
+    log.commit();
+    assertThat(log.state.suspension(log.hosted(0))).contains("cannot supply reports 0 to 4");
+    assertThat(log.state.ticks).isZero();
+
+    sequencer = newLeader();
+    assertThat(feed.consumer).isNull();
+  }
+
+  @Test
+  void malformedItemsLogNothing() {
+    long before = log.commit();
+    UnsafeBuffer unknownKind = ticks(0, 1, 1);
+    unknownKind.putLong(Ticks.at(0, 1), Ticks.firstWord(TickKind.values()[0], 1, 1) | 15L << 60);
+    for (DirectBuffer item : List.of(unknownKind, new UnsafeBuffer(ticks(0, 1), 0, 30))) {
+      assertThatThrownBy(() -> feed.give(item)).isInstanceOf(MalformedException.class);
+    }
+    assertThatThrownBy(() -> reports.give(SoloLog.report(Report.Type.CANCELLED_UNSENT, 0, 0, 0)))
+        .isInstanceOf(MalformedException.class);
+    assertThat(log.commit()).isEqualTo(before);
+  }
+
+  private Sequencer newLeader() {
+    feed.stop();
+    reports.stop();
+    Sequencer next = new Sequencer(log.state, log.appender, feed, reports, SoloLog.SETTINGS);
+    next.poll(1);
+    log.commit();
+    return next;
+  }
+
+  private void heartbeat(long timeNs, long published) {
+    Objects.requireNonNull(feed.consumer).onHeartbeat(TODAY, timeNs, published);
+    sequencer.poll(2);
+    log.commit();
+  }
+
+  private static UnsafeBuffer ticks(long firstSequence, int... symbols) {
+    UnsafeBuffer run = new UnsafeBuffer(new byte[Ticks.at(0, symbols.length)]);
+    Ticks.putHeader(run, 0, 0, firstSequence, symbols.length);
+    for (int i = 0; i < symbols.length; i++) {
+      run.putLong(Ticks.at(0, i), Ticks.firstWord(TickKind.values()[0], symbols[i], 1));
+      run.putLong(Ticks.at(0, i) + 8, Ticks.secondWord(1, 0, i));
+    }
+    return run;
+  }
+
+  private static final class Input implements Source {
+    Source.@Nullable Consumer consumer;
+    long from;
+
+    void give(StreamMessage message) {
+      give(new UnsafeBuffer(StreamMessage.CODEC.toBytes(message)));
+    }
+
+    void give(DirectBuffer item) {
+      Objects.requireNonNull(consumer).onItem(item, 0, item.capacity());
+    }
+
+    @Override
+    public StreamMessage.Source identity(long nowNs) {
+      return TODAY;
+    }
+
+    @Override
+    public void start(long from, Source.Consumer consumer) {
+      this.from = from;
+      this.consumer = consumer;
+    }
+
+    @Override
+    public void allow(long until) {}
+
+    @Override
+    public void stop() {
+      consumer = null;
+    }
+
+    @Override
+    public long poll(long nowNs) {
+      return Long.MAX_VALUE;
+    }
+  }
+}

@@ -1,0 +1,200 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.log.Batch;
+import dev.twinlane.log.LogReader;
+import dev.twinlane.log.MemberStatus;
+import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Records;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Settings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A log that one member always leads, and whose batches a test commits when it likes. */
+final class SoloLog implements ReplicatedLog {
+  static final Settings SETTINGS = Settings.DEFAULTS;
+
+  final List<Stored> batches = new ArrayList<>();
+  final List<String> alarms = new ArrayList<>();
+  final LaneState.Listener listener = new Alarms();
+  final LaneState state = new LaneState(new byte[0], listener);
+  final Appender appender = new Appender(this, SETTINGS);
+  private int committed;
+
+  /** One batch. */
+  record Stored(long firstPosition, long lastPosition, DirectBuffer buffer, int offset, int length)
+      implements Batch {}
+
+  /** Returns the deployment of a strategy that is at home in North and trades the symbol 1. */
+  static Entry.Deploy deploy(int strategy) {
+    return new Entry.Deploy(
+        new Deployment(
+            strategy,
+            "s" + strategy,
+            0,
+            Site.NORTH,
+            1,
+            "",
+            "",
+            Map.of(),
+            new int[] {1},
+            4096,
+            Deployment.Limits.DEFAULTS));
+  }
+
+  static UnsafeBuffer report(Report.Type type, int strategy, long epoch, long sequence) {
+    Report report = new Report();
+    report.type = type;
+    report.order.strategy = strategy;
+    report.epoch = epoch;
+    report.sequence = sequence;
+    UnsafeBuffer buffer = new UnsafeBuffer(new byte[Report.BYTES]);
+    report.write(buffer, 0);
+    return buffer;
+  }
+
+  /** Adds entries, commits all that is pending, and returns the last position. */
+  long commit(Entry... entries) {
+    Stream.of(entries).forEach(appender::add);
+    appender.flush();
+    while (committed < batches.size()) {
+      state.apply(batches.get(committed++));
+    }
+    return state.position;
+  }
+
+  void commitReport(Report.Type type, int strategy, long epoch) {
+    appender.add(report(type, strategy, epoch, 0), 0, Report.BYTES);
+    commit();
+  }
+
+  /** Commits, and returns the log's entries of one type. */
+  <T extends Entry> List<T> entries(Class<T> type) {
+    commit();
+    List<T> found = new ArrayList<>();
+    for (Stored batch : batches) {
+      for (int at = 0; at < batch.length; at += Records.length(batch.buffer, at)) {
+        if (Records.tag(batch.buffer, at) == Entry.CODEC.tagOf(type)) {
+          found.add(type.cast(Records.entry(batch.buffer, at)));
+        }
+      }
+    }
+    return found;
+  }
+
+  Hosted hosted(int strategy) {
+    return Objects.requireNonNull(state.find(strategy));
+  }
+
+  @Override
+  public void append(DirectBuffer payload, int offset, int length, int entryCount) {
+    byte[] bytes = new byte[length];
+    payload.getBytes(offset, bytes);
+    long last = lastPosition();
+    batches.add(new Stored(last + 1, last + entryCount, new UnsafeBuffer(bytes), 0, length));
+  }
+
+  @Override
+  public long lastPosition() {
+    return batches.isEmpty() ? 0 : batches.get(batches.size() - 1).lastPosition;
+  }
+
+  @Override
+  public long commitPosition() {
+    return state.position;
+  }
+
+  @Override
+  public long firstPosition() {
+    return 1;
+  }
+
+  @Override
+  public long term() {
+    return 1;
+  }
+
+  @Override
+  public boolean serving() {
+    return true;
+  }
+
+  @Override
+  public boolean leading() {
+    return true;
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return true;
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void forward(DirectBuffer buffer, int offset, int length) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public LogReader reader(long position) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void trim(long keepFrom, byte[] summary) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public byte[] summary() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void setFit(boolean fit) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void setPeerGone(boolean gone) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public String vouch() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public MemberStatus status() {
+    throw new UnsupportedOperationException();
+  }
+
+  private final class Alarms implements LaneState.Listener {
+    @Override
+    public void onDeployed(Hosted hosted) {}
+
+    @Override
+    public void onChanged(Hosted hosted) {}
+
+    @Override
+    public void onPassing(Entry entry) {}
+
+    @Override
+    public void onAlarm(String message) {
+      alarms.add(message);
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.twinlane.node.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.fakes.World;
+import dev.twinlane.io.Environment;
+import dev.twinlane.node.link.Control;
+import dev.twinlane.node.venue.Venue;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Submission;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LeaseTest {
+  private static final long LEASE_NS = Settings.DEFAULTS.leaseNs();
+
+  private final World world = new World(1);
+  private final Connection venue = new Connection();
+  private final Environment environment = environment();
+  private final Lease lease = new Lease(environment, venue, Settings.DEFAULTS);
+
+  @Test
+  void runsFromWhenItWasAskedForAndEndsBeforeTheLeaderStopsWaiting() {
+    long askedNs = environment.nowNs();
+    world.runFor(LEASE_NS / 2);
+    assertThat(lease.valid()).isFalse();
+    lease.confirm(new Control.Renewed(1, askedNs));
+    assertThat(lease.valid()).isTrue();
+
+    world.runFor(LEASE_NS * 45 / 100);
+    assertThat(lease.valid()).isFalse();
+  }
+
+  @Test
+  void h7ConfirmationThatWasHeldUpRenewsNothing() {
+    long askedNs = environment.nowNs();
+    world.runFor(LEASE_NS);
+    lease.confirm(new Control.Renewed(1, askedNs));
+
+    assertThat(lease.valid()).isFalse();
+  }
+
+  @Test
+  void h9EndsWithItsExchangeConnection() {
+    Control.Renewed renewed = new Control.Renewed(1, environment.nowNs());
+    lease.confirm(renewed);
+    venue.session = 2;
+    lease.confirm(renewed);
+
+    assertThat(lease.valid()).isFalse();
+  }
+
+  private Environment environment() {
+    List<Environment> made = new ArrayList<>();
+    world.start(
+        "north.worker1/0",
+        fresh -> {
+          made.add(fresh);
+          return venue;
+        });
+    return made.get(0);
+  }
+
+  private static final class Connection implements Venue {
+    long session = 1;
+
+    @Override
+    public long session() {
+      return session;
+    }
+
+    @Override
+    public long echoNs() {
+      return 0;
+    }
+
+    @Override
+    public long arrivalTimeNs(long nowNs) {
+      return nowNs;
+    }
+
+    @Override
+    public void fence(int strategy, long epoch) {}
+
+    @Override
+    public void send(Submission submission) {}
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public long poll(long nowNs) {
+      return Long.MAX_VALUE;
+    }
+  }
+}
