@@ -17,6 +17,7 @@ import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -138,6 +139,27 @@ class TakeoverHazardsTest {
     assertThat(script.tap.arrived).extracting(Seen::intent).containsAll(heldAndCancelled);
     assertThat(script.tap.intents(Report.Type.ACCEPTED))
         .doesNotContainAnyElementsOf(heldAndCancelled);
+  }
+
+  @Seeds
+  void cancellationIsReportedThoughItsEmitterDiesBeforeReadingItBack(long seed) {
+    Script script = new Script(Setting.northTrades(seed));
+    script.powerOff(2000, NORTH_WORKER);
+    script.node(SOUTH_WORKER).pause();
+    script.runMs(1000);
+    script.node(SOUTH_WORKER).resume();
+    script.tap.strikeAt(
+        frame -> frame.isReport(Report.Type.CANCELLED_UNSENT) && frame.arriving(),
+        frame -> script.powerOff(2000, SOUTH_WORKER));
+    script.finish();
+
+    assertThat(
+            Stream.of(NORTH_WORKER, SOUTH_WORKER)
+                .flatMap(worker -> script.node(worker).notes().stream())
+                .filter(note -> note.startsWith("cancelled unsent"))
+                .distinct())
+        .isNotEmpty()
+        .hasSize((int) (script.count("cancelled") + script.count("linked leg cancelled")));
   }
 
   @Seeds

@@ -53,12 +53,10 @@ class HazardScenariosTest {
     List<Row> cancelled = where(intents, row -> row.is("outcome", "cancelled-unsent"));
     run.say("stale decisions cancelled and reported", cancelled.size());
     assertThat(column(cancelled, "strategy")).containsAll(slow);
-    assertThat(
-            run.log("south.worker1")
-                + run.log("south.worker2")
-                + run.log("north.worker1")
-                + run.log("north.worker2"))
-        .contains(column(cancelled, "order_id"));
+    String printed = run.log("south.worker1") + run.log("south.worker2");
+    assertThat(where(cancelled, row -> !printed.contains(row.text("order_id"))))
+        .as("cancellations that South did not report")
+        .isEmpty();
   }
 
   private static void assertOnlyHedgesAreLate(Played run, List<Row> intents, List<Row> sent) {

@@ -111,13 +111,18 @@ final class Granter {
     Site site = preferred(hosted);
     Seats.Seat first = seat(hosted, site);
     Seats.Seat second = seat(hosted, site.other());
-    if (!first.ready(strategy, nowNs)) {
+    // A seat is renewed at the commit, so it still looks ready just after its lease has run out.
+    boolean lapsed =
+        first.holder() != 0
+            && first.holder() == hosted.right.holder()
+            && expired(first.holder(), nowNs);
+    if (lapsed || !first.ready(strategy, nowNs)) {
       if (hosted.right.epoch() == 0 && first.fresh(nowNs)) {
         return; // A new strategy is still starting at home; granting it away would only move it
         // twice.
       }
       if (second.able(strategy, nowNs)
-          && (!first.able(strategy, nowNs) || second.lagNs() < first.lagNs())) {
+          && (lapsed || !first.able(strategy, nowNs) || second.lagNs() < first.lagNs())) {
         site = site.other();
       }
     }

@@ -3,6 +3,7 @@ package dev.twinlane.node.lane;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import dev.twinlane.log.Batch;
+import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Records;
@@ -13,11 +14,16 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
-/** Saves the reports in an archived segment, as CSV, before the segment expires. */
+/**
+ * Saves the reports in an archived segment, as CSV, before the segment expires. Grants are saved
+ * too, since a cancellation that follows a later grant is void.
+ */
 final class Outcomes {
   private static final String HEADER =
       "position,time_ns,type,strategy,epoch,order_id,root_id,kind,symbol,side,quantity,price,"
           + "fill_quantity,fill_price\n";
+
+  private static final int GRANT_TAG = Entry.CODEC.tagOf(Entry.Grant.class);
 
   private Outcomes() {}
 
@@ -34,6 +40,10 @@ final class Outcomes {
           if (report.type != Report.Type.FENCED) {
             csv.append(row(Records.position(buffer, record), report, clusterId, lane));
           }
+        } else if (Records.tag(buffer, record) == GRANT_TAG) {
+          long epoch = Records.position(buffer, record);
+          int strategy = ((Entry.Grant) Records.entry(buffer, record)).strategy();
+          csv.append(epoch + ",,GRANT," + strategy + "," + epoch + ",,,,,,,,,\n");
         }
       }
     }

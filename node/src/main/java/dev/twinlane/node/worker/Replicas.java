@@ -201,7 +201,8 @@ final class Replicas implements Agent {
     @Override
     public void onOutcome(Replica replica, Order order, Report.Type outcome) {
       hooks.onOutcome(replica, order, outcome);
-      if (outcome == Report.Type.CANCELLED_UNSENT && slotOf(order.strategy).emitting()) {
+      // Both replicas report it, since the emitter may die before it reads its own cancellation.
+      if (outcome == Report.Type.CANCELLED_UNSENT) {
         String id = OrderIds.text(clusterId, seat.lane(), order.strategy, order.id);
         environment.note("cancelled unsent: order " + id + " of " + replica.deployment().name());
       }
