@@ -159,6 +159,11 @@ class SequencerTest {
     public void allow(long until) {}
 
     @Override
+    public boolean prompt(long nowNs) {
+      return true;
+    }
+
+    @Override
     public void stop() {
       consumer = null;
     }
