@@ -17,7 +17,7 @@ CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
     "P6": (safety.recovers_first, safety.one_leader),
     "P7": (timing.nothing_stale,),
     "P8": (safety.fills_count_once,),
-    "failover": (timing.trades_through_one_fault,),
+    "failover": (timing.trades_through_faults,),
     "resume": (timing.trades_again,),
 }
 

@@ -45,6 +45,10 @@ class Fault:
     def stops(self, node: str) -> bool:
         return self.do in STOPS and self.hits(node)
 
+    def harms_only(self, side: str) -> bool:
+        """Whether it spares all nodes outside a site or the witness, and the links between them."""
+        return covers(side, self.target) or covers(side, self.peer)
+
     def lies_on(self, sender: str, receiver: str) -> bool:
         return bool(self.peer) and self.hits(sender) and covers(self.peer, receiver)
 

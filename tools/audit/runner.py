@@ -79,16 +79,22 @@ def _run(scenario: Scenario, out: Path) -> Result:
         said = output.read_text(encoding="utf-8").splitlines()
         reasons = [line for line in said if line.startswith("FAIL")] or said[-1:]
         result.breaches["lab"] = f"exit code {code}: {' '.join(reasons)}"
-    if len({(fault.do, fault.start) for fault in scenario.faults}) == 1:
-        first, *others = scenario.faults
-        spared = ", keeping the exchange" * bool(first.keep)
-        exchange = " (exchange)" * (first.target == "exchange" and not first.peer)
-        result.kind = scenario.name if others else first.do + spared + exchange
+    result.kind = _kind(scenario)
     if not result.breaches:
         shutil.rmtree(directory)
         source.unlink()
         output.unlink()
     return result
+
+
+def _kind(scenario: Scenario) -> str:
+    """Names the row of the summary in which a scenario counts."""
+    first, *others = scenario.faults
+    if others:
+        return scenario.name if scenario.name.startswith("all") else scenario.name.split("-")[0]
+    if first.keep:
+        return f"{first.do}, keeping the exchange"
+    return first.do + (" of the exchange" if first.target == "exchange" and not first.peer else "")
 
 
 def read_results(path: Path) -> list[Result]:
@@ -100,7 +106,7 @@ def summary(results: Sequence[Result]) -> str:
     by_kind: dict[str, list[Result]] = defaultdict(list)
     totals: Counter[str] = Counter()
     for result in results:
-        by_kind[result.kind or "random"].append(result)
+        by_kind[result.kind].append(result)
         totals.update(result.hazards)
     for kind, group in sorted(by_kind.items()):
         cells = [_spread(group, name) for name in ("stop", "during", "after")]

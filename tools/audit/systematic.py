@@ -1,4 +1,4 @@
-"""Each single fault on each target, and the loss of all three log members at once."""
+"""Each single fault on each target, splits with a second fault, and the loss of all members."""
 
 from __future__ import annotations
 
@@ -35,10 +35,13 @@ def systematic(cluster: Table, peak_ticks_per_second: int) -> Iterator[Scenario]
 
 def _cases() -> Iterator[tuple[str, list[Fault]]]:
     for fault in _single_faults():
-        words = [fault.do, fault.target]
-        words += ["to" if fault.one_way or fault.do == "delay" else "and"] * bool(fault.peer)
-        words += [fault.peer] * bool(fault.peer) + [f"keep-{kept}" for kept in fault.keep]
-        yield "-".join(words), [fault]
+        yield _name(fault), [fault]
+    split = replace(_fault("cut", "north"), peer="south")
+    for site in SITES:
+        for fault in _handicaps(site):
+            early, late = replace(fault, start=START_S - 1), replace(fault, start=START_S + 0.8)
+            yield f"split-after-{_name(fault)}", [early, split]
+            yield f"split-before-{_name(fault)}", [split, late]
     for do in ("kill", "reboot"):
         yield f"all-members-{do}", [_fault(do, member) for member in MEMBERS]
         yield f"all-nodes-{do}", [_fault(do, t) for t in (*SITES, "witness", "exchange")]
@@ -63,6 +66,22 @@ def _single_faults() -> Iterator[Fault]:
         yield Fault("snapshot", target, START_S)
     yield from (Fault("vouch", member, START_S) for member in MEMBERS)
     yield from (Fault("site-gone", site, START_S) for site in SITES)
+
+
+def _handicaps(site: str) -> Iterator[Fault]:
+    """What keeps a site from trading, so that the tie-break must choose the other."""
+    yield _fault("kill", site)
+    yield _fault("kill", f"{site}.worker1")
+    yield _fault("disk-stall", f"{site}.log")
+    yield replace(_fault("cut", f"{site}.log"), peer="exchange")
+    yield replace(_fault("cut", f"{site}.worker1"), peer="exchange")
+
+
+def _name(fault: Fault) -> str:
+    words = [fault.do, fault.target, *(f"keep-{kept}" for kept in fault.keep)]
+    if fault.peer:
+        words += ["to" if fault.one_way or fault.do == "delay" else "and", fault.peer]
+    return "-".join(words)
 
 
 def _fault(do: str, target: str, amount: float = 0) -> Fault:

@@ -182,6 +182,12 @@ class CheckerTest(unittest.TestCase):
         self.assert_broken(record, "failover")
         self.assertEqual(7.5, checker.times(record)["during"])
 
+    def test_trading_may_pause_only_if_both_sites_are_harmed(self) -> None:
+        for second, broken in (("south.worker1", ()), ("north.worker1", ("failover",))):
+            record = sound(Fault("kill", "north.log", 2, 9), Fault("kill", second, 3, 9))
+            expire(record, "ab", 2, 9)
+            self.assert_broken(record, *broken)
+
     def test_strategy_never_trades_again(self) -> None:
         record = sound(Fault("kill", "exchange", 2, 9))
         expire(record, "b", 2, 20)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterator
@@ -12,7 +13,7 @@ from .record import Record, Row, seconds
 STOP_LIMIT_S = 3.0
 # The links' own delay, scheduling, and the error in a fault's recorded times.
 ALLOWANCE_S = 0.1
-# Under a single fault every strategy trades again within this time.
+# Under faults that spare a site and a majority, every strategy trades again within this time.
 FAILOVER_LIMIT_S = 5.0
 # Once all faults have ended, every strategy trades again within this time.
 RESUME_LIMIT_S = 7.0
@@ -64,12 +65,14 @@ def stops_in_time(record: Record) -> Iterator[str]:
 
 
 def one_site_in_a_split(record: Record) -> Iterator[str]:
-    for phase in filter(Phase.is_split, phases(record.faults)):
+    for before, phase in itertools.pairwise(phases(record.faults)):
+        if not phase.is_split():
+            continue
         start, end = phase.start + STOP_LIMIT_S, min(phase.end, record.duration) - ALLOWANCE_S
         sites = {o["site"] for o in record.orders() if start < seconds(o["time_ns"]) < end}
         if len(sites) == len(SITES):
             yield f"both sites traded in the split that began at {phase.start:.2f} s"
-        if not sites and end - start > ORDER_GAP_S and _follows_calm(record, phase):
+        if not sites and end - start > ORDER_GAP_S and _is_calm(before):
             yield f"neither site traded in the split that began at {phase.start:.2f} s"
 
 
@@ -83,18 +86,16 @@ def nothing_stale(record: Record) -> Iterator[str]:
             yield f"{order['order_id']} came {arrival - cause:.3f} s after its cause"
 
 
-def trades_through_one_fault(record: Record) -> Iterator[str]:
-    """The exchange has no twin, so only faults that leave it working and in reach count."""
+def trades_through_faults(record: Record) -> Iterator[str]:
+    """Trading must go on while the faults since the cluster was last whole all harm one side."""
+    recent: set[Fault] = set()
     for phase in phases(record.faults):
-        if len(phase.faults) != 1 or not _follows_calm(record, phase):
-            continue
-        [fault] = phase.faults
-        if fault.hits("exchange") and not (fault.peer or fault.keep):
-            continue
+        recent = set() if _is_calm(phase) else recent | set(phase.faults)
         end = min(phase.end, record.duration)
-        if end - phase.start >= FAILOVER_LIMIT_S and "witness" not in fault.keep:
+        one_side = any(all(f.harms_only(side) for f in recent) for side in (*SITES, "witness"))
+        if phase.faults and one_side and end - phase.start >= FAILOVER_LIMIT_S:
             for strategy in _idle(record, phase.start + FAILOVER_LIMIT_S - ORDER_GAP_S, end):
-                yield f"{strategy} did not trade under the {fault.do} of {fault.target}"
+                yield f"{strategy} did not trade from {phase.start:.2f} s to {end:.2f} s"
 
 
 def trades_again(record: Record) -> Iterator[str]:
@@ -118,10 +119,9 @@ def _idle(record: Record, start: float, end: float) -> list[str]:
     return sorted(record.workers.keys() - active)
 
 
-def _follows_calm(record: Record, phase: Phase) -> bool:
-    """Whether the cluster was whole when the phase began, with no node still catching up."""
-    before = [p for p in phases(record.faults) if p.end == phase.start]
-    return all(not p.faults and p.end - p.start >= RESUME_LIMIT_S for p in before)
+def _is_calm(phase: Phase) -> bool:
+    """Whether the cluster is whole by the phase's end, with no node still catching up."""
+    return not phase.faults and phase.end - phase.start >= RESUME_LIMIT_S
 
 
 def longest_wait(record: Record, start: float, end: float) -> float:
