@@ -40,6 +40,9 @@ final class Flags {
 
   static final int HOLDS_BATCHES = 1 << 14;
 
+  /** The sender's site could act on what is committed. Only the tie-break asks. */
+  static final int USEFUL = 1 << 15;
+
   private Flags() {}
 
   static int when(boolean condition, int flag) {

@@ -154,6 +154,7 @@ final class Member implements Agent {
         | Flags.when(third.heardWithin(limits.timeoutNs), Flags.HEARS_THIRD)
         | Flags.when(listensTo(peer) && !full(), Flags.ACCEPTS)
         | Flags.when(fit(), Flags.FIT)
+        | Flags.when(seat.useful(), Flags.USEFUL)
         | Flags.when(stalled(), Flags.STALLED)
         | Flags.when(shuns(third), Flags.CHOSEN)
         | Flags.when(shuns(peer), Flags.SHUNNED)

@@ -69,6 +69,14 @@ public interface ReplicatedLog extends Agent {
 
   /** What the log asks of its owner. */
   interface Owner {
+    /**
+     * Returns whether this site could act on what is committed. Of two fit sites, the tie-break
+     * prefers one that could. Called at every poll.
+     */
+    default boolean useful() {
+      return true;
+    }
+
     /** Receives, at the leader, what the other site {@linkplain #forward forwarded}. */
     void onForwarded(DirectBuffer buffer, int offset, int length);
 

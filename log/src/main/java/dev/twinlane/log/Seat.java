@@ -11,6 +11,11 @@ interface Seat {
     return false;
   }
 
+  /** See {@link ReplicatedLog.Owner#useful}. */
+  default boolean useful() {
+    return false;
+  }
+
   /** Returns whether the other site is declared gone. */
   default boolean peerGone() {
     return false;

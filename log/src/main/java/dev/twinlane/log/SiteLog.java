@@ -147,6 +147,11 @@ final class SiteLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean useful() {
+      return owner.useful();
+    }
+
+    @Override
     public boolean peerGone() {
       return peerGone;
     }

@@ -114,7 +114,7 @@ final class TieBreak {
     if (healed) {
       return Reason.HEALED;
     }
-    return !fit(site) && able(site.other()) && fit(site.other()) ? Reason.UNFIT : Reason.NONE;
+    return able(site.other()) && fitness(site.other()) > fitness(site) ? Reason.UNFIT : Reason.NONE;
   }
 
   private static boolean joined(Member lane) {
@@ -128,7 +128,7 @@ final class TieBreak {
       Peer peer = lane.peers[site.ordinal()];
       led += peer.has(Flags.LEADER) && peer.term == lane.ballot.term() ? 1 : 0;
     }
-    return ((able(site) ? 2 : 0) + (fit(site) ? 1 : 0)) * (lanes.size() + 1) + led;
+    return ((able(site) ? 3 : 0) + fitness(site)) * (lanes.size() + 1) + led;
   }
 
   /** Returns whether a site is in touch in every lane, and lacks nothing that was dropped here. */
@@ -143,9 +143,14 @@ final class TieBreak {
     return true;
   }
 
-  private boolean fit(Site site) {
+  /** Returns 2 if a site can trade, 1 if it only has its inputs, and else 0. */
+  private int fitness(Site site) {
+    return !inEveryLane(site, Flags.FIT) ? 0 : inEveryLane(site, Flags.USEFUL) ? 2 : 1;
+  }
+
+  private boolean inEveryLane(Site site, int flag) {
     for (int i = 0; i < lanes.size(); i++) {
-      if (!lanes.get(i).peers[site.ordinal()].has(Flags.FIT)) {
+      if (!lanes.get(i).peers[site.ordinal()].has(flag)) {
         return false;
       }
     }

@@ -41,6 +41,7 @@ public final class LogLane implements Agent {
   private final ReplicatedLog log;
   private final JarStore jars;
   private final Seats seats;
+  private final Crew crew;
   private final Controls controls;
   private final Streams streams;
   private final Proposals proposals;
@@ -49,6 +50,7 @@ public final class LogLane implements Agent {
   private @Nullable LogReader reader;
   private @Nullable Leadership leadership;
   private long trimAtNs;
+  private boolean crewAble;
 
   /** Whether the last poll applied all that was committed. More may have committed since. */
   private boolean caughtUp;
@@ -75,6 +77,7 @@ public final class LogLane implements Agent {
     String peer = Names.logNode(site.other());
     proposals = new Proposals(topology);
     seats = new Seats(topology);
+    crew = new Crew(topology);
     jars = new JarStore(environment, Names.endpoint(peer, lane));
     log = Logs.open(environment, config, site, lane, events);
     hooks.onOpen(log);
@@ -95,6 +98,7 @@ public final class LogLane implements Agent {
   public long poll(long nowNs) {
     long deadlineNs = inputs.poll(nowNs);
     log.setFit(inputs.fit(nowNs));
+    crewAble = crew.able(state, nowNs);
     long logDeadlineNs = log.poll(nowNs);
     boolean more = false;
     if (log.serving()) {
@@ -166,6 +170,9 @@ public final class LogLane implements Agent {
 
   private boolean offerToLeadership(Site from, DirectBuffer buffer, int offset, int length) {
     Entry.Lease lease = proposals.check(from, buffer, offset, length);
+    if (lease != null && from == site) {
+      crew.onAsked(lease, environment.nowNs());
+    }
     if (leadership == null || !leadership.current()) {
       return false;
     }
@@ -237,6 +244,11 @@ public final class LogLane implements Agent {
     @Override
     public void onAlarm(String message) {
       environment.alarm(message);
+    }
+
+    @Override
+    public boolean useful() {
+      return crewAble;
     }
 
     @Override
