@@ -21,6 +21,12 @@ final class Demo {
       breaks ties and a simulated exchange. Every strategy runs at both sites: one copy sends
       orders while the other stands by. Watch south take over when north is killed, and hand
       back when it returns. Afterwards the exchange's own record is checked against the log.
+
+      The verdicts use a few words of their own:
+        log      every input, in one order, stored at two or more of north, south and the witness
+        intent   an order, cancel or replace that a strategy has decided on
+        replica  one site's copy of a strategy; the one that sends orders is the emitter
+        epoch    a number that rises with each change of emitter, so the exchange can refuse an old one
       """;
 
   private Demo() {}
