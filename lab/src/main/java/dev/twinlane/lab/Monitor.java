@@ -67,7 +67,9 @@ final class Monitor implements Closeable {
 
   /** Waits until nothing has been pending for a while. Returns why not, if time runs out. */
   String settle(Settling settling) throws IOException, InterruptedException {
-    console.progress("The market has closed. Waiting for the last orders and reports.");
+    if (console.failure().isEmpty()) {
+      console.progress("The market has closed. Waiting for the last orders and reports.");
+    }
     long deadlineNs = timeline.nowNs() + SETTLE_NS;
     long busyAtNs = timeline.nowNs();
     while (console.failure().isEmpty()) {
