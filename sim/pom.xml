@@ -29,5 +29,11 @@
       <artifactId>twinlane-examples</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- tools/mutants runs single tests with it. -->
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

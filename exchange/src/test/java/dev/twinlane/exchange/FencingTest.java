@@ -17,6 +17,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Ticks;
 import dev.twinlane.wire.VenueMessage;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FencingTest {
@@ -86,6 +87,22 @@ class FencingTest {
             "north order 10001 accepted",
             "north fence 6 accepted",
             "north order 10002 stale-epoch");
+  }
+
+  @Test
+  void fencedStandsBehindTheAnswerToAnOrderThatIsBeingLookedUp() {
+    fence(north, 5);
+    for (int id = 2; id <= 10_000; id += 2) {
+      submit(north, 5, idle(id));
+    }
+    rig.runMs(500);
+    submit(north, 5, idle(3));
+    fence(north, 6);
+    rig.runMs(50);
+
+    List<String> reports = brief(rig.allReports());
+    assertThat(reports.subList(reports.size() - 2, reports.size()))
+        .containsExactly("ACCEPTED 3 100", "FENCED 0 0");
   }
 
   @Test

@@ -22,6 +22,14 @@ class LaneStateTest {
   private final long epoch = log.commit(new Entry.Grant(0, Site.SOUTH, 2));
 
   @Test
+  void everyGrantHasAnEpochOfItsOwn() {
+    assertThat(log.hosted(0).right.epoch())
+        .as("the second epoch")
+        .isEqualTo(epoch)
+        .isNotEqualTo(oldEpoch);
+  }
+
+  @Test
   void whatAnEarlierHolderProposedIsVoid() {
     log.commit(new Entry.Release(0, oldEpoch), new Entry.Recall(0, oldEpoch));
     log.commitReport(Report.Type.CANCELLED_UNSENT, 0, oldEpoch);

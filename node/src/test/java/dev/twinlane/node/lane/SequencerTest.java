@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.api.TickKind;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Site;
 import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Report;
@@ -51,6 +52,28 @@ class SequencerTest {
 
     sequencer = newLeader();
     assertThat(reports.from).isEqualTo(2);
+  }
+
+  @Test
+  void newLeaderNeitherRepeatsNorSkipsATick() {
+    feed.give(ticks(0, 1, 1));
+    log.commit();
+    sequencer = newLeader();
+    feed.give(ticks(0, 1, 1, 1, 1));
+    log.commit();
+
+    assertThat(log.state.ticks).as("ticks logged").isEqualTo(4);
+  }
+
+  /** The follower commits first, so its worker's fence can be answered before the leader knows. */
+  @Test
+  void reportMayNameAGrantThatTheLeaderHasNotAppliedYet() {
+    log.appender.add(new Entry.Grant(0, Site.NORTH, 1));
+    reports.give(SoloLog.report(Report.Type.FENCED, 0, log.appender.lastPosition(), 0));
+    log.commit();
+
+    assertThat(log.state.halt).as("halt").isEmpty();
+    assertThat(log.hosted(0).right.fenced()).isTrue();
   }
 
   @Test

@@ -1,0 +1,150 @@
+package dev.twinlane.node.worker;
+
+import static dev.twinlane.wire.Report.Type.ACCEPTED;
+import static dev.twinlane.wire.Report.Type.CANCELLED_UNSENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.fakes.World;
+import dev.twinlane.io.Names;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The rules of takeover and emitting, one at a time. A lease is 150 ms, and an intent lasts 500.
+ */
+class EmitterTest {
+  private final Surroundings rig = new Surroundings();
+
+  @Test
+  void holderSendsOnlyWhatIsLeftOnceItsOwnFenceIsAnswered() {
+    rig.grantToTwinAheadOfTheStream();
+    long old = rig.log.lastPosition();
+    long taken = fresh();
+    long left = fresh();
+    long epoch = rig.grant();
+    assertThat(rig.sent).as("sent before any fence was answered").isEmpty();
+    rig.fenced(old);
+    assertThat(rig.sent).as("sent on the last holder's fence").isEmpty();
+    rig.outcome(ACCEPTED, old, taken);
+    rig.fenced(epoch);
+    assertThat(rig.sent).containsExactly(left);
+  }
+
+  @Test
+  void overtakenIntentIsCancelledHoweverFresh() {
+    rig.grantToTwinAheadOfTheStream();
+    long old = rig.log.lastPosition();
+    long passedOver = fresh();
+    rig.outcome(ACCEPTED, old, fresh());
+    start();
+    assertThat(rig.sent).as("sent behind a later intent").isEmpty();
+    assertThat(rig.cancelled).containsOnly(passedOver);
+  }
+
+  @Test
+  void lapsedLeaseHoldsTheQueueWhichThenGoesInLogOrder() {
+    start();
+    rig.renewing = false;
+    rig.runMs(150);
+    List<Long> held = List.of(fresh(), fresh(), fresh());
+    assertThat(rig.sent).as("sent without a lease").isEmpty();
+    rig.renewing = true;
+    rig.runMs(50);
+    assertThat(rig.sent).as("sent once renewed").containsExactlyElementsOf(held);
+  }
+
+  @Test
+  void sentIntentIsNeverCancelledHoweverLateItsAnswer() {
+    start();
+    long id = fresh();
+    rig.runMs(2_000);
+    assertThat(rig.sent).containsExactly(id);
+    assertThat(rig.cancelled).as("cancelled in flight").isEmpty();
+  }
+
+  @Test
+  void staleIntentIsCancelledUntilThatIsReadBack() {
+    long epoch = start();
+    long id = stale();
+    rig.runMs(200);
+    assertThat(rig.sent).as("sent though stale").isEmpty();
+    assertThat(rig.cancelled).as("proposals").hasSizeGreaterThan(1).containsOnly(id);
+    rig.outcome(CANCELLED_UNSENT, epoch, id);
+    rig.publish();
+    rig.cancelled.clear();
+    rig.runMs(200);
+    assertThat(rig.cancelled).isEmpty();
+  }
+
+  /** One slow ping makes the exchange's time look later than it is, until the next echo. */
+  @Test
+  void cancelledIntentStaysUnsentEvenIfItLooksFreshAgain() {
+    start();
+    rig.exchangeAheadNs = 100 * World.MILLISECOND_NS;
+    rig.runMs(50);
+    long id = rig.tick(1, 500);
+    rig.exchangeAheadNs = 0;
+    rig.runMs(200);
+    assertThat(rig.cancelled).contains(id);
+    assertThat(rig.sent).as("sent after its cancellation").isEmpty();
+  }
+
+  @Test
+  void cancellationCountsThoughNewsOfALaterGrantOvertakesIt() {
+    long epoch = start();
+    rig.outcome(CANCELLED_UNSENT, epoch, stale());
+    rig.grantToTwinAheadOfTheStream();
+    assertThat(rig.outcomes).as("outcomes read").containsExactly(CANCELLED_UNSENT);
+  }
+
+  @Test
+  void linkedLegFollowsTheFirstHoweverLate() {
+    start();
+    rig.pauseAtNextOrderMs(1_000);
+    long first = rig.tick(Surroundings.PAIR_PRICE, 0);
+    rig.runMs(1_500);
+    assertThat(rig.sent).as("legs sent").containsExactly(first, first + 1);
+    assertThat(rig.cancelled).isEmpty();
+  }
+
+  @Test
+  void restartedWorkerNeedsANewGrant() {
+    start();
+    long id = fresh();
+    rig.world.node(Surroundings.WORKER).restart();
+    rig.runMs(1_000);
+    assertThat(rig.sent).as("sent under the old grant").containsExactly(id);
+    assertThat(rig.cancelled).as("cancelled under the old grant").isEmpty();
+    start();
+    long next = fresh();
+    assertThat(rig.sent).endsWith(next);
+  }
+
+  @Test
+  void reconnectedWorkerNeedsANewGrant() {
+    start();
+    rig.world.node(Names.EXCHANGE).pause();
+    long lost = fresh();
+    rig.world.node(Names.EXCHANGE).crash();
+    rig.world.node(Names.EXCHANGE).restart();
+    rig.runMs(300);
+    long next = fresh();
+    assertThat(rig.sent).as("sent past an order that was lost").isEmpty();
+    start();
+    assertThat(rig.sent).containsExactly(lost, next);
+  }
+
+  private long start() {
+    long epoch = rig.grant();
+    rig.fenced(epoch);
+    return epoch;
+  }
+
+  private long fresh() {
+    return rig.tick(1, 0);
+  }
+
+  private long stale() {
+    return rig.tick(1, 500);
+  }
+}

@@ -1,0 +1,281 @@
+package dev.twinlane.node.worker;
+
+import dev.twinlane.api.Context;
+import dev.twinlane.api.Side;
+import dev.twinlane.api.Strategy;
+import dev.twinlane.api.Tick;
+import dev.twinlane.api.Ticket;
+import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.fakes.FakeEndpoint;
+import dev.twinlane.fakes.Observer;
+import dev.twinlane.fakes.World;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Network;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.Nodes;
+import dev.twinlane.node.WorkerHooks;
+import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.link.Control;
+import dev.twinlane.node.link.JarClient;
+import dev.twinlane.node.link.Streaming;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Submission;
+import dev.twinlane.wire.Topology;
+import dev.twinlane.wire.VenueMessage;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.agrona.DirectBuffer;
+
+/** A real worker, between a log node and an exchange that do only what a test tells them to. */
+final class Surroundings {
+  static final String WORKER = "north.worker1";
+
+  /** A tick at this price makes two linked orders, and any other tick one order. */
+  static final long PAIR_PRICE = 2;
+
+  private static final byte[] JAR = {1};
+
+  final World world = new World(1);
+  final ScriptedLog log = new ScriptedLog();
+
+  /** The orders that reached the exchange, by ID. */
+  final List<Long> sent = new ArrayList<>();
+
+  /** The cancellations that the worker proposed, by ID. */
+  final List<Long> cancelled = new ArrayList<>();
+
+  /** The outcomes that its replica read. */
+  final List<Report.Type> outcomes = new ArrayList<>();
+
+  boolean renewing = true;
+  long exchangeAheadNs;
+
+  private final Deployment deployment =
+      new Deployment(
+          0,
+          "s",
+          0,
+          Site.NORTH,
+          1,
+          StrategyCode.hash(JAR),
+          "",
+          Map.of(),
+          new int[] {0},
+          0,
+          Deployment.Limits.DEFAULTS);
+  private final long deployedAt = log.add(new Entry.Deploy(deployment));
+  private final Map<Long, Order> intents = new HashMap<>();
+  private final FakeEndpoint<Agent> logNode = world.start("north.log/0", this::logNode);
+  private final Map<Link, Integer> subscriptions = new LinkedHashMap<>();
+  private Link control;
+  private long applicant;
+  private long holder;
+  private long epoch;
+  private long frozenNs;
+
+  Surroundings() {
+    Topology topology = new Topology(1, 1, List.of(Site.SOUTH), Settings.DEFAULTS);
+    WorkerSeat seat = new WorkerSeat(Site.NORTH, 1, 0);
+    world.start(Names.EXCHANGE, this::exchange);
+    world.start(
+        WORKER + "/0", env -> Nodes.workerLane(freezable(env), topology, seat, new Hooks()));
+    log.add(new Entry.Session(0, 0, true));
+    runMs(1_000);
+  }
+
+  /** Grants the right to the worker as it last renewed, and returns the epoch. */
+  long grant() {
+    holder = applicant;
+    epoch = log.add(new Entry.Grant(0, Site.NORTH, holder));
+    publish();
+    return epoch;
+  }
+
+  /** Grants the right to the twin. The news reaches the worker ahead of the records before it. */
+  void grantToTwinAheadOfTheStream() {
+    holder = -2;
+    epoch = log.add(new Entry.Grant(0, Site.SOUTH, holder));
+    logNode.call(agent -> sendStanding());
+    runMs(5);
+    publish();
+  }
+
+  /** Logs a tick of that age, and returns the ID of the first intent that it causes. */
+  long tick(long price, long ageMs) {
+    long timeNs = world.nowNs() + exchangeAheadNs - ageMs * World.MILLISECOND_NS;
+    long position = log.addTick(timeNs, price);
+    publish();
+    return OrderIds.of(position, 0);
+  }
+
+  void fenced(long ofEpoch) {
+    log.addReport(Report.Type.FENCED, ofEpoch, new Order());
+    publish();
+  }
+
+  /** Logs an intent's outcome, which the worker gets with whatever is published next. */
+  void outcome(Report.Type type, long ofEpoch, long id) {
+    log.addReport(type, ofEpoch, intents.get(id));
+  }
+
+  void publish() {
+    logNode.call(
+        agent -> {
+          sendStanding();
+          subscriptions.forEach(log::send);
+        });
+    runMs(5);
+  }
+
+  /** Freezes the worker in the act of sending its next order. */
+  void pauseAtNextOrderMs(long durationMs) {
+    world.observe(
+        new Observer() {
+          private boolean struck;
+
+          @Override
+          public void onSend(Route route, DirectBuffer buffer, int offset, int length) {
+            if (!struck
+                && route.to().equals(Names.EXCHANGE)
+                && Codec.tag(buffer, offset) == Submission.TAG) {
+              struck = true;
+              world.node(WORKER).pause();
+              frozenNs = durationMs * World.MILLISECOND_NS;
+              world.after(
+                  frozenNs,
+                  () -> {
+                    frozenNs = 0;
+                    world.node(WORKER).resume();
+                  });
+            }
+          }
+        });
+  }
+
+  void runMs(long durationMs) {
+    world.runFor(durationMs * World.MILLISECOND_NS);
+  }
+
+  /**
+   * The world's clock stands still within a round, so the rest of a frozen one must be told the
+   * time.
+   */
+  private Environment freezable(Environment real) {
+    InvocationHandler handler =
+        (proxy, method, arguments) ->
+            method.getName().equals("nowNs")
+                ? real.nowNs() + frozenNs
+                : method.invoke(real, arguments);
+    return (Environment)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {Environment.class}, handler);
+  }
+
+  private void sendStanding() {
+    var held = new Entry.SnapshotsHeld(Site.NORTH, 0, 0, 0);
+    Control.CODEC.send(
+        control,
+        new Control.Standing(
+            0, log.lastPosition(), epoch, holder, false, false, 0, 0, held, false, 1));
+  }
+
+  private Agent logNode(Environment environment) {
+    Network network = environment.network();
+    network.listen(Control.SERVICE, WORKER::equals, new Proposals());
+    network.listen(
+        JarClient.SERVICE,
+        WORKER::equals,
+        (link, buffer, offset, length) -> JarClient.CODEC.send(link, new JarClient.Jar(JAR)));
+    network.listen(
+        Streaming.SERVICE,
+        WORKER::equals,
+        (link, buffer, offset, length) -> {
+          if (Streaming.CODEC.decode(buffer, offset, length) instanceof Streaming.Subscribe wish) {
+            subscriptions.put(link, wish.number());
+            log.send(link, wish.number());
+          }
+        });
+    return nowNs -> Long.MAX_VALUE;
+  }
+
+  private Agent exchange(Environment environment) {
+    Submission submission = new Submission();
+    LinkHandler orders =
+        (link, buffer, offset, length) -> {
+          if (Codec.tag(buffer, offset) == Submission.TAG) {
+            submission.read(buffer, offset, length);
+            sent.add(submission.order.id);
+          } else if (VenueMessage.CODEC.decode(buffer, offset, length)
+              instanceof VenueMessage.Ping ping) {
+            VenueMessage.CODEC.send(
+                link, new VenueMessage.Echo(ping.sentNs(), world.nowNs() + exchangeAheadNs));
+          }
+        };
+    environment.network().listen(VenueMessage.SERVICE, WORKER::equals, orders);
+    return nowNs -> Long.MAX_VALUE;
+  }
+
+  private final class Proposals implements LinkHandler {
+    @Override
+    public void onOpen(Link link) {
+      control = link;
+      Control.CODEC.send(link, new Control.Assigned(deployment, deployedAt));
+      sendStanding();
+    }
+
+    @Override
+    public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+      if (Codec.tag(buffer, offset) == Report.TAG) {
+        Report report = new Report();
+        report.read(buffer, offset, length);
+        cancelled.add(report.order.id);
+      } else if (Entry.CODEC.decode(buffer, offset, length) instanceof Entry.Lease lease
+          && renewing) {
+        applicant = lease.holder();
+        Control.CODEC.send(link, new Control.Renewed(lease.holder(), lease.askedNs()));
+      }
+    }
+  }
+
+  private final class Hooks implements WorkerHooks {
+    @Override
+    public Function<String, Strategy> load(byte[] jar) {
+      return className -> new Buyer();
+    }
+
+    @Override
+    public void onIntent(Replica replica, Order order) {
+      intents.computeIfAbsent(order.id, id -> new Order()).copyFrom(order);
+    }
+
+    @Override
+    public void onOutcome(Replica replica, Order order, Report.Type outcome) {
+      outcomes.add(outcome);
+    }
+  }
+
+  private static final class Buyer implements Strategy {
+    @Override
+    public void onTick(Context context, Tick tick) {
+      Ticket ticket = context.order(Side.BUY, 0, 1, tick.price());
+      (tick.price() == PAIR_PRICE ? ticket.linkedWith(Side.SELL, 0, 1, 3) : ticket).send();
+    }
+  }
+}
