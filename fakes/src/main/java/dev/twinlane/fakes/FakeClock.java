@@ -10,6 +10,7 @@ final class FakeClock {
   private long baseWorldNs;
   private long baseNs;
   private long driftPpm;
+  private long skippedToWorldNs;
 
   FakeClock(World world) {
     this.world = world;
@@ -18,19 +19,29 @@ final class FakeClock {
 
   /** Picks a new origin, which may lie before the old one. */
   void reset() {
+    skippedToWorldNs = 0;
     baseWorldNs = world.nowNs();
     baseNs = 1 + world.random().nextLong(1L << (10 + world.random().nextInt(45)));
   }
 
   void setDriftPpm(long ppm) {
     baseNs = nowNs();
-    baseWorldNs = world.nowNs();
+    baseWorldNs = worldNs();
     driftPpm = ppm;
   }
 
   long nowNs() {
-    long elapsedNs = world.nowNs() - baseWorldNs;
+    long elapsedNs = worldNs() - baseWorldNs;
     return baseNs + elapsedNs + elapsedNs * driftPpm / MILLION;
+  }
+
+  /** Shows, from now until then, the time that it will show at {@code worldNs}. */
+  void skipTo(long worldNs) {
+    skippedToWorldNs = Math.max(skippedToWorldNs, worldNs);
+  }
+
+  long worldNs() {
+    return Math.max(world.nowNs(), skippedToWorldNs);
   }
 
   /** Returns about when, in true time, this clock shows {@code deadlineNs}; at most an hour on. */

@@ -133,6 +133,24 @@ public final class FakeNode {
     world.network().review();
   }
 
+  /**
+   * Pauses for a time. Called from inside a round, it lets the rest of that round see the clock as
+   * it will be afterwards, as a thread does that is frozen between two instructions.
+   */
+  public void pauseFor(long durationNs) {
+    if (up) {
+      pause();
+      clock.skipTo(world.nowNs() + durationNs);
+      world.after(
+          durationNs,
+          () -> {
+            if (clock.worldNs() == world.nowNs()) {
+              resume();
+            }
+          });
+    }
+  }
+
   public void resume() {
     paused = false;
     endpoints.forEach(FakeEndpoint::resume);

@@ -92,6 +92,16 @@ class WorldTest {
   }
 
   @Test
+  void pauseInsideRoundMovesTheClockForTheRestOfIt() {
+    long beforeNs = client.agent().environment.nowNs();
+    client.node().pauseFor(SECOND_NS);
+    assertThat(client.agent().environment.nowNs()).isEqualTo(beforeNs + SECOND_NS);
+    world.runFor(2 * SECOND_NS);
+    assertThat(client.agent().environment.nowNs()).isEqualTo(beforeNs + 2 * SECOND_NS);
+    assertThat(client.node().paused()).isFalse();
+  }
+
+  @Test
   void powerLossInsideJobLeavesOldOrNewSmallFile() throws IOException {
     Set<Byte> seen = new TreeSet<>();
     for (int calls = 0; calls < 40; calls++) {

@@ -136,7 +136,9 @@ final class Checks implements Observer {
     if (message.startsWith("malformed frame")) {
       throw Events.violation(endpoint, "got a", message);
     }
-    events.reach(Events.Moment.NOTE, endpoint);
+    // A site that has won but committed nothing yet is where Raft's subtle cases begin.
+    boolean won = message.contains(": leading term");
+    events.reach(won ? Events.Moment.ELECTION : Events.Moment.NOTE, endpoint);
   }
 
   @Override

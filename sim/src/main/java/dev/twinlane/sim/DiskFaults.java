@@ -51,12 +51,16 @@ final class DiskFaults {
   /** One site may lose its archive too, and must then get its jars from the other. */
   private void wipe(FakeNode node) {
     node.data().wipe();
-    if (node.name().equals(fragileArchive)) {
+    if (node.name().equals(fragileArchive) && dice.oneIn(3)) {
+      stage.events.log(node.name(), "archive wiped");
       node.archive().wipe();
     }
   }
 
   private boolean rollBack(FakeNode node, long durationNs) {
+    if (stage.checks.replicas().spoils(node.name())) {
+      return false; // the backup would bring the spoiled snapshots back after the cure
+    }
     FakeVolume backup = node.data().copy();
     return stage.mendAfter(
         dice.anyScale(World.MILLISECOND_NS, 2 * World.SECOND_NS),

@@ -16,6 +16,7 @@ import dev.twinlane.wire.Submission;
 import dev.twinlane.wire.VenueMessage;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +39,11 @@ final class EmitterCheck {
   private final Map<String, Long> cutOffSinceNs = new HashMap<>();
   private final int echoTag = VenueMessage.CODEC.tagOf(VenueMessage.Echo.class);
   private final int fenceTag = VenueMessage.CODEC.tagOf(VenueMessage.Fence.class);
-  private long exchangeTimeNs;
-  private long exchangeSeenNs = -1;
+
+  /** The clock of the exchange's life that each emitter is connected to. A restart may jump. */
+  private final Map<String, ExchangeClock> clocks = new HashMap<>();
+
+  private ExchangeClock exchangeClock = new ExchangeClock();
   private long steadySplitSinceNs = Long.MAX_VALUE;
   private @Nullable Site splitTrader;
 
@@ -63,9 +67,9 @@ final class EmitterCheck {
       return;
     }
     if (tag == echoTag) {
-      exchangeTimeNs =
-          ((VenueMessage.Echo) VenueMessage.CODEC.decode(buffer, offset, length)).timeNs();
-      exchangeSeenNs = world.nowNs();
+      var echo = (VenueMessage.Echo) VenueMessage.CODEC.decode(buffer, offset, length);
+      exchangeClock.offsetNs = echo.timeNs() - world.nowNs();
+      clocks.put(route.to(), exchangeClock);
     } else if (tag == fenceTag) {
       events.reach(Events.Moment.FENCE, route.from(), route.to());
     } else if (tag == Submission.TAG) {
@@ -77,7 +81,7 @@ final class EmitterCheck {
 
   void onStop(FakeNode node) {
     if (node.name().equals(Names.EXCHANGE)) {
-      exchangeSeenNs = -1;
+      exchangeClock = new ExchangeClock();
     }
     review();
   }
@@ -106,8 +110,7 @@ final class EmitterCheck {
     String what = OrderCheck.describe(order);
     events.trace(endpoint, "sends", what, "epoch", submission.epoch);
     long maxAgeNs = orders.sending(endpoint, submission.epoch, order);
-    long ageNs =
-        exchangeTimeNs + (exchangeSeenNs < 0 ? 0 : nowNs - exchangeSeenNs) - order.causeTimeNs;
+    long ageNs = nowNs + Objects.requireNonNull(clocks.get(endpoint)).offsetNs - order.causeTimeNs;
     if (ageNs - DRIFT_SLACK_NS > maxAgeNs) {
       throw violation("P7:", endpoint, "sends", what, "at the age of", ageNs, "ns");
     }
@@ -134,5 +137,9 @@ final class EmitterCheck {
     return world.node(a).up()
         && world.node(b).up()
         && !(network.isCut(a, b) && network.isCut(b, a));
+  }
+
+  private static final class ExchangeClock {
+    long offsetNs;
   }
 }

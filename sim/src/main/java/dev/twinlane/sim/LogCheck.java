@@ -2,10 +2,18 @@ package dev.twinlane.sim;
 
 import static dev.twinlane.sim.Events.violation;
 
+import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.fakes.World;
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;
+import dev.twinlane.log.History;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.LaneHooks;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -66,6 +74,23 @@ final class LogCheck {
       member.ledTerm = log.term();
       elected(endpoint, log);
     }
+  }
+
+  /** At the end: the sites' files, archives included, give back the whole history. */
+  void readBack(World world) {
+    List<Disk> disks = new ArrayList<>();
+    long position = 0;
+    for (Site site : Site.values()) {
+      String endpoint = Names.endpoint(Names.logNode(site), lane);
+      FakeNode node = world.node(Names.logNode(site));
+      if (disks.isEmpty()) {
+        position = Objects.requireNonNull(members.get(endpoint)).log.commitPosition();
+      }
+      disks.add(node.data().directory(endpoint));
+      disks.add(node.archive().directory(endpoint));
+    }
+    History.read(disks, position).forEach(batch -> compare("the files", batch));
+    events.count("history read back from files");
   }
 
   private void elected(String endpoint, ReplicatedLog log) {

@@ -5,12 +5,15 @@ import static dev.twinlane.sim.Events.violation;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Ticks;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +23,12 @@ final class LogFacts {
   private final long[] positions;
   private final long[] nextFeedSequences;
   private final long[] nextReportSequences;
+  private final long[] returns;
   private final long[] epochs;
   private final Map<List<Long>, Site> grants = new HashMap<>();
   private final Map<List<Object>, Long> newestSnapshots = new HashMap<>();
+  private final Set<List<Object>> gone = new HashSet<>();
+  private final Set<List<Long>> cancellations = new HashSet<>();
   private final Report report = new Report();
 
   LogFacts(Plan plan, Events events) {
@@ -30,6 +36,7 @@ final class LogFacts {
     positions = new long[plan.topology().lanes()];
     nextFeedSequences = new long[positions.length];
     nextReportSequences = new long[positions.length];
+    returns = new long[positions.length];
     epochs = new long[plan.deployments().size()];
   }
 
@@ -45,6 +52,21 @@ final class LogFacts {
 
   @Nullable Site grantee(int strategy, long epoch) {
     return grants.get(List.of((long) strategy, epoch));
+  }
+
+  /** Returns whether a site is declared gone. It stays so until one of its workers is heard. */
+  boolean anyGone() {
+    return !gone.isEmpty();
+  }
+
+  /** Returns whether the log holds a cancellation of this intent that no grant made void. */
+  boolean cancels(Order order) {
+    return cancellations.contains(List.of((long) order.strategy, order.id));
+  }
+
+  /** Returns where a gone site was last heard again. Nothing below that was kept for it. */
+  long returnedAt(int lane) {
+    return returns[lane];
   }
 
   long newestSnapshot(Site site, int strategy) {
@@ -77,10 +99,17 @@ final class LogFacts {
       advance(nextReportSequences, lane, report.sequence, position);
     } else if (report.epoch != epochs[report.order.strategy]) {
       events.log(endpoint, "cancellation void after a grant", "at", position);
+    } else {
+      cancellations.add(List.of((long) report.order.strategy, report.order.id));
     }
   }
 
   void readEntry(int lane, String endpoint, long position, Entry entry) {
+    if (entry instanceof Entry.SiteGone declared) {
+      gone.add(List.of(declared.site(), lane));
+    } else if (entry instanceof Entry.Lease lease && gone.remove(List.of(lease.site(), lane))) {
+      returns[lane] = position;
+    }
     if (entry instanceof Entry.Grant grant) {
       epochs[grant.strategy()] = position;
       grants.put(List.of((long) grant.strategy(), position), grant.site());

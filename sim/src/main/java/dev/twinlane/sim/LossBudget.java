@@ -65,7 +65,7 @@ final class LossBudget {
 
   private boolean repaired(Loss loss) {
     String name = loss.node.name();
-    if (loss.pinned || !loss.node.up()) {
+    if (loss.pinned || !loss.node.up() || stage.checks.facts().anyGone()) {
       return false;
     } else if (name.equals(Names.EXCHANGE)) {
       return true;
@@ -77,16 +77,19 @@ final class LossBudget {
     return stage.plan.deployments().stream()
         .filter(deployment -> deployment.worker() == Names.workerOf(name))
         .allMatch(
-            d ->
-                stage.checks.facts().newestSnapshot(site, d.strategy()) > loss.positions[d.lane()]);
+            d -> stage.checks.facts().newestSnapshot(site, d.strategy()) > needed(loss, d.lane()));
   }
 
-  private static boolean caughtUp(@Nullable AdminMessage status, Loss loss) {
+  private boolean caughtUp(@Nullable AdminMessage status, Loss loss) {
     if (status instanceof AdminMessage.LaneStatus lane) {
-      return recovered(lane.member()) && lane.position() > loss.positions[lane.member().lane()];
+      return recovered(lane.member()) && lane.position() > needed(loss, lane.member().lane());
     }
     return status instanceof AdminMessage.WitnessStatus witness
         && witness.lanes().stream().allMatch(LossBudget::recovered);
+  }
+
+  private long needed(Loss loss, int lane) {
+    return Math.max(loss.positions[lane], stage.checks.facts().returnedAt(lane));
   }
 
   private static boolean recovered(MemberStatus member) {

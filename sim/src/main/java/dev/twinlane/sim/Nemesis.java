@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Draws the faults. A seed keeps to some kinds, some targets and a few ambushes, since a few things
@@ -29,6 +30,10 @@ final class Nemesis {
           Map.entry(Events.Moment.ELECTION, "isolated node"),
           Map.entry(Events.Moment.ELECTION, "stalled disk"),
           Map.entry(Events.Moment.PROBE, "cut"));
+
+  private static final Set<Events.Moment> RECURRING =
+      Set.of(
+          Events.Moment.ELECTION, Events.Moment.GRANT, Events.Moment.RESTART, Events.Moment.PROBE);
 
   private final Stage stage;
   private final Dice dice;
@@ -115,7 +120,11 @@ final class Nemesis {
     if (moment == Events.Moment.SYNC && Names.workerOf(endpoint) == 0 && !dice.oneIn(30)) {
       return;
     }
-    Fault fault = Objects.requireNonNull(armed.remove(moment));
+    Fault fault = Objects.requireNonNull(armed.get(moment));
+    // It may strike again at the next election or restart, which its own blow may well bring on.
+    if (!RECURRING.contains(moment) || dice.oneIn(2)) {
+      armed.remove(moment);
+    }
     stage.events.log(endpoint, "ambush at " + moment.name().toLowerCase(Locale.ROOT));
     FakeNode target = dice.oneIn(4) ? dice.pick(targets) : stage.world.node(Names.nodeOf(endpoint));
     if (dice.oneIn(3)) {

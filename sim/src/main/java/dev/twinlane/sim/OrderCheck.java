@@ -128,6 +128,21 @@ final class OrderCheck implements Observer {
         .orElse("");
   }
 
+  /** At the end: replicas obeyed exactly those cancellations in the log that were not void. */
+  void checkCancellations() {
+    for (Book book : books.values()) {
+      for (Intent intent : book.intents.values()) {
+        if (facts.cancels(intent.first.order) != (intent.outcome == Report.Type.CANCELLED_UNSENT)) {
+          throw violation(
+              "P1: the log does not bear out that",
+              describe(intent.order),
+              "is",
+              String.valueOf(intent.outcome));
+        }
+      }
+    }
+  }
+
   static String describe(Order order) {
     return "intent "
         + order.strategy

@@ -67,8 +67,8 @@ final class ProcessFaults {
   }
 
   private boolean pause(List<FakeNode> nodes, long durationNs) {
-    nodes.forEach(FakeNode::pause);
-    return stage.mendAfter(durationNs, "pause", () -> nodes.forEach(FakeNode::resume));
+    nodes.forEach(node -> node.pauseFor(durationNs));
+    return stage.mendAfter(durationNs, "pause", () -> {});
   }
 
   private boolean slow(FakeNode node, long durationNs) {

@@ -4,6 +4,7 @@ import static dev.twinlane.sim.Events.violation;
 
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.io.Names;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Order;
@@ -34,6 +35,10 @@ final class ReplicaCheck {
   /** Spoils a replica at its next live checkpoint; {@code cured} runs once it is right again. */
   void plant(String endpoint, int strategy, Runnable cured) {
     plants.add(new Plant(endpoint, strategy, cured));
+  }
+
+  boolean spoils(String node) {
+    return plants.stream().anyMatch(plant -> Names.nodeOf(plant.endpoint).equals(node));
   }
 
   /** Returns a replica that is still spoiled, or empty. */

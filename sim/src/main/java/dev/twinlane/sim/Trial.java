@@ -2,10 +2,12 @@ package dev.twinlane.sim;
 
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Link;
+import dev.twinlane.wire.Settings;
 import java.io.PrintStream;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One seed: start a cluster, deploy, trade under faults, then wait for it to mend and settle. */
@@ -65,7 +67,18 @@ final class Trial {
     afterEachLook = nemesis.operatorFaults()::rebuildIfSpoiledDuringRebuild;
     await(stage, "trading", progress::trading);
     await(stage, "settled", progress::settled);
+    stage.checks.orders().checkCancellations();
+    if (archivesAreWhole(plan)) {
+      IntStream.range(0, plan.topology().lanes())
+          .forEach(i -> stage.checks.lane(i).readBack(world));
+    }
     return stage.checks.digest();
+  }
+
+  private boolean archivesAreWhole(Plan plan) {
+    return plan.topology().settings().archiveRetentionMs() == Settings.DEFAULTS.archiveRetentionMs()
+        && !events.counts().containsKey("fault: wall clock jump")
+        && !events.counts().containsKey("archive wiped");
   }
 
   private void await(Stage stage, String goal, Supplier<String> obstacle) {
