@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Timeout(300)
 class OperatingTest {
+  private static final String JAR = "ROOT/examples/target/twinlane-examples.jar";
   private static final int PORTS = 10;
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
@@ -40,10 +41,7 @@ class OperatingTest {
 
   @Test
   void anOperatorRunsAClusterThroughTheLossOfASiteAndAReboot() throws Exception {
-    run("cluster init --north 127.0.0.1 --south 127.0.0.1 --witness 127.0.0.1 --exchange 127.0.0.1"
-            + " --data DIR/data --archive DIR/archive --market ROOT/scenarios/demo.toml --failure-timeout-ms 1000 --base-port "
-            + freePorts())
-        .succeeded();
+    init("ROOT/scenarios/demo.toml");
     for (String node : ClusterFiles.read(directory).nodes().keySet()) {
       start(node);
     }
@@ -56,6 +54,8 @@ class OperatingTest {
     run(deploy + "greedy --param model_bytes=99999999").refused("does not start");
     run("open-market").succeeded();
     awaitStatus("READY: 1 of 1 known strategies trading (1 from north, 0 from south), 1 with");
+
+    run("lab audit --out DIR/out --gather true --jar " + JAR).refused("never closes");
 
     run("handover north").succeeded();
     awaitStatus("(0 from north, 1 from south), 1 with");
@@ -81,6 +81,39 @@ class OperatingTest {
     awaitStatus("(0 from north, 1 from south), 0 with");
   }
 
+  @Test
+  void anAuditJudgesAClusterThatTheLabDidNotStart() throws Exception {
+    String market = Files.readString(Outcome.ROOT.resolve("tools/power-loss/market.toml"));
+    Files.writeString(directory.resolve("market.toml"), market.replace("720s", "4s"));
+    Files.writeString(directory.resolve("gather"), "cp -R ../data ../archive ../hash-logs .");
+    assertThat(directory.resolve("gather").toFile().setExecutable(true)).isTrue();
+    init("DIR/market.toml --closes");
+    for (String node : ClusterFiles.read(directory).nodes().keySet()) {
+      start("lab node-command --hashes DIR/hash-logs --writes cached ", node);
+    }
+    awaitStatus("no strategy is deployed");
+    run("deploy --class dev.twinlane.examples.Momentum --home south --symbols 0,1 --name trend"
+            + " --param orders_per_second=0:20 --jar "
+            + JAR)
+        .succeeded();
+    awaitStatus("(0 from north, 1 from south), 1 with");
+
+    assertThat(run("lab audit --out DIR/out --gather DIR/gather --jar " + JAR).succeeded())
+        .contains("PASS");
+    assertThat(directory.resolve("out/exchange.csv")).content().contains(",order,trend,");
+    assertThat(run("lab audit --out DIR/out --gather false --jar " + JAR).err())
+        .contains("--gather ended with exit code 1");
+  }
+
+  private void init(String market) {
+    run("cluster init --north 127.0.0.1 --south 127.0.0.1 --witness 127.0.0.1 --exchange 127.0.0.1"
+            + " --data DIR/data --archive DIR/archive --failure-timeout-ms 1000 --base-port "
+            + freePorts()
+            + " --market "
+            + market)
+        .succeeded();
+  }
+
   private Outcome run(String line) {
     return Outcome.of(line + " --cluster DIR", directory);
   }
@@ -100,10 +133,13 @@ class OperatingTest {
   }
 
   private void start(String node) throws IOException {
+    start("node --print-command ", node);
+  }
+
+  private void start(String printer, String node) throws IOException {
     Path script =
         Files.writeString(
-            directory.resolve(node + ".sh"),
-            "exec " + run("node --print-command " + node).succeeded());
+            directory.resolve(node + ".sh"), "exec " + run(printer + node).succeeded());
     nodes.put(
         node,
         new ProcessBuilder("sh", script.toString())

@@ -73,7 +73,8 @@ public final class Audit {
       Files.writeString(space.root().resolve(OPEN_FILE), openNs + "\n");
       Settling settling = new Settling(operator.config().topology(), strategies, List.of());
       String unsettled = watch(space, settling);
-      List<Run.LastReplica> replicas = settling.liveReplicas(operator.survey(PATIENCE));
+      List<Run.LastReplica> replicas =
+          settling.liveReplicas(operator.surveyWithPositions(PATIENCE));
       LastWords last = LastWords.ask(operator, namesByNumber(), PATIENCE);
       console.print("Gathering the nodes' files.");
       gatherer.gatherInto(space.root());
