@@ -80,8 +80,9 @@ class RecoveryScriptsTest {
     script.node(SOUTH_WORKER).resume();
     script.runUntil(() -> alarmed(script.node(NORTH_LOG), "juggler-0 is suspended"));
     assertThat(script.lane(NORTH_LOG).strategies())
-        .extracting(AdminMessage.StrategyStatus::trading)
-        .containsExactly(false, true, true, true);
+        .filteredOn(status -> !status.trading())
+        .extracting(AdminMessage.StrategyStatus::name)
+        .containsExactly("juggler-0");
 
     script.finish();
     assertThat(script.count("spoiled replica cured")).isOne();

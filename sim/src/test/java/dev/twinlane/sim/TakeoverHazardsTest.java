@@ -56,7 +56,7 @@ class TakeoverHazardsTest {
     Script script = new Script(setting);
     for (Site lost : List.of(Site.NORTH, Site.SOUTH, Site.NORTH)) {
       script.tap.strikeAt(
-          frame -> frame.isOrder() && frame.from(lost.label()),
+          frame -> frame.isOrder() && !frame.arriving() && frame.from(lost.label()),
           frame -> script.powerOff(1000, Names.logNode(lost), Names.worker(lost, 1)));
       script.awaitTradingFrom(lost.other());
       script.awaitHealth();
