@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotPass extends Pass {
   /**
-   * Once saved lines take more than this and an eighth of the memory, the pace no longer applies.
+   * Once saved lines take more than this and a quarter of the memory, the pace no longer applies.
    */
   private static final long SMALLEST_BUDGET_BYTES = 16 << 20;
 
-  private static final int BUDGET_SHARE = 8;
+  private static final int BUDGET_SHARE = 4;
 
   private final Stateful source;
   private final Memory memory;
