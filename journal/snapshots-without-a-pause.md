@@ -26,7 +26,8 @@ to run out, and no case in which the writer stalls or the snapshot restarts. The
 the writer to take the page faults, and frees the block.
 
 Past a budget the snapshot drops its pace. The first budget, 1/16 of the state, was too tight: the load above passed it,
-and the snapshot ended in 16.5 s with a burst at full speed on the disk that the log shares. It is now 1/8.
+and the snapshot ended in 16.5 s with a burst at full speed on the disk that the log shares. So was 1/8, once two
+lanes shared the pace. It is now 1/4.
 
 ## Finding the changed pages
 
