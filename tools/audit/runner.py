@@ -90,7 +90,7 @@ def _run(scenario: Scenario, out: Path) -> Result:
 def _kind(scenario: Scenario) -> str:
     """Names the row of the summary in which a scenario counts."""
     first, *others = scenario.faults
-    if others:
+    if others or scenario.name.startswith(("quota", "lasting")):
         return scenario.name if scenario.name.startswith("all") else scenario.name.split("-")[0]
     if first.keep:
         return f"{first.do}, keeping the exchange"

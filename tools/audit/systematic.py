@@ -1,8 +1,9 @@
-"""Each single fault on each target, splits with a second fault, and the loss of all members."""
+"""Each single fault on each target, chosen pairs of faults, and the loss of all members."""
 
 from __future__ import annotations
 
 import itertools
+import math
 import zlib
 from collections.abc import Iterator
 from dataclasses import replace
@@ -30,7 +31,8 @@ LINKS = (
 def systematic(cluster: Table, peak_ticks_per_second: int) -> Iterator[Scenario]:
     for name, faults in _cases():
         seed = zlib.crc32(name.encode())
-        yield under_load(name, seed, DURATION_S, 1, faults, cluster, peak_ticks_per_second)
+        settings = {**cluster, "witness_quota": "1MB"} if name.startswith("quota") else cluster
+        yield under_load(name, seed, DURATION_S, 1, faults, settings, peak_ticks_per_second)
 
 
 def _cases() -> Iterator[tuple[str, list[Fault]]]:
@@ -42,6 +44,8 @@ def _cases() -> Iterator[tuple[str, list[Fault]]]:
             early, late = replace(fault, start=START_S - 1), replace(fault, start=START_S + 0.8)
             yield f"split-after-{_name(fault)}", [early, split]
             yield f"split-before-{_name(fault)}", [split, late]
+    for site, other in itertools.permutations(SITES):
+        yield from _combinations(site, other)
     for do in ("kill", "reboot"):
         yield f"all-members-{do}", [_fault(do, member) for member in MEMBERS]
         yield f"all-nodes-{do}", [_fault(do, t) for t in (*SITES, "witness", "exchange")]
@@ -66,6 +70,22 @@ def _single_faults() -> Iterator[Fault]:
         yield Fault("snapshot", target, START_S)
     yield from (Fault("vouch", member, START_S) for member in MEMBERS)
     yield from (Fault("site-gone", site, START_S) for site in SITES)
+
+
+def _combinations(site: str, other: str) -> Iterator[tuple[str, list[Fault]]]:
+    isolation = replace(_fault("isolate", site), keep=("exchange",))
+    # Only a backlog gives a cut-off side anything to send. A twin that lags too leaves it the right.
+    lags = [Fault("slow", site, 1, END_S, amount=100), Fault("slow", other, 1, START_S, amount=100)]
+    yield f"backlog-{_name(isolation)}", [*lags, isolation]
+    # At its quota the witness pauses trading, until the site is back or is declared gone.
+    yield f"quota-return-{site}", [Fault("kill", site, START_S, START_S + 4.5)]
+    gone = Fault("site-gone", site, START_S + 0.5)
+    yield f"quota-gone-{site}", [Fault("kill", site, 1, END_S), gone]
+    for fault in (_fault("kill", site), isolation, replace(_fault("cut", site), peer=other)):
+        yield f"lasting-{_name(fault)}", [replace(fault, end=math.inf)]
+    reboot = Fault("reboot", other, START_S + 1, START_S + 2)
+    vouch = Fault("vouch", f"{other}.log", END_S)
+    yield f"lasting-kill-{site}-then-vouch", [Fault("kill", site, START_S), reboot, vouch]
 
 
 def _handicaps(site: str) -> Iterator[Fault]:

@@ -1,0 +1,36 @@
+# Bugs found by the audit
+
+The audit runs faults on real processes and demands progress *during* a fault, not only after it. It has found no breach
+of P1 to P8. Both bugs stopped trading under faults that the cluster should ride out. The lab's checker and the simulator
+had passed them, because both judge progress only once the faults have ended.
+
+## A leader with slow or deaf inputs kept its lane
+
+**Symptom.** In 12 of the first 166 systematic runs, one lane's strategies stopped for the whole 6 s of the fault. Four
+runs cut a log node's link one way, toward the exchange. Eight delayed that link by 700 ms in one direction.
+
+**Cause.** A log node counted as fit while the exchange's heartbeats arrived. Under the one-way cut they did, but the
+node's credit never reached the exchange, so items stopped. Under the delay, every tick was stale on arrival, or credit
+came too slowly. No worker looked late either: lag is measured against log time, which was just as late.
+
+**Fix.** The log node pings on both streams, and is unfit while an echo takes over two failure timeouts. Comparing
+heartbeat times with the local clock would have seen only one direction, and checking for a backlog would have blamed a
+new leader that is catching up. Neither was built. Test: `PartialFaultsTest`.
+
+## The tie-break chose a site that could not trade
+
+**Symptom.** With the sites cut apart, and North's worker dead or cut off from the exchange, nothing traded: 4 of 20
+`split-*` runs. The same faults at South passed, since a tie goes to North.
+
+**Cause.** The witness weighed only the log nodes' inputs and disks.
+
+**Fix.** A log node says in its heartbeat whether its workers could emit for every strategy, and the witness prefers such
+a site. The node goes by the leases that its workers ask for, because the losing site commits none. This is a flag of
+its own, not part of being fit: otherwise each worker's death would also move a lane, and a new leader starts the wait
+for the dead worker's lease afresh. Test: `h15SplitGoesToTheSiteWhoseWorkersReachTheExchange`.
+
+## Not a bug: a starved machine
+
+Random seed 76 once missed the 7 s limit for resuming, by 0.3 s. It kills both twins of half the strategies. Three labs
+shared 8 cores at a load average of about 30. The worker with good snapshots took 3 s to start its JVM and 3 s to replay,
+moving forward in every sample. The limit and the scenario stand; the runner's default is one lab for 4 cores.
