@@ -7,6 +7,7 @@ import fnmatch
 import os
 import re
 import sys
+from dataclasses import replace
 from pathlib import Path
 
 from . import runner
@@ -23,6 +24,8 @@ SHORT_SET = (
     "all-members-kill", "all-members-reboot",
 )  # fmt: skip
 SHORT_SEEDS = range(1, 5)
+# On 2 cores it takes about 4 s just to start three log members at once.
+SHORT_GRACE_S = 8
 
 
 def _pair(separator: str, text: str) -> tuple[int, int]:
@@ -65,6 +68,7 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
         slow = {"failure_timeout": "500ms"}
         scenarios += [s for s in systematic(slow, SHORT_TICKS_PER_SECOND) if s.name in SHORT_SET]
         scenarios += [drawn(seed, slow, SHORT_TICKS_PER_SECOND) for seed in SHORT_SEEDS]
+        scenarios = [replace(scenario, grace=SHORT_GRACE_S) for scenario in scenarios]
     if options.systematic:
         scenarios += systematic({"failure_timeout": "100ms"}, PEAK_TICKS_PER_SECOND)
     if options.seeds:

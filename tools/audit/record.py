@@ -31,6 +31,8 @@ class Record:
     hashes: list[Row]
     positions: list[Row]
     status: list[Row]
+    # Extra seconds for trading to resume, on a machine that is slow to start processes.
+    grace: float = 0
 
     def orders(self) -> list[Row]:
         return [row for row in self.exchange if row["event"] == "order"]
@@ -42,7 +44,7 @@ class Record:
         return f"{order['site']}.worker{self.workers[order['strategy']]}"
 
 
-def read(directory: Path) -> Record:
+def read(directory: Path, grace: float) -> Record:
     """Raises OSError, KeyError or ValueError if a file is missing or malformed."""
 
     def rows(name: str) -> list[Row]:
@@ -72,5 +74,10 @@ def read(directory: Path) -> Record:
         seconds(run["duration_ns"]),
         faults,
         {row["strategy"]: row["worker"] for row in rows("strategies")},
-        *(rows(name) for name in ("exchange", "intents", "hashes", "positions", "status")),
+        rows("exchange"),
+        rows("intents"),
+        rows("hashes"),
+        rows("positions"),
+        rows("status"),
+        grace,
     )

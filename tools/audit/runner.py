@@ -34,10 +34,10 @@ class Result:
         return f"{'FAIL' if self.breaches else 'pass'} {self.name}{times}{causes}"
 
 
-def judge(directory: Path) -> Result:
+def judge(directory: Path, grace: float = 0) -> Result:
     result = Result(directory.name)
     try:
-        run = record.read(directory)
+        run = record.read(directory, grace)
         result.breaches = checker.breaches(run)
         result.times = checker.times(run)
         result.hazards = checker.hazards(run)
@@ -74,7 +74,7 @@ def _run(scenario: Scenario, out: Path) -> Result:
             code = subprocess.call(command, stdout=file, stderr=file, timeout=LAB_TIMEOUT_S)
         except subprocess.TimeoutExpired:
             code = -1
-    result = judge(directory)
+    result = judge(directory, scenario.grace)
     if code != 0:
         said = output.read_text(encoding="utf-8").splitlines()
         reasons = [line for line in said if line.startswith("FAIL")] or said[-1:]

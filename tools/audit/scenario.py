@@ -25,9 +25,11 @@ class Scenario:
     tables: Mapping[str, Table]
     strategies: Sequence[Table]
     faults: Sequence[Fault]
+    # Seconds added to the market, and to the time within which trading must resume.
+    grace: float = 0
 
     def toml(self) -> str:
-        top = {"name": self.name, "seed": self.seed, "duration": millis(self.duration)}
+        top = {"name": self.name, "seed": self.seed, "duration": millis(self.duration + self.grace)}
         sections = [("", top), *((f"[{name}]\n", table) for name, table in self.tables.items())]
         sections += [("[[strategies]]\n", table) for table in self.strategies]
         sections += [("[[faults]]\n", _fault_table(fault)) for fault in self.faults]

@@ -74,7 +74,7 @@ def _single_faults() -> Iterator[Fault]:
 
 def _combinations(site: str, other: str) -> Iterator[tuple[str, list[Fault]]]:
     isolation = replace(_fault("isolate", site), keep=("exchange",))
-    # Only a backlog gives a cut-off side anything to send. A twin that lags too leaves it the right.
+    # Only a backlog gives a cut-off side orders to send. Its twin lags too, or would take over.
     lags = [Fault("slow", site, 1, END_S, amount=100), Fault("slow", other, 1, START_S, amount=100)]
     yield f"backlog-{_name(isolation)}", [*lags, isolation]
     # At its quota the witness pauses trading, until the site is back or is declared gone.

@@ -103,7 +103,8 @@ def trades_again(record: Record) -> Iterator[str]:
     if last.faults or record.duration - max(last.start, 0) < RESUME_LIMIT_S - ORDER_GAP_S:
         return
     start = max(last.start, 0)
-    for strategy in _idle(record, start, min(start + RESUME_LIMIT_S, record.duration)):
+    limit = min(start + RESUME_LIMIT_S + record.grace, record.duration)
+    for strategy in _idle(record, start, limit):
         yield f"{strategy} did not trade again after the faults ended at {start:.2f} s"
     for strategy in _idle(record, record.duration - 2 * ORDER_GAP_S, record.duration):
         yield f"{strategy} was not trading at the close"
