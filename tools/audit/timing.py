@@ -126,7 +126,7 @@ def _is_calm(phase: Phase) -> bool:
 
 
 def longest_wait(record: Record, start: float, end: float) -> float:
-    """The longest that an intent caused before `end` waited, counting from `start` at the earliest.
+    """The longest wait of an intent that a tick caused before `end`, from `start` at the earliest.
 
     One that was cancelled unsent waits until the exchange takes its strategy's next order.
     """
@@ -137,6 +137,6 @@ def longest_wait(record: Record, start: float, end: float) -> float:
         strategy, cause = intent["strategy"], seconds(intent["cause_time_ns"])
         if intent["order_id"] in arrivals:
             next_taken[strategy] = arrivals[intent["order_id"]]
-        if cause < end:
+        if cause < end and intent["cause"] == "tick":
             longest = max(longest, next_taken.get(strategy, record.duration) - max(cause, start))
     return longest
