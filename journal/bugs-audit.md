@@ -1,8 +1,8 @@
 # Bugs found by the audit
 
 The audit runs faults on real processes and demands progress *during* a fault, not only after it. It has found no breach
-of P1 to P8. Both bugs stopped trading under faults that the cluster should ride out. The lab's checker and the simulator
-had passed them, because both judge progress only once the faults have ended.
+of P1 to P8. Each bug stopped trading under faults that the cluster should ride out. The lab's checker and the
+simulator had passed them, because both judge progress only once the faults have ended.
 
 ## A leader with slow or deaf inputs kept its lane
 
@@ -28,6 +28,22 @@ new leader that is catching up. Neither was built. Test: `PartialFaultsTest`.
 a site. The node goes by the leases that its workers ask for, because the losing site commits none. This is a flag of
 its own, not part of being fit: otherwise each worker's death would also move a lane, and a new leader starts the wait
 for the dead worker's lease afresh. Test: `h15SplitGoesToTheSiteWhoseWorkersReachTheExchange`.
+
+## Declaring a site gone could not free a full witness
+
+**Symptom.** North was dead and the witness at its quota. The operator declared North gone, and trading stayed paused
+until North returned (`quota-gone-north`).
+
+**Cause.** The operator's client told one lane at a time, and waited for each to commit. Lane 0 freed its share, but
+lane 1's backlog took that space before lane 0's entry was stored. So lane 0 never confirmed, and lane 1 was never told.
+
+**Fix.** The client asks all lanes at once. Test: `aLaneThatWaitsForAnotherDoesNotKeepACommandFromIt`.
+
+## A fault of the checker
+
+It first counted an order as sent while cut off if the earliest time at which it could have left lay in that span. An
+emitter that woke from a pause and sent a fresh order was thus charged with up to 2.57 s. No run failed on this, but one
+with a longer pause would have. The order must now also have arrived within the span.
 
 ## Not a bug: a starved machine
 

@@ -75,7 +75,9 @@ def _single_faults() -> Iterator[Fault]:
 def _combinations(site: str, other: str) -> Iterator[tuple[str, list[Fault]]]:
     isolation = replace(_fault("isolate", site), keep=("exchange",))
     # Only a backlog gives a cut-off side orders to send. Its twin lags too, or would take over.
-    lags = [Fault("slow", site, 1, END_S, amount=100), Fault("slow", other, 1, START_S, amount=100)]
+    # The backlog is shallow, since what lies deeper is stale and would not be sent anyway.
+    lag = Fault("slow", site, START_S - 0.25, END_S, amount=50)
+    lags = [lag, replace(lag, target=other, end=START_S)]
     yield f"backlog-{_name(isolation)}", [*lags, isolation]
     # At its quota the witness pauses trading, until the site is back or is declared gone.
     yield f"quota-return-{site}", [Fault("kill", site, START_S, START_S + 4.5)]

@@ -53,9 +53,9 @@ def stop_times(record: Record) -> Iterator[tuple[str, float]]:
     for worker, orders in by_sender.items():
         cut_off = [(p.start, p.end) for p in phases(record.faults) if not p.has_majority(worker)]
         for start, end in merged(cut_off):
-            sends = (earliest_send(record, o) for o in orders if seconds(o["time_ns"]) > start)
-            during = [time - start for time in sends if start < time < end - ALLOWANCE_S]
-            yield worker, max(during, default=0)
+            # An order that arrived after the span may have been sent after it.
+            during = (o for o in orders if start < seconds(o["time_ns"]) < end)
+            yield worker, max([start, *(earliest_send(record, o) for o in during)]) - start
 
 
 def stops_in_time(record: Record) -> Iterator[str]:

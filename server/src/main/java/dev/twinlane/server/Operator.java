@@ -14,12 +14,18 @@ import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
@@ -140,10 +146,35 @@ public final class Operator implements AutoCloseable {
     }
   }
 
-  /** Commits an entry in every lane. */
+  /**
+   * Commits an entry in every lane. All are asked at once: the lanes share the witness's quota, so
+   * one may be unable to commit until another has heard that a site is gone.
+   */
   public void commandAllLanes(Entry entry, Duration timeout) throws IOException {
-    for (int lane = 0; lane < config.topology().lanes(); lane++) {
-      command(lane, List.of(entry), timeout);
+    List<Callable<Entry>> commands = new ArrayList<>();
+    for (int i = 0; i < config.topology().lanes(); i++) {
+      int lane = i;
+      commands.add(
+          () -> {
+            command(lane, List.of(entry), timeout);
+            return entry;
+          });
+    }
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try {
+      for (Future<Entry> outcome : threads.invokeAll(commands)) {
+        outcome.get();
+      }
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException refusal) {
+        throw refusal;
+      }
+      throw e.getCause() instanceof IOException failure ? failure : new IOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted, and safe to try again");
+    } finally {
+      threads.shutdown();
     }
   }
 

@@ -119,6 +119,15 @@ class OperatorTest {
     assertThat(heard).contains("north.log/1 Vouch");
   }
 
+  @Test
+  void aLaneThatWaitsForAnotherDoesNotKeepACommandFromIt() throws Exception {
+    Answer full = new Answer("the witness is full of lane 1", true);
+    serve("south.log/0", request -> heard.contains("south.log/1 Command") ? Answer.DONE : full);
+    serve("south.log/1", request -> Answer.DONE);
+    operator.commandAllLanes(new Entry.SiteGone(Site.NORTH), PATIENCE);
+    assertThat(heard).contains("south.log/0 Command", "south.log/1 Command");
+  }
+
   /** Runs an endpoint that answers as told, and not at all for null. */
   private void serve(String endpoint, UnaryOperator<AdminMessage> script)
       throws InterruptedException {
