@@ -42,8 +42,9 @@ lane 1's backlog took that space before lane 0's entry was stored. So lane 0 nev
 ## A fault of the checker
 
 It first counted an order as sent while cut off if the earliest time at which it could have left lay in that span. An
-emitter that woke from a pause and sent a fresh order was thus charged with up to 2.57 s. No run failed on this, but one
-with a longer pause would have. The order must now also have arrived within the span.
+emitter that woke from a pause and sent a fresh order was thus charged with the pause. Random seed 154 failed P5 with
+3.42 s, though its record has no order from that site between the pause's start and end. The order must now also have
+arrived within the span.
 
 ## Not a bug: a starved machine
 

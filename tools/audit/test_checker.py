@@ -134,6 +134,12 @@ class CheckerTest(unittest.TestCase):
         self.assert_broken(record, "P5")
         self.assertEqual(3.5, checker.times(record)["stop"])
 
+    def test_p5_emitter_may_send_once_it_wakes(self) -> None:
+        record = sound(Fault("pause", "north.worker1", 2.2, 6.2))
+        expire(record, "a", 2.5, 5.5)
+        find(record.exchange, "a12")["time_ns"] = str(int(6.25 * SECOND))
+        self.assert_broken(record)
+
     def test_p5_both_sites_trade_in_a_split(self) -> None:
         self.assert_broken(sound(SPLIT), "P5")
         self.assert_broken(sound(Fault("cut", "south", 2, 9, "north", one_way=True)), "P5")
