@@ -1,0 +1,37 @@
+# Testing power loss on real machines
+
+## Problem
+
+The lab's `reboot` is a kill and an emptied scratch directory: the page cache survives, so a missing sync passes. The
+simulator loses unsynced sectors, but runs no real file system. And nothing could judge a cluster that the lab had not
+started. The figures are in [docs/power-loss.md](../docs/power-loss.md).
+
+## Decisions
+
+**The lab's evidence, not a second checker.** `lab audit` reuses the monitor, the settling rule and the replay. Cutting power
+and copying files differ at every site, so they stay outside: the only hook is one shell command. A real cluster's exchange
+knows no strategy names, so the request for `exchange.csv` now carries them.
+
+**Three clusters take the same cuts.** The cut that was available keeps direct writes, and the log writes that way, so a pass
+with production settings says nothing about syncs. A second cluster writes through the page cache, and a third also skips its
+syncs. Running them at once means that the control fails on the very cuts that the others survive.
+
+The control survived three cuts of one member, because the other two refilled it. Only the first cut of all three broke it:
+the witness came back at position 431,240 of 478,608 committed, and both sites reported damaged files and refused to serve.
+So cuts of one member alone prove nothing about syncs.
+
+**Compare the recovered log, not the later commit position.** New entries soon carry a commit position past its old value,
+even if old ones were lost. `check.py` uses the position that a member prints when it ends recovery. After one cut of all four
+machines, it equalled the last reported commit exactly, in both lanes.
+
+**Freeze, then cut.** The machines could be cut only one at a time, about 0.4 s apart, which is time enough for the survivors
+to sync everything. Stopping all processes at an agreed instant first takes that time away.
+
+## What went wrong
+
+The first audit of both sound clusters reported P8 broken, with every site's position zero. The fault was the audit's: it took
+a plain survey, which leaves positions out. `OperatingTest` now runs an audit and fails on that. The same clusters, still up
+and untouched, were audited again and passed.
+
+The cuts found no fault in the nodes. A status request that gives up during a starting node's TLS handshake raises an alarm
+there (`TLS failed: failure when writing TLS control frames`), 37 times in the two clusters. It is harmless.
