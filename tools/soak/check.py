@@ -141,7 +141,10 @@ def rebuilding(
     ):
         times = [t for t, n in counts.items() if from_ns <= t < to_ns and n == wanted]
         when = f"{(min(times) - from_ns) / 1e9:.1f} s" if times else "never"
-        yield wanted > 0 and bool(times), f"rebuild {site}: emits for {wanted}, {when} after {event}"
+        yield (
+            wanted > 0 and bool(times),
+            f"rebuild {site}: emits for {wanted}, {when} after {event}",
+        )
 
 
 def judge(directory: Path) -> list[Finding]:
