@@ -91,18 +91,23 @@ final class EmitterCheck {
     for (Site site : Site.values()) {
       String log = Names.logNode(site);
       boolean hasMajority = joined(log, Names.WITNESS) || joined(log, Names.logNode(site.other()));
+      mark(log, hasMajority);
       for (int i = 1; i <= plan.topology().workersPerSite(); i++) {
-        String worker = Names.worker(site, i);
-        if (hasMajority && joined(worker, log)) {
-          cutOffSinceNs.remove(worker);
-        } else {
-          cutOffSinceNs.putIfAbsent(worker, world.nowNs());
-        }
+        mark(Names.worker(site, i), joined(Names.worker(site, i), log));
       }
     }
     boolean split = !joined(Names.logNode(Site.NORTH), Names.logNode(Site.SOUTH));
     steadySplitSinceNs = split ? world.nowNs() : Long.MAX_VALUE;
     splitTrader = null;
+  }
+
+  /** A renewal can cross one gap and then the other, so each is timed by itself. */
+  private void mark(String node, boolean joined) {
+    if (joined) {
+      cutOffSinceNs.remove(node);
+    } else {
+      cutOffSinceNs.putIfAbsent(node, world.nowNs());
+    }
   }
 
   private void check(String endpoint, Order order) {
@@ -118,12 +123,14 @@ final class EmitterCheck {
       throw violation(
           "P5:", endpoint, "sends", what, "after the grant at", facts.epoch(order.strategy));
     }
-    long cutOffNs = nowNs - cutOffSinceNs.getOrDefault(Names.nodeOf(endpoint), nowNs);
+    Site site = Names.siteOf(endpoint).orElseThrow();
+    long workerSinceNs = cutOffSinceNs.getOrDefault(Names.nodeOf(endpoint), nowNs);
+    long siteSinceNs = cutOffSinceNs.getOrDefault(Names.logNode(site), nowNs);
+    long cutOffNs = nowNs - Math.min(workerSinceNs, siteSinceNs);
     if (cutOffNs > cutOffLimitNs) {
       throw violation("P5:", endpoint, "sends", what, "though cut off for", cutOffNs, "ns");
     }
     if (nowNs - steadySplitSinceNs > Math.min(3 * World.SECOND_NS, 8 * plan.timeoutNs())) {
-      Site site = Names.siteOf(endpoint).orElseThrow();
       if (splitTrader == site.other()) {
         throw violation("P5: both sites trade in a split");
       }

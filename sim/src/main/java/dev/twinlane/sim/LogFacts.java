@@ -26,7 +26,9 @@ final class LogFacts {
   private final long[] returns;
   private final long[] epochs;
   private final Map<List<Long>, Site> grants = new HashMap<>();
-  private final Map<List<Object>, Long> newestSnapshots = new HashMap<>();
+  private final Map<List<Object>, Entry.SnapshotsHeld> snapshots = new HashMap<>();
+  private final Map<List<Object>, Site> hashes = new HashMap<>();
+  private final Map<Integer, Long> agreed = new HashMap<>();
   private final Set<List<Object>> gone = new HashSet<>();
   private final Set<List<Long>> cancellations = new HashSet<>();
   private final Report report = new Report();
@@ -69,8 +71,14 @@ final class LogFacts {
     return returns[lane];
   }
 
-  long newestSnapshot(Site site, int strategy) {
-    return newestSnapshots.getOrDefault(List.of(site, strategy), 0L);
+  /** Returns a site's newest snapshot that a rebuild would keep, or 0. */
+  long agreedSnapshot(Site site, int strategy) {
+    Entry.SnapshotsHeld held = snapshots.get(List.of(site, strategy));
+    long limit = agreed.getOrDefault(strategy, 0L);
+    if (held == null || held.older() > limit) {
+      return 0;
+    }
+    return held.newer() <= limit ? held.newer() : held.older();
   }
 
   void read(int lane, String endpoint, Batch batch) {
@@ -118,12 +126,18 @@ final class LogFacts {
     } else if (entry instanceof Entry.Halt halt) {
       throw violation("lane", lane, "halted with its history whole:", halt.reason());
     } else if (entry instanceof Entry.SnapshotsHeld held) {
-      newestSnapshots.put(List.of(held.site(), held.strategy()), held.newer());
+      snapshots.put(List.of(held.site(), held.strategy()), held);
       events.log(endpoint, "snapshot held", "at", position, held);
+    } else if (entry instanceof Entry.Hashes published) {
+      for (Entry.Hash hash : published.hashes()) {
+        Site first = hashes.putIfAbsent(List.of(published.checkpoint(), hash), published.site());
+        if (first == published.site().other()) {
+          agreed.merge(hash.strategy(), published.checkpoint(), Math::max);
+        }
+      }
     } else if (!(entry instanceof Entry.Clock
         || entry instanceof Entry.Lease
-        || entry instanceof Entry.Checkpoint
-        || entry instanceof Entry.Hashes)) {
+        || entry instanceof Entry.Checkpoint)) {
       events.log(endpoint, "entry " + entry.getClass().getSimpleName(), "at", position, entry);
     }
   }

@@ -77,7 +77,7 @@ final class LossBudget {
     return stage.plan.deployments().stream()
         .filter(deployment -> deployment.worker() == Names.workerOf(name))
         .allMatch(
-            d -> stage.checks.facts().newestSnapshot(site, d.strategy()) > needed(loss, d.lane()));
+            d -> stage.checks.facts().agreedSnapshot(site, d.strategy()) > needed(loss, d.lane()));
   }
 
   private boolean caughtUp(@Nullable AdminMessage status, Loss loss) {

@@ -92,7 +92,7 @@ final class OperatorFaults {
     Site site = stage.siteNear(node);
     String name = Names.worker(site, deployment.worker());
     List<FakeNode> worker = List.of(stage.world.node(name));
-    if (stage.checks.facts().newestSnapshot(site.other(), deployment.strategy()) == 0
+    if (stage.checks.facts().agreedSnapshot(site.other(), deployment.strategy()) == 0
         || budget.lost(worker.get(0))
         || !budget.spend(worker)) {
       return false;
