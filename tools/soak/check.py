@@ -73,10 +73,10 @@ def memory(resources: list[Row], duration_ns: int) -> Iterator[Finding]:
                 continue
             usual = statistics.median(later - earlier for earlier, later in pairwise(minutes))
             total = max(minutes) - minutes[0]
+            levels = f"{minutes[0] / MIB:.0f} to {minutes[-1] / MIB:.0f} MiB in {len(minutes)} min"
             yield (
                 usual <= MAX_USUAL_GROWTH_BYTES and total <= MAX_TOTAL_GROWTH_BYTES,
-                f"{name}: {minutes[0] / MIB:.0f} to {minutes[-1] / MIB:.0f} MiB over"
-                f" {len(minutes)} min, usually {usual / MIB:+.2f} MiB a minute",
+                f"{name}: {levels}, usually {usual / MIB:+.2f} MiB a minute",
             )
 
 
@@ -149,7 +149,8 @@ def rebuilding(
 
 def judge(directory: Path) -> list[Finding]:
     report = json.loads((directory / "report.json").read_text(encoding="utf-8"))
-    duration_ns = json.loads((directory / "run.json").read_text(encoding="utf-8"))["duration_ns"]
+    run = json.loads((directory / "run.json").read_text(encoding="utf-8"))["run"]
+    duration_ns = run["duration_ns"]
     resources = read(directory / "resources.csv")
     status = read(directory / "status.csv")
     return [
