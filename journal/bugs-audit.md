@@ -1,7 +1,7 @@
 # Bugs found by the audit
 
-The audit runs faults on real processes and demands progress *during* a fault, not only after it. It has found no breach
-of P1 to P8. Each bug stopped trading under faults that the cluster should ride out. The lab's checker and the
+The audit runs faults on real processes and demands progress *during* a fault, not only after it. It has found no lost,
+repeated, reordered or stale order. Each bug stopped trading under faults that the cluster should ride out. The lab's checker and the
 simulator had passed them, because both judge progress only once the faults have ended.
 
 ## A leader with slow or deaf inputs kept its lane

@@ -98,7 +98,13 @@ def _kind(scenario: Scenario) -> str:
 
 
 def read_results(path: Path) -> list[Result]:
-    return [Result(**json.loads(line)) for line in path.read_text(encoding="utf-8").splitlines()]
+    results = []
+    for number, line in enumerate(path.read_text(encoding="utf-8-sig").splitlines(), 1):
+        try:
+            results += [Result(**json.loads(line))] if line.strip() else []
+        except (TypeError, ValueError) as error:
+            raise ValueError(f"{path}:{number}: not the result of a run") from error
+    return results
 
 
 def summary(results: Sequence[Result]) -> str:
