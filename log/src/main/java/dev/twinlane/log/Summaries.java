@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the owner's summary of the trimmed log. A site must have one that covers all it lacks. */
 final class Summaries {
   private static final Codec<Stored> CODEC = new Codec<>(Stored.class, 1, List.of(Stored.class));
-  private static final Stored NONE = new Stored(1, new byte[0]);
+  private static final Stored NONE = new Stored(0, 0, 1, new byte[0]);
 
   private final Store store;
   private final String name;
@@ -25,6 +25,11 @@ final class Summaries {
     Optional<Stored> read = SmallFiles.read(store.disk, name).map(CODEC::fromBytes);
     damaged = read.isEmpty() && store.disk.exists(name);
     stored = read.orElse(NONE);
+    // The base may lie inside a segment, past damage that no peer can mend any more.
+    if (store.matches(stored.base(), stored.baseTerm())) {
+      store.commit(stored.base());
+      store.forgetThrough(stored.base(), stored.baseTerm());
+    }
   }
 
   boolean wasDamaged() {
@@ -45,7 +50,7 @@ final class Summaries {
 
   /** Stores the owner's summary. Of those that wait, only the newest is kept. */
   void trim(long keepFrom, byte[] summary) {
-    queued = new Stored(keepFrom, summary);
+    queued = new Stored(0, 0, keepFrom, summary);
     writeQueued();
   }
 
@@ -54,10 +59,12 @@ final class Summaries {
     if (writing) {
       return;
     }
-    if (theirs.keepFrom() <= stored.keepFrom()) {
-      then.run();
+    if (theirs.keepFrom() > stored.keepFrom()) {
+      write(new Stored(theirs.base(), theirs.baseTerm(), theirs.keepFrom(), theirs.bytes()), then);
+    } else if (theirs.base() > stored.base()) {
+      write(stored.after(theirs.base(), theirs.baseTerm()), then);
     } else {
-      write(new Stored(theirs.keepFrom(), theirs.bytes()), then);
+      then.run();
     }
   }
 
@@ -74,7 +81,7 @@ final class Summaries {
       queued = null;
       // An owner that has not yet seen the peer's summary must not replace it with an older one.
       if (next.keepFrom() >= store.first()) {
-        write(next, () -> {});
+        write(next.after(store.first() - 1, store.baseTerm()), () -> {});
       }
     }
   }
@@ -92,6 +99,14 @@ final class Summaries {
         });
   }
 
-  /** The file's content. Its tag is the format's version. */
-  record Stored(long keepFrom, byte[] bytes) {}
+  /**
+   * The file's content. Its tag is the format's version.
+   *
+   * @param base the position up to which this site has given the log up
+   */
+  record Stored(long base, long baseTerm, long keepFrom, byte[] bytes) {
+    Stored after(long position, long term) {
+      return new Stored(position, term, keepFrom, bytes);
+    }
+  }
 }

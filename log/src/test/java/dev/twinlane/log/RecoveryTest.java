@@ -12,6 +12,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.SmallFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -182,6 +183,33 @@ class RecoveryTest {
     assertThat(north.alarms()).anyMatch(alarm -> alarm.contains("damaged"));
     cluster.awaitProgress();
     cluster.checkHistory();
+  }
+
+  @Test
+  void h11DamageThatASummaryReplacedIsNotNeededAgainAfterARestart() {
+    // A restart ends South's segment in the middle of North's, so only South can trim there.
+    cluster.await(() -> cluster.log(NORTH).status().storedBytes() % (16 << 10) / (4 << 10) == 1);
+    List<String> segments = Cluster.segments(northDisk);
+    south.restart();
+    cluster.awaitProgress();
+    long position = cluster.endpoint(SOUTH, 0).agent().position;
+    long hash = cluster.ledgers.get(0).hashAt(position);
+    byte[] summary = ByteBuffer.allocate(16).putLong(position).putLong(hash).array();
+    cluster.endpoint(SOUTH, 0).call(driver -> driver.log.trim(position + 1, summary));
+    cluster.runMs(200);
+    north.crash();
+    northDisk.flipBit(segments.get(segments.size() - 1), 10, 3);
+    north.restart();
+    cluster.awaitProgress();
+    cluster.runMs(500);
+    long first = cluster.log(SOUTH).firstPosition();
+    assertThat(cluster.log(NORTH).firstPosition()).isEqualTo(first).isGreaterThan(1);
+
+    south.crash();
+    south.data().wipe();
+    north.restart();
+    south.restart();
+    cluster.awaitProgress();
   }
 
   @Test
