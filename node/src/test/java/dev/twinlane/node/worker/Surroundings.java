@@ -33,8 +33,6 @@ import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Submission;
 import dev.twinlane.wire.Topology;
 import dev.twinlane.wire.VenueMessage;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -88,14 +86,12 @@ final class Surroundings {
   private long applicant;
   private long holder;
   private long epoch;
-  private long frozenNs;
 
   Surroundings() {
     Topology topology = new Topology(1, 1, List.of(Site.SOUTH), Settings.DEFAULTS);
     WorkerSeat seat = new WorkerSeat(Site.NORTH, 1, 0);
     world.start(Names.EXCHANGE, this::exchange);
-    world.start(
-        WORKER + "/0", env -> Nodes.workerLane(freezable(env), topology, seat, new Hooks()));
+    world.start(WORKER + "/0", env -> Nodes.workerLane(env, topology, seat, new Hooks()));
     log.add(new Entry.Session(0, 0, true));
     runMs(1_000);
   }
@@ -156,14 +152,7 @@ final class Surroundings {
                 && route.to().equals(Names.EXCHANGE)
                 && Codec.tag(buffer, offset) == Submission.TAG) {
               struck = true;
-              world.node(WORKER).pause();
-              frozenNs = durationMs * World.MILLISECOND_NS;
-              world.after(
-                  frozenNs,
-                  () -> {
-                    frozenNs = 0;
-                    world.node(WORKER).resume();
-                  });
+              world.node(WORKER).pauseFor(durationMs * World.MILLISECOND_NS);
             }
           }
         });
@@ -171,21 +160,6 @@ final class Surroundings {
 
   void runMs(long durationMs) {
     world.runFor(durationMs * World.MILLISECOND_NS);
-  }
-
-  /**
-   * The world's clock stands still within a round, so the rest of a frozen one must be told the
-   * time.
-   */
-  private Environment freezable(Environment real) {
-    InvocationHandler handler =
-        (proxy, method, arguments) ->
-            method.getName().equals("nowNs")
-                ? real.nowNs() + frozenNs
-                : method.invoke(real, arguments);
-    return (Environment)
-        Proxy.newProxyInstance(
-            getClass().getClassLoader(), new Class<?>[] {Environment.class}, handler);
   }
 
   private void sendStanding() {
