@@ -86,8 +86,8 @@ final class Leader {
     if (!otherTakesPart || lagNs > limits.heartbeatNs) {
       witnessNeededUntilNs = nowNs + limits.timeoutNs;
     }
-    if (member.seat.peerGone() && !other.active()) {
-      store.raiseFloor(store.commit());
+    if (member.seat.peerGoneThrough() > 0 && !other.active()) {
+      store.raiseFloor(Math.min(store.commit(), member.seat.peerGoneThrough()));
     }
     boolean more = toOther.poll(true);
     more |= toWitness.poll(witnessNeeded());

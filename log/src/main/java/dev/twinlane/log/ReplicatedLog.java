@@ -59,8 +59,14 @@ public interface ReplicatedLog extends Agent {
    */
   void setFit(boolean fit);
 
-  /** Says whether the other site is declared gone, so that the witness keeps nothing for it. */
-  void setPeerGone(boolean gone);
+  /**
+   * Says up to which position the other site is declared gone, or 0. While it is out of touch, the
+   * witness keeps nothing up to there for it.
+   */
+  void setPeerGoneThrough(long position);
+
+  /** Returns whether the other site's member is in touch and has recovered. */
+  boolean peerActive();
 
   /** Ends recovery on an operator's word that the disk is current. Returns a refusal, or empty. */
   String vouch();

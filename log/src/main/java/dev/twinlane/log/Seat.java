@@ -16,9 +16,9 @@ interface Seat {
     return false;
   }
 
-  /** Returns whether the other site is declared gone. */
-  default boolean peerGone() {
-    return false;
+  /** Returns up to which position the other site is declared gone, or 0. */
+  default long peerGoneThrough() {
+    return 0;
   }
 
   default void onForwarded(DirectBuffer buffer, int offset, int length) {}

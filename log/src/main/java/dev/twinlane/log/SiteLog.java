@@ -19,7 +19,7 @@ final class SiteLog implements ReplicatedLog {
   private final Member member;
   private final ExpandableArrayBuffer forwarded = new ExpandableArrayBuffer();
   private boolean fit = true;
-  private boolean peerGone;
+  private long peerGoneThrough;
 
   SiteLog(Environment environment, LogConfig config, Site site, int lane, Owner owner)
       throws IOException {
@@ -122,8 +122,13 @@ final class SiteLog implements ReplicatedLog {
   }
 
   @Override
-  public void setPeerGone(boolean gone) {
-    peerGone = gone;
+  public void setPeerGoneThrough(long position) {
+    peerGoneThrough = position;
+  }
+
+  @Override
+  public boolean peerActive() {
+    return member.peers[0].active();
   }
 
   @Override
@@ -152,8 +157,8 @@ final class SiteLog implements ReplicatedLog {
     }
 
     @Override
-    public boolean peerGone() {
-      return peerGone;
+    public long peerGoneThrough() {
+      return peerGoneThrough;
     }
 
     @Override

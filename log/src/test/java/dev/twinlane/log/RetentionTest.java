@@ -47,7 +47,7 @@ class RetentionTest {
     cluster.await(() -> !cluster.log(SOUTH).hasRoom());
     assertThat(cluster.log(SOUTH).firstPosition()).isEqualTo(1);
 
-    cluster.endpoint(SOUTH, 0).call(driver -> driver.log.setPeerGone(true));
+    cluster.endpoint(SOUTH, 0).call(driver -> driver.log.setPeerGoneThrough(Long.MAX_VALUE));
     cluster.runMs(5_000);
     cluster.awaitProgress();
     assertThat(cluster.witnessStatus().storedBytes()).isLessThan(QUOTA_BYTES / 4);

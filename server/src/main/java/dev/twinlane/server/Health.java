@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * What a {@link Survey} means.
@@ -20,12 +22,14 @@ import java.util.TreeMap;
  * @param ready whether there are strategies, and each is trading and has a ready standby
  * @param waiting why the cluster or any of its members waits
  * @param alarms what needs an operator's attention
+ * @param drained the workers that an operator has moved emitters off
  * @param members by node, each lane's place in the log
  */
 public record Health(
     boolean ready,
     List<String> waiting,
     List<String> alarms,
+    List<String> drained,
     List<StrategyHealth> strategies,
     Map<String, List<MemberStatus>> members,
     Map<String, WorkerHealth> workers,
@@ -54,6 +58,7 @@ public record Health(
     List<String> waiting = new ArrayList<>();
     List<String> alarms = new ArrayList<>();
     List<StrategyHealth> strategies = new ArrayList<>();
+    Set<String> drained = new TreeSet<>();
     boolean allLanesKnown = true;
     for (int lane = 0; lane < topology.lanes(); lane++) {
       LaneStatus view = survey.lane(lane).orElse(null);
@@ -63,6 +68,15 @@ public record Health(
         if (!view.halt().isEmpty()) {
           alarms.add("lane " + lane + " is halted: " + view.halt());
         }
+        if (!view.goneSite().isEmpty()) {
+          alarms.add(
+              "lane "
+                  + lane
+                  + ": "
+                  + view.goneSite()
+                  + " is declared gone, so one disk holds the only copy of the log");
+        }
+        drained.addAll(view.drainedWorkers());
         if (!survey.hasLeader(lane)) {
           waiting.add("lane " + lane + ": no leader; two of the three members must serve");
         }
@@ -104,7 +118,15 @@ public record Health(
         allLanesKnown
             && !strategies.isEmpty()
             && strategies.stream().allMatch(s -> s.waiting.isEmpty());
-    return new Health(ready, waiting, alarms, strategies, members, workers, survey.unreachable());
+    return new Health(
+        ready,
+        waiting,
+        alarms,
+        List.copyOf(drained),
+        strategies,
+        members,
+        workers,
+        survey.unreachable());
   }
 
   private static Map<String, List<MemberStatus>> members(Survey survey) {

@@ -36,6 +36,7 @@ public final class StatusText {
             count(strategies, StrategyHealth::standbyReady)));
     health.alarms().forEach(alarm -> lines.add("ALARM    " + alarm));
     health.waiting().forEach(reason -> lines.add("waiting  " + reason));
+    health.drained().forEach(worker -> lines.add("drained  " + worker));
     strategies.stream()
         .filter(s -> !s.waiting().isEmpty())
         .collect(Collectors.groupingBy(StrategyHealth::waiting, TreeMap::new, Collectors.toList()))

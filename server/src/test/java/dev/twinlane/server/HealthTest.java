@@ -71,6 +71,18 @@ class HealthTest {
         .containsExactly("witness/0: near its quota");
   }
 
+  @Test
+  void aSiteThatIsGoneAndDrainsAreShown() {
+    MemberStatus leader = member("leader", "", List.of());
+    lanes.put(
+        "south.log/0",
+        new LaneStatus(
+            leader, true, 9, 0, 0, 0, 0, 0, "", "north", List.of("north.worker1"), List.of()));
+    Health health = Health.of(ONE_LANE, new Survey(lanes, Map.of(), null, Map.of()));
+    assertThat(health.alarms()).singleElement().asString().contains("north is declared gone");
+    assertThat(StatusText.lines(health)).contains("drained  north.worker1");
+  }
+
   private void assertNotReady(String line) {
     Health health = Health.of(ONE_LANE, new Survey(lanes, Map.of(), null, Map.of()));
     assertThat(health.ready()).isFalse();
@@ -85,7 +97,18 @@ class HealthTest {
   private static LaneStatus lane(
       String role, long position, String waiting, StrategyStatus... strategies) {
     return new LaneStatus(
-        member(role, waiting, List.of()), true, position, 0, 0, 0, 0, 0, "", List.of(strategies));
+        member(role, waiting, List.of()),
+        true,
+        position,
+        0,
+        0,
+        0,
+        0,
+        0,
+        "",
+        "",
+        List.of(),
+        List.of(strategies));
   }
 
   private static MemberStatus member(String role, String waiting, List<String> alarms) {

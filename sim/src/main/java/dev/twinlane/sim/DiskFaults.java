@@ -58,9 +58,6 @@ final class DiskFaults {
   }
 
   private boolean rollBack(FakeNode node, long durationNs) {
-    if (stage.checks.replicas().spoils(node.name())) {
-      return false; // the backup would bring the spoiled snapshots back after the cure
-    }
     FakeVolume backup = node.data().copy();
     return stage.mendAfter(
         dice.anyScale(World.MILLISECOND_NS, 2 * World.SECOND_NS),

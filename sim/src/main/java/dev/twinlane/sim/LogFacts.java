@@ -27,9 +27,7 @@ final class LogFacts {
   private final long[] epochs;
   private final Map<List<Long>, Site> grants = new HashMap<>();
   private final Map<List<Object>, Entry.SnapshotsHeld> snapshots = new HashMap<>();
-  private final Map<List<Object>, Site> hashes = new HashMap<>();
-  private final Map<Integer, Long> agreed = new HashMap<>();
-  private final Set<List<Object>> gone = new HashSet<>();
+  private final Map<Integer, Site> gone = new HashMap<>();
   private final Set<List<Long>> cancellations = new HashSet<>();
   private final Report report = new Report();
 
@@ -56,7 +54,7 @@ final class LogFacts {
     return grants.get(List.of((long) strategy, epoch));
   }
 
-  /** Returns whether a site is declared gone. It stays so until one of its workers is heard. */
+  /** Returns whether a site is declared gone. It stays so until its log node is back. */
   boolean anyGone() {
     return !gone.isEmpty();
   }
@@ -71,14 +69,10 @@ final class LogFacts {
     return returns[lane];
   }
 
-  /** Returns a site's newest snapshot that a rebuild would keep, or 0. */
-  long agreedSnapshot(Site site, int strategy) {
+  /** Returns a site's newest snapshot, or 0 if it holds none that a rebuild could start from. */
+  long newestSnapshot(Site site, int strategy) {
     Entry.SnapshotsHeld held = snapshots.get(List.of(site, strategy));
-    long limit = agreed.getOrDefault(strategy, 0L);
-    if (held == null || held.older() > limit) {
-      return 0;
-    }
-    return held.newer() <= limit ? held.newer() : held.older();
+    return held == null || held.trusted() == 0 ? 0 : held.newer();
   }
 
   void read(int lane, String endpoint, Batch batch) {
@@ -114,8 +108,8 @@ final class LogFacts {
 
   void readEntry(int lane, String endpoint, long position, Entry entry) {
     if (entry instanceof Entry.SiteGone declared) {
-      gone.add(List.of(declared.site(), lane));
-    } else if (entry instanceof Entry.Lease lease && gone.remove(List.of(lease.site(), lane))) {
+      gone.put(lane, declared.site());
+    } else if (entry instanceof Entry.SiteBack back && gone.remove(lane, back.site())) {
       returns[lane] = position;
     }
     if (entry instanceof Entry.Grant grant) {
@@ -128,15 +122,9 @@ final class LogFacts {
     } else if (entry instanceof Entry.SnapshotsHeld held) {
       snapshots.put(List.of(held.site(), held.strategy()), held);
       events.log(endpoint, "snapshot held", "at", position, held);
-    } else if (entry instanceof Entry.Hashes published) {
-      for (Entry.Hash hash : published.hashes()) {
-        Site first = hashes.putIfAbsent(List.of(published.checkpoint(), hash), published.site());
-        if (first == published.site().other()) {
-          agreed.merge(hash.strategy(), published.checkpoint(), Math::max);
-        }
-      }
     } else if (!(entry instanceof Entry.Clock
         || entry instanceof Entry.Lease
+        || entry instanceof Entry.Hashes
         || entry instanceof Entry.Checkpoint)) {
       events.log(endpoint, "entry " + entry.getClass().getSimpleName(), "at", position, entry);
     }

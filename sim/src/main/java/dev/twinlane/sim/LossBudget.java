@@ -41,11 +41,6 @@ final class LossBudget {
     nodes.forEach(node -> record(node, pinned));
   }
 
-  boolean lost(FakeNode node) {
-    Loss loss = lossesByGroup.get(group(node));
-    return loss != null && !repaired(loss);
-  }
-
   boolean anyLost() {
     return !lossesByGroup.isEmpty();
   }
@@ -77,7 +72,7 @@ final class LossBudget {
     return stage.plan.deployments().stream()
         .filter(deployment -> deployment.worker() == Names.workerOf(name))
         .allMatch(
-            d -> stage.checks.facts().agreedSnapshot(site, d.strategy()) > needed(loss, d.lane()));
+            d -> stage.checks.facts().newestSnapshot(site, d.strategy()) > needed(loss, d.lane()));
   }
 
   private boolean caughtUp(@Nullable AdminMessage status, Loss loss) {

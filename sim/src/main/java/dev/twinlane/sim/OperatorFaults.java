@@ -83,18 +83,13 @@ final class OperatorFaults {
     }
   }
 
-  /**
-   * A spoiled replica takes spoiled snapshots, so its worker's data counts as lost, and its twin
-   * needs a snapshot of its own.
-   */
+  /** A spoiled replica takes spoiled snapshots, so its worker's data counts as lost. */
   private boolean spoil(FakeNode node, long durationNs) {
     Deployment deployment = dice.pick(stage.plan.deployments());
     Site site = stage.siteNear(node);
     String name = Names.worker(site, deployment.worker());
     List<FakeNode> worker = List.of(stage.world.node(name));
-    if (stage.checks.facts().agreedSnapshot(site.other(), deployment.strategy()) == 0
-        || budget.lost(worker.get(0))
-        || !budget.spend(worker)) {
+    if (!budget.spend(worker)) {
       return false;
     }
     budget.pin(worker, true);

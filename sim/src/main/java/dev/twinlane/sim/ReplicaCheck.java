@@ -4,16 +4,19 @@ import static dev.twinlane.sim.Events.violation;
 
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Replica;
-import dev.twinlane.io.Names;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Replicas agree at every checkpoint. It can plant a write in one replica's last word, which no
@@ -24,7 +27,11 @@ final class ReplicaCheck {
   private final OrderCheck orders;
   private final Map<List<Long>, Long> hashes = new HashMap<>();
   private final Map<List<Object>, Long> furthest = new HashMap<>();
-  private final Map<Integer, Long> newest = new HashMap<>();
+
+  /** By replica, the marks that were planted in it. Its own disk may bring any of them back. */
+  private final Set<List<Object>> marks = new HashSet<>();
+
+  private final Set<String> spoiled = new TreeSet<>();
   private final List<Plant> plants = new ArrayList<>();
 
   ReplicaCheck(Events events, OrderCheck orders) {
@@ -32,18 +39,17 @@ final class ReplicaCheck {
     this.orders = orders;
   }
 
-  /** Spoils a replica at its next live checkpoint; {@code cured} runs once it is right again. */
+  /** Spoils a replica at its next checkpoint; {@code cured} runs once it is right again. */
   void plant(String endpoint, int strategy, Runnable cured) {
     plants.add(new Plant(endpoint, strategy, cured));
   }
 
-  boolean spoils(String node) {
-    return plants.stream().anyMatch(plant -> Names.nodeOf(plant.endpoint).equals(node));
-  }
-
   /** Returns a replica that is still spoiled, or empty. */
   String diverged() {
-    return plants.isEmpty() ? "" : "P4: " + plants.get(0).endpoint + " was never rebuilt";
+    return Stream.concat(plants.stream().map(plant -> plant.endpoint), spoiled.stream())
+        .map(replica -> "P4: " + replica + " was never rebuilt")
+        .findFirst()
+        .orElse("");
   }
 
   WorkerHooks hooks(String endpoint) {
@@ -87,18 +93,23 @@ final class ReplicaCheck {
     List<Object> who = List.of(endpoint, strategy);
     boolean isNew = position > furthest.getOrDefault(who, 0L);
     furthest.merge(who, position, Math::max);
-    boolean isLive = position == newest.merge(strategy, position, Math::max);
-    if (plant != null && plant.position == 0 && isNew && isLive) {
+    if (plant != null && plant.position == 0) {
+      marks.add(List.of(who, position));
       plant.position = position;
       memory.putLong(lastWord, position);
       events.log(endpoint, "replica spoiled", "strategy", strategy, "at", position);
     }
-    if (memory.getLong(lastWord) != 0) {
-      if (plant == null) {
+    long mark = memory.getLong(lastWord);
+    String name = endpoint + " strategy " + strategy;
+    if (mark != 0) {
+      spoiled.add(name);
+      events.count("spoiled snapshot came back", plant == null ? 1 : 0);
+      if (!marks.contains(List.of(who, mark))) {
         throw violation("P4:", endpoint, "has taken up spoiled state of strategy", strategy);
       }
       return;
     }
+    spoiled.remove(name);
     Long other = hashes.putIfAbsent(List.of((long) strategy, position), replica.hash());
     if (other != null && other != replica.hash()) {
       throw violation("P4:", endpoint, "has another hash for strategy", strategy, "at", position);

@@ -14,9 +14,11 @@ import dev.twinlane.io.DiskFile;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.link.Control;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
+import dev.twinlane.wire.VenueMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -68,6 +70,56 @@ class RecoveryScriptsTest {
     script.runUntil(() -> script.node(NORTH_LOG).up());
     assertThat(script.tap.sentSince(script.nowNs() - SECOND_NS)).isNotEmpty();
     assertThat(witness.data().usedBytes()).isLessThan(setting.witnessQuotaBytes);
+    script.finish();
+  }
+
+  @Seeds
+  void siteStopsBeingGoneWithItsLogNodeAndTheWitnessCoversItsNextAbsence(long seed) {
+    Setting setting = Setting.northTrades(seed);
+    setting.marketNs = 14 * SECOND_NS;
+    Script script = new Script(setting);
+    script.powerOff(9000, NORTH_WORKER);
+    script.powerOff(2000, NORTH_LOG);
+    script.command(new Entry.SiteGone(Site.NORTH));
+    script.runMs(1000);
+    assertThat(script.lane(SOUTH_LOG).goneSite()).isEqualTo("north");
+    script.runMs(2500);
+    assertThat(script.lane(SOUTH_LOG).goneSite()).isEmpty();
+
+    script.powerOff(2000, NORTH_LOG);
+    script.runMs(1500);
+    script.powerOff(1000, SOUTH_LOG);
+    script.node(SOUTH_LOG).data().wipe();
+    script.finish();
+  }
+
+  @Seeds
+  void jarsOutliveTheLossOfBothLogDisksInTurn(long seed) {
+    Script script = new Script(Setting.northTrades(seed));
+    script.powerOff(100, NORTH_LOG);
+    script.node(NORTH_LOG).data().wipe();
+    // The site recovers its log but cannot ask for the jar before the other site's disk goes too.
+    script.tap.strikeAt(
+        frame -> frame.from(NORTH_LOG) && frame.route().service().equals(Control.SERVICE),
+        frame -> script.node(SOUTH_LOG).pause());
+    script.powerOff(100, SOUTH_LOG, NORTH_WORKER, SOUTH_WORKER);
+    script.node(SOUTH_LOG).data().wipe();
+    script.finish();
+  }
+
+  @Seeds
+  void exchangeEchoesNoTimeThatItsStalledDiskHoldsBack(long seed) {
+    Script script = new Script(Setting.northTrades(seed));
+    script.node(Names.EXCHANGE).stallDisk(true);
+    script.runMs(1100);
+    long frozenNs = script.nowNs();
+    script.world.after(SECOND_NS, () -> script.node(Names.EXCHANGE).stallDisk(false));
+    int echo = VenueMessage.CODEC.tagOf(VenueMessage.Echo.class);
+    script.tap.strikeAt(
+        frame -> !frame.arriving() && frame.is(VenueMessage.SERVICE, echo), frame -> {});
+    assertThat(script.nowNs() - frozenNs)
+        .as("the wait for an echo")
+        .isGreaterThanOrEqualTo(SECOND_NS);
     script.finish();
   }
 

@@ -30,6 +30,7 @@ final class Setting {
   long feedKeptNs = ExchangeConfig.DEFAULT_FEED_KEPT_NS;
   long witnessQuotaBytes = 64 << 20;
   long archiveRetentionMs = Settings.DEFAULTS.archiveRetentionMs();
+  int snapshotIntervalMs = 700;
   long maxAgeNs = 300 * MILLISECOND_NS;
 
   Setting(long seed) {
@@ -46,7 +47,14 @@ final class Setting {
   Plan plan() {
     Settings settings =
         new Settings(
-            100, 32 << 10, 256 << 10, witnessQuotaBytes, archiveRetentionMs, 700, 20 << 20, false);
+            100,
+            32 << 10,
+            256 << 10,
+            witnessQuotaBytes,
+            archiveRetentionMs,
+            snapshotIntervalMs,
+            20 << 20,
+            false);
     List<Deployment> deployments =
         IntStream.range(0, KINDS.size()).mapToObj(this::deployment).toList();
     ExchangeConfig exchange =

@@ -11,7 +11,13 @@ final class Account {
   final ArrayDeque<Restore> restores = new ArrayDeque<>(1);
 
   @Nullable Stateful source;
+
+  /** Up to where the tracked source is known to be right. */
   long trustedPosition;
+
+  /** Jobs of {@link Trust} that have not ended. */
+  int trustJobs;
+
   long dueNs;
   long scanDueNs;
 
@@ -41,8 +47,11 @@ final class Account {
   boolean takeNewsOfHeld() {
     boolean known = held.newer() != 0 || !held.needsCheck();
     boolean heard =
-        reported != null && reported.older() == held.older() && reported.newer() == held.newer();
-    if (source == null || !restores.isEmpty() || !known || heard) {
+        reported != null
+            && reported.older() == held.older()
+            && reported.newer() == held.newer()
+            && reported.trusted() == held.trusted();
+    if (source == null || !restores.isEmpty() || trustJobs > 0 || !known || heard) {
       return false;
     }
     reported = held;
@@ -57,6 +66,6 @@ final class Account {
 
   /** Returns whether snapshots may be taken and checked. */
   boolean isActive() {
-    return source != null && !damaged && restores.isEmpty();
+    return source != null && !damaged && restores.isEmpty() && trustJobs == 0;
   }
 }

@@ -31,7 +31,7 @@ sealed interface FetchMessage {
           PIECE_TAG + 1,
           List.of(Ask.class, Read.class, Offer.class, Refusal.class));
 
-  /** Asks for the newest snapshot in a range. */
+  /** Asks for the newest trusted snapshot in a range. */
   record Ask(int turn, int clusterId, int strategy, long bytes, long minPosition, long maxPosition)
       implements FetchMessage {}
 

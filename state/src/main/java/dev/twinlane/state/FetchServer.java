@@ -15,7 +15,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the twin from this disk, at a pace. The twin checks the content. */
+/** Serves trusted snapshots to the twin, at a pace. The twin checks the content. */
 final class FetchServer implements LinkHandler {
   /** A twin that starts afresh may have a window of requests outstanding from before. */
   private static final int MAX_REQUESTS = 4 * FetchMessage.WINDOW;
@@ -105,7 +105,7 @@ final class FetchServer implements LinkHandler {
 
     private void offer(Ask ask) throws IOException {
       Shelf shelf = context.store.peek(ask.strategy());
-      Slot slot = shelf.newest(ask.bytes(), ask.minPosition(), ask.maxPosition());
+      Slot slot = shelf.newest(ask.bytes(), ask.minPosition(), ask.maxPosition(), true);
       if (slot != null && ask.clusterId() == context.config.clusterId()) {
         stillNeeded = slot.header();
       }
@@ -115,7 +115,7 @@ final class FetchServer implements LinkHandler {
     private void read(Read read) throws IOException {
       Header header = read.header();
       Shelf shelf = context.store.peek(header.strategy());
-      Slot slot = shelf.newest(header.bytes(), header.position(), header.position());
+      Slot slot = shelf.newest(header.bytes(), header.position(), header.position(), true);
       if (slot == null || !header.equals(slot.header())) {
         reply(new Refusal(read.turn()));
         return;

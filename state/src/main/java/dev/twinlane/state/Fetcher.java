@@ -101,12 +101,8 @@ final class Fetcher implements LinkHandler {
               wanted.strategy(),
               wanted.bytes(),
               wanted.minPosition(),
-              maxPosition(wanted)));
+              damagedPosition - 1));
     }
-  }
-
-  private long maxPosition(Snapshots.Wanted wanted) {
-    return Math.min(wanted.maxPosition(), damagedPosition - 1);
   }
 
   @Override
@@ -161,7 +157,8 @@ final class Fetcher implements LinkHandler {
     MalformedException.check(
         header.clusterId() == context.config.clusterId()
             && header.strategy() == wanted.strategy()
-            && header.fits(wanted.bytes(), wanted.minPosition(), maxPosition(wanted)),
+            && header.trusted()
+            && header.fits(wanted.bytes(), wanted.minPosition(), damagedPosition - 1),
         "the twin offered a snapshot that does not fit");
     download = new Download(context, header);
     downloads++;

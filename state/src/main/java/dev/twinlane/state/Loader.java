@@ -31,7 +31,6 @@ final class Loader {
   private final class Load implements Job {
     private final Restore restore;
     private final Snapshots.Wanted wanted;
-    private boolean pruned;
     private @Nullable SlotReader reader;
     private @Nullable Memory memory;
     private @Nullable Held held;
@@ -44,11 +43,6 @@ final class Loader {
     @Override
     public void run() throws IOException {
       Shelf shelf = context.store.shelf(wanted.strategy());
-      if (!pruned) {
-        shelf.deletePast(wanted.maxPosition());
-        context.store.disk().sync();
-        pruned = true;
-      }
       for (int i = 0; i < CHUNKS_PER_JOB && held == null; i++) {
         if (step(shelf)) {
           held = shelf.held(wanted.bytes());
@@ -59,7 +53,9 @@ final class Loader {
     /** Reads a chunk of the best slot left, and returns whether the search is over. */
     private boolean step(Shelf shelf) throws IOException {
       if (reader == null || memory == null) {
-        Slot slot = shelf.newest(wanted.bytes(), wanted.minPosition(), wanted.maxPosition());
+        Slot slot =
+            shelf.newest(
+                wanted.bytes(), wanted.minPosition(), Long.MAX_VALUE, wanted.trustedOnly());
         if (slot == null) {
           return true;
         }

@@ -83,7 +83,7 @@ final class Schedule {
     if (held.older() == 0) {
       return 0;
     }
-    return held.newer() > account.trustedPosition
+    return held.newer() > held.trusted()
         ? Long.MAX_VALUE
         : server.servingUntilNs(account.strategy, held.older());
   }

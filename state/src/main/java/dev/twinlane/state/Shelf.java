@@ -24,7 +24,27 @@ final class Shelf {
   Held held(long bytes) {
     long first = slots.get(0).heldPosition(bytes);
     long second = slots.get(1).heldPosition(bytes);
-    return new Held(Math.min(first, second), Math.max(first, second), toCheck(bytes) != null);
+    return new Held(
+        Math.min(first, second), Math.max(first, second), trusted(bytes), toCheck(bytes) != null);
+  }
+
+  /** Returns the position of the newest trusted snapshot that is known to be sound, or 0. */
+  long trusted(long bytes) {
+    long position = 0;
+    for (Slot slot : slots) {
+      position = Math.max(position, slot.isTrusted() ? slot.heldPosition(bytes) : 0);
+    }
+    return position;
+  }
+
+  /** Marks the snapshots up to {@code position} as trusted. */
+  void trust(long bytes, long position) throws IOException {
+    for (Slot slot : slots) {
+      long held = slot.heldPosition(bytes);
+      if (held != 0 && held <= position && !slot.isTrusted()) {
+        slot.markTrusted();
+      }
+    }
   }
 
   @Nullable Slot toCheck(long bytes) {
@@ -36,22 +56,27 @@ final class Shelf {
     return Collections.min(
         slots,
         Comparator.comparingLong((Slot slot) -> slot.heldPosition(bytes))
-            .thenComparingLong(Shelf::claimedPosition));
+            .thenComparingLong(Shelf::claimedPosition)
+            .thenComparing(Slot::isTrusted));
   }
 
   /** Returns the slot with the newest header that fits. Its content may not have been checked. */
-  @Nullable Slot newest(long bytes, long minPosition, long maxPosition) {
+  @Nullable Slot newest(long bytes, long minPosition, long maxPosition, boolean trustedOnly) {
     return slots.stream()
+        .filter(slot -> slot.isTrusted() || !trustedOnly)
         .filter(
             slot -> slot.header() != null && slot.header().fits(bytes, minPosition, maxPosition))
         .max(Comparator.comparingLong(Shelf::claimedPosition))
         .orElse(null);
   }
 
-  /** Deletes what is past {@code position}, and what has no header to say that it is not. */
-  void deletePast(long position) throws IOException {
+  /** Deletes the snapshots that are neither trusted nor of the given state. */
+  void deleteUnrelated(long position, long hash) throws IOException {
     for (Slot slot : slots) {
-      if (slot.header() == null || claimedPosition(slot) > position) {
+      Header header = slot.header();
+      if (header != null
+          && !header.trusted()
+          && (header.position() != position || header.hash() != hash)) {
         slot.delete();
       }
     }

@@ -3,6 +3,7 @@ package dev.twinlane.state;
 import dev.twinlane.io.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,10 @@ final class Slot {
   /** Returns the position of the snapshot if it is known to be sound and of this size, or 0. */
   long heldPosition(long bytes) {
     return header != null && header.bytes() == bytes && verified ? header.position() : 0;
+  }
+
+  boolean isTrusted() {
+    return header != null && header.trusted();
   }
 
   boolean needsCheck(long bytes) {
@@ -76,6 +81,7 @@ final class Slot {
   void delete() throws IOException {
     know(null, null, false);
     store.disk().delete(name);
+    store.disk().sync();
   }
 
   /** Takes the result of reading the whole image. */
@@ -113,14 +119,27 @@ final class Slot {
   void seal(Header finished) throws IOException {
     try (DiskFile file = open()) {
       file.sync();
-      ByteBuffer block = chunk().blankBlock();
-      finished.encode(block);
-      file.write(0, block);
-      file.sync();
+      writeHeader(file, finished);
     }
     store.disk().sync();
     know(finished, pages, true);
     writesSinceCheck++;
+  }
+
+  /** Rewrites the header in place. It is one sector, so a power loss leaves the old or the new. */
+  void markTrusted() throws IOException {
+    Header marked = Objects.requireNonNull(header).asTrusted();
+    try (DiskFile file = open()) {
+      writeHeader(file, marked);
+    }
+    header = marked;
+  }
+
+  private void writeHeader(DiskFile file, Header written) throws IOException {
+    ByteBuffer block = chunk().blankBlock();
+    written.encode(block);
+    file.write(0, block);
+    file.sync();
   }
 
   private void know(@Nullable Header newHeader, @Nullable PageHashes newPages, boolean sound) {

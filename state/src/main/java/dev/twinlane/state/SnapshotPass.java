@@ -107,7 +107,8 @@ final class SnapshotPass extends Pass {
             account.strategy,
             memory.bytes(),
             source.position(),
-            memory.hash());
+            memory.hash(),
+            false);
     memory.freeze(frozen);
     return true;
   }
@@ -122,7 +123,7 @@ final class SnapshotPass extends Pass {
     memory.thaw();
     if (writes && !completed) {
       // The older slot may be intact, blank or sealed anew.
-      account.hold(new Held(0, account.held.newer(), true), account.heldBytes);
+      account.hold(account.held.withoutOlder(), account.heldBytes);
     }
     context.submit(new Release(live, view));
   }

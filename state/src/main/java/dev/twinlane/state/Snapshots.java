@@ -33,12 +33,14 @@ public final class Snapshots implements Agent {
   }
 
   /**
-   * What to restore: the newest sound snapshot from {@code minPosition} to {@code maxPosition}.
+   * What to restore: the newest sound snapshot from {@code minPosition} on.
    *
+   * @param trustedOnly whether to pass over those here that are not trusted, as the twin always
+   *     does
    * @param askTwin whether to try the twin if this disk has none
    */
   public record Wanted(
-      int strategy, long bytes, long minPosition, long maxPosition, boolean askTwin) {}
+      int strategy, long bytes, long minPosition, boolean trustedOnly, boolean askTwin) {}
 
   /** A restored snapshot. */
   public record Restored(Memory memory, long position) {}
@@ -48,8 +50,10 @@ public final class Snapshots implements Agent {
     /**
      * The positions of a tracked strategy's durable snapshots changed; 0 stands for none. Nothing
      * is said when the older one starts to be overwritten, only when that ends.
+     *
+     * @param trusted the newest of them that is durably marked as trusted
      */
-    void onHeld(int strategy, long older, long newer);
+    void onHeld(int strategy, long older, long newer, long trusted);
 
     /** A strategy's memory no longer matches its running hash. Its snapshots stop. */
     void onDamaged(int strategy);
@@ -62,6 +66,7 @@ public final class Snapshots implements Agent {
             CheckPass.class,
             SnapshotPass.class,
             SnapshotPass.Release.class,
+            Trust.Marking.class,
             Header.class,
             FetchMessage.class)) {
       try {
@@ -93,13 +98,12 @@ public final class Snapshots implements Agent {
 
   /**
    * Restores in the background, and always ends: with nothing if no snapshot fits or the twin does
-   * not answer. Snapshots past {@code maxPosition} are deleted, as they may hold diverged state.
+   * not answer.
    */
   public void restore(Wanted wanted, Consumer<Optional<Restored>> done) {
     Account account = account(wanted.strategy());
     Restore restore = new Restore(account, wanted, done);
     schedule.abandon(account);
-    account.trustedPosition = Math.min(account.trustedPosition, wanted.maxPosition());
     account.restores.add(restore);
     if (account.restores.size() == 1) {
       loader.add(restore);
@@ -114,7 +118,10 @@ public final class Snapshots implements Agent {
     }
   }
 
-  /** Starts to take snapshots of {@code source}, and reports those held. */
+  /**
+   * Starts to take snapshots of {@code source}, and reports those held. Those that are neither
+   * trusted nor of its present state are deleted, as they may hold diverged state.
+   */
   public void track(Stateful source) {
     untrack(source.strategy());
     Account account = account(source.strategy());
@@ -123,6 +130,7 @@ public final class Snapshots implements Agent {
       account.hold(Held.UNKNOWN, bytes);
     }
     account.source = source;
+    Trust.adopt(context, account, source);
     schedule.enroll(account);
   }
 
@@ -138,12 +146,12 @@ public final class Snapshots implements Agent {
   }
 
   /**
-   * Says up to where a strategy's state is trusted. The older snapshot is overwritten only once the
-   * newer one is at or below this.
+   * Says that the tracked source itself had an agreed hash at {@code position}, which makes its
+   * snapshots up to there trusted. The older is overwritten only once the newer is trusted.
    */
   public void trust(int strategy, long position) {
     Account account = account(strategy);
-    if (account.trustedPosition < account.held.newer() && position >= account.held.newer()) {
+    if (account.held.gainsTrustAt(position)) {
       context.wakeNs = 0;
     }
     account.trustedPosition = position;
@@ -183,6 +191,9 @@ public final class Snapshots implements Agent {
     if (nowNs >= context.wakeNs) {
       long startNs = context.nowNs();
       long wakeNs = Math.min(fetcher.poll(nowNs), server.poll(nowNs));
+      for (Account account : accounts.values()) {
+        Trust.mark(context, account);
+      }
       wakeNs = Math.min(wakeNs, schedule.poll(nowNs));
       context.worked(startNs);
       context.wakeNs = wakeNs;
@@ -207,7 +218,8 @@ public final class Snapshots implements Agent {
     }
     for (Account account : new ArrayList<>(accounts.values())) {
       if (account.takeNewsOfHeld()) {
-        listener.onHeld(account.strategy, account.held.older(), account.held.newer());
+        Held held = account.held;
+        listener.onHeld(account.strategy, held.older(), held.newer(), held.trusted());
       }
       if (account.takeNewsOfDamage()) {
         listener.onDamaged(account.strategy);

@@ -68,7 +68,7 @@ final class DamageTest {
       @ForAll @IntRange(max = 7) int bit) {
     Twins fresh = new Twins(place, BYTES);
     FakeEndpoint<Owner> north = fresh.startWith(NORTH, 1000, 2000);
-    north.disk().flipBit(SLOT_B, inHeader ? place % 44 : Header.BYTES + place, bit);
+    north.disk().flipBit(SLOT_B, inHeader ? place % 48 : Header.BYTES + place, bit);
     assertThat(fresh.rebootAndRestore(north)).isEqualTo(1000);
     assertThat(north.node().alarms()).singleElement().asString().contains(SLOT_B);
     fresh.snapshotAt(north, 3000);
@@ -99,7 +99,7 @@ final class DamageTest {
     assertThat(north.node().alarms()).hasSize(2);
     long hash = north.agent().memory.hash();
     north.node().restart();
-    twins.beginRestore(north, 0, Long.MAX_VALUE, false);
+    twins.beginRestore(north, 0, false, false);
     twins.world.runFor(LIMIT_NS);
     assertThat(north.agent().restored.get(0).orElseThrow().memory().hash()).isEqualTo(hash);
     assertThat(north.node().alarms()).hasSize(2);
@@ -141,7 +141,7 @@ final class DamageTest {
   void snapshotOfAnotherStrategyIsNotUsed() throws IOException {
     FakeEndpoint<Owner> north = twins.startWith(NORTH, 1000);
     north.disk().rename(SLOT_A, "strategy-8-a.snapshot");
-    Snapshots.Wanted wanted = new Snapshots.Wanted(8, BYTES, 0, 1000, false);
+    Snapshots.Wanted wanted = new Snapshots.Wanted(8, BYTES, 0, false, false);
     north.call(owner -> owner.snapshots.restore(wanted, owner.restored::add));
     twins.world.runFor(LIMIT_NS);
     assertThat(north.agent().restored).containsExactly(Optional.empty());

@@ -18,7 +18,7 @@ final class FetchTest {
 
   private final Twins twins = new Twins(1, (5 << 20) + 1000);
   private final World world = twins.world;
-  private final FakeEndpoint<Owner> south = twins.startWith(SOUTH, 10_000, 20_000);
+  private final FakeEndpoint<Owner> south = twins.startTrusting(SOUTH, 10_000, 20_000);
   private final FakeEndpoint<Owner> north = twins.start(NORTH);
 
   @Test
@@ -34,10 +34,10 @@ final class FetchTest {
   @Test
   void asksOnlyWhenToldToAndOnlyForTheRange() {
     assertThat(twins.restore(north, false)).isZero();
-    twins.beginRestore(north, 20_001, 30_000, true);
+    twins.beginRestore(north, 20_001, false, true);
     assertThat(twins.awaitRestore(north)).isZero();
-    twins.beginRestore(north, 1, 19_999, true);
-    assertThat(twins.awaitRestore(north)).isEqualTo(10_000);
+    twins.beginRestore(north, 20_000, false, true);
+    assertThat(twins.awaitRestore(north)).isEqualTo(20_000);
     assertThat(south.disk().sizes()).hasSize(2);
   }
 
@@ -57,7 +57,7 @@ final class FetchTest {
 
   @Test
   void resumesAfterResetsASilentCutAndTheTwinsRestart() {
-    twins.beginRestore(north, 0, Long.MAX_VALUE, true);
+    twins.beginRestore(north, 0, false, true);
     world.after(60 * MS, () -> world.network().reset(NORTH, SOUTH));
     world.after(170 * MS, south.node()::restart);
     world.after(300 * MS, () -> world.network().cut(NORTH, SOUTH));
@@ -81,7 +81,7 @@ final class FetchTest {
   void manyRestoresShareOneWaitForASilentTwin() {
     south.node().pause();
     for (int strategy = 1; strategy <= 50; strategy++) {
-      Snapshots.Wanted wanted = new Snapshots.Wanted(strategy, 4096, 0, 100, true);
+      Snapshots.Wanted wanted = new Snapshots.Wanted(strategy, 4096, 0, false, true);
       north.call(owner -> owner.snapshots.restore(wanted, owner.restored::add));
     }
     world.runFor(Fetcher.ANSWER_LIMIT_NS + 100 * MS);
@@ -91,7 +91,7 @@ final class FetchTest {
   @Test
   void twinDoesNotOverwriteWhatItServes() {
     world.network().throttle(NORTH, SOUTH, 1 << 20);
-    twins.beginRestore(north, 0, Long.MAX_VALUE, true);
+    twins.beginRestore(north, 0, false, true);
     world.runFor(100 * MS);
     twins.snapshotAt(south, 30_000);
     twins.beginSnapshotAt(south, 40_000);
@@ -100,11 +100,21 @@ final class FetchTest {
   }
 
   @Test
-  void startsAgainIfTheTwinDeletesWhatItServes() {
-    twins.beginRestore(north, 0, Long.MAX_VALUE, true);
+  void startsAgainIfTheTwinLosesWhatItServes() {
+    twins.beginRestore(north, 0, false, true);
     world.runFor(100 * MS);
-    twins.beginRestore(south, 0, 15_000, false);
+    south.disk().flipBit(Twins.SLOT_B, 30, 1);
+    south.node().restart();
     assertThat(twins.awaitRestore(north)).isEqualTo(10_000);
+  }
+
+  @Test
+  void takesOnlyATrustedSnapshotAndTrustsItsCopy() {
+    twins.snapshotAt(south, 30_000);
+    assertThat(twins.restore(north, true)).isEqualTo(20_000);
+    north.node().restart();
+    twins.beginRestore(north, 0, true, false);
+    assertThat(twins.awaitRestore(north)).isEqualTo(20_000);
   }
 
   @Test
@@ -113,10 +123,10 @@ final class FetchTest {
     boolean struck = true;
     for (int calls = 0; struck; calls++) {
       Twins small = new Twins(calls, 300_000);
-      small.startWith(SOUTH, 500);
+      small.startTrusting(SOUTH, 500);
       FakeEndpoint<Owner> empty = small.start(NORTH);
       empty.node().afterDiskCalls(calls, empty.node()::powerLoss);
-      small.beginRestore(empty, 0, 500, true);
+      small.beginRestore(empty, 0, false, true);
       small.world.runFor(World.SECOND_NS);
       struck = !empty.node().up();
       long kept = small.rebootAndRestore(empty);

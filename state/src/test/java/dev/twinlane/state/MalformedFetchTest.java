@@ -29,7 +29,7 @@ final class MalformedFetchTest {
     Twins twins = new Twins(seed, BYTES);
     SplittableRandom random = new SplittableRandom(seed);
     int[] harmed = {0};
-    FakeEndpoint<Owner> south = twins.startWith(SOUTH, 500);
+    FakeEndpoint<Owner> south = twins.startTrusting(SOUTH, 500);
     FakeEndpoint<Owner> north = twins.start(NORTH);
     twins.world.observe(
         new Observer() {
@@ -52,7 +52,7 @@ final class MalformedFetchTest {
 
   @Test
   void serverDropsALinkThatBreaksTheProtocol() {
-    Header header = new Header(1, Owner.STRATEGY, BYTES, 500, 0);
+    Header header = new Header(1, Owner.STRATEGY, BYTES, 500, 0, true);
     for (FetchMessage message :
         List.of(
             new FetchMessage.Read(0, header, -FetchMessage.PIECE_BYTES),
@@ -72,7 +72,7 @@ final class MalformedFetchTest {
     byte[] unaskedPiece = {FetchMessage.PIECE_TAG, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0};
     byte[] wrongSize =
         FetchMessage.CODEC.toBytes(
-            new FetchMessage.Offer(1, new Header(1, Owner.STRATEGY, Long.MAX_VALUE, 5, 0)));
+            new FetchMessage.Offer(1, new Header(1, Owner.STRATEGY, Long.MAX_VALUE, 5, 0, true)));
     for (byte[] reply : List.of(new byte[] {0}, new byte[] {99}, unaskedPiece, wrongSize)) {
       Twins twins = new Twins(1, BYTES);
       twins.world.start(
@@ -90,7 +90,7 @@ final class MalformedFetchTest {
 
   private static List<String> alarmsAfterSending(byte[] frame, int times) {
     Twins twins = new Twins(1, BYTES);
-    FakeEndpoint<Owner> south = twins.startWith(SOUTH, 500);
+    FakeEndpoint<Owner> south = twins.startTrusting(SOUTH, 500);
     LinkHandler sender =
         new LinkHandler() {
           @Override

@@ -17,6 +17,7 @@ final class Owner implements Agent, Stateful, Snapshots.Listener {
   final List<Optional<Snapshots.Restored>> restored = new ArrayList<>();
   Memory memory;
   long position;
+  long trusted;
   int damages;
 
   /** How many entries each poll applies. */
@@ -76,8 +77,11 @@ final class Owner implements Agent, Stateful, Snapshots.Listener {
   }
 
   @Override
-  public void onHeld(int strategy, long older, long newer) {
-    held.add(List.of(older, newer));
+  public void onHeld(int strategy, long older, long newer, long newestTrusted) {
+    trusted = newestTrusted;
+    if (held.isEmpty() || !lastHeld().equals(List.of(older, newer))) {
+      held.add(List.of(older, newer));
+    }
   }
 
   @Override

@@ -100,12 +100,12 @@ final class RealWorker implements Agent, AutoCloseable {
     long before =
         ask(
             owner -> {
-              owner.snapshots.trust(Owner.STRATEGY, owner.position);
+              owner.snapshots.trust(Owner.STRATEGY, Long.MAX_VALUE);
               owner.advance(1);
               owner.snapshots.takeAll();
-              return owner.lastHeld().get(1);
+              return owner.trusted;
             });
-    while (ask(owner -> owner.lastHeld().get(1) == before && owner.damages == 0)) {
+    while (ask(owner -> owner.trusted == before && owner.damages == 0)) {
       meanwhile.run();
       LockSupport.parkNanos(20_000_000);
     }
@@ -114,7 +114,7 @@ final class RealWorker implements Agent, AutoCloseable {
 
   Snapshots.Restored restore() {
     CompletableFuture<Optional<Snapshots.Restored>> result = new CompletableFuture<>();
-    Snapshots.Wanted wanted = new Snapshots.Wanted(Owner.STRATEGY, bytes, 0, Long.MAX_VALUE, true);
+    Snapshots.Wanted wanted = new Snapshots.Wanted(Owner.STRATEGY, bytes, 0, false, true);
     host.execute(() -> started.join().snapshots.restore(wanted, result::complete));
     CompletableFuture.anyOf(result, failed).join();
     return result.join().orElseThrow();

@@ -85,13 +85,15 @@ final class SnapshotsTest {
   }
 
   @Test
-  void restoreDeletesWhatIsPastTheLimitForGood() {
+  void untrustedSnapshotIsDeletedOnlyOnceAnotherStateReplacesIt() {
     FakeEndpoint<Owner> north = twins.startWith(NORTH, 100, 200);
-    twins.beginRestore(north, 0, 199, false);
-    assertThat(twins.awaitRestore(north)).isEqualTo(100);
-    assertThat(twins.rebootAndRestore(north)).isEqualTo(100);
-    twins.beginRestore(north, 101, 500, false);
+    twins.beginRestore(north, 101, true, false);
     assertThat(twins.awaitRestore(north)).isZero();
+    assertThat(twins.rebootAndRestore(north)).isEqualTo(200);
+    twins.beginRestore(north, 0, true, false);
+    assertThat(twins.awaitRestore(north)).isEqualTo(100);
+    world.runUntil(() -> north.agent().lastHeld().equals(List.of(0L, 100L)), LIMIT_NS);
+    assertThat(twins.rebootAndRestore(north)).isEqualTo(100);
   }
 
   @Test
@@ -100,6 +102,8 @@ final class SnapshotsTest {
     for (boolean finished = false; !finished; steps++) {
       Twins small = new Twins(steps, 20_000);
       FakeEndpoint<Owner> north = small.startWith(NORTH, 100, 200);
+      north.call(owner -> owner.snapshots.trust(STRATEGY, 200));
+      small.world.runUntil(() -> north.agent().trusted == 200, LIMIT_NS);
       small.beginSnapshotAt(north, 300);
       int[] left = {steps};
       small.world.tryRunUntil(() -> left[0]-- == 0, LIMIT_NS);
@@ -115,8 +119,8 @@ final class SnapshotsTest {
             owner.snapshots.takeAll();
           });
       small.world.runFor(LIMIT_NS);
-      assertThat(north.agent().lastHeld()).isIn(List.of(200L, 300L), List.of(200L, 400L));
-      small.beginRestore(north, 0, 200, false);
+      assertThat(north.agent().lastHeld()).containsExactly(200L, 400L);
+      small.beginRestore(north, 0, true, false);
       assertThat(small.awaitRestore(north)).isEqualTo(200);
     }
     assertThat(steps).isGreaterThan(5);
@@ -142,7 +146,7 @@ final class SnapshotsTest {
 
     north.node().restart();
     for (int strategy = 1; strategy <= 50; strategy++) {
-      Snapshots.Wanted wanted = new Snapshots.Wanted(strategy, small.bytes, 0, 1000, true);
+      Snapshots.Wanted wanted = new Snapshots.Wanted(strategy, small.bytes, 0, false, true);
       north.call(owner -> owner.snapshots.restore(wanted, owner.restored::add));
     }
     small.world.runFor(World.SECOND_NS);

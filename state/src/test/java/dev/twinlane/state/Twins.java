@@ -35,13 +35,21 @@ final class Twins {
                 env, new Snapshots.Config(clusterId, twin, intervalNs, BYTES_PER_SECOND), bytes));
   }
 
-  /** Starts a worker that has trusted snapshots at the given positions. */
+  /** Starts a worker that has snapshots at the given positions, all trusted but the last. */
   FakeEndpoint<Owner> startWith(String node, long... positions) {
     FakeEndpoint<Owner> worker = start(node);
     worker.call(owner -> owner.snapshots.track(owner));
     for (long position : positions) {
       snapshotAt(worker, position);
     }
+    return worker;
+  }
+
+  /** Starts a worker whose snapshots are all trusted. */
+  FakeEndpoint<Owner> startTrusting(String node, long... positions) {
+    FakeEndpoint<Owner> worker = startWith(node, positions);
+    worker.call(owner -> owner.snapshots.trust(Owner.STRATEGY, owner.position));
+    world.runUntil(() -> worker.agent().trusted == worker.agent().position, LIMIT_NS);
     return worker;
   }
 
@@ -60,8 +68,9 @@ final class Twins {
     world.runUntil(() -> worker.agent().lastHeld().get(1) >= position, LIMIT_NS);
   }
 
-  void beginRestore(FakeEndpoint<Owner> worker, long min, long max, boolean askTwin) {
-    Snapshots.Wanted wanted = new Snapshots.Wanted(Owner.STRATEGY, bytes, min, max, askTwin);
+  void beginRestore(FakeEndpoint<Owner> worker, long min, boolean trustedOnly, boolean askTwin) {
+    Snapshots.Wanted wanted =
+        new Snapshots.Wanted(Owner.STRATEGY, bytes, min, trustedOnly, askTwin);
     worker.call(owner -> owner.snapshots.restore(wanted, owner.restored::add));
   }
 
@@ -87,7 +96,7 @@ final class Twins {
   }
 
   long restore(FakeEndpoint<Owner> worker, boolean askTwin) {
-    beginRestore(worker, 0, Long.MAX_VALUE, askTwin);
+    beginRestore(worker, 0, false, askTwin);
     return awaitRestore(worker);
   }
 

@@ -27,7 +27,8 @@ public sealed interface Entry {
               Drain.class,
               SiteGone.class,
               Halt.class,
-              Sources.class));
+              Sources.class,
+              SiteBack.class));
 
   /** Moves log time on and fires timers. It also records where both inputs continue. */
   record Clock(long timeNs, long nextFeedSequence, long nextReportSequence) implements Entry {}
@@ -82,8 +83,13 @@ public sealed interface Entry {
    */
   record Hash(int strategy, long rebuild, long hash) {}
 
-  /** The positions of the two snapshots that a site holds of a strategy; 0 for none. */
-  record SnapshotsHeld(Site site, int strategy, long older, long newer) implements Entry {}
+  /**
+   * The positions of the two snapshots that a site holds of a strategy; 0 for none.
+   *
+   * @param trusted the newest of them that a rebuild or the twin may use
+   */
+  record SnapshotsHeld(Site site, int strategy, long older, long newer, long trusted)
+      implements Entry {}
 
   /** An operator suspends a strategy until both replicas are rebuilt and agree. */
   record Rebuild(int strategy) implements Entry {}
@@ -96,6 +102,9 @@ public sealed interface Entry {
 
   /** An operator declares a site gone, so that nothing is kept for it until it returns. */
   record SiteGone(Site site) implements Entry {}
+
+  /** The log node of a site that was declared gone is in touch again. */
+  record SiteBack(Site site) implements Entry {}
 
   /** History is lost, so nothing in the lane may trade. */
   record Halt(String reason) implements Entry {}

@@ -80,6 +80,8 @@ public sealed interface AdminMessage {
       long ticks,
       long bytes,
       String halt,
+      String goneSite,
+      List<String> drainedWorkers,
       List<StrategyStatus> strategies)
       implements AdminMessage {}
 

@@ -8,12 +8,14 @@ import java.util.List;
  * Whether a strategy's two replicas agree, judged from the hashes in the log.
  *
  * @param agreed the last checkpoint with equal hashes
+ * @param agreedHash the hash at that checkpoint
  * @param rebuild the position of the last order to rebuild both replicas, or 0
  * @param suspended why the strategy may not trade, or empty
  * @param waiting hashes that the other site has not matched yet, oldest first
  */
-record Agreement(long agreed, long rebuild, String suspended, List<Published> waiting) {
-  static final Agreement NONE = new Agreement(0, 0, "", List.of());
+record Agreement(
+    long agreed, long agreedHash, long rebuild, String suspended, List<Published> waiting) {
+  static final Agreement NONE = new Agreement(0, 0, 0, "", List.of());
 
   private static final int MAX_WAITING = 8;
 
@@ -22,7 +24,7 @@ record Agreement(long agreed, long rebuild, String suspended, List<Published> wa
 
   /** Suspends the strategy until both replicas are rebuilt from agreed state and agree again. */
   Agreement rebuilding(long position, String reason) {
-    return new Agreement(agreed, position, reason, List.of());
+    return new Agreement(agreed, agreedHash, position, reason, List.of());
   }
 
   /**
@@ -52,16 +54,18 @@ record Agreement(long agreed, long rebuild, String suspended, List<Published> wa
         // The oldest stay, so a twin that lags by any amount still reaches one to compare with.
         rest.remove(MAX_WAITING / 2);
       }
-      return new Agreement(agreed, rebuild, suspended, rest);
+      return new Agreement(agreed, agreedHash, rebuild, suspended, rest);
     }
     rest.removeIf(other -> other.checkpoint() <= checkpoint);
     if (twin == null || twin.hash() == published.hash()) {
-      return new Agreement(checkpoint, rebuild, checkpoint > rebuild ? "" : suspended, rest);
+      return new Agreement(
+          checkpoint, published.hash(), rebuild, checkpoint > rebuild ? "" : suspended, rest);
     }
     return suspended.isEmpty()
         ? rebuilding(position, "its replicas differed at position " + checkpoint)
         : new Agreement(
             agreed,
+            agreedHash,
             rebuild,
             "its replicas differ even when rebuilt: it is not deterministic",
             rest);

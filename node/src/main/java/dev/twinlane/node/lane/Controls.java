@@ -84,8 +84,9 @@ final class Controls implements LinkHandler {
         !hosted.agreement.suspended().isEmpty(),
         hosted.agreement.rebuild(),
         hosted.agreement.agreed(),
+        hosted.agreement.agreedHash(),
         hosted.held(site),
-        hosted.held(site.other()).newer() > 0,
+        hosted.held(site.other()).trusted() > 0,
         log.firstPosition());
   }
 

@@ -14,24 +14,19 @@ final class Hosted {
   Agreement agreement = Agreement.NONE;
   private final List<Entry.SnapshotsHeld> held = new ArrayList<>();
 
-  /** For each site, the highest position that has had a snapshot with a newer one after it. */
-  private final long[] covered;
-
   /** The form kept in a lane's summary. */
   record Saved(
       Deployment deployment,
       long deployedAt,
       Right right,
       Agreement agreement,
-      List<Entry.SnapshotsHeld> held,
-      long[] covered) {}
+      List<Entry.SnapshotsHeld> held) {}
 
   Hosted(Deployment deployment, long deployedAt) {
     this.deployment = deployment;
     this.deployedAt = deployedAt;
-    this.covered = new long[] {deployedAt, deployedAt};
     for (Site site : Site.values()) {
-      held.add(new Entry.SnapshotsHeld(site, deployment.strategy(), 0, 0));
+      held.add(new Entry.SnapshotsHeld(site, deployment.strategy(), 0, 0, 0));
     }
   }
 
@@ -41,11 +36,10 @@ final class Hosted {
     right = saved.right();
     agreement = saved.agreement();
     held.addAll(saved.held());
-    covered = saved.covered();
   }
 
   Saved save() {
-    return new Saved(deployment, deployedAt, right, agreement, held, covered);
+    return new Saved(deployment, deployedAt, right, agreement, held);
   }
 
   int strategy() {
@@ -57,16 +51,13 @@ final class Hosted {
   }
 
   void hold(Entry.SnapshotsHeld snapshots) {
-    int site = snapshots.site().ordinal();
-    held.set(site, snapshots);
-    // Only agreed state may cost log: a rebuild goes back to it.
-    if (snapshots.older() <= agreement.agreed()) {
-      covered[site] = Math.max(covered[site], snapshots.older());
-    }
+    held.set(snapshots.site().ordinal(), snapshots);
   }
 
   /** Returns the position up to which a site's replica can do without the log. */
   long covered(Site site) {
-    return covered[site.ordinal()];
+    Entry.SnapshotsHeld snapshots = held(site);
+    // Only trusted state may cost log: a rebuild goes back to it.
+    return Math.max(deployedAt, Math.min(snapshots.older(), snapshots.trusted()));
   }
 }

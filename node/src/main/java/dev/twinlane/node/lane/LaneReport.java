@@ -1,8 +1,13 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Topology;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Describes a lane for operators. */
 final class LaneReport {
@@ -14,6 +19,7 @@ final class LaneReport {
       boolean caughtUp,
       LaneState state,
       Seats seats,
+      Topology topology,
       long nowNs) {
     // Leases read back during catch-up look fresh, but say nothing of the present.
     boolean present = log.serving() && caughtUp;
@@ -27,7 +33,21 @@ final class LaneReport {
         state.ticks,
         state.bytes,
         state.halt,
+        state.gone == null ? "" : state.gone.label(),
+        drained(state, topology),
         state.strategies().stream().map(h -> strategy(h, state, seats, present, nowNs)).toList());
+  }
+
+  private static List<String> drained(LaneState state, Topology topology) {
+    List<String> workers = new ArrayList<>();
+    for (Site site : Site.values()) {
+      for (int worker = 1; worker <= topology.workersPerSite(); worker++) {
+        if (state.drained(site, worker)) {
+          workers.add(Names.worker(site, worker));
+        }
+      }
+    }
+    return workers;
   }
 
   private static AdminMessage.StrategyStatus strategy(

@@ -178,7 +178,6 @@ final class LaneState {
     if (entry instanceof Entry.Clock clock) {
       tell(clock);
     } else if (entry instanceof Entry.Lease lease) {
-      gone = lease.site() == gone ? null : gone;
       listener.onPassing(lease);
     } else if (entry instanceof Entry.Session news) {
       session = news;
@@ -199,6 +198,8 @@ final class LaneState {
       drains.add(drain);
     } else if (entry instanceof Entry.SiteGone declared) {
       gone = declared.site();
+    } else if (entry instanceof Entry.SiteBack back) {
+      gone = back.site() == gone ? null : gone;
     } else if (entry instanceof Entry.TakeSnapshots) {
       listener.onPassing(entry);
     } else {

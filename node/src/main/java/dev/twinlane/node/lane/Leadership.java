@@ -1,6 +1,7 @@
 package dev.twinlane.node.lane;
 
 import dev.twinlane.io.Link;
+import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.wire.Entry;
@@ -16,6 +17,7 @@ final class Leadership {
   private final Appender appender;
   private final Sequencer sequencer;
   private final Granter granter;
+  private final Homecoming homecoming;
   private @Nullable Link commander;
   private long commandPosition;
 
@@ -23,6 +25,7 @@ final class Leadership {
   Leadership(
       ReplicatedLog log,
       LaneState state,
+      Site here,
       Seats seats,
       Inputs inputs,
       Settings settings,
@@ -31,6 +34,7 @@ final class Leadership {
     appender = new Appender(log, settings);
     sequencer = new Sequencer(state, appender, inputs.feed(), inputs.reports(), settings);
     granter = new Granter(state, seats, appender, settings, nowNs);
+    homecoming = new Homecoming(log, state, appender, here, settings);
   }
 
   boolean current() {
@@ -75,6 +79,7 @@ final class Leadership {
     if (commander != null && state.position >= commandPosition) {
       answer(AdminMessage.Answer.DONE);
     }
+    homecoming.poll(nowNs);
     sequencer.poll(nowNs);
     long deadlineNs = granter.poll(nowNs);
     appender.flush();

@@ -56,9 +56,10 @@ public final class LogLane implements Agent {
   private boolean caughtUp;
 
   /**
-   * A witness at its quota lets nothing commit, so this takes effect before its entry is logged.
+   * The term in which an operator declared the other site gone, or -1. A witness at its quota lets
+   * nothing commit, so that takes effect before its entry is logged.
    */
-  private boolean peerDeclaredGone;
+  private long peerDeclaredGoneInTerm = -1;
 
   public LogLane(
       Environment environment,
@@ -140,8 +141,19 @@ public final class LogLane implements Agent {
       hooks.onCommitted(batch);
       state.apply(batch);
     }
-    log.setPeerGone(peerDeclaredGone || state.gone == site.other());
+    log.setPeerGoneThrough(peerGoneThrough());
     return bytes >= APPLY_SLICE_BYTES;
+  }
+
+  private long peerGoneThrough() {
+    if (log.peerActive()) {
+      peerDeclaredGoneInTerm = -1;
+    }
+    if (peerDeclaredGoneInTerm == log.term()) {
+      return Long.MAX_VALUE;
+    }
+    // What is committed but not yet applied may say that the site is back.
+    return state.gone == site.other() ? state.position : 0;
   }
 
   private long lead(long nowNs) {
@@ -150,7 +162,7 @@ public final class LogLane implements Agent {
       leadership = null;
     }
     if (leadership == null && log.leading() && state.position == log.lastPosition()) {
-      leadership = new Leadership(log, state, seats, inputs, topology.settings(), nowNs);
+      leadership = new Leadership(log, state, site, seats, inputs, topology.settings(), nowNs);
     }
     return leadership == null ? Long.MAX_VALUE : leadership.poll(nowNs);
   }
@@ -184,7 +196,7 @@ public final class LogLane implements Agent {
     long nowNs = environment.nowNs();
     if (request instanceof AdminMessage.GetStatus) {
       AdminMessage.CODEC.send(
-          link, LaneReport.of(log, inputs.heard(nowNs), caughtUp, state, seats, nowNs));
+          link, LaneReport.of(log, inputs.heard(nowNs), caughtUp, state, seats, topology, nowNs));
     } else if (request instanceof AdminMessage.Vouch) {
       AdminMessage.CODEC.send(link, new AdminMessage.Answer(log.vouch(), false));
     } else if (request instanceof AdminMessage.PutJar put) {
@@ -202,8 +214,9 @@ public final class LogLane implements Agent {
 
   private void onCommand(Link link, AdminMessage.Command command) {
     byte[] peerGone = Entry.CODEC.toBytes(new Entry.SiteGone(site.other()));
-    peerDeclaredGone |=
-        command.entries().stream().anyMatch(entry -> Arrays.equals(entry, peerGone));
+    if (command.entries().stream().anyMatch(entry -> Arrays.equals(entry, peerGone))) {
+      peerDeclaredGoneInTerm = log.term();
+    }
     if (leadership == null || !leadership.takesCommands()) {
       String why = leadership == null ? "is not led from " + site.label() : "is busy";
       AdminMessage.CODEC.send(link, new AdminMessage.Answer("lane " + lane + " " + why, true));
@@ -233,8 +246,6 @@ public final class LogLane implements Agent {
         seats.at(lease.site(), lease.worker()).renew(lease, state.timeNs, environment.nowNs());
         if (lease.site() == site) {
           controls.send(lease.worker(), new Control.Renewed(lease.holder(), lease.askedNs()));
-        } else if (state.position >= log.commitPosition()) {
-          peerDeclaredGone = false;
         }
       } else if (entry instanceof Entry.TakeSnapshots wish && wish.site() == site) {
         controls.send(wish.worker(), new Control.SnapshotsDue(state.position));

@@ -29,6 +29,7 @@ public sealed interface Control {
    * @param mustRelease whether the holder is to stop and give up its right
    * @param rebuild the position of the last order to rebuild the replicas, or 0
    * @param agreed the last checkpoint at which the replicas were seen to agree
+   * @param agreedHash their hash at that checkpoint
    * @param held what the log knows of this worker's snapshots
    * @param logStart the lowest position that the log node can stream
    */
@@ -41,6 +42,7 @@ public sealed interface Control {
       boolean suspended,
       long rebuild,
       long agreed,
+      long agreedHash,
       Entry.SnapshotsHeld held,
       boolean twinHasSnapshot,
       long logStart)

@@ -124,7 +124,7 @@ final class Loader implements Agent {
             slot.strategy(),
             Replica.memoryBytes(slot.deployment),
             Math.max(logStart - 1, slot.deployedAt),
-            slot.distrusted || standing.suspended() ? standing.agreed() : Long.MAX_VALUE,
+            slot.distrusted || standing.suspended(),
             standing.twinHasSnapshot() || !canStart(slot));
     snapshots.restore(wanted, restored -> build(slot, jar, restored));
   }

@@ -109,9 +109,15 @@ final class Replicas implements Agent {
       slot.distrusted = true;
       reload(slot);
     } else if (slot.replica != null) {
-      snapshots.trust(slot.strategy(), standing.agreed());
+      trustIfAgreed(slot);
     }
     wake(slot);
+  }
+
+  private void trustIfAgreed(Slot slot) {
+    if (slot.hashes.confirm(slot.standing.agreed(), slot.standing.agreedHash())) {
+      snapshots.trust(slot.strategy(), slot.standing.agreed());
+    }
   }
 
   /** Has a slot look at its standing and its outbox soon. */
@@ -168,7 +174,6 @@ final class Replicas implements Agent {
     slot.replica = replica;
     slot.distrusted = false;
     snapshots.track(replica);
-    snapshots.trust(slot.strategy(), slot.standing.agreed());
     List<Slot> members = new ArrayList<>(catchingUp.slots());
     members.add(slot);
     catchingUp.regroup(members);
@@ -226,6 +231,8 @@ final class Replicas implements Agent {
         Replica replica = slot.replica;
         if (replica != null && replica.position() == position) {
           hooks.onCheckpoint(replica);
+          slot.hashes.add(position, replica.hash());
+          trustIfAgreed(slot);
           if (position > slot.standing.agreed()) {
             hashes.add(new Entry.Hash(slot.strategy(), slot.rebuild, replica.hash()));
           }
@@ -253,8 +260,8 @@ final class Replicas implements Agent {
     }
 
     @Override
-    public void onHeld(int strategy, long older, long newer) {
-      slotOf(strategy).held = new Entry.SnapshotsHeld(seat.site(), strategy, older, newer);
+    public void onHeld(int strategy, long older, long newer, long trusted) {
+      slotOf(strategy).held = new Entry.SnapshotsHeld(seat.site(), strategy, older, newer, trusted);
     }
 
     @Override

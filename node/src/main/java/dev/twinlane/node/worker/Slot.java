@@ -11,6 +11,7 @@ final class Slot {
   final Deployment deployment;
   final long deployedAt;
   private final Emitter.Means means;
+  final RecentHashes hashes = new RecentHashes();
   Control.Standing standing;
 
   @Nullable Replica replica;
@@ -21,7 +22,7 @@ final class Slot {
   /** Whether the replica is in the worker's main cohort, where the lease's lag speaks for it. */
   boolean inMain;
 
-  /** Whether the next load must go back to state that both replicas agreed on. */
+  /** Whether the next load must go back to a trusted snapshot. */
   boolean distrusted;
 
   /** Whether it is in the worker's list of slots that may have something to emit. */
@@ -77,6 +78,7 @@ final class Slot {
     replica = null;
     inMain = false;
     held = null;
+    hashes.clear();
     emit();
   }
 

@@ -17,7 +17,7 @@ class AgreementTest {
     Agreement both = publish(one, Site.SOUTH, 10, 7);
 
     assertThat(one.agreed()).isZero();
-    assertThat(both).isEqualTo(new Agreement(10, 0, "", List.of()));
+    assertThat(both).isEqualTo(new Agreement(10, 7, 0, "", List.of()));
   }
 
   @Test

@@ -48,18 +48,18 @@ class LaneStateTest {
   }
 
   @Test
-  void logIsKeptUntilBothSitesHoldAnAgreedSnapshotAndANewerOne() {
+  void logIsKeptUntilBothSitesHoldATrustedSnapshotAndANewerOne() {
     long checkpoint = log.commit(new Entry.Checkpoint());
-    log.commit(held(Site.NORTH, epoch), held(Site.SOUTH, oldEpoch));
+    log.commit(hashes(Site.NORTH, checkpoint), hashes(Site.SOUTH, checkpoint));
+    log.commit(held(Site.NORTH, epoch), new Entry.SnapshotsHeld(Site.SOUTH, 0, oldEpoch, epoch, 0));
     assertThat(log.state.keepFrom()).isEqualTo(deployedAt + 1);
 
-    log.commit(hashes(Site.NORTH, checkpoint), hashes(Site.SOUTH, checkpoint));
-    log.commit(held(Site.NORTH, epoch), held(Site.SOUTH, oldEpoch));
+    log.commit(held(Site.SOUTH, oldEpoch));
     assertThat(log.state.keepFrom()).isEqualTo(oldEpoch + 1);
 
     log.commit(new Entry.SiteGone(Site.SOUTH));
     assertThat(log.state.keepFrom()).isEqualTo(epoch + 1);
-    log.commit(new Entry.Lease(Site.SOUTH, 1, 3, 0, 0, 0, new int[0]));
+    log.commit(new Entry.SiteBack(Site.SOUTH));
     assertThat(log.state.keepFrom()).as("once South is back").isEqualTo(oldEpoch + 1);
   }
 
@@ -110,7 +110,7 @@ class LaneStateTest {
   }
 
   private static Entry held(Site site, long older) {
-    return new Entry.SnapshotsHeld(site, 0, older, older + 1);
+    return new Entry.SnapshotsHeld(site, 0, older, older + 1, older);
   }
 
   private static Entry hashes(Site site, long checkpoint) {

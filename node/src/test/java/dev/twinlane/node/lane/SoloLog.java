@@ -168,8 +168,13 @@ final class SoloLog implements ReplicatedLog {
   }
 
   @Override
-  public void setPeerGone(boolean gone) {
+  public void setPeerGoneThrough(long position) {
     throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean peerActive() {
+    return false;
   }
 
   @Override

@@ -1,0 +1,87 @@
+package dev.twinlane.state;
+
+import dev.twinlane.io.Job;
+import java.io.IOException;
+
+/**
+ * Keeps the marks of trust on a strategy's snapshots. Every unmarked snapshot of a tracked source
+ * is one that it wrote or was restored from, so what vouches for the source vouches for those.
+ */
+final class Trust {
+  private Trust() {}
+
+  /** Deletes the unmarked snapshots that a newly tracked source does not descend from. */
+  static void adopt(Context context, Account account, Stateful source) {
+    account.trustedPosition = 0;
+    account.trustJobs++;
+    Memory memory = source.memory();
+    context.submit(new Adoption(context, account, source.position(), memory.hash()));
+  }
+
+  /** Marks the snapshots that the source has been found right at or past. */
+  static void mark(Context context, Account account) {
+    if (account.isActive() && account.held.gainsTrustAt(account.trustedPosition)) {
+      account.trustJobs++;
+      context.submit(new Marking(context, account));
+    }
+  }
+
+  /** It is a plain class, as linking a lambda would stall the agent. */
+  static final class Marking implements Job {
+    private final Context context;
+    private final Account account;
+    private final long bytes;
+    private final long position;
+    private long trusted;
+
+    Marking(Context context, Account account) {
+      this.context = context;
+      this.account = account;
+      bytes = account.heldBytes;
+      position = account.trustedPosition;
+    }
+
+    @Override
+    public void run() throws IOException {
+      Shelf shelf = context.store.shelf(account.strategy);
+      shelf.trust(bytes, position);
+      trusted = shelf.trusted(bytes);
+    }
+
+    @Override
+    public void done() {
+      account.trustJobs--;
+      account.hold(account.held.withTrusted(trusted), account.heldBytes);
+    }
+  }
+
+  private static final class Adoption implements Job {
+    private final Context context;
+    private final Account account;
+    private final long bytes;
+    private final long position;
+    private final long hash;
+    private Held held = Held.UNKNOWN;
+
+    Adoption(Context context, Account account, long position, long hash) {
+      this.context = context;
+      this.account = account;
+      this.position = position;
+      this.hash = hash;
+      bytes = account.heldBytes;
+    }
+
+    @Override
+    public void run() throws IOException {
+      Shelf shelf = context.store.shelf(account.strategy);
+      shelf.deleteUnrelated(position, hash);
+      held = shelf.held(bytes);
+    }
+
+    @Override
+    public void done() {
+      account.trustJobs--;
+      account.hold(held, bytes);
+    }
+  }
+}
