@@ -81,7 +81,8 @@ final class Recovery {
   void poll() {
     member.puller.poll(phase == Phase.CATCHING_UP && behind() && !member.lacksSummary());
     if (phase == Phase.CATCHING_UP) {
-      if (answers[0].given && answers[1].given && !behind() && member.repair.problem().isEmpty()) {
+      boolean sound = member.repair.problem().isEmpty() && !member.repair.suspect();
+      if (answers[0].given && answers[1].given && !behind() && sound) {
         settle();
       }
     } else if (phase == Phase.SYNCING
@@ -143,6 +144,9 @@ final class Recovery {
                 ? ", since this disk is old, empty or damaged"
                 : "; if that is gone for good and this disk is current, vouch for it");
       }
+    }
+    if (member.repair.problem().isEmpty() && member.repair.suspect() && !behind()) {
+      return "reading the whole log back, since this disk has shown damage";
     }
     return member
         .repair

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes a peer's copy over committed batches that cannot be read. After each start it also reads
  * the older segments once, at a gentle pace, so that damage is found while a good copy exists.
+ * Damage seldom comes alone, so a recovering member that has seen any reads them at once.
  */
 final class Repair {
   private final Member member;
@@ -43,6 +44,12 @@ final class Repair {
     return scrubbingHoles
         ? Optional.of("the log is damaged at position " + store.found.hole)
         : Optional.empty();
+  }
+
+  /** Returns whether the disk has shown damage, and some of the log on it is still unread. */
+  boolean suspect() {
+    return scrubLast > 0
+        && (reported != null || member.ballot.damaged() || member.summaries.wasDamaged());
   }
 
   private static String describe(Store.Damage damage) {
@@ -138,7 +145,8 @@ final class Repair {
         scrub.seek(1);
         continue;
       }
-      if (!scrubbingHoles && scrub.needsRead()) {
+      boolean awaited = scrubbingHoles || (suspect() && member.recovering());
+      if (!awaited && scrub.needsRead()) {
         if (member.nowNs < scrubAtNs) {
           return;
         }
