@@ -9,19 +9,23 @@ A seed replays only at the commit that it ran on, so none is quoted here.
 | An order left 340 ms old against a limit of 50 ms (P7). | 7 seeds in 10,000 broke the age check; the two traced had the exchange's disk stalled for over a second. | The exchange shows no time past its journaled reservation. Echoes carried that frozen time, so emitters took old intents for fresh. | No echo is sent while the shown time stands still. |
 | Workers waited for a jar for good. | Several of 7 seeds in 10,000 made no progress after one site's disk was lost, had recovered, and then the other's was lost. | A log counts as recovered before its node has replayed far enough to know which jars it lacks. The second loss took the only copy. | Jars are kept in the archive directory. |
 | A rebuilt strategy never loaded at one site. | 1 seed in 10,000, with two planted divergences. | With both snapshots past the last agreed checkpoint, the log was trimmed up to that checkpoint. The rebuild deleted the snapshots and had nothing to start from. | The log is trimmed only below a snapshot that is itself agreed. |
+| Committed entries were lost with one log disk. | 1 seed in 35,000. | A site stayed gone until one of its workers' leases committed. Its log node came back alone and dropped out again, the witness kept nothing for it, and the other site's disk was lost. | The leader logs `SiteBack` once the log node is in touch. The witness drops entries only as far as the applied log says that the site is gone. |
+| Both twins carried the same diverged state, undetected. | 2 seeds in 10,000. | A worker with no snapshot fetched its twin's newest, taken between a divergence and the next comparison. | Only trusted snapshots are served. |
+| A strategy stayed suspended as not deterministic, however often it was rebuilt. | About 2 seeds in 10,000. | A diverged snapshot lay below the agreed position: it was taken while replaying old log or while its site was gone, or came from a backup. | A rebuild restores only trusted snapshots. |
+| A rebuild deleted the only snapshots. | 1 seed in 100,000. | One twin fetched a snapshot that was not agreed yet, the other lost its disk, and a rebuild followed. | A fetched snapshot is trusted, and untrusted ones are deleted only once their replacement runs. |
+| A log member could never catch up or be repaired. | 2 seeds in about 95,000. | A member with flipped bits ended recovery while its slow read of older segments was still finding damage. The other site's disk was then hit. | A recovering member that has seen damage reads its whole log first. Damage that gives no sign is still found only by the slow read. |
 
-## Open
+## Trust in snapshots
 
-All come from one root: a snapshot at or below the agreed position is trusted whether or not its own history was ever
-compared, and a fetch takes the twin's newest snapshot whether or not it is agreed. The simulator's fault model now stays
-out of these cases.
+The three snapshot bugs had one root: "at or below the agreed position" vouched for state that was never compared. The
+first response was to keep the simulator's faults out of those cases, which hid them. They are back in, and a snapshot now
+carries a mark of [trust](../docs/snapshots.md#trust).
 
-| Symptom | Takes | Seen |
-|---|---|---|
-| Both twins carry the same diverged state, undetected. | A worker with no snapshot fetches its twin's, between a divergence there and the next comparison. | 2 in 10,000 |
-| A strategy stays suspended as not deterministic, and a rebuild does not help. Emptying that worker's disk should. | A replica diverges and takes a snapshot while replaying old log or while its site is declared gone; or a backup brings a diverged snapshot back. | 1 in 10,000 for each of the first two |
-| A rebuild deletes the only snapshots and the strategy stays suspended. | One twin fetches a snapshot that is not agreed yet, the other then loses its disk, and a rebuild follows before they agree. | 1 in 100,000 |
-| Committed entries are lost with one log disk. | A site declared gone has its log node back but no worker yet, so it still counts as gone. It drops out again, the witness keeps nothing for it, and the other site's disk is lost. | 1 in 35,000 |
+It is not enough for a replica to have published a hash at the agreed checkpoint: the log may have heard from an earlier
+replica at that worker. So the log tells workers the agreed hash, and each compares its own. The price is that a wiped
+worker fetches the twin's older snapshot, and replays more, when the newer was taken while it was away.
+
+A write planted during a rebuild still looks like code that is not deterministic, and waits for a second `rebuild`.
 
 ## Mistakes in the simulator itself
 
