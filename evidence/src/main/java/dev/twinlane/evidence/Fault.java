@@ -60,7 +60,11 @@ public record Fault(
 
   /** Returns whether the node's syncs hang or fail meanwhile. */
   boolean blocksDisk(String node) {
-    return (action.equals("disk-stall") || action.equals("disk-full")) && hits(node);
+    return (action.equals("disk-stall") || fillsDisk()) && hits(node);
+  }
+
+  boolean fillsDisk() {
+    return action.equals("disk-full");
   }
 
   /** Returns whether nothing passes from one node to another meanwhile. */

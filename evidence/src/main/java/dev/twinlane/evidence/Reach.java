@@ -23,14 +23,18 @@ public final class Reach {
 
   /** Returns whether faults that were never undone keep a node from following the log. */
   public boolean cutOffAtEnd(String node) {
-    // A blocked disk need not stop a lease at once, but the log behind it cannot grow. A worker
-    // may stop on its own full disk.
+    // A blocked disk need not stop a lease at once, but the log behind it cannot grow.
     String member = Names.siteOf(node).map(Names::logNode).orElse(node);
     return cutOff(node, END_NS)
         || faults.stream()
-            .anyMatch(
-                fault ->
-                    fault.activeAt(END_NS) && (fault.blocksDisk(member) || fault.blocksDisk(node)));
+            .filter(fault -> fault.activeAt(END_NS))
+            .anyMatch(fault -> fault.blocksDisk(member) || haltsWorker(fault, node));
+  }
+
+  /** A failed write stops a worker. A stalled disk only keeps one from starting again. */
+  private boolean haltsWorker(Fault fault, String node) {
+    return fault.blocksDisk(node)
+        && (fault.fillsDisk() || faults.stream().anyMatch(f -> f.kills() && f.hits(node)));
   }
 
   /** Returns whether both log nodes end up running but apart, so that only one stays current. */

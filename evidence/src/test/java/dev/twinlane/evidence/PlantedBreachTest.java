@@ -289,6 +289,13 @@ class PlantedBreachTest {
             "maker has no live replica at north",
             s -> wiped(s).edit(Table.REPLICAS, "maker,north.*", "")),
         new Plant(
+            "gave up on a stalled disk",
+            "P6",
+            "maker has no live replica at north",
+            s ->
+                s.fault("disk-stall", "north.worker1", 3000, Fault.NEVER)
+                    .edit(Table.REPLICAS, "maker,north.*", "")),
+        new Plant(
             "wrong final hash",
             "P6",
             "differs from a fresh replay",

@@ -85,6 +85,12 @@ class SoundEvidenceTest {
   }
 
   @Test
+  void aWorkerWhoseDiskStaysFullNeedNotCatchUp() throws IOException {
+    s.fault("disk-full", "north.worker1", 5000, NEVER).edit(Table.REPLICAS, "maker,north.*", "");
+    passes();
+  }
+
+  @Test
   void faultsThatLeaveAMajorityCutNobodyOff() throws IOException {
     s.fault("kill", "witness", 1000, 9000).fault("isolate", "north.worker2", 1000, 9000);
     s.fault("vouch", "north.log", 500, NEVER).fault("site-gone", "south", 500, NEVER);
