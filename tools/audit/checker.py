@@ -13,7 +13,12 @@ CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
     "P2": (safety.nothing_twice,),
     "P3": (safety.in_log_order,),
     "P4": (safety.same_hashes,),
-    "P5": (safety.one_emitter, timing.stops_in_time, timing.one_site_in_a_split),
+    "P5": (
+        safety.one_emitter,
+        timing.stops_in_time,
+        timing.silent_once_succeeded,
+        timing.one_site_in_a_split,
+    ),
     "P6": (safety.recovers_first, safety.one_leader),
     "P7": (timing.nothing_stale,),
     "P8": (safety.fills_count_once,),

@@ -31,7 +31,7 @@ class Record:
     hashes: list[Row]
     positions: list[Row]
     status: list[Row]
-    # Extra seconds for trading to resume, on a machine that is slow to start processes.
+    # The most seconds that restarted nodes may take to answer before their time to resume counts.
     grace: float = 0
 
     def orders(self) -> list[Row]:

@@ -25,7 +25,7 @@ class Scenario:
     tables: Mapping[str, Table]
     strategies: Sequence[Table]
     faults: Sequence[Fault]
-    # Seconds added to the market, and to the time within which trading must resume.
+    # Seconds added to the market, for a machine that is slow to start processes.
     grace: float = 0
 
     def toml(self) -> str:

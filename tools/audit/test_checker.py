@@ -140,6 +140,25 @@ class CheckerTest(unittest.TestCase):
         find(record.exchange, "a12")["time_ns"] = str(int(6.25 * SECOND))
         self.assert_broken(record)
 
+    def test_p5_isolated_side_goes_on_into_a_silent_link(self) -> None:
+        record = sound(Fault("isolate", "north", 2.2, 9), south_from=2.5)
+        held = {"epoch": "1", "site": "north", "result": "stale-epoch", "time_ns": str(9 * SECOND)}
+        record.exchange.append({**find(record.exchange, "a5"), **held})
+        self.assert_broken(record)
+        record.exchange.append({**find(record.exchange, "a12"), **held})
+        self.assert_broken(record, "P5")
+
+    def test_grace_covers_only_the_time_that_a_node_took_to_start(self) -> None:
+        record = sound(Fault("kill", "witness", 2, 3))
+        record.grace = 8
+        expire(record, "a", 2, 11)
+        record.status = [member(4, "witness", "witness")]
+        self.assert_broken(record, "resume")
+        record.status = [member(6, "witness", "witness")]
+        self.assert_broken(record)
+        record.grace = 0
+        self.assert_broken(record, "resume")
+
     def test_p5_both_sites_trade_in_a_split(self) -> None:
         self.assert_broken(sound(SPLIT), "P5")
         self.assert_broken(sound(Fault("cut", "south", 2, 9, "north", one_way=True)), "P5")

@@ -7,7 +7,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from .faults import DISK_BLOCKS, SITES, Fault, Phase, merged, phases
+from .faults import DISK_BLOCKS, KILLS, SITES, Fault, Phase, merged, phases
 from .record import Record, Row, seconds
 
 STOP_LIMIT_S = 3.0
@@ -64,6 +64,19 @@ def stops_in_time(record: Record) -> Iterator[str]:
             yield f"{worker} sent an order {time:.2f} s after it was cut off"
 
 
+def silent_once_succeeded(record: Record) -> Iterator[str]:
+    """No fault can have held an order since before its cause, so this needs no allowance for one."""
+    fences: dict[str, list[Row]] = defaultdict(list)
+    for row in record.exchange:
+        if row["event"] == "fence":
+            fences[row["strategy"]].append(row)
+        elif row["result"] == "stale-epoch":
+            later = (f for f in fences[row["strategy"]] if int(f["epoch"]) > int(row["epoch"]))
+            succeeded = min((seconds(f["time_ns"]) for f in later), default=math.inf)
+            if seconds(row["cause_time_ns"]) > succeeded + ALLOWANCE_S:
+                yield f"{row['site']} sent {row['order_id']}, caused after its successor's fence"
+
+
 def one_site_in_a_split(record: Record) -> Iterator[str]:
     for before, phase in itertools.pairwise(phases(record.faults)):
         if not phase.is_split():
@@ -103,11 +116,23 @@ def trades_again(record: Record) -> Iterator[str]:
     if last.faults or record.duration - max(last.start, 0) < RESUME_LIMIT_S - ORDER_GAP_S:
         return
     start = max(last.start, 0)
-    limit = min(start + RESUME_LIMIT_S + record.grace, record.duration)
+    running = min(max(start, _last_restart(record)), start + record.grace)
+    limit = min(running + RESUME_LIMIT_S, record.duration)
     for strategy in _idle(record, start, limit):
         yield f"{strategy} did not trade again after the faults ended at {start:.2f} s"
     for strategy in _idle(record, record.duration - 2 * ORDER_GAP_S, record.duration):
         yield f"{strategy} was not trading at the close"
+
+
+def _last_restart(record: Record) -> float:
+    """When the last node that was killed first answered again."""
+    answers: dict[tuple[Fault, str], float] = {}
+    for fault in (f for f in record.faults if f.do in KILLS):
+        for row in record.status:
+            node, time = row["endpoint"].partition("/")[0], seconds(row["time_ns"])
+            if fault.hits(node) and time > fault.end:
+                answers.setdefault((fault, node), time)
+    return max(answers.values(), default=0)
 
 
 def _idle(record: Record, start: float, end: float) -> list[str]:
