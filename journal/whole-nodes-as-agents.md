@@ -2,7 +2,7 @@
 
 ## Problem
 
-The design asks for protocol cores without sockets, threads, clocks or disks, so that a simulator can run them. The
+Protocol cores must do without sockets, threads, clocks or disks, so that a simulator can run them. The
 reports we read of real failures (a recovery request recorded as sent, a promotion that assumed replay had caught up, a
 leader acting on expired authority after a stuck sync) are mostly not in the core. They are in the glue between the core
 and its I/O.

@@ -1,0 +1,58 @@
+# Tests that were changed
+
+When a fault test fails, the system is fixed. A test that is itself wrong is replaced by one as strict, and someone who
+did not write the change checks it. This is that check: a model's review, from the history and from the runs named here.
+All runs were on 2 cores of a busy machine.
+
+## The simulator
+
+| Change | Old test wrong? | New one as strict? |
+|---|---|---|
+| A site's cut and its worker's are timed separately | Yes: see below | Yes |
+| An order's age goes by the clock of the exchange life that it is sent to | Yes. An order in a dead connection reaches no later life. | Stricter: the old clock stood still while the exchange was down. |
+| `Session(open)` may repeat | Yes. A late deployment logs it again on purpose. | No: no `Session` was checked at all. Only the same open, straight after a deployment, should repeat. |
+| The operator uploads a jar again | Yes. A wipe can take the jar between upload and deployment. | No: any missing jar was excused, which would hide an unsynced upload. Only a wiped archive should excuse it. |
+| Any refusal of `site-gone` passes | No | No. Only "is not gone" should. |
+| Scripted tests run seeds 1 and 2, no longer 3 (`2198011`) | No reason is recorded. | No, but it hid nothing: all 62 cases pass with seed 3. |
+
+Seeds 1 to 600 hold with the three narrower checks. They, and seed 3, are still to be put in.
+
+**Seed 48339** was replayed on the parent of `6eabd81`. South lost its majority at 2.56 s. At 3.59 s it regained it, and in the
+same instant a worker was isolated from it. At 3.95 s South lost the majority again, and at 4.09 s the worker's link healed
+and it sent. The old check counted 1.53 s, but in between a majority had been able to commit the renewal that the worker asked
+for by 3.59 s, and the site had been cut off for 0.14 s.
+
+P5's 3 s does not depend on the change. A side that stays cut off gets no renewal to a majority, and a lease counts from the
+asking, so it ends within 1.35 timeouts: 2.03 s at the largest. The simulator allows 2.3 s there. On real processes with a
+1.5 s timeout and each lane led from home, an isolated North stopped at once, and the losing side of a split after 2.24 s.
+
+## The audit
+
+| Change | Old test wrong? | New one as strict? |
+|---|---|---|
+| P5 counts only orders that arrive while their sender is cut off (seed 154) | Yes. It took the earliest possible send for the send. | Not quite: it lost orders sent into a silent link. Added: no order may be caused after its sender's successor has fenced. |
+| The short set has 8 s more to resume (`1b9c501`) | In part. On 2 cores, three log members took 4.3 and 5.7 s to answer after a restart, which measures the JVM and the machine. | No: all 14 scenarios had 15 s. Now the 7 s stand, counted from when the last restarted node answers. The other sets count from the fault's end. |
+| Waits count only tick-caused intents (`31ef077`) | Nothing passes or fails on this figure. It now matches the lab's failover wait. | Yes |
+| Seed 76 missed the 7 s with three labs on 8 cores, and passed with two | No. The test is unchanged, but that is a rerun under lighter load and not a fix. | The miss stands, and [Testing](../docs/testing.md#limits) states it. |
+| `backlog-*` has a shallower backlog (`a997fe9`) | Yes. A deep backlog is stale, so the cut-off side had nothing to send. | Yes. It now measures a stop of 0.03 to 0.06 s. |
+
+The eight short scenarios that were run again pass under the new rules: the four random ones, `kill-exchange`, `wipe-north` and both
+`all-members-*`. Under the original rule the last two fail on 2 cores, where trading resumed after 13.1 and 8.4 s.
+
+## The lab's checker
+
+| Change | Old test wrong? | New one as strict? |
+|---|---|---|
+| A site whose log disk stays blocked need not catch up (`0072baf`) | Yes. Its log cannot grow. | Yes. The other site must still be current, and all that either sent is judged. |
+| Nor need a worker whose own disk stays full or stalled (`3b7e126`) | For a full disk, yes: a failed write stops a worker by design. | No: a worker with a stalled disk and a pending snapshot kept up to the end. A stall now excuses only a worker that is also killed. |
+| P7 allows 100 ms, and assumes that a fault held an order | Neither was changed: both are in the first version. | They are lax, as arrival times force. An order with a 500 ms limit passes up to 601 ms. The simulator checks the instant of the send, to 5 ms. |
+
+## Hazard tests
+
+| Change (`e04d08b`) | Old test wrong? | New one as strict? |
+|---|---|---|
+| `lagging-standby` has one lane and less work | Yes. In one overloaded run of the old file, no hedge waited for the standby, so the test failed for want of its hazard. | Yes. No assertion changed, and the standby was 7.5 s behind against 7.9 s. Its slowed work a tick fell from 400 to 240 µs, and only the audit now has a slow worker on two lanes. |
+| The suspended strategy is found by name | Yes. It assumed an order of statuses. | Yes. Exactly that one must be suspended. |
+| The power cut waits for an order that is leaving | Yes. One that is arriving cannot be lost, so the trap could spring on nothing. | Yes. It still asserts that an order was sent again. |
+
+`2198011` made `lagging-standby` stricter: South alone must report every cancellation.
