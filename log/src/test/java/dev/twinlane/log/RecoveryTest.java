@@ -150,6 +150,23 @@ class RecoveryTest {
   }
 
   @Test
+  void h11DiskThatShowsDamageIsRepairedInFullBeforeItServes() {
+    cluster.runMs(3_000);
+    north.crash();
+    List<String> segments = Cluster.segments(northDisk);
+    segments.subList(0, segments.size() - 2).forEach(name -> northDisk.flipBit(name, 200, 1));
+    northDisk.flipBit("lane0.ballot", 9, 0);
+    long last = cluster.committed();
+    north.restart();
+
+    cluster.await(() -> cluster.log(NORTH).serving());
+    assertThat(north.notes())
+        .filteredOn(note -> note.contains("repaired"))
+        .hasSizeGreaterThanOrEqualTo(segments.size() - 2);
+    assertThat(History.read(List.of(northDisk), last)).isNotEmpty().last().isNotNull();
+  }
+
+  @Test
   void h11DamageFoundByALaterReadIsRepaired() {
     cluster.runMs(1_000);
     northDisk.flipBit(Cluster.segments(northDisk).get(2), 200, 1);

@@ -54,6 +54,7 @@ final class DiskFaults {
     if (node.name().equals(fragileArchive) && dice.oneIn(3)) {
       stage.events.log(node.name(), "archive wiped");
       node.archive().wipe();
+      stage.operator.onArchiveLost();
     }
   }
 

@@ -29,6 +29,8 @@ final class LogFacts {
   private final Map<List<Object>, Entry.SnapshotsHeld> snapshots = new HashMap<>();
   private final Map<Integer, Site> gone = new HashMap<>();
   private final Set<List<Long>> cancellations = new HashSet<>();
+  private final Map<Integer, Entry.Session> sessions = new HashMap<>();
+  private final Map<Integer, Long> lastDeploys = new HashMap<>();
   private final Report report = new Report();
 
   LogFacts(Plan plan, Events events) {
@@ -107,6 +109,7 @@ final class LogFacts {
   }
 
   void readEntry(int lane, String endpoint, long position, Entry entry) {
+    checkFeed(lane, position, entry);
     if (entry instanceof Entry.SiteGone declared) {
       gone.put(lane, declared.site());
     } else if (entry instanceof Entry.SiteBack back && gone.remove(lane, back.site())) {
@@ -127,6 +130,21 @@ final class LogFacts {
         || entry instanceof Entry.Hashes
         || entry instanceof Entry.Checkpoint)) {
       events.log(endpoint, "entry " + entry.getClass().getSimpleName(), "at", position, entry);
+    }
+  }
+
+  /** The one input that may be repeated is the open, straight after a deployment that missed it. */
+  private void checkFeed(int lane, long position, Entry entry) {
+    if (entry instanceof Entry.Deploy) {
+      lastDeploys.put(lane, position);
+    } else if (entry instanceof Entry.FeedGap gap) {
+      advance(nextFeedSequences, lane, gap.from(), position);
+      nextFeedSequences[lane] = gap.to();
+    } else if (entry instanceof Entry.Session session) {
+      boolean reopens = session.equals(sessions.put(lane, session)) && session.open();
+      if (!reopens || lastDeploys.getOrDefault(lane, -1L) != position - 1) {
+        advance(nextFeedSequences, lane, session.feedSequence(), position);
+      }
     }
   }
 

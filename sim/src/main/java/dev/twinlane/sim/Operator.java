@@ -30,6 +30,7 @@ final class Operator implements Agent {
   private final Map<String, AdminMessage> statuses = new TreeMap<>();
   private final List<AdminLine<?>> lines = new ArrayList<>();
   private final AdminLine<ExchangeControl> exchange;
+  private int archivesLost;
   private Runnable wake = () -> {};
   private ExchangeControl.@Nullable Status exchangeStatus;
 
@@ -54,9 +55,10 @@ final class Operator implements Agent {
   void deploy(Deployment deployment, byte[] jar, Runnable done) {
     int lane = deployment.lane();
     AdminMessage put = new AdminMessage.PutJar(jar);
+    int lostBefore = archivesLost;
     Consumer<String> answered =
         refusal -> {
-          if (refusal.contains("not uploaded")) { // a disk was lost since the upload
+          if (refusal.contains("not uploaded") && archivesLost > lostBefore) {
             deploy(deployment, jar, done);
           } else {
             expectNone(done).accept(refusal);
@@ -71,10 +73,16 @@ final class Operator implements Agent {
         expectNone(() -> request(Site.SOUTH, lane, put, expectNone(deploy))));
   }
 
+  /** Nothing else excuses a site for lacking a jar that it acknowledged. */
+  void onArchiveLost() {
+    archivesLost++;
+  }
+
   /** A site may be back, and leading, by the time that it is declared gone. It then refuses. */
   void command(int lane, Entry entry, Runnable done) {
-    boolean mayRefuse = entry instanceof Entry.SiteGone;
-    request(Site.NORTH, lane, order(entry), mayRefuse ? refusal -> done.run() : expectNone(done));
+    Consumer<String> answered =
+        refusal -> expectNone(done).accept(refusal.contains("is not gone") ? "" : refusal);
+    request(Site.NORTH, lane, order(entry), answered);
   }
 
   private static AdminMessage order(Entry entry) {

@@ -14,7 +14,6 @@ import dev.twinlane.io.DiskFile;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.link.Control;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
@@ -98,10 +97,9 @@ class RecoveryScriptsTest {
     Script script = new Script(Setting.northTrades(seed));
     script.powerOff(100, NORTH_LOG);
     script.node(NORTH_LOG).data().wipe();
-    // The site recovers its log but cannot ask for the jar before the other site's disk goes too.
-    script.tap.strikeAt(
-        frame -> frame.from(NORTH_LOG) && frame.route().service().equals(Control.SERVICE),
-        frame -> script.node(SOUTH_LOG).pause());
+    // The other site's disk goes before this one has replayed far enough to ask for a jar.
+    long recoveries = script.count("log recovered");
+    script.runUntil(() -> script.count("log recovered") > recoveries);
     script.powerOff(100, SOUTH_LOG, NORTH_WORKER, SOUTH_WORKER);
     script.node(SOUTH_LOG).data().wipe();
     script.finish();

@@ -3,6 +3,7 @@ package dev.twinlane.sim;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.NORTH_WORKER;
+import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,12 +60,15 @@ class TrustScriptsTest {
     wipe(script, SOUTH_WORKER, 1500);
     script.runMs(600);
     snapshot(script, Site.NORTH);
-    script.runUntil(() -> script.node(SOUTH_WORKER).up());
-    while (script.worker(SOUTH_WORKER).snapshots().fetched() < Setting.KINDS.size()) {
-      assertThat(script.nowNs()).isLessThan(Script.PATIENCE_NS);
-    }
-    wipe(script, NORTH_WORKER, 500);
+    // South fetches, but cannot replay and compare what it fetched.
+    script.tap.strikeAt(
+        frame -> frame.from(SOUTH_WORKER) && frame.route().to().startsWith(NORTH_WORKER),
+        frame -> script.network.cut(SOUTH_WORKER, SOUTH_LOG));
+    script.runMs(500);
+    assertThat(script.worker(SOUTH_WORKER).snapshots().fetched()).isEqualTo(Setting.KINDS.size());
+    wipe(script, NORTH_WORKER, 2000);
     script.command(new Entry.Rebuild(0));
+    script.network.healAll();
     script.finish();
   }
 
