@@ -28,6 +28,13 @@ public interface Strategy {
 
   default void onTick(Context context, Tick tick) {}
 
+  /**
+   * Names the words of large state that {@link #onTick} will use for a tick that is about to come,
+   * so that the runtime can fetch those of many ticks at once. It changes nothing but speed: it may
+   * be called any time before its tick or not at all, and whatever it writes is discarded.
+   */
+  default void prefetch(Tick tick, Prefetch prefetch) {}
+
   /** A timer set with {@link Context#setTimer} is due. */
   default void onTimer(Context context, int timer) {}
 

@@ -4,6 +4,7 @@ import dev.twinlane.api.Tick;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Ticks;
+import org.agrona.DirectBuffer;
 
 /**
  * Where a replayer stands, and the entry that it is applying. All its replicas share one, so a tick
@@ -29,6 +30,13 @@ final class Cursor implements Tick {
   Cursor(long position, Replayer.Listener listener) {
     this.position = position;
     this.listener = listener;
+  }
+
+  /** Shows the {@code i}th tick of a run, without moving the position. */
+  void readTick(DirectBuffer buffer, int run, int i) {
+    firstTickWord = buffer.getLong(Ticks.at(run, i));
+    secondTickWord = buffer.getLong(Ticks.at(run, i) + Long.BYTES);
+    causeTimeNs = Ticks.baseTimeNs(buffer, run) + Ticks.timeOffsetNs(secondTickWord);
   }
 
   void causedBy(Order.Cause kind, long timeNs) {

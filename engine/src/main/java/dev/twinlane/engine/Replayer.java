@@ -44,6 +44,7 @@ public final class Replayer {
   private final Runner[] runners;
   private final Subscribers subscribers;
   private final Int2ObjectHashMap<Replica> byStrategy = new Int2ObjectHashMap<>();
+  private final Prefetcher prefetcher = new Prefetcher();
   private final Report report = new Report();
   private long timeNs;
   private long deliveries;
@@ -112,16 +113,20 @@ public final class Replayer {
     int run = Records.body(record);
     int count = Ticks.count(Records.bodyLength(buffer, record));
     long firstPosition = Records.position(buffer, record);
-    long baseTimeNs = Ticks.baseTimeNs(buffer, run);
     cursor.cause = Order.Cause.TICK;
+    int prefetched = 0;
     for (int i = 0; i < count; i++) {
-      long second = buffer.getLong(Ticks.at(run, i) + Long.BYTES);
-      long position = firstPosition + Ticks.index(second);
+      if (i == prefetched) {
+        while (prefetched < count && prefetcher.hasRoom()) {
+          cursor.readTick(buffer, run, prefetched++);
+          subscribers.prefetch(cursor, prefetcher);
+        }
+        prefetcher.fetch();
+      }
+      cursor.readTick(buffer, run, i);
+      long position = firstPosition + Ticks.index(cursor.secondTickWord);
       if (position > cursor.position) {
         cursor.position = position;
-        cursor.causeTimeNs = baseTimeNs + Ticks.timeOffsetNs(second);
-        cursor.firstTickWord = buffer.getLong(Ticks.at(run, i));
-        cursor.secondTickWord = second;
         deliveries += subscribers.deliver(cursor);
       }
     }

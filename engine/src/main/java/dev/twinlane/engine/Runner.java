@@ -1,6 +1,7 @@
 package dev.twinlane.engine;
 
 import dev.twinlane.api.Context;
+import dev.twinlane.api.Prefetch;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.state.Memory;
@@ -33,6 +34,7 @@ final class Runner {
   private long timeNs;
 
   private boolean faulted;
+  private boolean givesHints = true;
   private boolean starting;
   private boolean hasTicket;
   private int newIntents;
@@ -100,6 +102,22 @@ final class Runner {
   /** Returns whether the cursor's entry is new to this replica. */
   boolean isNew() {
     return cursor.position > joinedAt;
+  }
+
+  /**
+   * Asks for hints about the cursor's tick. When this runs differs between replicas, so it must
+   * leave no trace, and a strategy that throws here is only not asked again.
+   */
+  void prefetch(Prefetch hints) {
+    if (givesHints && !faulted) {
+      begin();
+      try {
+        code.prefetch(cursor, hints);
+      } catch (Throwable bug) {
+        givesHints = false;
+      }
+      memory.rollBack();
+    }
   }
 
   /** Delivers the cursor's tick, and returns whether the strategy got it. */

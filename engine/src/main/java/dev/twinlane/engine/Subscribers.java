@@ -32,6 +32,17 @@ final class Subscribers {
     }
   }
 
+  /** Asks the subscribers of the cursor's tick which state it will use. */
+  void prefetch(Cursor tick, Prefetcher prefetcher) {
+    int id = Ticks.symbol(tick.firstTickWord);
+    if (id + 1 < starts.length) {
+      for (int i = starts[id], end = starts[id + 1]; i < end; i++) {
+        tick.symbol = symbols[i];
+        runners[i].prefetch(prefetcher);
+      }
+    }
+  }
+
   /** Hands the cursor's tick to its subscribers, and returns how many got it. */
   int deliver(Cursor tick) {
     int id = Ticks.symbol(tick.firstTickWord);

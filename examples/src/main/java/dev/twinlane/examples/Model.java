@@ -2,6 +2,7 @@ package dev.twinlane.examples;
 
 import dev.twinlane.api.LongArray;
 import dev.twinlane.api.Parameters;
+import dev.twinlane.api.Prefetch;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.Tick;
 
@@ -31,11 +32,23 @@ final class Model {
 
   /** Learns from a tick, and returns the model's opinion: 64 evenly spread bits. */
   long update(Tick tick) {
-    long feature = mix(seed + tick.timeNs() * GOLDEN + tick.price() + tick.symbol());
-    long index = Math.multiplyHigh(feature >>> 1, 2 * weights.length());
+    long feature = feature(tick);
+    long index = index(feature);
     long weight = mix(weights.get(index) + (workRounds > 0 ? work(feature) : feature));
     weights.set(index, weight);
     return weight;
+  }
+
+  void prefetch(Tick tick, Prefetch prefetch) {
+    prefetch.word(weights, index(feature(tick)));
+  }
+
+  private long feature(Tick tick) {
+    return mix(seed + tick.timeNs() * GOLDEN + tick.price() + tick.symbol());
+  }
+
+  private long index(long feature) {
+    return Math.multiplyHigh(feature >>> 1, 2 * weights.length());
   }
 
   /** Returns a number from 0 up to 1 that the seed fixes. */

@@ -3,6 +3,7 @@ package dev.twinlane.examples;
 import dev.twinlane.api.Context;
 import dev.twinlane.api.Denial;
 import dev.twinlane.api.OpenOrder;
+import dev.twinlane.api.Prefetch;
 import dev.twinlane.api.Receipt;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.Side;
@@ -47,6 +48,11 @@ abstract class PacedStrategy implements Strategy {
   @Override
   public void onOpen(Context context) {
     budget.open(context.timeNs(), model.phase());
+  }
+
+  @Override
+  public void prefetch(Tick tick, Prefetch prefetch) {
+    model.prefetch(tick, prefetch);
   }
 
   @Override
