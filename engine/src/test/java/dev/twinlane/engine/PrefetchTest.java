@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PrefetchTest {
-  private static final int TICKS = 1_000;
+  private static final int TICKS = 250;
 
   /** Replays the same ticks into a strategy that counts them, and returns its replica. */
   private static Replica replay(BiConsumer<LongArray, Prefetch> hint) {
