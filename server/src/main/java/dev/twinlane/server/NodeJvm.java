@@ -50,6 +50,8 @@ public final class NodeJvm {
     // heap and metaspace start at full size because growing either takes a full collection.
     int heapMb = heapMb(node);
     options.addAll(List.of("-XX:+UseSerialGC", "-Xmn32m", "-XX:MetaspaceSize=256m"));
+    // The log's chunks live for good, so they skip the nursery instead of being copied through it.
+    options.add("-XX:PretenureSizeThreshold=128k");
     options.addAll(List.of("-Xms" + heapMb + "m", "-Xmx" + heapMb + "m"));
     options.add("-XX:MaxDirectMemorySize=" + directMb(topology, node) + "m");
     // The JVM's counters are a mapped file, and a write to one can stall behind a busy disk.

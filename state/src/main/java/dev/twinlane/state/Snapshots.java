@@ -87,6 +87,7 @@ public final class Snapshots implements Agent {
   private final Schedule schedule;
 
   public Snapshots(Environment environment, Config config, Listener listener) {
+    Rehearsal.require();
     this.listener = listener;
     context = new Context(environment, config);
     fetcher = new Fetcher(context, endedRestores::add);

@@ -208,14 +208,11 @@ final class Sequencer {
       int kept = 0;
       for (int i = (int) (next - first); i < count; i++) {
         long word = buffer.getLong(Ticks.at(run, i));
-        if (symbols.contains(Ticks.symbol(word))) {
-          MalformedException.check(Ticks.hasKnownKind(word), "a tick has an unknown kind");
-          out.putLong(Ticks.at(body, kept), word);
-          out.putLong(
-              Ticks.at(body, kept) + 8,
-              Ticks.withIndex(buffer.getLong(Ticks.at(run, i) + 8), kept));
-          kept++;
-        }
+        MalformedException.check(Ticks.hasKnownKind(word), "a tick has an unknown kind");
+        out.putLong(Ticks.at(body, kept), word);
+        out.putLong(
+            Ticks.at(body, kept) + 8, Ticks.withIndex(buffer.getLong(Ticks.at(run, i) + 8), kept));
+        kept += symbols.count(Ticks.symbol(word));
       }
       long baseNs = Ticks.baseTimeNs(buffer, run);
       if (kept > 0) {

@@ -140,11 +140,9 @@ final class Subscription {
     int kept = 0;
     for (int i = 0; i < count; i++) {
       long word = buffer.getLong(Ticks.at(run, i));
-      if (symbols.contains(Ticks.symbol(word))) {
-        chunk.putLong(Ticks.at(copy, kept), word);
-        chunk.putLong(Ticks.at(copy, kept) + 8, buffer.getLong(Ticks.at(run, i) + 8));
-        kept++;
-      }
+      chunk.putLong(Ticks.at(copy, kept), word);
+      chunk.putLong(Ticks.at(copy, kept) + 8, buffer.getLong(Ticks.at(run, i) + 8));
+      kept += symbols.count(Ticks.symbol(word));
     }
     if (kept == 0) {
       return at;

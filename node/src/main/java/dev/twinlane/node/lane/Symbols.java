@@ -5,18 +5,23 @@ import java.util.Arrays;
 
 /** The symbols that some set of strategies subscribes to. */
 final class Symbols {
-  private boolean[] wanted = {};
+  /** The last element is always 0, and stands for every higher symbol. */
+  private byte[] wanted = {0};
 
   void add(Deployment deployment) {
     for (int symbol : deployment.symbols()) {
-      if (symbol >= wanted.length) {
-        wanted = Arrays.copyOf(wanted, Math.max(symbol + 1, 2 * wanted.length));
+      if (symbol + 1 >= wanted.length) {
+        wanted = Arrays.copyOf(wanted, Math.max(symbol + 2, 2 * wanted.length));
       }
-      wanted[symbol] = true;
+      wanted[symbol] = 1;
     }
   }
 
-  boolean contains(int symbol) {
-    return symbol < wanted.length && wanted[symbol];
+  /**
+   * Returns 1 if the symbol is wanted, else 0. A filter copies every tick and advances by this,
+   * which costs less than a branch that cannot be predicted.
+   */
+  int count(int symbol) {
+    return wanted[Math.min(symbol, wanted.length - 1)];
   }
 }
