@@ -48,4 +48,5 @@ which workers therefore use. The remaining cost is a wait for main memory, so mo
 would not help much.
 
 The examples could hide that wait by choosing their words ahead and reading several at once. That was not done: a real
-model's address depends on the tick, and the load would no longer be the one that the scenarios describe.
+model's address depends on the tick, and the load would no longer be the one that the scenarios describe. The runtime can
+look ahead in the ticks instead: see [prefetch-hints.md](prefetch-hints.md).

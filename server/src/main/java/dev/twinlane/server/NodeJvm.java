@@ -46,12 +46,14 @@ public final class NodeJvm {
     if (Runtime.version().feature() >= 23) {
       options.add("--sun-misc-unsafe-memory-access=allow");
     }
-    // Little lives on the heap, so one thread empties a small nursery in about a millisecond. The
+    // Little lives on the heap, so one thread empties a small nursery in a few milliseconds. The
     // heap and metaspace start at full size because growing either takes a full collection.
     int heapMb = heapMb(node);
     options.addAll(List.of("-XX:+UseSerialGC", "-Xmn32m", "-XX:MetaspaceSize=256m"));
     // The log's chunks live for good, so they skip the nursery instead of being copied through it.
     options.add("-XX:PretenureSizeThreshold=128k");
+    // A periodic safepoint would make strategies wait for a snapshot thread's page faults.
+    options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:GuaranteedSafepointInterval=0"));
     options.addAll(List.of("-Xms" + heapMb + "m", "-Xmx" + heapMb + "m"));
     options.add("-XX:MaxDirectMemorySize=" + directMb(topology, node) + "m");
     // The JVM's counters are a mapped file, and a write to one can stall behind a busy disk.

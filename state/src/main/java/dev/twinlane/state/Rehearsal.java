@@ -1,6 +1,5 @@
 package dev.twinlane.state;
 
-
 /**
  * Runs every branch of the write barrier before any strategy does. The compiler leaves out branches
  * that it has never seen taken, so the first snapshot would otherwise throw away the compiled path
