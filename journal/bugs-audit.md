@@ -4,6 +4,12 @@ The audit runs faults on real processes and demands progress *during* a fault, n
 repeated, reordered or stale order. Each bug stopped trading under faults that the cluster should ride out. The lab's checker and the
 simulator had passed them, because both judge progress only once the faults have ended.
 
+| Commit | Set | Passed | Worst resumption in a random run |
+|---|---|---|---|
+| `6972682`, with the fixes below | systematic, and seeds 1..200 | 400 of 400 | 4.53 s |
+| `bd9ad54` | the same | 400 of 400 | 4.72 s |
+| `bd9ad54` | seeds 201..300, run for the first time | 100 of 100 | 5.58 s, seed 275 |
+
 ## A leader with slow or deaf inputs kept its lane
 
 **Symptom.** In 12 of the first 166 systematic runs, one lane's strategies stopped for the whole 6 s of the fault. Four

@@ -13,16 +13,18 @@ and some check had to notice.
 
 ## Which check is the gate
 
-The first plan was a seed range for each mutant, with a scripted test only where seeds failed. Three surveys changed that.
+The first plan was a seed range for each mutant, with a scripted test only where seeds failed. The surveys changed that.
 
 | Simulator | Seeds | Caught for a fitting reason |
 |---|---|---|
 | First | 1..2,000 | 35 of 52 |
 | With a check of each cancellation against the log, and pauses inside a round | 1..10,000 | 39 of 52 |
 | The same, after two unrelated fixes | 1..10,000 | 39 of 52 |
+| At `bd9ad54`, with tighter checks and trusted snapshots | 1..10,000 | 37 of 52 |
 
 The lowest catching seed is not stable. Between the first two surveys `ANY_FENCED` moved from 724 to 3,083, and
-`TRIM_UNAGREED` from 618 to 1,803. Nine of the 14 commit mutants survive 10,000 seeds. So every mutant has a scripted test,
+`TRIM_UNAGREED` from 618 to 1,803. The last survey lost `SEND_AFTER_CANCEL` and `VOTE_FOR_WORSE_LOG`, which only seeds as
+high as 5,034 and 6,778 had caught. Nine of the 14 commit mutants survive 10,000 seeds. So every mutant has a scripted test,
 which is the gate, and seeds are a measure of the simulator.
 
 ## What went wrong

@@ -4,7 +4,7 @@
 
 The lab's `reboot` is a kill and an emptied scratch directory: the page cache survives, so a missing sync passes. The
 simulator loses unsynced sectors, but runs no real file system. And nothing could judge a cluster that the lab had not
-started. The figures are in [docs/power-loss.md](../docs/power-loss.md).
+started. The current figures are in [docs/power-loss.md](../docs/power-loss.md).
 
 ## Decisions
 
@@ -26,6 +26,24 @@ machines, it equalled the last reported commit exactly, in both lanes.
 
 **Freeze, then cut.** The machines could be cut only one at a time, about 0.4 s apart, which is time enough for the survivors
 to sync everything. Stopping all processes at an agreed instant first takes that time away.
+
+## The three clusters
+
+The first test ran one cluster for each `--writes`, on the same four machines and through 15 cuts of the same kinds as the later run's.
+
+| | `direct` | `cached` | `unsynced` |
+|---|---|---|---|
+| P1 to P8 | held | held | failed: the log could not be replayed |
+| Restarts that had all that was committed | 27 of 27 | 27 of 27 | the 3 single cuts, then none |
+| Saved intents | 172,807 | 172,674 | |
+| Taken by the exchange; expired unsent | 166,757; 6,050 | 166,588; 6,086 | |
+| Resent or duplicate orders | 0 | 0 | |
+| Longest pause in a strategy's orders when one site was cut | 0.55 s | 0.56 s | |
+| After a cut of all, from a member's start until every strategy traded | 2.9 to 5.9 s | 3.8 to 9.4 s | never |
+| The whole pause in orders, with starting the JVMs | 9.6 to 11.7 s | 10.6 to 15.7 s | |
+
+In the seconds after a restart, with six JVMs warming up on four cores, a strategy paused again for up to 1.7 s. The later run
+had the machines to itself, so its shorter times do not show that the product got faster.
 
 ## What went wrong
 
