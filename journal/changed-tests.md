@@ -56,3 +56,10 @@ The eight short scenarios that were run again pass under the new rules: the four
 | The power cut waits for an order that is leaving | Yes. One that is arriving cannot be lost, so the trap could spring on nothing. | Yes. It still asserts that an order was sent again. |
 
 `2198011` made `lagging-standby` stricter: South alone must report every cancellation.
+
+| Change (`5c1b30a`) | Old test wrong? | New one as strict? |
+|---|---|---|
+| `full-disks` fills South's worker's disk before North's log node's | Yes. It assumed that North would be back in time to agree hashes. On 2 cores its log node gave no status from 0.8 to 8.9 s, and its worker stood still. South's worker took no snapshot from 2.0 to 9.1 s, with two pending on each lane, as the trust rule requires. So it had nothing to write while its disk was full, from 5 to 8 s. | Yes. The faults, their lengths and the assertions are the same, and all three nodes must still log the error. In the failing run, each lane took a snapshot or more between 1 and 2.1 s, inside the new window. The overlap differs: North's log node can now stop while South's worker restarts, instead of the reverse. |
+
+This verdict rests on runs of the old order; the new order was not run for it. One margin is thin on 2 cores: the test needs an
+order taken after the last fault, and in the failing run the exchange recorded nothing from 10 to 16 s and only 7 events after that.
