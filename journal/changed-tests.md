@@ -63,3 +63,11 @@ The eight short scenarios that were run again pass under the new rules: the four
 
 This verdict rests on runs of the old order; the new order was not run for it. One margin is thin on 2 cores: the test needs an
 order taken after the last fault, and in the failing run the exchange recorded nothing from 10 to 16 s and only 7 events after that.
+
+| Change (`221175e`) | Old test wrong? | New one as strict? |
+|---|---|---|
+| `lagging-standby` delays reports by 2 s, not 800 ms | Yes. It assumed that a hedge would be pending at North's death. On 2 starved cores, 5 to 11 orders a second reached the exchange from 2 to 8 s, and none was pending. P1 to P8 held. | **No**, though no assertion changed. A hedge's age runs from the exchange's event, so it includes the report delay. At 2 s, every hedge caused by a report is "over a second late", even one for a fill after the standby took over. So `late` can be non-empty when no hedge waited for the standby. |
+
+To be as strict, the test must also require a late hedge whose cause came before the slow standby's first fence, and which was sent
+over a second after its report was due. Four runs passed with 33, 3, 22 and 20 late hedges, but those counts do not tell the two
+kinds apart. The starvation is not cured. This verdict rests on the code and the failing run's records; nothing was run for it.
