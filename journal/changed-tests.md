@@ -71,3 +71,6 @@ order taken after the last fault, and in the failing run the exchange recorded n
 To be as strict, the test must also require a late hedge whose cause came before the slow standby's first fence, and which was sent
 over a second after its report was due. Four runs passed with 33, 3, 22 and 20 late hedges, but those counts do not tell the two
 kinds apart. The starvation is not cured. This verdict rests on the code and the failing run's records; nothing was run for it.
+
+That requirement is now in the test. The four saved runs with the longer delay meet it with 30, 3, 22 and 17 hedges, and a
+new run passed with 17. The edit follows the review's wording, and was not itself reviewed again.

@@ -49,7 +49,7 @@ class HazardScenariosTest {
         .isEqualTo(run.strategiesOf(2));
 
     List<Row> intents = run.rows("intents.csv");
-    assertOnlyHedgesAreLate(run, intents, where(fromSlow, Row::taken));
+    assertOnlyHedgesAreLate(run, intents, where(fromSlow, Row::taken), fence.timeNs());
     List<Row> cancelled = where(intents, row -> row.is("outcome", "cancelled-unsent"));
     run.say("stale decisions cancelled and reported", cancelled.size());
     assertThat(column(cancelled, "strategy")).containsAll(slow);
@@ -59,12 +59,17 @@ class HazardScenariosTest {
         .isEmpty();
   }
 
-  private static void assertOnlyHedgesAreLate(Played run, List<Row> intents, List<Row> sent) {
+  private static void assertOnlyHedgesAreLate(
+      Played run, List<Row> intents, List<Row> sent, long fenceNs) {
     List<Row> hedges = where(intents, row -> row.is("kind", "new") && row.is("max_age_ns", ""));
     Set<String> hedgeIds = column(hedges, "order_id");
     List<Row> late = where(sent, row -> row.is("kind", "new") && row.ageNs() > SECOND_NS);
+    // A hedge's age includes the scenario's report delay of 2 s.
+    List<Row> waited =
+        where(late, row -> row.number("cause_time_ns") < fenceNs && row.ageNs() > 3 * SECOND_NS);
     run.say("hedges, all sent", hedges.size());
-    run.say("hedges that waited over a second for the standby", late.size());
+    run.say("hedges that waited over a second for the standby", waited.size());
+    assertThat(waited).isNotEmpty();
     assertThat(hedges).allMatch(row -> row.is("outcome", "accepted", "rejected"));
     assertThat(late).isNotEmpty().allMatch(row -> hedgeIds.contains(row.text("order_id")));
   }
