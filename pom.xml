@@ -14,27 +14,27 @@
   </licenses>
 
   <modules>
-    <module>api</module>
-    <module>io</module>
-    <module>host</module>
-    <module>fakes</module>
-    <module>wire</module>
-    <module>log</module>
-    <module>trail</module>
-    <module>state</module>
-    <module>engine</module>
-    <module>examples</module>
-    <module>exchange</module>
-    <module>node</module>
-    <module>server</module>
-    <module>evidence</module>
-    <module>desk</module>
-    <module>harness</module>
-    <module>backtest</module>
-    <module>lab</module>
-    <module>sim</module>
-    <module>cli</module>
-    <module>bench</module>
+    <module>runtime/api</module>
+    <module>runtime/io</module>
+    <module>runtime/host</module>
+    <module>testing/fakes</module>
+    <module>runtime/wire</module>
+    <module>runtime/log</module>
+    <module>runtime/trail</module>
+    <module>runtime/state</module>
+    <module>runtime/engine</module>
+    <module>sdk/examples</module>
+    <module>venues/exchange</module>
+    <module>runtime/node</module>
+    <module>runtime/server</module>
+    <module>testing/evidence</module>
+    <module>ops/desk</module>
+    <module>sdk/harness</module>
+    <module>sdk/backtest</module>
+    <module>testing/lab</module>
+    <module>testing/sim</module>
+    <module>ops/cli</module>
+    <module>testing/bench</module>
     <module>release</module>
   </modules>
 

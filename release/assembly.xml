@@ -19,7 +19,7 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
-      <source>../examples/target/twinlane-examples.jar</source>
+      <source>../sdk/examples/target/twinlane-examples.jar</source>
       <outputDirectory>examples</outputDirectory>
     </file>
     <file>
@@ -40,8 +40,11 @@
         <include>docs/**</include>
         <include>journal/**</include>
         <include>scenarios/**</include>
-        <include>examples/src/main/**</include>
       </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../sdk/examples/src/main</directory>
+      <outputDirectory>examples/src/main</outputDirectory>
     </fileSet>
     <fileSet>
       <directory>.</directory>

@@ -31,12 +31,12 @@
             </goals>
             <configuration>
               <target>
-                <property name="sources" location="../api/src/main/java" />
+                <property name="sources" location="../runtime/api/src/main/java" />
                 <property name="folder" location="target/maven/dev/twinlane/twinlane-api/${project.version}" />
                 <property name="stem" value="${folder}/twinlane-api-${project.version}" />
                 <delete dir="target/maven" />
                 <delete dir="target/javadoc" />
-                <copy file="../api/target/twinlane-api.jar" tofile="${stem}.jar" />
+                <copy file="../runtime/api/target/twinlane-api.jar" tofile="${stem}.jar" />
                 <copy file="api-pom.xml" tofile="${stem}.pom">
                   <filterset>
                     <filter token="VERSION" value="${project.version}" />

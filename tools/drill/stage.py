@@ -102,7 +102,7 @@ class Stage:
         classes.mkdir()
         source = classes / "Probe.java"
         source.write_text((HERE / "Probe.java").read_text().replace("// A drill's bug goes here.", bug))
-        subprocess.run(["javac", "-cp", ROOT / "api/target/classes", source], check=True)
+        subprocess.run(["javac", "-cp", ROOT / "runtime/api/target/classes", source], check=True)
         subprocess.run(["jar", "cf", f"{classes}.jar", "-C", classes, "Probe.class"], check=True)
 
     def deploy(self, name: str, jar: str, options: str = "") -> None:

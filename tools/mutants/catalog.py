@@ -18,8 +18,8 @@ class CatalogError(Exception):
 
 def source(name: str, tree: str) -> Path:
     """Returns the file of a class such as `node.worker.Slot`, in the `main` or `test` tree."""
-    module = name.partition(".")[0]
-    return ROOT / module / "src" / tree / "java/dev/twinlane" / f"{name.replace('.', '/')}.java"
+    sources = next(ROOT.glob(f"*/{name.partition('.')[0]}/src"))
+    return sources / tree / "java/dev/twinlane" / f"{name.replace('.', '/')}.java"
 
 
 @dataclass(frozen=True)

@@ -110,7 +110,7 @@ def _compile(files: Sequence[Path], into: Path) -> None:
 
 
 def _class_path(mutated: Path | None) -> str:
-    built = [*sorted(ROOT.glob("*/target/*classes")), KIT / "probe", KIT / "lib" / "*"]
+    built = [*sorted(ROOT.glob("*/*/target/*classes")), KIT / "probe", KIT / "lib" / "*"]
     return os.pathsep.join(map(str, [mutated, *built] if mutated else built))
 
 

@@ -1,0 +1,56 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.twinlane</groupId>
+    <artifactId>twinlane</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>twinlane-lab</artifactId>
+  <description>Runs scenarios on real processes.</description>
+  <dependencies>
+    <dependency>
+      <groupId>dev.twinlane</groupId>
+      <artifactId>twinlane-desk</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.twinlane</groupId>
+      <artifactId>twinlane-evidence</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-csv</artifactId>
+    </dependency>
+    <!-- Only orders the build. The examples' jar is a resource, and on no node's class path. -->
+    <dependency>
+      <groupId>dev.twinlane</groupId>
+      <artifactId>twinlane-examples</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>provided</scope>
+    </dependency>
+  </dependencies>
+  <build>
+    <resources>
+      <resource>
+        <directory>../../sdk/examples/target</directory>
+        <includes>
+          <include>twinlane-examples.jar</include>
+        </includes>
+      </resource>
+      <resource>
+        <directory>../scenarios</directory>
+        <includes>
+          <include>demo.toml</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
+</project>
