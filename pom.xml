@@ -17,23 +17,24 @@
     <module>runtime/api</module>
     <module>runtime/io</module>
     <module>runtime/host</module>
-    <module>testing/fakes</module>
     <module>runtime/wire</module>
     <module>runtime/log</module>
     <module>runtime/trail</module>
     <module>runtime/state</module>
     <module>runtime/engine</module>
-    <module>sdk/examples</module>
-    <module>venues/exchange</module>
     <module>runtime/node</module>
     <module>runtime/server</module>
-    <module>testing/evidence</module>
+    <module>ops/admin</module>
     <module>ops/desk</module>
+    <module>ops/cli</module>
+    <module>sdk/examples</module>
     <module>sdk/harness</module>
     <module>sdk/backtest</module>
-    <module>testing/lab</module>
+    <module>venues/exchange</module>
+    <module>testing/fakes</module>
     <module>testing/sim</module>
-    <module>ops/cli</module>
+    <module>testing/evidence</module>
+    <module>testing/lab</module>
     <module>testing/bench</module>
     <module>release</module>
   </modules>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.twinlane</groupId>
-      <artifactId>twinlane-server</artifactId>
+      <artifactId>twinlane-admin</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>twinlane-server</artifactId>
-  <description>Starts nodes as processes and lets operators reach them.</description>
+  <description>Starts nodes as processes.</description>
   <dependencies>
     <dependency>
       <groupId>dev.twinlane</groupId>
@@ -28,20 +28,6 @@
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.tomlj</groupId>
-      <artifactId>tomlj</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-csv</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.twinlane</groupId>
-      <artifactId>twinlane-fakes</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -1,6 +1,6 @@
 package dev.twinlane.cli;
 
-import dev.twinlane.server.Operator;
+import dev.twinlane.admin.client.Operator;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.util.Objects;
@@ -13,17 +13,17 @@ import picocli.CommandLine.Spec;
  * A command that changes the cluster with the operator's key. It is recorded in the cluster's
  * directory.
  */
-abstract class ActionCommand extends OperatorCommand {
-  @Mixin Author author = new Author();
+public abstract class ActionCommand extends OperatorCommand {
+  public @Mixin Author author = new Author();
 
   @Spec @Nullable CommandSpec spec;
 
-  ActionCommand(PrintStream out, int timeoutSeconds) {
+  public ActionCommand(PrintStream out, int timeoutSeconds) {
     super(out, timeoutSeconds);
   }
 
   @Override
-  final int attempt(Operator operator) throws IOException {
+  protected final int attempt(Operator operator) throws IOException {
     CommandSpec command = Objects.requireNonNull(spec);
     String action = command.qualifiedName().substring(command.root().name().length() + 1);
     String line = String.join(" ", command.root().commandLine().getParseResult().originalArgs());

@@ -7,12 +7,12 @@ import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
 /** Who gives a command, for the log. */
-final class Author {
+public final class Author {
   @Option(
       names = "--operator",
       paramLabel = "NAME",
       description = "Your name, for the log (default: the user's).")
-  String name = System.getProperty("user.name");
+  public String name = System.getProperty("user.name");
 
   /** Runs a command that goes straight to the nodes, and records it in the cluster's directory. */
   int record(Path directory, String action, String request, ActionLog.Deed<Integer> command)

@@ -16,14 +16,14 @@ abstract class ClusterCommand implements Callable<Integer> {
       description = "How long to wait for the cluster (default: ${DEFAULT-VALUE}).")
   int timeoutSeconds;
 
-  final PrintStream out;
+  public final PrintStream out;
 
   ClusterCommand(PrintStream out, int timeoutSeconds) {
     this.out = out;
     this.timeoutSeconds = timeoutSeconds;
   }
 
-  Duration timeout() {
+  protected Duration timeout() {
     return Duration.ofSeconds(timeoutSeconds);
   }
 }

@@ -1,5 +1,8 @@
 package dev.twinlane.cli;
 
+import dev.twinlane.admin.client.Credentials;
+import dev.twinlane.admin.client.Users;
+import dev.twinlane.admin.setup.Setup;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.host.Address;
 import dev.twinlane.host.Failures;
@@ -7,10 +10,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.lab.scenario.Scenario;
 import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.server.Credentials;
 import dev.twinlane.server.DeskConfig;
-import dev.twinlane.server.Users;
-import dev.twinlane.server.setup.Setup;
 import dev.twinlane.wire.Settings;
 import java.io.IOException;
 import java.io.PrintStream;

@@ -1,8 +1,9 @@
 package dev.twinlane.cli;
 
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.StrategyClient;
+import dev.twinlane.cli.fleet.NamedStrategyCommand;
 import dev.twinlane.io.Site;
-import dev.twinlane.server.Operator;
-import dev.twinlane.server.StrategyClient;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -24,7 +25,7 @@ final class ControlCommands {
     }
 
     @Override
-    int run(Operator operator, StrategyClient client) throws IOException {
+    protected int run(Operator operator, StrategyClient client) throws IOException {
       client.commit(new Entry.Rebuild(client.describe().deployment().strategy()));
       out.println(name + " is being rebuilt, and trades again once its replicas agree.");
       return 0;
@@ -46,7 +47,7 @@ final class ControlCommands {
     }
 
     @Override
-    int run(Operator operator) throws IOException {
+    protected int run(Operator operator) throws IOException {
       operator.vouch(node, timeout());
       out.println(node + " now trusts its disk.");
       return 0;
@@ -65,7 +66,7 @@ final class ControlCommands {
     }
 
     @Override
-    int run(Operator operator) throws IOException {
+    protected int run(Operator operator) throws IOException {
       operator.commandAllLanes(new Entry.SiteGone(site), timeout());
       out.println(
           site.label()

@@ -5,11 +5,11 @@ import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The option by which a node's lanes get cores of their own. */
-final class CoresOption {
+public final class CoresOption {
   @Option(
       names = "--cores",
       split = ",",
       paramLabel = "N",
       description = "Cores for the node's lanes to have to themselves, one a lane, in order.")
-  List<Integer> cores = new ArrayList<>();
+  public List<Integer> cores = new ArrayList<>();
 }

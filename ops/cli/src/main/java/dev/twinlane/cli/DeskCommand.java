@@ -1,11 +1,11 @@
 package dev.twinlane.cli;
 
+import dev.twinlane.admin.client.Credentials;
 import dev.twinlane.desk.Timeouts;
-import dev.twinlane.desk.client.Doors;
+import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.server.Credentials;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.net.URLEncoder;
@@ -35,13 +35,13 @@ abstract class DeskCommand extends ClusterCommand {
   }
 
   /** Does the command and returns its exit code. */
-  abstract int run(Doors doors) throws IOException;
+  protected abstract int run(ApiClients doors) throws IOException;
 
   @Override
   public Integer call() throws IOException {
     Ranges.check("--timeout", timeoutSeconds, 1, Timeouts.MAX_SECONDS);
     PrintStream alarms = System.err;
-    try (Doors doors = new Doors(cluster.directory, credentials(), alarms)) {
+    try (ApiClients doors = new ApiClients(cluster.directory, credentials(), alarms)) {
       return run(doors);
     }
   }
@@ -50,28 +50,28 @@ abstract class DeskCommand extends ClusterCommand {
    * Asks for a report, and prints it. {@code query} holds keys and values in turn; a key with an
    * empty value is left out.
    */
-  final int show(Doors doors, String path, Object... query) throws IOException {
+  protected final int show(ApiClients doors, String path, Object... query) throws IOException {
     return print(doors.best().ask(target(path, query), null, patience()));
   }
 
-  final int act(Doors doors, String path, Object body) throws IOException {
+  protected final int act(ApiClients doors, String path, Object body) throws IOException {
     return print(doors.best().ask(target(path), body, patience().plusSeconds(timeoutSeconds)));
   }
 
-  final int print(Reply report) throws IOException {
+  protected final int print(Reply report) throws IOException {
     return print(report.as(format()));
   }
 
-  final Duration patience() {
+  protected final Duration patience() {
     return Duration.ofSeconds(timeoutSeconds + GRACE_SECONDS);
   }
 
-  final String target(String path, Object... query) {
+  protected final String target(String path, Object... query) {
     return extend(path + "?format=" + format().label(), query);
   }
 
   /** Adds keys and values to a target that already has its question mark. */
-  static String extend(String start, Object... query) {
+  protected static String extend(String start, Object... query) {
     StringBuilder target = new StringBuilder(start);
     for (int i = 0; i < query.length; i += 2) {
       String value = URLEncoder.encode(query[i + 1].toString(), StandardCharsets.UTF_8);

@@ -1,7 +1,7 @@
 package dev.twinlane.cli;
 
 import dev.twinlane.desk.ControlRoutes;
-import dev.twinlane.desk.client.Doors;
+import dev.twinlane.desk.client.ApiClients;
 import java.io.IOException;
 import java.io.PrintStream;
 import picocli.CommandLine.Command;
@@ -29,7 +29,7 @@ final class EmitterCommands {
     }
 
     @Override
-    int run(Doors doors) throws IOException {
+    protected int run(ApiClients doors) throws IOException {
       return act(doors, "/api/handover", new ControlRoutes.Handover(target, undo, timeoutSeconds));
     }
   }
@@ -46,7 +46,7 @@ final class EmitterCommands {
     }
 
     @Override
-    int run(Doors doors) throws IOException {
+    protected int run(ApiClients doors) throws IOException {
       return act(doors, "/api/snapshot", new ControlRoutes.Snapshot(target, timeoutSeconds));
     }
   }

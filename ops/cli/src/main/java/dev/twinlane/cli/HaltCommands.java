@@ -1,7 +1,7 @@
 package dev.twinlane.cli;
 
 import dev.twinlane.desk.HaltRoutes;
-import dev.twinlane.desk.client.Doors;
+import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.client.HaltCall;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Entry;
@@ -30,7 +30,7 @@ final class HaltCommands {
       if (all == (name != null)) {
         throw new BadInputException("name one strategy, or pass --all");
       }
-      return name == null ? Entry.HaltOrder.ALL : name;
+      return name == null ? Entry.Halt.ALL : name;
     }
   }
 
@@ -55,7 +55,7 @@ final class HaltCommands {
     }
 
     @Override
-    int run(Doors doors) throws IOException {
+    protected int run(ApiClients doors) throws IOException {
       HaltRoutes.Halt halt =
           new HaltRoutes.Halt(
               scope.strategy(), cancelOrders, reason, UUID.randomUUID().toString(), timeoutSeconds);
@@ -75,7 +75,7 @@ final class HaltCommands {
     }
 
     @Override
-    int run(Doors doors) throws IOException {
+    protected int run(ApiClients doors) throws IOException {
       return act(doors, "/api/lift", new HaltRoutes.Release(scope.strategy(), timeoutSeconds));
     }
   }

@@ -2,7 +2,7 @@ package dev.twinlane.cli;
 
 import dev.twinlane.desk.AccessRoutes;
 import dev.twinlane.desk.client.ActionHistory;
-import dev.twinlane.desk.client.Doors;
+import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.io.BadInputException;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -28,7 +28,7 @@ final class ListCommands {
       super(out, TIMEOUT_SECONDS);
     }
 
-    final int list(Doors doors, String path) throws IOException {
+    final int list(ApiClients doors, String path) throws IOException {
       return show(doors, path, "strategy", strategy, "fresh", true);
     }
   }
@@ -42,7 +42,7 @@ final class ListCommands {
     }
 
     @Override
-    int run(Doors doors) throws IOException {
+    protected int run(ApiClients doors) throws IOException {
       return list(doors, "/api/strategies");
     }
   }
@@ -54,7 +54,7 @@ final class ListCommands {
     }
 
     @Override
-    int run(Doors doors) throws IOException {
+    protected int run(ApiClients doors) throws IOException {
       return list(doors, "/api/positions");
     }
   }
@@ -75,7 +75,7 @@ final class ListCommands {
     }
 
     @Override
-    int run(Doors doors) throws IOException {
+    protected int run(ApiClients doors) throws IOException {
       if (recent) {
         return window.list(this, doors, "", 60);
       } else if (window.seconds != null || window.limit != null) {
@@ -96,7 +96,7 @@ final class ListCommands {
     }
 
     @Override
-    int run(Doors doors) throws IOException {
+    protected int run(ApiClients doors) throws IOException {
       return window.list(this, doors, "cancelled-unsent", 900);
     }
   }
@@ -112,7 +112,7 @@ final class ListCommands {
         description = "How many of the newest to show (default: 100).")
     @Nullable Integer limit;
 
-    int list(OfStrategies command, Doors doors, String outcome, int usualSeconds)
+    int list(OfStrategies command, ApiClients doors, String outcome, int usualSeconds)
         throws IOException {
       return command.show(
           doors,
@@ -141,7 +141,7 @@ final class ListCommands {
     }
 
     @Override
-    int run(Doors doors) throws IOException {
+    protected int run(ApiClients doors) throws IOException {
       Ranges.check("--limit", limit, 1, AccessRoutes.MAX_ACTIONS);
       return print(ActionHistory.gather(doors, limit, timeout()).reply());
     }

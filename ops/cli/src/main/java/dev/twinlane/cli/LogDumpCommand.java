@@ -1,11 +1,11 @@
 package dev.twinlane.cli;
 
+import dev.twinlane.admin.audit.EntryView;
+import dev.twinlane.admin.audit.LogDirectories;
+import dev.twinlane.admin.audit.LogListing;
 import dev.twinlane.desk.http.TextTable;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.Json;
-import dev.twinlane.server.audit.EntryView;
-import dev.twinlane.server.audit.LogDirectories;
-import dev.twinlane.server.audit.LogListing;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

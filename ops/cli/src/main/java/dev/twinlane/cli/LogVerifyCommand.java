@@ -1,10 +1,10 @@
 package dev.twinlane.cli;
 
+import dev.twinlane.admin.audit.LogDirectories;
+import dev.twinlane.admin.audit.Verification;
 import dev.twinlane.desk.http.TextTable;
-import dev.twinlane.log.Inspection;
+import dev.twinlane.log.store.Inspection;
 import dev.twinlane.server.Json;
-import dev.twinlane.server.audit.LogDirectories;
-import dev.twinlane.server.audit.Verification;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;

@@ -1,6 +1,18 @@
 package dev.twinlane.cli;
 
+import dev.twinlane.cli.author.BacktestCommand;
+import dev.twinlane.cli.author.ReplayCommand;
+import dev.twinlane.cli.author.StrategyCommands;
 import dev.twinlane.cli.doctor.DoctorCommand;
+import dev.twinlane.cli.fleet.DeployCommand;
+import dev.twinlane.cli.fleet.PlacementCommands;
+import dev.twinlane.cli.fleet.ReviseCommands;
+import dev.twinlane.cli.fleet.ShowCommand;
+import dev.twinlane.cli.fleet.SteerCommands;
+import dev.twinlane.cli.lab.AuditCommand;
+import dev.twinlane.cli.lab.LabCommands;
+import dev.twinlane.cli.lab.MarketCommands;
+import dev.twinlane.cli.lab.SimCommand;
 import dev.twinlane.host.Failures;
 import java.io.PrintStream;
 import java.io.PrintWriter;

@@ -1,7 +1,7 @@
 package dev.twinlane.cli;
 
-import dev.twinlane.server.Maintenance;
-import dev.twinlane.server.Operator;
+import dev.twinlane.admin.client.Maintenance;
+import dev.twinlane.admin.client.Operator;
 import java.io.IOException;
 import java.io.PrintStream;
 import picocli.CommandLine;
@@ -38,7 +38,7 @@ final class MaintenanceCommands {
     }
 
     @Override
-    int run(Operator operator) throws IOException {
+    protected int run(Operator operator) throws IOException {
       new Maintenance(operator, node).begin(timeout());
       out.println(node + " is safe to stop. Once it runs again: twinlane maintenance end " + node);
       return 0;
@@ -57,7 +57,7 @@ final class MaintenanceCommands {
     }
 
     @Override
-    int run(Operator operator) throws IOException {
+    protected int run(Operator operator) throws IOException {
       new Maintenance(operator, node).end(timeout());
       out.println(node + " is caught up and back at work.");
       return 0;

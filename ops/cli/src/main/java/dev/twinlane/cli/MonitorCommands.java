@@ -1,6 +1,6 @@
 package dev.twinlane.cli;
 
-import dev.twinlane.desk.client.Doors;
+import dev.twinlane.desk.client.ApiClients;
 import java.io.IOException;
 import java.io.PrintStream;
 import picocli.CommandLine.Command;
@@ -19,7 +19,7 @@ final class MonitorCommands {
     }
 
     @Override
-    int run(Doors doors) throws IOException {
+    protected int run(ApiClients doors) throws IOException {
       return show(doors, "/api/alerts");
     }
   }
@@ -36,7 +36,7 @@ final class MonitorCommands {
     }
 
     @Override
-    int run(Doors doors) throws IOException {
+    protected int run(ApiClients doors) throws IOException {
       return show(doors, "/api/events", "limit", String.valueOf(limit));
     }
   }

@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
 
 /** Runs one node. */
 @Command(name = "node", description = "Runs one node in the foreground, until it is killed.")
-final class NodeCommand implements Callable<Integer> {
+public final class NodeCommand implements Callable<Integer> {
   @Mixin ClusterOption cluster = new ClusterOption();
 
   @Parameters(
@@ -60,7 +60,7 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   /** Returns a command that runs {@code main} as a node, given its cluster, its name and more. */
-  static String shellCommand(
+  public static String shellCommand(
       Path cluster, String node, Class<?> main, List<String> more, List<Integer> cores) {
     ClusterConfig config = ClusterFiles.read(cluster);
     config.checkRunnable(node);

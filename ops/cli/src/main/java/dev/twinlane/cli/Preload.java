@@ -1,8 +1,8 @@
 package dev.twinlane.cli;
 
+import dev.twinlane.admin.client.HaltOutcome;
 import dev.twinlane.desk.HaltRoutes;
 import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.server.HaltOutcome;
 import dev.twinlane.server.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package dev.twinlane.cli;
 
-import dev.twinlane.desk.client.Doors;
+import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.desk.http.TextTable;
 import dev.twinlane.host.Failures;
@@ -31,7 +31,7 @@ final class StatusCommand extends DeskCommand {
   }
 
   @Override
-  int run(Doors doors) throws IOException {
+  protected int run(ApiClients doors) throws IOException {
     if (!watch) {
       return show(doors, "/api/status", "fresh", true);
     }
@@ -45,7 +45,7 @@ final class StatusCommand extends DeskCommand {
   }
 
   /** The desk is chosen anew each time, so the watch outlives a site. */
-  private String frame(Doors doors) throws IOException {
+  private String frame(ApiClients doors) throws IOException {
     String time = TextTable.time(System.currentTimeMillis());
     try {
       String target = json ? "/api/status?fresh=true" : target("/api/status", "fresh", true);

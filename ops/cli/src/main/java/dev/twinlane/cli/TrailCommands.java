@@ -1,17 +1,17 @@
 package dev.twinlane.cli;
 
+import dev.twinlane.admin.audit.Audit;
+import dev.twinlane.admin.audit.Filter;
+import dev.twinlane.admin.audit.LogDirectories;
+import dev.twinlane.admin.audit.Selection;
+import dev.twinlane.admin.audit.UnknownOrderException;
 import dev.twinlane.desk.AuditRoutes;
-import dev.twinlane.desk.client.Doors;
+import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
-import dev.twinlane.server.audit.Audit;
-import dev.twinlane.server.audit.Filter;
-import dev.twinlane.server.audit.LogDirectories;
-import dev.twinlane.server.audit.Selection;
-import dev.twinlane.server.audit.UnknownOrderException;
 import dev.twinlane.wire.OrderIds;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -100,12 +100,12 @@ final class TrailCommands {
     }
 
     @Override
-    void check() {
+    protected void check() {
       id = OrderIds.parse(id).text();
     }
 
     @Override
-    int run(Doors doors) throws IOException {
+    protected int run(ApiClients doors) throws IOException {
       try {
         return show(doors, "/api/explain/" + id);
       } catch (IOException stopped) {
@@ -123,7 +123,7 @@ final class TrailCommands {
     }
 
     @Override
-    int run(Audit files) throws IOException {
+    protected int run(Audit files) throws IOException {
       try {
         return print(AuditRoutes.reply(files.explain(OrderIds.parse(id))));
       } catch (UnknownOrderException unknown) {
@@ -185,7 +185,7 @@ final class TrailCommands {
     }
 
     @Override
-    void check() {
+    protected void check() {
       filter();
       if (json) {
         throw new BadInputException("an export is CSV, so it takes no --json");
@@ -195,7 +195,7 @@ final class TrailCommands {
     }
 
     @Override
-    int run(Doors doors) throws IOException {
+    protected int run(ApiClients doors) throws IOException {
       Object[] query = {
         "strategy",
         strategies,
@@ -220,7 +220,7 @@ final class TrailCommands {
     }
 
     @Override
-    int run(Audit files) throws IOException {
+    protected int run(Audit files) throws IOException {
       Selection selection = files.select(filter(), partial);
       write(selection::writeCsv);
       // Files may be behind their cluster, or hold only some of its lanes.

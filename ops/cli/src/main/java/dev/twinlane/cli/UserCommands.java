@@ -1,11 +1,11 @@
 package dev.twinlane.cli;
 
+import dev.twinlane.admin.client.Credentials;
+import dev.twinlane.admin.client.Users;
+import dev.twinlane.admin.setup.Setup;
 import dev.twinlane.desk.http.TextTable;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
-import dev.twinlane.server.Credentials;
-import dev.twinlane.server.Users;
-import dev.twinlane.server.setup.Setup;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.channels.FileChannel;

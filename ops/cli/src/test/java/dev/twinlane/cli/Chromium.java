@@ -5,7 +5,7 @@ import com.microsoft.playwright.BrowserType;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Playwright;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
-import dev.twinlane.server.Credentials;
+import dev.twinlane.admin.client.Credentials;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -8,11 +8,11 @@ import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
 import com.microsoft.playwright.options.AriaRole;
+import dev.twinlane.admin.client.Credentials;
+import dev.twinlane.admin.client.Operator;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.io.Site;
 import dev.twinlane.server.ClusterFiles;
-import dev.twinlane.server.Credentials;
-import dev.twinlane.server.Operator;
 import dev.twinlane.wire.Deployment;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -258,7 +258,8 @@ class DashboardTest {
   }
 
   private void deploy() throws IOException {
-    byte[] jar = Files.readAllBytes(Outcome.ROOT.resolve("sdk/examples/target/twinlane-examples.jar"));
+    byte[] jar =
+        Files.readAllBytes(Outcome.ROOT.resolve("sdk/examples/target/twinlane-examples.jar"));
     List<Deployment> deployments = new ArrayList<>();
     for (int number = 0; number < NAMES.size(); number++) {
       Site home = number == 1 ? Site.SOUTH : Site.NORTH;

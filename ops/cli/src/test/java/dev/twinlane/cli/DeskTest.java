@@ -2,8 +2,8 @@ package dev.twinlane.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.server.Operator;
-import dev.twinlane.server.StrategyClient;
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;

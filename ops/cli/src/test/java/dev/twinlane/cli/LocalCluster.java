@@ -2,9 +2,9 @@ package dev.twinlane.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.admin.setup.Setup;
 import dev.twinlane.io.Names;
 import dev.twinlane.server.ClusterFiles;
-import dev.twinlane.server.setup.Setup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

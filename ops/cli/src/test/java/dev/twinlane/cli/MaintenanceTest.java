@@ -2,12 +2,12 @@ package dev.twinlane.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.health.Health;
+import dev.twinlane.admin.setup.Setup;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
-import dev.twinlane.server.Health;
-import dev.twinlane.server.Operator;
-import dev.twinlane.server.setup.Setup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -43,6 +43,7 @@ class ModulesTest {
           trail, api io wire log
           node, api io wire state engine log trail
           server, api io wire state engine log trail node exchange host
+          admin, api io wire state engine log trail node exchange host server
           """)
   void aModuleUsesOnlyThoseBeneathIt(String module, String beneath) {
     noClasses()

@@ -1,11 +1,11 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.client.Users;
 import dev.twinlane.desk.http.ActionLog;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.desk.http.Route;
-import dev.twinlane.server.Users;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -1,14 +1,14 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.audit.Audit;
+import dev.twinlane.admin.audit.Explanation;
+import dev.twinlane.admin.audit.Filter;
+import dev.twinlane.admin.audit.UnknownOrderException;
 import dev.twinlane.desk.http.Refusal;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.desk.http.Route;
-import dev.twinlane.server.audit.Audit;
-import dev.twinlane.server.audit.Explanation;
-import dev.twinlane.server.audit.Filter;
-import dev.twinlane.server.audit.UnknownOrderException;
 import dev.twinlane.wire.OrderIds;
 import java.io.IOException;
 import java.util.List;

@@ -1,13 +1,13 @@
 package dev.twinlane.desk;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.twinlane.admin.client.Appraisal;
+import dev.twinlane.admin.client.Users;
 import dev.twinlane.desk.board.Board;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.desk.http.Route;
-import dev.twinlane.server.Appraisal;
 import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.server.Users;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,15 +1,15 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.desk.Stocktaking.Stock;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.desk.http.TextTable;
-import dev.twinlane.engine.Holding;
-import dev.twinlane.engine.Inventory;
-import dev.twinlane.engine.Valuation;
-import dev.twinlane.server.Health.StrategyHealth;
-import dev.twinlane.server.SymbolNames;
+import dev.twinlane.engine.orders.Holding;
+import dev.twinlane.engine.orders.Inventory;
+import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.wire.OrderIds;
 import java.util.List;
 import java.util.Locale;

@@ -1,8 +1,8 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.health.Health;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Route;
-import dev.twinlane.server.Health;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,7 +27,7 @@ public record ControlRoutes(Desk desk) {
     Workers workers = Workers.named(body.target, desk.config().topology());
     desk.operator()
         .commandAllLanes(
-            new Entry.Drain(workers.site(), workers.worker(), !body.undo, user), timeout);
+            new Entry.Handover(workers.site(), workers.worker(), !body.undo, user), timeout);
     if (body.undo) {
       return Reply.message(
           "Emitters may return to " + body.target + ", and will once it is caught up and stable.");

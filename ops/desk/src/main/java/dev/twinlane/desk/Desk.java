@@ -1,13 +1,13 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.desk.http.ActionLog;
 import dev.twinlane.desk.http.Router;
 import dev.twinlane.desk.monitor.Monitor;
 import dev.twinlane.host.Console;
 import dev.twinlane.io.Names;
 import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.server.Operator;
-import dev.twinlane.server.SymbolNames;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +23,9 @@ public final class Desk implements AutoCloseable {
   private final Path data;
   private final Console console;
   private final Operator operator;
-  private final Lookout lookout;
+  private final StatusPoller lookout;
   private final Monitor monitor;
-  private final Sounder sounder;
+  private final TelemetryPoller sounder;
   private final ActionLog actions;
   private @Nullable SymbolNames symbols;
 
@@ -35,7 +35,7 @@ public final class Desk implements AutoCloseable {
     this.console = console;
     operator = new Operator(clusterDirectory, name);
     data = Names.isDesk(name) ? config().desk(name).data() : clusterDirectory;
-    lookout = new Lookout(operator);
+    lookout = new StatusPoller(operator);
     monitor =
         new Monitor(
             config().topology(),
@@ -48,7 +48,7 @@ public final class Desk implements AutoCloseable {
             });
     lookout.onView(
         view -> monitor.onStatus(view.survey(), view.health(), view.timeMs(), view.askedNs()));
-    sounder = new Sounder(operator, monitor);
+    sounder = new TelemetryPoller(operator, monitor);
     actions = new ActionLog(data, name, text -> console.alarm(name, text));
   }
 
@@ -78,7 +78,7 @@ public final class Desk implements AutoCloseable {
     return operator;
   }
 
-  public Lookout lookout() {
+  public StatusPoller lookout() {
     return lookout;
   }
 

@@ -1,5 +1,6 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.client.Users;
 import dev.twinlane.desk.http.Refusal;
 import dev.twinlane.desk.http.WebServer;
 import dev.twinlane.host.Console;
@@ -9,7 +10,6 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.server.DeskConfig;
 import dev.twinlane.server.NodeProcess;
-import dev.twinlane.server.Users;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;

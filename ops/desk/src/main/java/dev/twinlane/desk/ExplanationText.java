@@ -1,8 +1,8 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.audit.EntryView;
+import dev.twinlane.admin.audit.Explanation;
 import dev.twinlane.desk.http.TextTable;
-import dev.twinlane.server.audit.EntryView;
-import dev.twinlane.server.audit.Explanation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

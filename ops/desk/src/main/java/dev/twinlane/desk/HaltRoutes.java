@@ -1,12 +1,12 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.client.HaltOutcome;
+import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.server.HaltOutcome;
 import dev.twinlane.server.Json;
-import dev.twinlane.server.StrategyClient;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -59,8 +59,8 @@ public record HaltRoutes(Desk desk) {
         body.key.isEmpty()
             ? UUID.randomUUID()
             : UUID.nameUUIDFromBytes(asked.getBytes(StandardCharsets.UTF_8));
-    Entry.HaltOrder order =
-        new Entry.HaltOrder(
+    Entry.Halt order =
+        new Entry.Halt(
             id.getLeastSignificantBits(), strategy, body.cancelOrders, user, body.reason);
     return reply(desk.operator().halt(order, timeout), body.cancelOrders);
   }

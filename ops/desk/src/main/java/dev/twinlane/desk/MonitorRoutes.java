@@ -1,5 +1,6 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Response;
@@ -10,7 +11,6 @@ import dev.twinlane.desk.monitor.LatencySeries;
 import dev.twinlane.desk.monitor.Metrics;
 import dev.twinlane.desk.monitor.Monitor;
 import dev.twinlane.desk.monitor.Timeline;
-import dev.twinlane.server.AlertKind;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,13 +1,13 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.audit.Audit;
+import dev.twinlane.admin.audit.Filter;
+import dev.twinlane.admin.audit.Selection;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.desk.http.TextTable;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.server.audit.Audit;
-import dev.twinlane.server.audit.Filter;
-import dev.twinlane.server.audit.Selection;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Arrays;

@@ -1,13 +1,13 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.health.Health;
+import dev.twinlane.admin.health.StatusText;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.io.Names;
-import dev.twinlane.server.Health;
-import dev.twinlane.server.StatusText;
-import dev.twinlane.server.Survey;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;

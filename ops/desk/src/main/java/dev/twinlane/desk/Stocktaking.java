@@ -1,10 +1,10 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.client.Appraisal;
+import dev.twinlane.admin.health.Health.StrategyHealth;
+import dev.twinlane.admin.health.StatusText;
 import dev.twinlane.desk.http.Refusal;
-import dev.twinlane.engine.Inventory;
-import dev.twinlane.server.Appraisal;
-import dev.twinlane.server.Health.StrategyHealth;
-import dev.twinlane.server.StatusText;
+import dev.twinlane.engine.orders.Inventory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

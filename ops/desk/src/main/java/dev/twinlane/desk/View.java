@@ -1,7 +1,7 @@
 package dev.twinlane.desk;
 
-import dev.twinlane.server.Health;
-import dev.twinlane.server.Survey;
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.health.Health;
 
 /**
  * The cluster at one moment, as one desk sees it.

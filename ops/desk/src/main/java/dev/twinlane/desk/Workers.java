@@ -1,9 +1,9 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.health.Health;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
-import dev.twinlane.server.Health;
 import dev.twinlane.wire.Topology;
 
 /** The workers that an operator names: one, or with {@code worker} 0 all at a site. */

@@ -3,13 +3,13 @@ package dev.twinlane.desk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.twinlane.desk.client.Doors;
+import dev.twinlane.admin.client.Credentials;
+import dev.twinlane.admin.client.Users;
+import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.http.ActionLog;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.desk.http.WebServer;
-import dev.twinlane.server.Credentials;
 import dev.twinlane.server.Json;
-import dev.twinlane.server.Users;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.net.URI;
@@ -175,8 +175,8 @@ class AccessTest {
       Files.delete(secure.operatorDirectory.resolve("certificates/operator.key"));
       URI plain = URI.create(secure.config().url().replace("https:", "http:") + "/api/me");
 
-      try (Doors doors =
-          new Doors(
+      try (ApiClients doors =
+          new ApiClients(
               secure.operatorDirectory,
               user,
               new PrintStream(secure.output, true, StandardCharsets.UTF_8))) {

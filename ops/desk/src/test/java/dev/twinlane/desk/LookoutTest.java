@@ -2,7 +2,7 @@ package dev.twinlane.desk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.server.Operator;
+import dev.twinlane.admin.client.Operator;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -24,7 +24,7 @@ class LookoutTest {
     ExecutorService threads = Executors.newFixedThreadPool(READERS);
     try (TestDesk files = new TestDesk(root, "127.0.0.1");
         Operator operator = new Operator(files.operatorDirectory);
-        Lookout lookout = new Lookout(operator)) {
+        StatusPoller lookout = new StatusPoller(operator)) {
       List<View> surveys = new CopyOnWriteArrayList<>();
       lookout.onView(surveys::add);
       Callable<Long> reader =

@@ -1,12 +1,12 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.client.Credentials;
+import dev.twinlane.admin.client.Users;
+import dev.twinlane.admin.setup.Setup;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.host.Console;
 import dev.twinlane.server.ClusterFiles;
-import dev.twinlane.server.Credentials;
 import dev.twinlane.server.DeskConfig;
-import dev.twinlane.server.Users;
-import dev.twinlane.server.setup.Setup;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;

@@ -5,7 +5,7 @@ import dev.twinlane.api.OrderEvent;
 import dev.twinlane.api.Strategy;
 
 /** One of a strategy's callbacks, with what it takes beside the context. */
-record Callback<T>(String name, Call<T> call) {
+public record Callback<T>(String name, Call<T> call) {
   static final Callback<Long> OPEN = new Callback<>("onOpen", (s, c, unused) -> s.onOpen(c));
   static final Callback<Long> CLOSE = new Callback<>("onClose", (s, c, unused) -> s.onClose(c));
   static final Callback<Long> FEED_GAP = new Callback<>("onFeedGap", Strategy::onFeedGap);
@@ -13,12 +13,14 @@ record Callback<T>(String name, Call<T> call) {
   /** Timer numbers are small, so boxing them makes no garbage. */
   static final Callback<Integer> TIMER = new Callback<>("onTimer", Strategy::onTimer);
 
-  static final Callback<OrderEvent> ACCEPTED = new Callback<>("onAccepted", Strategy::onAccepted);
-  static final Callback<OrderEvent> REJECTED = new Callback<>("onRejected", Strategy::onRejected);
-  static final Callback<OrderEvent> FILL = new Callback<>("onFill", Strategy::onFill);
-  static final Callback<OrderEvent> CANCELLED =
+  public static final Callback<OrderEvent> ACCEPTED =
+      new Callback<>("onAccepted", Strategy::onAccepted);
+  public static final Callback<OrderEvent> REJECTED =
+      new Callback<>("onRejected", Strategy::onRejected);
+  public static final Callback<OrderEvent> FILL = new Callback<>("onFill", Strategy::onFill);
+  public static final Callback<OrderEvent> CANCELLED =
       new Callback<>("onCancelled", Strategy::onCancelled);
-  static final Callback<OrderEvent> CANCELLED_UNSENT =
+  public static final Callback<OrderEvent> CANCELLED_UNSENT =
       new Callback<>("onCancelledUnsent", Strategy::onCancelledUnsent);
 
   /** Makes the call. */

@@ -5,9 +5,9 @@ import dev.twinlane.api.Parameters;
 
 /** What the objects handed to a strategy have in common. */
 abstract class Configured implements Configuration {
-  private final Subscription subscription;
+  private final SubscribedSymbols subscription;
 
-  Configured(Subscription subscription) {
+  Configured(SubscribedSymbols subscription) {
     this.subscription = subscription;
   }
 

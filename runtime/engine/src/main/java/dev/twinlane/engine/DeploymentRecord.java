@@ -15,7 +15,7 @@ import org.agrona.BitUtil;
 final class DeploymentRecord {
   private static final long LARGE_STATE_BYTES = 1 << 20;
 
-  private static final long LENGTH_AT = (long) Standing.WORDS * Long.BYTES;
+  private static final long LENGTH_AT = (long) ReplicaFields.WORDS * Long.BYTES;
   private static final long CONTENT_AT = LENGTH_AT + Long.BYTES;
 
   private DeploymentRecord() {}

@@ -14,7 +14,7 @@ final class LastPrices {
   }
 
   /** Notes the cursor's tick, unless it says that a side of the book is empty. */
-  void note(int symbolId, Cursor tick) {
+  void note(int symbolId, ReplayCursor tick) {
     if (Ticks.size(tick.secondTickWord) > 0 && Ticks.price(tick.firstTickWord) > 0) {
       positionsAndPrices[2 * symbolId] = tick.position;
       positionsAndPrices[2 * symbolId + 1] = Ticks.price(tick.firstTickWord);

@@ -1,5 +1,8 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.engine.orders.Intents;
+import dev.twinlane.engine.orders.OpenOrders;
+import dev.twinlane.engine.orders.Positions;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import java.util.ArrayList;
@@ -8,18 +11,18 @@ import java.util.List;
 import java.util.Set;
 
 /** The runtime's part of a replica's memory. The strategy's own state follows it. */
-final class Ledger {
+public final class Ledger {
   final Memory memory;
-  final Subscription subscription;
-  final Standing standing;
+  public final SubscribedSymbols subscription;
+  public final ReplicaFields standing;
   final Timers timers;
-  final Positions positions;
+  public final Positions positions;
 
   /** By symbol, the last price as of {@link Runner#flush}, or 0. */
   final Region prices;
 
-  final Intents intents;
-  final OpenOrders orders;
+  public final Intents intents;
+  public final OpenOrders orders;
 
   private final List<Region> regions = new ArrayList<>();
   private long usedBytes;
@@ -27,8 +30,8 @@ final class Ledger {
   Ledger(Deployment deployment, Memory memory) {
     Deployment.Limits limits = deployment.limits();
     this.memory = memory;
-    subscription = new Subscription(deployment);
-    standing = new Standing(take(Standing.WORDS));
+    subscription = new SubscribedSymbols(deployment);
+    standing = new ReplicaFields(take(ReplicaFields.WORDS));
     usedBytes += DeploymentRecord.words(deployment) * Long.BYTES;
     timers = new Timers(take(Timers.WORDS));
     int symbols = deployment.symbols().length;
@@ -42,7 +45,7 @@ final class Ledger {
   static long bytes(Deployment deployment) {
     Deployment.Limits limits = deployment.limits();
     return Long.BYTES
-        * (Standing.WORDS
+        * (ReplicaFields.WORDS
             + DeploymentRecord.words(deployment)
             + Timers.WORDS
             + Positions.words(deployment.symbols().length)

@@ -1,12 +1,13 @@
 package dev.twinlane.engine;
 
 import dev.twinlane.api.LongArray;
+import dev.twinlane.engine.sandbox.BudgetExceeded;
 import dev.twinlane.state.Memory;
 import dev.twinlane.state.Touches;
 import java.util.Objects;
 
 /** A run of words in a replica's memory. */
-final class Region implements LongArray {
+public final class Region implements LongArray {
   /** The most writes in one event, which bounds what a rollback must remember. */
   static final int EVENT_WRITES = 65_536;
 

@@ -1,5 +1,6 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.engine.sandbox.Meter;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Records;
@@ -40,11 +41,11 @@ public final class Replayer {
   private static final int FEED_GAP = Entry.CODEC.tagOf(Entry.FeedGap.class);
   private static final int GRANT = Entry.CODEC.tagOf(Entry.Grant.class);
   private static final int CHANGE = Entry.CODEC.tagOf(Entry.Change.class);
-  private static final int HALT = Entry.CODEC.tagOf(Entry.HaltOrder.class);
+  private static final int HALT = Entry.CODEC.tagOf(Entry.Halt.class);
   private static final int LIFT = Entry.CODEC.tagOf(Entry.Lift.class);
   private static final int CHECKPOINT = Entry.CODEC.tagOf(Entry.Checkpoint.class);
 
-  private final Cursor cursor;
+  private final ReplayCursor cursor;
   private final Runner[] runners;
   private final Subscribers subscribers;
   private final Int2ObjectHashMap<Replica> byStrategy = new Int2ObjectHashMap<>();
@@ -58,7 +59,8 @@ public final class Replayer {
    * which must not be used again.
    */
   public Replayer(List<Replica> replicas, Listener listener) {
-    cursor = new Cursor(replicas.stream().mapToLong(Replica::position).min().orElse(0), listener);
+    cursor =
+        new ReplayCursor(replicas.stream().mapToLong(Replica::position).min().orElse(0), listener);
     runners = replicas.stream().map(Replica::runner).toArray(Runner[]::new);
     subscribers = new Subscribers(replicas);
     cursor.prices = subscribers.prices;

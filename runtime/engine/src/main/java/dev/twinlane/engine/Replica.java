@@ -2,10 +2,15 @@ package dev.twinlane.engine;
 
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.orders.Bookkeeper;
+import dev.twinlane.engine.orders.Denials;
+import dev.twinlane.engine.orders.Holding;
+import dev.twinlane.engine.orders.Outbox;
+import dev.twinlane.engine.orders.Positions;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.state.Memory;
-import dev.twinlane.state.Stateful;
+import dev.twinlane.state.snapshot.Stateful;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.List;
@@ -83,7 +88,7 @@ public final class Replica implements Stateful {
       replica = blank(deployment, position, code);
       replica.runner.fault(callback, bug.get());
     } else {
-      replica.ledger.standing.set(Standing.Field.STARTED, 1);
+      replica.ledger.standing.set(ReplicaFields.Field.STARTED, 1);
     }
     return replica;
   }
@@ -102,7 +107,7 @@ public final class Replica implements Stateful {
 
   private static Replica blank(Deployment deployment, long position, Strategy code) {
     Replica replica = new Replica(deployment, position, code, new Memory(memoryBytes(deployment)));
-    replica.ledger.standing.set(Standing.Field.LAYOUT_VERSION, Standing.LAYOUT);
+    replica.ledger.standing.set(ReplicaFields.Field.LAYOUT_VERSION, ReplicaFields.LAYOUT);
     DeploymentRecord.write(replica.ledger.memory, deployment);
     replica.ledger.carry(List.of(), deployment.carried());
     return replica;
@@ -130,7 +135,7 @@ public final class Replica implements Stateful {
     Replica replica = new Replica(deployment, position, code, memory);
     boolean faulted = !replica.fault().isEmpty();
     MalformedException.check(
-        replica.ledger.standing.get(Standing.Field.LAYOUT_VERSION) == Standing.LAYOUT,
+        replica.ledger.standing.get(ReplicaFields.Field.LAYOUT_VERSION) == ReplicaFields.LAYOUT,
         "a snapshot has an unknown layout version");
     replica
         .declare(data)
@@ -153,7 +158,7 @@ public final class Replica implements Stateful {
    * memory, the caller frees this one's. Slow; any thread may call it, while no other uses this
    * replica or its replayer.
    */
-  public Replica revise(Materials materials) {
+  public Replica revise(Artifacts materials) {
     Entry.Change change = stoppedBy().orElseThrow();
     Revision revision = new Revision(this, change.deployment(), position() + 1, materials);
     stoppedBy = null;
@@ -161,7 +166,7 @@ public final class Replica implements Stateful {
   }
 
   /** Tries a change on the present state, which stays as it is. Slow, like {@link #revise}. */
-  public Rehearsal rehearse(Deployment next, Materials materials) {
+  public Rehearsal rehearse(Deployment next, Artifacts materials) {
     return new Revision(this, next, position() + 1, materials).discard();
   }
 
@@ -171,7 +176,7 @@ public final class Replica implements Stateful {
       case CANCEL_ORDERS -> runner.cancelOrders();
       case REVISE, RESUME -> {
         stoppedBy = change;
-        Cursor cursor = runner.cursor();
+        ReplayCursor cursor = runner.cursor();
         runner.standAt(cursor.position - 1);
         cursor.listener.onStanding(this);
       }
@@ -215,12 +220,12 @@ public final class Replica implements Stateful {
 
   /** Returns the position of the last grant replayed, or 0. */
   public long epoch() {
-    return ledger.standing.get(Standing.Field.EPOCH);
+    return ledger.standing.get(ReplicaFields.Field.EPOCH);
   }
 
   /** Returns the highest epoch whose {@code FENCED} report was replayed, or 0. */
   public long fencedEpoch() {
-    return ledger.standing.get(Standing.Field.FENCED_EPOCH);
+    return ledger.standing.get(ReplicaFields.Field.FENCED_EPOCH);
   }
 
   /** Returns why the strategy's code gets no more events, or empty. Its outbox still counts. */
@@ -275,7 +280,7 @@ public final class Replica implements Stateful {
   }
 
   public long denialCount() {
-    return ledger.standing.get(Standing.Field.DENIALS);
+    return ledger.standing.get(ReplicaFields.Field.DENIALS);
   }
 
   public Denials denials() {
@@ -300,15 +305,15 @@ public final class Replica implements Stateful {
     return ledger.timers.nextNs();
   }
 
-  Subscription subscription() {
+  public SubscribedSymbols subscription() {
     return ledger.subscription;
   }
 
-  Ledger ledger() {
+  public Ledger ledger() {
     return ledger;
   }
 
-  Runner runner() {
+  public Runner runner() {
     return runner;
   }
 

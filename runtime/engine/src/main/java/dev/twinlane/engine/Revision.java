@@ -16,7 +16,7 @@ import java.util.Optional;
 final class Revision {
   private final Replica old;
   private final Deployment next;
-  private final Materials materials;
+  private final Artifacts materials;
   private final FormerState former;
   private final boolean started;
   private final boolean upgrade;
@@ -29,13 +29,13 @@ final class Revision {
   private Optional<Throwable> bug = Optional.empty();
 
   /** Does all the work but the last writes. Slow. */
-  Revision(Replica old, Deployment next, long position, Materials materials) {
+  Revision(Replica old, Deployment next, long position, Artifacts materials) {
     this.old = old;
     this.next = next;
     this.position = position;
     this.materials = materials;
     made = old;
-    started = old.ledger().standing.get(Standing.Field.STARTED) != 0;
+    started = old.ledger().standing.get(ReplicaFields.Field.STARTED) != 0;
     upgrade = !next.hasSameCode(old.deployment());
     former = new FormerState(started ? old.state() : List.of());
     try {
@@ -129,15 +129,15 @@ final class Revision {
     Ledger ledger = made.ledger();
     ledger.memory.commit();
     DeploymentRecord.write(ledger.memory, next);
-    ledger.standing.set(Standing.Field.STARTED, 1);
+    ledger.standing.set(ReplicaFields.Field.STARTED, 1);
     boolean resumes = action == Entry.Change.Action.RESUME;
     if (resumes || upgrade || !started) {
       made.runner().clearFault();
     }
     if (resumes) {
       made.runner().pause(false);
-      ledger.standing.set(Standing.Field.RUNAWAY, 0);
-      ledger.standing.set(Standing.Field.BREACHES_PAID_NS, 0);
+      ledger.standing.set(ReplicaFields.Field.RUNAWAY, 0);
+      ledger.standing.set(ReplicaFields.Field.BREACHES_PAID_NS, 0);
     }
     if (next.retired()) {
       made.runner().cancelOrders();

@@ -5,6 +5,9 @@ import dev.twinlane.api.Denial;
 import dev.twinlane.api.Prefetch;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.orders.OrderDesk;
+import dev.twinlane.engine.sandbox.BudgetExceeded;
+import dev.twinlane.engine.sandbox.Meter;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -18,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Calls one strategy's code, each callback in a transaction of its own. It holds all that a tick's
  * delivery reads, so that a delivery touches few cache lines.
  */
-final class Runner {
+public final class Runner {
   /** Extra steps that {@code onStart} gets for each word of state that it may have to fill. */
   private static final int START_STEPS_PER_WORD = 16;
 
@@ -29,7 +32,7 @@ final class Runner {
   private final OrderDesk desk;
   private final Context context;
 
-  private Cursor cursor;
+  private ReplayCursor cursor;
 
   /** The replica's position when it joined the cursor. It has seen everything up to here. */
   private long joinedAt;
@@ -62,10 +65,10 @@ final class Runner {
     memory = ledger.memory;
     desk = new OrderDesk(this, ledger, deployment.limits());
     context = new StrategyContext(this, ledger, desk);
-    cursor = new Cursor(position, new Replayer.Listener() {});
+    cursor = new ReplayCursor(position, new Replayer.Listener() {});
     eventSteps = (int) Math.min(deployment.limits().steps(), Integer.MAX_VALUE);
     joinedAt = position;
-    timeNs = ledger.standing.get(Standing.Field.TIME_NS);
+    timeNs = ledger.standing.get(ReplicaFields.Field.TIME_NS);
     faulted = !ledger.standing.fault().isEmpty();
     bar = standingBar();
   }
@@ -112,7 +115,7 @@ final class Runner {
     }
   }
 
-  void join(Cursor next) {
+  void join(ReplayCursor next) {
     if (replica.stoppedBy().isEmpty()) {
       flushPrices();
       joinedAt = position();
@@ -127,32 +130,32 @@ final class Runner {
   /** Leaves its replayer for a cursor that never moves, so that no entry is new to it. */
   void standAt(long position) {
     flushPrices();
-    cursor = new Cursor(position, new Replayer.Listener() {});
+    cursor = new ReplayCursor(position, new Replayer.Listener() {});
     joinedAt = position;
   }
 
   void pause(boolean paused) {
-    ledger.standing.set(Standing.Field.PAUSED, paused ? 1 : 0);
+    ledger.standing.set(ReplicaFields.Field.PAUSED, paused ? 1 : 0);
     bar = standingBar();
   }
 
   void haltOrLift(Entry entry) {
     String name = replica.deployment().name();
-    if (entry instanceof Entry.HaltOrder halt && halt.covers(name)) {
-      ledger.standing.set(Standing.Field.HALTED_AT, cursor.position);
+    if (entry instanceof Entry.Halt halt && halt.covers(name)) {
+      ledger.standing.set(ReplicaFields.Field.HALTED_AT, cursor.position);
       if (halt.cancelOrders()) {
         cancelOrders();
       }
     } else if (entry instanceof Entry.Lift lift
-        && lift.frees(name, ledger.standing.get(Standing.Field.HALTED_AT))) {
-      ledger.standing.set(Standing.Field.HALTED_AT, 0);
+        && lift.frees(name, ledger.standing.get(ReplicaFields.Field.HALTED_AT))) {
+      ledger.standing.set(ReplicaFields.Field.HALTED_AT, 0);
     }
     bar = standingBar();
   }
 
   /** Has the orders that are open now cancelled, from the next clock entry on. */
   void cancelOrders() {
-    ledger.standing.set(Standing.Field.CANCEL_BELOW_ID, OrderIds.of(cursor.position, 0));
+    ledger.standing.set(ReplicaFields.Field.CANCEL_BELOW_ID, OrderIds.of(cursor.position, 0));
     hasChores = true;
   }
 
@@ -184,7 +187,7 @@ final class Runner {
 
   /** Delivers the cursor's tick, and returns whether the strategy got it. */
   boolean tick() {
-    Cursor tick = cursor;
+    ReplayCursor tick = cursor;
     if (tick.position <= joinedAt || faulted) {
       return false;
     }
@@ -224,30 +227,30 @@ final class Runner {
 
   private void doChores() {
     tellSession();
-    hasChores = desk.cancelBelow(ledger.standing.get(Standing.Field.CANCEL_BELOW_ID));
+    hasChores = desk.cancelBelow(ledger.standing.get(ReplicaFields.Field.CANCEL_BELOW_ID));
     announceIntents();
   }
 
   void session(int day, boolean open) {
     advanceTime(cursor.causeTimeNs);
-    if (ledger.standing.raise(Standing.Field.DAY, day)) {
+    if (ledger.standing.raise(ReplicaFields.Field.DAY, day)) {
       for (int symbol = 0; symbol < ledger.subscription.symbolCount(); symbol++) {
         ledger.positions.beginDay(symbol, lastPrice(symbol));
       }
     }
-    ledger.standing.set(Standing.Field.MARKET_OPEN, open ? 1 : 0);
+    ledger.standing.set(ReplicaFields.Field.MARKET_OPEN, open ? 1 : 0);
     tellSession();
   }
 
   /** The open is logged again for each strategy that is deployed during the day. */
   private void tellSession() {
-    long open = isMarketOpen() ? ledger.standing.get(Standing.Field.DAY) : 0;
-    while (!faulted && open != ledger.standing.get(Standing.Field.TOLD_OPEN)) {
+    long open = isMarketOpen() ? ledger.standing.get(ReplicaFields.Field.DAY) : 0;
+    while (!faulted && open != ledger.standing.get(ReplicaFields.Field.TOLD_OPEN)) {
       // One that was faulted through a night hears of the close first.
-      boolean closes = ledger.standing.get(Standing.Field.TOLD_OPEN) != 0;
+      boolean closes = ledger.standing.get(ReplicaFields.Field.TOLD_OPEN) != 0;
       run(closes ? Callback.CLOSE : Callback.OPEN, 0L);
       if (!faulted) {
-        ledger.standing.set(Standing.Field.TOLD_OPEN, closes ? 0 : open);
+        ledger.standing.set(ReplicaFields.Field.TOLD_OPEN, closes ? 0 : open);
       }
     }
   }
@@ -257,7 +260,7 @@ final class Runner {
     run(Callback.FEED_GAP, missedItems);
   }
 
-  <T> void run(Callback<T> callback, T argument) {
+  public <T> void run(Callback<T> callback, T argument) {
     if (faulted) {
       return;
     }
@@ -337,12 +340,12 @@ final class Runner {
     return "threw " + type.getName() + (deliberate ? ": " + bug.getMessage() : "");
   }
 
-  void advanceTime(long eventNs) {
+  public void advanceTime(long eventNs) {
     timeNs = Math.max(timeNs, eventNs);
   }
 
   void flush() {
-    ledger.standing.raise(Standing.Field.TIME_NS, timeNs);
+    ledger.standing.raise(ReplicaFields.Field.TIME_NS, timeNs);
     flushPrices();
   }
 
@@ -356,7 +359,7 @@ final class Runner {
   }
 
   /** Returns the price of the last tick that it was due in a symbol, or 0. */
-  long lastPrice(int symbol) {
+  public long lastPrice(int symbol) {
     long price = unflushedPrice(symbol);
     return price != 0 ? price : ledger.prices.get(symbol);
   }
@@ -368,7 +371,7 @@ final class Runner {
         : 0;
   }
 
-  void countIntent() {
+  public void countIntent() {
     newIntents++;
   }
 
@@ -376,33 +379,33 @@ final class Runner {
     hasTicket = true;
   }
 
-  Cursor cursor() {
+  public ReplayCursor cursor() {
     return cursor;
   }
 
-  long timeNs() {
+  public long timeNs() {
     return timeNs;
   }
 
   boolean isMarketOpen() {
-    return ledger.standing.get(Standing.Field.MARKET_OPEN) != 0;
+    return ledger.standing.get(ReplicaFields.Field.MARKET_OPEN) != 0;
   }
 
-  Denial bar() {
+  public Denial bar() {
     // The latch is set within a callback, whose writes may be rolled back.
-    boolean runaway = bar == Denial.NONE && ledger.standing.get(Standing.Field.RUNAWAY) != 0;
+    boolean runaway = bar == Denial.NONE && ledger.standing.get(ReplicaFields.Field.RUNAWAY) != 0;
     return runaway ? Denial.RUNAWAY : bar;
   }
 
   boolean isPaused() {
-    return standingBar() != Denial.NONE || ledger.standing.get(Standing.Field.RUNAWAY) != 0;
+    return standingBar() != Denial.NONE || ledger.standing.get(ReplicaFields.Field.RUNAWAY) != 0;
   }
 
   private Denial standingBar() {
-    if (ledger.standing.get(Standing.Field.HALTED_AT) != 0) {
+    if (ledger.standing.get(ReplicaFields.Field.HALTED_AT) != 0) {
       return Denial.HALTED;
     }
-    return ledger.standing.get(Standing.Field.PAUSED) != 0 ? Denial.PAUSED : Denial.NONE;
+    return ledger.standing.get(ReplicaFields.Field.PAUSED) != 0 ? Denial.PAUSED : Denial.NONE;
   }
 
   Optional<Throwable> faultCause() {

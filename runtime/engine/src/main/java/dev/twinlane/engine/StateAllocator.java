@@ -4,6 +4,7 @@ import dev.twinlane.api.DataSet;
 import dev.twinlane.api.LongArray;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.StateShape;
+import dev.twinlane.engine.sandbox.BudgetExceeded;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import java.util.LinkedHashMap;

@@ -5,6 +5,8 @@ import dev.twinlane.api.OpenOrder;
 import dev.twinlane.api.Receipt;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.Ticket;
+import dev.twinlane.engine.orders.OpenOrders;
+import dev.twinlane.engine.orders.OrderDesk;
 
 /** A strategy's view of its replica. */
 final class StrategyContext extends Configured implements Context {
@@ -33,7 +35,7 @@ final class StrategyContext extends Configured implements Context {
 
   @Override
   public int tradingDay() {
-    return (int) ledger.standing.get(Standing.Field.DAY);
+    return (int) ledger.standing.get(ReplicaFields.Field.DAY);
   }
 
   @Override

@@ -19,7 +19,7 @@ final class Subscribers {
     record Subscriber(int symbolId, Runner runner, int symbol) {}
     List<Subscriber> all = new ArrayList<>();
     for (Replica replica : replicas) {
-      Subscription subscription = replica.subscription();
+      SubscribedSymbols subscription = replica.subscription();
       for (int symbol = 0; symbol < subscription.symbolCount(); symbol++) {
         if (subscription.isSubscribed(symbol)) {
           all.add(new Subscriber(subscription.symbolId(symbol), replica.runner(), symbol));
@@ -38,7 +38,7 @@ final class Subscribers {
   }
 
   /** Asks the subscribers of the cursor's tick which state it will use. */
-  void prefetch(Cursor tick, Prefetcher prefetcher) {
+  void prefetch(ReplayCursor tick, Prefetcher prefetcher) {
     int id = Ticks.symbol(tick.firstTickWord);
     if (id + 1 < starts.length) {
       for (int i = starts[id], end = starts[id + 1]; i < end; i++) {
@@ -49,7 +49,7 @@ final class Subscribers {
   }
 
   /** Hands the cursor's tick to its subscribers, and returns how many got it. */
-  int deliver(Cursor tick) {
+  int deliver(ReplayCursor tick) {
     int id = Ticks.symbol(tick.firstTickWord);
     if (id + 1 >= starts.length) {
       return 0;

@@ -2,6 +2,7 @@ package dev.twinlane.engine;
 
 import dev.twinlane.api.Prices;
 import dev.twinlane.api.TickKind;
+import dev.twinlane.engine.sandbox.BudgetExceeded;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
@@ -28,7 +29,7 @@ public final class Warmup {
   private static final long RUN_NS = 100_000_000;
   private static final TickKind[] KINDS = TickKind.values();
 
-  private final Materials materials;
+  private final Artifacts materials;
   private final UnsafeBuffer record =
       new UnsafeBuffer(new byte[Records.body(0) + Ticks.at(0, RUN_TICKS) + Report.BYTES]);
   private final SplittableRandom random = new SplittableRandom(0);
@@ -39,7 +40,7 @@ public final class Warmup {
   private long position = 1;
   private long timeNs = RUN_NS;
 
-  private Warmup(Replica replica, Materials materials) {
+  private Warmup(Replica replica, Artifacts materials) {
     this.materials = materials;
     this.replica = replica;
     replayer = new Replayer(List.of(replica), new Replayer.Listener() {});
@@ -47,7 +48,7 @@ public final class Warmup {
 
   /** Returns how many ticks the code got. They stop {@code limitNs} after it has started. */
   public static long run(
-      Deployment deployment, Materials materials, long limitNs, LongSupplier clockNs) {
+      Deployment deployment, Artifacts materials, long limitNs, LongSupplier clockNs) {
     Replica replica = Replica.start(deployment, 0, materials.code().get(), materials.data());
     try {
       long untilNs = clockNs.getAsLong() + limitNs;

@@ -149,7 +149,7 @@ class ChangeTest implements Replayer.Listener {
     deployment = deployment.with(edit);
     apply(new Entry.Change(action, deployment, 1, "kim"));
     if (replica.stoppedBy().isPresent()) {
-      replica = replica.revise(new Materials(code, data));
+      replica = replica.revise(new Artifacts(code, data));
       replayer = new Replayer(List.of(replica), this);
     }
     assertThat(replica.position()).isEqualTo(log.position);
@@ -227,15 +227,15 @@ class ChangeTest implements Replayer.Listener {
     long hash = replica.hash();
     Replica.Rehearsal upgrade =
         replica.rehearse(
-            deployment.with(draft -> draft.className = "Second"), new Materials(Second::new, data));
+            deployment.with(draft -> draft.className = "Second"), new Artifacts(Second::new, data));
     Replica.Rehearsal good =
         replica.rehearse(
             deployment.with(draft -> draft.parameters.put("divisor", "2")),
-            new Materials(code, data));
+            new Artifacts(code, data));
     Replica.Rehearsal bad =
         replica.rehearse(
             deployment.with(draft -> draft.parameters.put("divisor", "0")),
-            new Materials(code, data));
+            new Artifacts(code, data));
 
     assertThat(upgrade)
         .isEqualTo(
@@ -403,7 +403,7 @@ class ChangeTest implements Replayer.Listener {
   @Test
   void aRetiredStrategyLosesItsStateAndHasItsOrdersCancelled() {
     tick(70, 11);
-    code = Materials.NONE.code();
+    code = Artifacts.NONE.code();
     change(Action.REVISE, Draft::retire);
     tick(70, 12);
     apply(new Entry.Clock(9_000, 0, 0));
@@ -420,7 +420,7 @@ class ChangeTest implements Replayer.Listener {
 
   @Test
   void aWarmUpGoesOnTradingThroughItsOwnFaults() {
-    long delivered = Warmup.run(deployment, Materials.NONE, 1, () -> 0);
+    long delivered = Warmup.run(deployment, Artifacts.NONE, 1, () -> 0);
 
     assertThat(delivered).isEqualTo(20_000 * 16);
   }

@@ -155,7 +155,7 @@ class LimitsTest {
             setup.array(4);
           }
         };
-    return replica.revise(new Materials(() -> idle, Map.of()));
+    return replica.revise(new Artifacts(() -> idle, Map.of()));
   }
 
   @Test
@@ -168,9 +168,9 @@ class LimitsTest {
   @Test
   void aHaltDeniesAllButCancelsUntilALiftingThatHasSeenIt() {
     saved(1);
-    rig.apply(rig.log.entry(new Entry.HaltOrder(1, "another", false, "ann", "")));
+    rig.apply(rig.log.entry(new Entry.Halt(1, "another", false, "ann", "")));
     assertThat(saved(1)).isEqualTo(1);
-    rig.apply(rig.log.entry(new Entry.HaltOrder(2, "s3", false, "ann", "")));
+    rig.apply(rig.log.entry(new Entry.Halt(2, "s3", false, "ann", "")));
     long haltedAt = rig.log.position;
     rig.apply(rig.log.entry(new Entry.Lift("*", haltedAt - 1, "ann")));
     assertThat(denial(c -> c.replace(rig.last().id, 1, 99))).isEqualTo(Denial.HALTED);

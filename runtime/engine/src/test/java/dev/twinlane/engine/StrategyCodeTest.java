@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.sandbox.JarCheck;
+import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Order;
@@ -175,7 +177,7 @@ class StrategyCodeTest {
           '' | System.out.println(); | java.lang.System.out
           '' | new java.io.File("prices").exists(); | java.io.File
           '' | context.getClass(); | getClass
-          '' | dev.twinlane.engine.Meter.current(); | neither in the jar
+          '' | dev.twinlane.engine.sandbox.Meter.current(); | neither in the jar
           final long[] seen = {0}; | java.util.Arrays.fill(seen, 1); | changes the field seen
           final long[] seen = {0}; | System.arraycopy(new long[1], 0, seen, 0, 1); | changes the field seen
           final long[] seen = {0}; void a(int n, long[] x) { b(x); } static void b(long[] y) { y[0]++; } | a(1, seen); | changes the field seen

@@ -74,7 +74,7 @@ class TimeTest {
     rig.apply(rig.log.entry(new Entry.Session(0, 10, true)));
     rig.apply(rig.log.entry(new Entry.Session(0, 20, true)));
     rig.apply(rig.log.entry(new Entry.FeedGap(5, 12)));
-    rig.apply(rig.log.entry(new Entry.Halt("not for replicas")));
+    rig.apply(rig.log.entry(new Entry.HistoryLost("not for replicas")));
     rig.apply(rig.log.entry(new Entry.Session(13, 30, false)));
     assertThat(rig.heard).containsExactly("open true", "gap 7", "close false");
     assertThat(rig.replica.position()).isEqualTo(rig.log.position);

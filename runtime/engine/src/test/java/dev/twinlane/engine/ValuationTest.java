@@ -3,6 +3,7 @@ package dev.twinlane.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Side;
+import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;

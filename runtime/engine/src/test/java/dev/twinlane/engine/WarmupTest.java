@@ -19,7 +19,7 @@ class WarmupTest {
     AtomicInteger clock = new AtomicInteger();
     return Warmup.run(
         TestLog.deployment(0, Deployment.Limits.DEFAULTS, 7, 8),
-        new Materials(() -> code, Map.of()),
+        new Artifacts(() -> code, Map.of()),
         runs + 1L,
         clock::getAndIncrement);
   }

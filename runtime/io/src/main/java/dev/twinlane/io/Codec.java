@@ -14,26 +14,36 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A record's tag is its place in the list given, so new types go last. See {@link Shape} for the
  * component types.
+ *
+ * <p>A record gains components by {@link Since}. Its tag then has the high bit set, and the version
+ * of its format follows in one byte. Records that have gained nothing keep the bytes of version 1.
  */
 public final class Codec<T> {
   private static final ThreadLocal<ExpandableArrayBuffer> SCRATCH =
       ThreadLocal.withInitial(ExpandableArrayBuffer::new);
 
+  private static final int VERSION_FOLLOWS = 0x80;
+
   private final Class<T> family;
   private final int firstTag;
   private final List<Class<? extends T>> types;
   private final List<Shape> shapes;
+  private final int[] versions;
 
   public Codec(Class<T> family, int firstTag, List<Class<? extends T>> types) {
     this.family = family;
     this.firstTag = firstTag;
     this.types = List.copyOf(types);
     this.shapes = types.stream().map(Shape::of).toList();
+    this.versions = types.stream().mapToInt(Shape::versionOf).toArray();
+    if (firstTag + types.size() > VERSION_FOLLOWS) {
+      throw new IllegalArgumentException(family + " has more types than there are tags");
+    }
   }
 
   /** Returns the tag that starts every message. */
   public static int tag(DirectBuffer buffer, int offset) {
-    return buffer.getByte(offset) & 0xff;
+    return buffer.getByte(offset) & (VERSION_FOLLOWS - 1);
   }
 
   /** Returns the tag that messages of {@code type} carry. */
@@ -57,8 +67,15 @@ public final class Codec<T> {
   /** Writes a message and returns its length. */
   public int encode(T message, MutableDirectBuffer buffer, int offset) {
     int tag = tagOf(message.getClass());
-    buffer.putByte(offset, (byte) tag);
-    return shapes.get(tag - firstTag).write(message, buffer, offset + 1) - offset;
+    int version = versions[tag - firstTag];
+    int body = offset;
+    if (version == 1) {
+      buffer.putByte(body++, (byte) tag);
+    } else {
+      buffer.putByte(body++, (byte) (tag | VERSION_FOLLOWS));
+      buffer.putByte(body++, (byte) version);
+    }
+    return shapes.get(tag - firstTag).write(message, buffer, body) - offset;
   }
 
   public byte[] toBytes(T message) {
@@ -77,11 +94,18 @@ public final class Codec<T> {
 
   /** Reads a message that fills the range exactly, or throws {@link MalformedException}. */
   public T decode(DirectBuffer buffer, int offset, int length) {
-    Shape.Input input = new Shape.Input(buffer, offset, offset + length);
-    int tag = tag(buffer, input.take(1));
+    Shape.Input head = new Shape.Input(buffer, offset, offset + length, 1);
+    int tag = tag(buffer, head.take(1));
     if (!knows(tag)) {
       throw new MalformedException("no " + family.getSimpleName() + " has the tag " + tag);
     }
+    boolean versioned = (buffer.getByte(offset) & VERSION_FOLLOWS) != 0;
+    int version = versioned ? buffer.getByte(head.take(1)) & 0xff : 1;
+    if (version > versions[tag - firstTag] || (versioned && version < 2)) {
+      throw new MalformedException(
+          "this release cannot read version " + version + " of " + typeOf(tag).getSimpleName());
+    }
+    Shape.Input input = new Shape.Input(buffer, head.take(0), offset + length, version);
     Object message = shapes.get(tag - firstTag).read(input);
     MalformedException.check(input.remaining() == 0, "a message has bytes left over");
     return family.cast(message);

@@ -11,15 +11,18 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * How one Java type is laid out for a {@link Codec}: {@code int}, {@code long}, {@code boolean},
- * enums, strings, records, and arrays, lists and sorted maps of those, each after its length.
+ * enums, strings, records, and arrays, lists, optionals and sorted maps of those, each after its
+ * length.
  */
 final class Shape {
   private static final Object[] NO_ARGUMENTS = {};
@@ -41,9 +44,35 @@ final class Shape {
     return reader.apply(input);
   }
 
+  /** Returns the version of a type's format: the highest {@link Since} in it, at any depth. */
+  static int versionOf(Type type) {
+    int version = 1;
+    if (type instanceof ParameterizedType generic) {
+      for (Type argument : generic.getActualTypeArguments()) {
+        version = Math.max(version, versionOf(argument));
+      }
+    } else if (type instanceof Class<?> raw && raw.isArray()) {
+      version = versionOf(raw.getComponentType());
+    } else if (type instanceof Class<?> raw && raw.isRecord()) {
+      for (RecordComponent component : raw.getRecordComponents()) {
+        version = Math.max(version, since(component));
+        version = Math.max(version, versionOf(component.getGenericType()));
+      }
+    }
+    return version;
+  }
+
+  private static int since(RecordComponent component) {
+    Since since = component.getAnnotation(Since.class);
+    return since == null ? 1 : since.value();
+  }
+
   static Shape of(Type type) {
     if (type instanceof ParameterizedType generic) {
       Type[] arguments = generic.getActualTypeArguments();
+      if (generic.getRawType() == Optional.class) {
+        return optional(of(arguments[0]));
+      }
       return arguments.length == 1 ? list(of(arguments[0])) : map(arguments);
     }
     Class<?> raw = (Class<?>) type;
@@ -92,7 +121,7 @@ final class Shape {
           return at + 1;
         },
         input -> {
-          int index = Codec.tag(input.buffer, input.take(1));
+          int index = input.buffer.getByte(input.take(1)) & 0xff;
           MalformedException.check(index < values.size(), "a choice is out of range");
           return values.get(index);
         });
@@ -156,6 +185,21 @@ final class Shape {
         .as(list -> ((List<?>) list).toArray(), array -> List.of((Object[]) array));
   }
 
+  /** The same bytes as a list of at most one. */
+  private static Shape optional(Shape element) {
+    return list(element)
+        .as(
+            optional -> ((Optional<?>) optional).stream().toList(),
+            list -> ((List<?>) list).stream().findFirst());
+  }
+
+  /** Reads zeros in place of a component that the input's version lacks. */
+  private Shape addedIn(int version) {
+    return version == 1
+        ? this
+        : new Shape(writer, input -> read(input.version < version ? Input.zeros() : input));
+  }
+
   private static Shape map(Type[] arguments) {
     Shape key = of(arguments[0]);
     Shape value = of(arguments[1]);
@@ -185,7 +229,7 @@ final class Shape {
     for (int i = 0; i < components.length; i++) {
       accessors[i] = components[i].getAccessor();
       accessors[i].setAccessible(true);
-      shapes[i] = of(components[i].getGenericType());
+      shapes[i] = of(components[i].getGenericType()).addedIn(since(components[i]));
       types[i] = components[i].getType();
     }
     Constructor<?> constructor = reflect(() -> type.getDeclaredConstructor(types));
@@ -232,14 +276,22 @@ final class Shape {
 
   /** A range of bytes that is read from the front. */
   static final class Input {
+    private static final DirectBuffer ZEROS = new UnsafeBuffer(new byte[1024]);
+
     private final DirectBuffer buffer;
     private final int limit;
+    private final int version;
     private int offset;
 
-    Input(DirectBuffer buffer, int offset, int limit) {
+    Input(DirectBuffer buffer, int offset, int limit, int version) {
+      this.version = version;
       this.buffer = buffer;
       this.offset = offset;
       this.limit = limit;
+    }
+
+    private static Input zeros() {
+      return new Input(ZEROS, 0, ZEROS.capacity(), 1);
     }
 
     int remaining() {

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import net.jqwik.api.Arbitraries;
@@ -19,6 +20,7 @@ import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.IntRange;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class CodecTest {
@@ -122,5 +124,33 @@ class CodecTest {
 
   private static Full withTable(Map<String, Long> table) {
     return new Full(0, false, Site.NORTH, new byte[0], new int[0], List.of(), table);
+  }
+
+  record Before(List<Pair> pairs, long last) implements Message {}
+
+  record GrownPair(int number, @Since(2) Optional<Site> site, String text) {}
+
+  record After(List<GrownPair> pairs, @Since(3) Pair pair, long last) implements Message {}
+
+  private static final Codec<Message> BEFORE = new Codec<>(Message.class, 1, List.of(Before.class));
+  private static final Codec<Message> AFTER = new Codec<>(Message.class, 1, List.of(After.class));
+
+  @Test
+  void olderBytesGiveAddedComponentsTheirZeros() {
+    byte[] old = BEFORE.toBytes(new Before(List.of(new Pair(7, "a")), 9));
+    assertThat(AFTER.fromBytes(old))
+        .isEqualTo(new After(List.of(new GrownPair(7, Optional.empty(), "a")), new Pair(0, ""), 9));
+  }
+
+  @Test
+  void newerBytesKeepAddedComponentsAndAnOlderReaderRefusesThem() {
+    After grown =
+        new After(List.of(new GrownPair(7, Optional.of(Site.SOUTH), "a")), new Pair(1, "b"), 9);
+    byte[] bytes = AFTER.toBytes(grown);
+    assertThat(AFTER.fromBytes(bytes)).isEqualTo(grown);
+    assertThat(Codec.tag(new UnsafeBuffer(bytes), 0)).isEqualTo(1);
+    assertThatThrownBy(() -> BEFORE.fromBytes(bytes))
+        .isInstanceOf(MalformedException.class)
+        .hasMessageContaining("cannot read version 3 of Before");
   }
 }

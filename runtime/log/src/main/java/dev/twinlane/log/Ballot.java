@@ -4,6 +4,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.SmallFiles;
+import dev.twinlane.log.store.SegmentWriter;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

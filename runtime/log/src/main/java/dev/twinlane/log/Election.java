@@ -1,5 +1,6 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.store.LogStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -207,7 +208,7 @@ final class Election {
   }
 
   private boolean isBetterThan(Peer peer) {
-    Store store = member.store;
+    LogStore store = member.store;
     return !peer.isAhead() && (peer.lastTerm != store.lastTerm() || peer.last != store.last());
   }
 }

@@ -2,12 +2,13 @@ package dev.twinlane.log;
 
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Milestone;
+import dev.twinlane.log.store.LogStore;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the leader's batches, acknowledges them once durable, and decides commits on its own. */
 final class Follower {
   private final Member member;
-  private final Store store;
+  private final LogStore store;
   private @Nullable Peer leader;
 
   // All of these come from one life of one leader in the current term.
@@ -22,7 +23,7 @@ final class Follower {
     this.store = member.store;
   }
 
-  void onAppend(Peer from, Shipment shipment) {
+  void onAppend(Peer from, BatchFrame shipment) {
     long resumeFrom = shipment.previousPosition() + 1;
     if (member.listensTo(from)) {
       checkNotLeading();
@@ -32,7 +33,7 @@ final class Follower {
         boolean gap = shipment.previousPosition() > store.last();
         member.environment.passed(Milestone.REPLICATED, shipment.lastPosition());
         long agreed = store.adopt(shipment);
-        if (agreed != Store.MISMATCH) {
+        if (agreed != LogStore.MISMATCH) {
           matched = Math.max(matched, agreed);
           advance();
           return;

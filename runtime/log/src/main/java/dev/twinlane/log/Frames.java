@@ -1,6 +1,7 @@
 package dev.twinlane.log;
 
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.log.store.BatchView;
 import org.agrona.DirectBuffer;
 
 /**
@@ -17,13 +18,13 @@ final class Frames {
   /** Term, durable matching position, and for a refusal its attempt and where to resume. */
   static final int ACK = 2;
 
-  /** A {@link Shipment} from the leader. */
+  /** A {@link BatchFrame} from the leader. */
   static final int APPEND = 3;
 
-  /** A {@link Shipment} that answers a {@link Control.Pull}. */
+  /** A {@link BatchFrame} that answers a {@link PeerMessage.Pull}. */
   static final int PULLED = 4;
 
-  /** A {@link Shipment} that answers a {@link Control.Mend}. */
+  /** A {@link BatchFrame} that answers a {@link PeerMessage.Mend}. */
   static final int MENDING = 5;
 
   /** The owner's bytes, with no numbers. */

@@ -2,6 +2,7 @@ package dev.twinlane.log;
 
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Milestone;
+import dev.twinlane.log.store.LogStore;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -11,12 +12,12 @@ final class Leader {
   private static final int STABLE_TIMEOUTS = 10;
 
   private final Member member;
-  private final Store store;
+  private final LogStore store;
   private final Limits limits;
   private final Peer other;
   private final Peer witness;
-  private final Feeder toOther;
-  private final Feeder toWitness;
+  private final Replicator toOther;
+  private final Replicator toWitness;
   private final Backlog uncommitted = new Backlog();
   private final long termStart;
   private long witnessNeededUntilNs;
@@ -29,8 +30,8 @@ final class Leader {
     this.limits = member.limits;
     this.other = member.peers[0];
     this.witness = member.peers[1];
-    this.toOther = new Feeder(member, other);
-    this.toWitness = new Feeder(member, witness);
+    this.toOther = new Replicator(member, other);
+    this.toWitness = new Replicator(member, witness);
     this.termStart = store.last() + 1;
     this.otherUnwellNs = member.nowNs;
     store.append(member.ballot.term(), new UnsafeBuffer(new byte[0]), 0, 0, 1);
@@ -123,7 +124,7 @@ final class Leader {
     }
   }
 
-  private Feeder feederOf(Peer peer) {
+  private Replicator feederOf(Peer peer) {
     return peer == other ? toOther : toWitness;
   }
 }

@@ -3,17 +3,17 @@ package dev.twinlane.log;
 import dev.twinlane.io.Disk;
 
 /** Times and sizes, all derived from the {@link LogConfig}. */
-final class Limits {
-  final long timeoutNs;
+public final class Limits {
+  public final long timeoutNs;
   final long heartbeatNs;
-  final int segmentBytes;
-  final int memoryBytes;
+  public final int segmentBytes;
+  public final int memoryBytes;
 
   /** The size of a piece of the memory tail, and of a frame of batches. */
-  final int chunkBytes;
+  public final int chunkBytes;
 
   /** The most that one disk read or group commit takes, unless one batch is larger. */
-  final int transferBytes;
+  public final int transferBytes;
 
   /** The most that is sent to one peer ahead of that peer's syncs, or for one pull. */
   final int windowBytes;
@@ -29,7 +29,7 @@ final class Limits {
   }
 
   /** Rounds up to whole disk blocks. */
-  static int blocks(int bytes) {
+  public static int blocks(int bytes) {
     return (bytes + Disk.BLOCK_BYTES - 1) & -Disk.BLOCK_BYTES;
   }
 }

@@ -8,6 +8,9 @@ import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.Milestone;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.store.LogStore;
+import dev.twinlane.log.store.PreArchiveCheck;
+import dev.twinlane.log.store.Summaries;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,10 +18,10 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One of a lane's three members. It holds the parts together and says how they stand. */
-final class Member implements Agent {
+public final class Member implements Agent {
   final Environment environment;
-  final Limits limits;
-  final Seat seat;
+  public final Limits limits;
+  public final MemberRole seat;
   final int lane;
   final Site preferred;
 
@@ -26,13 +29,13 @@ final class Member implements Agent {
   final @Nullable Site site;
 
   /** At a site, the other site and then the witness. At the witness, North and then South. */
-  final Peer[] peers;
+  public final Peer[] peers;
 
-  final Store store;
+  public final LogStore store;
   final Ballot ballot;
   final Summaries summaries;
-  final Shipment outgoing = new Shipment();
-  final Inbox inbox;
+  final BatchFrame outgoing = new BatchFrame();
+  final PeerDispatcher inbox;
   final Follower follower;
   final Puller puller;
   final Repair repair;
@@ -41,18 +44,18 @@ final class Member implements Agent {
   @Nullable Leader leader;
 
   /** The time of the latest poll. */
-  long nowNs;
+  public long nowNs;
 
-  private final Supply[] suppliers;
-  private final ExitCheck exitCheck;
+  private final PullServer[] suppliers;
+  private final PreArchiveCheck exitCheck;
 
   Member(
       Environment environment,
       LogConfig config,
       int lane,
       @Nullable Site site,
-      Seat seat,
-      Store store)
+      MemberRole seat,
+      LogStore store)
       throws IOException {
     this.environment = environment;
     this.limits = store.limits;
@@ -64,20 +67,21 @@ final class Member implements Agent {
     this.nowNs = environment.nowNs();
     this.ballot = new Ballot(store.disk, store.prefix, config.clusterId(), store.writer);
     this.summaries = new Summaries(store);
-    Control.Hello hello =
-        new Control.Hello(
-            Control.VERSION, config.clusterId(), lane, environment.random().nextLong());
+    PeerMessage.Hello hello =
+        new PeerMessage.Hello(
+            PeerMessage.VERSION, config.clusterId(), lane, environment.random().nextLong());
     this.peers =
         new Peer[] {
           new Peer(this, config.logNodes(), site == null ? Site.NORTH : site.other(), hello),
           new Peer(this, config.logNodes(), site == null ? Site.SOUTH : null, hello)
         };
-    this.suppliers = new Supply[] {new Supply(this, peers[0]), new Supply(this, peers[1])};
-    this.inbox = new Inbox(this);
+    this.suppliers =
+        new PullServer[] {new PullServer(this, peers[0]), new PullServer(this, peers[1])};
+    this.inbox = new PeerDispatcher(this);
     this.follower = new Follower(this);
     this.puller = new Puller(this);
     this.repair = new Repair(this);
-    this.exitCheck = new ExitCheck(this);
+    this.exitCheck = new PreArchiveCheck(this);
     this.election = new Election(this);
     this.recovery = new Recovery(this);
     store.onDurable = this::onDurable;
@@ -116,7 +120,7 @@ final class Member implements Agent {
     return peers[link.peer().equals(peers[0].node) ? 0 : 1].session;
   }
 
-  Supply supplierOf(Peer peer) {
+  PullServer supplierOf(Peer peer) {
     return suppliers[peer == peers[0] ? 0 : 1];
   }
 
@@ -201,7 +205,7 @@ final class Member implements Agent {
   }
 
   /** At the witness, jumps over entries that both sites hold. */
-  void skipTo(Shipment shipment) {
+  void skipTo(BatchFrame shipment) {
     long position = shipment.previousPosition();
     if (site == null
         && position <= shipment.floor()
@@ -255,7 +259,7 @@ final class Member implements Agent {
     environment.event(Event.Kind.ELECTION, "lane " + lane + ": " + message);
   }
 
-  void alarm(String message) {
+  public void alarm(String message) {
     environment.alarm("lane " + lane + ": " + message);
   }
 

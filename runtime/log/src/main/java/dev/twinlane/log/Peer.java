@@ -10,7 +10,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Another member, as its last heartbeat on the present link described it. */
-final class Peer implements LinkHandler {
+public final class Peer implements LinkHandler {
   private static final long NEVER_NS = Long.MIN_VALUE / 2;
 
   final String node;
@@ -31,7 +31,7 @@ final class Peer implements LinkHandler {
   private int saidFlags;
   private long saidTerm;
 
-  Peer(Member member, LogNodes logNodes, @Nullable Site site, Control.Hello hello) {
+  Peer(Member member, LogNodes logNodes, @Nullable Site site, PeerMessage.Hello hello) {
     this.member = member;
     this.site = site;
     this.node = site == null ? Names.WITNESS : logNodes.name(site, member.lane);
@@ -47,7 +47,7 @@ final class Peer implements LinkHandler {
   }
 
   /** Returns whether each of the two hears the other. */
-  boolean inTouch() {
+  public boolean inTouch() {
     return has(Flags.HEARS_YOU) && heardWithin(member.limits.timeoutNs);
   }
 
@@ -102,8 +102,8 @@ final class Peer implements LinkHandler {
     }
   }
 
-  void send(Control message) {
-    Control.CODEC.send(session.link(), message);
+  void send(PeerMessage message) {
+    PeerMessage.CODEC.send(session.link(), message);
   }
 
   /** Returns the link, unless it is down or has a window's worth queued. */

@@ -1,6 +1,7 @@
 package dev.twinlane.log;
 
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.log.store.LogStore;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches a better log than its own: while recovering, and from the witness before standing. */
@@ -8,7 +9,7 @@ final class Puller {
   private static final int PATIENCE_TIMEOUTS = 10;
 
   private final Member member;
-  private final Store store;
+  private final LogStore store;
   private final long[] restUntilNs = new long[2];
   private @Nullable Peer source;
   private boolean wanted;
@@ -42,24 +43,24 @@ final class Puller {
     }
     if (source != null) {
       giveUpAtNs = member.nowNs + PATIENCE_TIMEOUTS * member.limits.timeoutNs;
-      source.send(new Control.Pull(++id, from));
+      source.send(new PeerMessage.Pull(++id, from));
     }
   }
 
   /** An answer proves where it belongs, so one that comes after it was given up is still used. */
-  void onPulled(Peer peer, Shipment shipment) {
+  void onPulled(Peer peer, BatchFrame shipment) {
     boolean awaited = peer == source && shipment.id() == id;
-    long agreed = Store.MISMATCH;
+    long agreed = LogStore.MISMATCH;
     if (wanted && member.leader == null && shipment.isAheadOf(store)) {
       member.follower.forget();
       member.skipTo(shipment);
-      agreed = member.full() ? Store.MISMATCH : store.adopt(shipment);
+      agreed = member.full() ? LogStore.MISMATCH : store.adopt(shipment);
       store.commit(Math.min(agreed, shipment.commit()));
       store.raiseFloor(shipment.floor());
     }
     if (!awaited) {
       // The frames before the last show that the source is at work.
-      if (peer == source && giveUpAtNs != 0 && agreed != Store.MISMATCH) {
+      if (peer == source && giveUpAtNs != 0 && agreed != LogStore.MISMATCH) {
         giveUpAtNs = member.nowNs + PATIENCE_TIMEOUTS * member.limits.timeoutNs;
       }
       return;
@@ -75,7 +76,7 @@ final class Puller {
   }
 
   /** Takes what the other site sent in place of entries that it has trimmed. */
-  void onSummary(Control.Summary summary) {
+  void onSummary(PeerMessage.Summary summary) {
     MalformedException.check(
         summary.baseTerm() <= member.ballot.term(), "a summary is from a term to come");
     if (member.site == null) {
@@ -87,7 +88,7 @@ final class Puller {
   }
 
   /** The base is committed, so a log that lacks it holds nothing that could still be needed. */
-  private void startFrom(Control.Summary summary) {
+  private void startFrom(PeerMessage.Summary summary) {
     if (!store.matches(summary.base(), summary.baseTerm()) || member.lacksSummary()) {
       member.note(
           "starting again after position " + summary.base() + ", from the other site's summary");
@@ -96,7 +97,7 @@ final class Puller {
       store.restartAfter(summary.base(), summary.baseTerm());
     } else {
       store.commit(summary.base());
-      Store.Damage damage = store.damage();
+      LogStore.Damage damage = store.damage();
       if (damage != null && damage.start().position() <= summary.base()) {
         store.forgetThrough(summary.base(), summary.baseTerm());
       }

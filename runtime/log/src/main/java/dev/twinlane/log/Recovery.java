@@ -1,5 +1,7 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.store.LogStore;
+import dev.twinlane.log.store.SyncCounter;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -12,7 +14,7 @@ import java.util.stream.Stream;
  */
 final class Recovery {
   private final Member member;
-  private final Store store;
+  private final LogStore store;
   private final Answer[] answers = {new Answer(), new Answer()};
   private final boolean provedOld;
   private Phase phase = Phase.CATCHING_UP;

@@ -2,6 +2,11 @@ package dev.twinlane.log;
 
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
+import dev.twinlane.log.store.BatchCursor;
+import dev.twinlane.log.store.BatchView;
+import dev.twinlane.log.store.LogStore;
+import dev.twinlane.log.store.Segment;
+import dev.twinlane.log.store.StartupScan;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -12,30 +17,30 @@ import org.jspecify.annotations.Nullable;
  * the older segments once, at a gentle pace, so that damage is found while a good copy exists.
  * Damage seldom comes alone, so a recovering member that has seen any reads them at once.
  */
-final class Repair {
+public final class Repair {
   private final Member member;
-  private final Store store;
-  private final Cursor scrub;
+  private final LogStore store;
+  private final BatchCursor scrub;
   private long scrubLast;
   private boolean scrubbingHoles;
   private long scrubAtNs;
   private long askAtNs;
   private int turn = 1;
   private boolean patching;
-  private Store.@Nullable Damage reported;
+  private LogStore.@Nullable Damage reported;
 
   Repair(Member member) {
     this.member = member;
     this.store = member.store;
     StartupScan found = store.found;
     scrubbingHoles = found.hole != 0;
-    scrub = new Cursor(store, scrubbingHoles ? found.hole : 1);
+    scrub = new BatchCursor(store, scrubbingHoles ? found.hole : 1);
     scrubLast = scrubbingHoles ? found.commit : found.scannedFrom - 1;
   }
 
   /** Describes what is known to be damaged and not yet repaired. */
   Optional<String> problem() {
-    Store.Damage damage = store.damage();
+    LogStore.Damage damage = store.damage();
     if (member.lacksSummary()) {
       return Optional.of("the summary of the trimmed log is damaged or missing");
     } else if (damage != null) {
@@ -57,13 +62,13 @@ final class Repair {
     return problem().isEmpty() && !suspect();
   }
 
-  private static String describe(Store.Damage damage) {
+  private static String describe(LogStore.Damage damage) {
     return damage.segment().name + " is damaged at position " + damage.start().position();
   }
 
   void poll() {
     scrub();
-    Store.Damage damage = store.damage();
+    LogStore.Damage damage = store.damage();
     if (member.lacksSummary()) {
       ask(0, 0);
     } else if (damage != null && !patching) {
@@ -79,7 +84,7 @@ final class Repair {
     }
   }
 
-  private long firstWanted(Store.Damage damage) {
+  private long firstWanted(LogStore.Damage damage) {
     return Math.max(damage.start().position(), store.first());
   }
 
@@ -88,12 +93,12 @@ final class Repair {
       turn = member.peers[1 - turn].inTouch() ? 1 - turn : turn;
       askAtNs = member.nowNs + member.limits.timeoutNs / 2;
       member.peers[turn].send(
-          new Control.Mend(from, last, store.commit(), store.termAt(store.commit())));
+          new PeerMessage.Mend(from, last, store.commit(), store.termAt(store.commit())));
     }
   }
 
-  void onMending(Shipment shipment) {
-    Store.Damage damage = store.damage();
+  void onMending(BatchFrame shipment) {
+    LogStore.Damage damage = store.damage();
     if (damage == null
         || patching
         || !store.segments.contains(damage.segment())

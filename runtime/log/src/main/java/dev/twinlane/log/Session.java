@@ -25,7 +25,7 @@ final class Session implements LinkHandler {
 
   private final Environment environment;
   private final String node;
-  private final Control.Hello hello;
+  private final PeerMessage.Hello hello;
   private final LinkHandler handler;
   private final long patienceNs;
   private final List<Link> unconfirmed = new ArrayList<>();
@@ -38,7 +38,7 @@ final class Session implements LinkHandler {
   Session(
       Environment environment,
       String node,
-      Control.Hello hello,
+      PeerMessage.Hello hello,
       Limits limits,
       LinkHandler handler) {
     this.environment = environment;
@@ -76,7 +76,7 @@ final class Session implements LinkHandler {
   @Override
   public void onOpen(Link opened) {
     if (dialer != null) {
-      Control.CODEC.send(opened, hello);
+      PeerMessage.CODEC.send(opened, hello);
     }
   }
 
@@ -87,13 +87,13 @@ final class Session implements LinkHandler {
       return;
     }
     MalformedException.check(from.peer().equals(node), from.peer() + " answered for " + node);
-    Control message = Control.CODEC.decode(buffer, offset, length);
-    if (message instanceof Control.Hello theirs && !unconfirmed.contains(from)) {
+    PeerMessage message = PeerMessage.CODEC.decode(buffer, offset, length);
+    if (message instanceof PeerMessage.Hello theirs && !unconfirmed.contains(from)) {
       check(theirs);
       greet(from, theirs);
     } else {
       MalformedException.check(
-          message.equals(new Control.Confirm(hello.incarnation())) && unconfirmed.remove(from),
+          message.equals(new PeerMessage.Confirm(hello.incarnation())) && unconfirmed.remove(from),
           node + " did not open its link with a greeting");
       unconfirmed.forEach(Link::close);
       unconfirmed.clear();
@@ -101,7 +101,7 @@ final class Session implements LinkHandler {
     }
   }
 
-  private void check(Control.Hello theirs) {
+  private void check(PeerMessage.Hello theirs) {
     MalformedException.check(
         theirs.version() == hello.version(),
         node
@@ -114,9 +114,9 @@ final class Session implements LinkHandler {
         node + " belongs to another cluster or lane");
   }
 
-  private void greet(Link from, Control.Hello theirs) {
+  private void greet(Link from, PeerMessage.Hello theirs) {
     if (dialer != null) {
-      Control.CODEC.send(from, new Control.Confirm(theirs.incarnation()));
+      PeerMessage.CODEC.send(from, new PeerMessage.Confirm(theirs.incarnation()));
       take(from);
       return;
     }
@@ -124,7 +124,7 @@ final class Session implements LinkHandler {
       unconfirmed.remove(0).close();
     }
     unconfirmed.add(from);
-    Control.CODEC.send(from, hello);
+    PeerMessage.CODEC.send(from, hello);
   }
 
   private void take(Link newest) {

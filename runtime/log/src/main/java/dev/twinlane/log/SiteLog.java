@@ -3,6 +3,10 @@ package dev.twinlane.log;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.store.Archive;
+import dev.twinlane.log.store.BatchCursor;
+import dev.twinlane.log.store.BatchView;
+import dev.twinlane.log.store.LogStore;
 import java.io.IOException;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -15,7 +19,7 @@ final class SiteLog implements ReplicatedLog {
   private static final int MAX_SUMMARY_BYTES = Link.MAX_FRAME_BYTES - 64;
 
   private final Owner owner;
-  private final Store store;
+  private final LogStore store;
   private final Member member;
   private final ExpandableArrayBuffer forwarded = new ExpandableArrayBuffer();
   private boolean fit = true;
@@ -27,7 +31,7 @@ final class SiteLog implements ReplicatedLog {
     Limits limits =
         new Limits(config.failureTimeoutNs(), config.segmentBytes(), config.memoryBytes());
     this.store =
-        new Store(
+        new LogStore(
             environment, limits, lane, new Archive.Policy(config.archiveRetentionMs(), owner));
     this.member = new Member(environment, config, lane, site, new SiteSeat(), store);
   }
@@ -145,7 +149,7 @@ final class SiteLog implements ReplicatedLog {
     return member.status(List.of());
   }
 
-  private final class SiteSeat implements Seat {
+  private final class SiteSeat implements MemberRole {
     @Override
     public boolean fit() {
       return fit;
@@ -173,11 +177,11 @@ final class SiteLog implements ReplicatedLog {
   }
 
   private final class Reader implements LogReader {
-    private final Cursor cursor;
+    private final BatchCursor cursor;
     private boolean closed;
 
     Reader(long position) {
-      cursor = new Cursor(store, position);
+      cursor = new BatchCursor(store, position);
     }
 
     @Override

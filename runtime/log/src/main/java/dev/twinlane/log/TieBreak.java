@@ -6,6 +6,7 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.SmallFiles;
+import dev.twinlane.log.store.Jobs;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,7 @@ package dev.twinlane.log;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.store.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -34,9 +35,9 @@ public final class Witness implements Agent {
             config.failureTimeoutNs(), segmentBytes, Math.min(config.memoryBytes(), MEMORY_BYTES));
     try {
       tieBreak = new TieBreak(environment, limits.timeoutNs, lanes);
-      Seat seat = new WitnessSeat();
+      MemberRole seat = new WitnessSeat();
       for (int lane = 0; lane < count; lane++) {
-        Store store = new Store(environment, limits, lane, null);
+        LogStore store = new LogStore(environment, limits, lane, null);
         lanes.add(new Member(environment, config, lane, null, seat, store));
       }
     } catch (IOException e) {
@@ -96,7 +97,7 @@ public final class Witness implements Agent {
   }
 
   /** Drops what both sites hold. */
-  private void drop(Store store) {
+  private void drop(LogStore store) {
     while (store.archive.oldestMayGo(Long.MAX_VALUE)) {
       store.archive.removeOldest();
     }
@@ -134,7 +135,7 @@ public final class Witness implements Agent {
     FULL
   }
 
-  private final class WitnessSeat implements Seat {
+  private final class WitnessSeat implements MemberRole {
     @Override
     public @Nullable Site chosen() {
       return tieBreak.chosen();

@@ -13,6 +13,8 @@ import dev.twinlane.fakes.World;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.store.History;
+import dev.twinlane.log.store.Segment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

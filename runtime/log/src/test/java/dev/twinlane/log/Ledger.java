@@ -1,5 +1,6 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.store.BatchView;
 import java.util.Map;
 import java.util.TreeMap;
 

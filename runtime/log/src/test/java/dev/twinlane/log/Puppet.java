@@ -5,6 +5,7 @@ import dev.twinlane.io.Codec;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
+import dev.twinlane.log.store.BatchView;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -29,7 +30,8 @@ final class Puppet implements Agent, LinkHandler {
 
   /** North dials South; the witness listens for it. */
   Puppet(Environment environment, boolean north) {
-    Control.Hello hello = new Control.Hello(Control.VERSION, 7, 0, environment.random().nextLong());
+    PeerMessage.Hello hello =
+        new PeerMessage.Hello(PeerMessage.VERSION, 7, 0, environment.random().nextLong());
     session =
         new Session(environment, Cluster.SOUTH, hello, new Limits(Cluster.TIMEOUT_NS, 1, 1), this);
     if (north) {
@@ -89,8 +91,8 @@ final class Puppet implements Agent, LinkHandler {
       announced = Math.max(announced, Frames.field(buffer, offset, tag == Frames.APPEND ? 4 : 1));
     } else if (tag == Frames.ACK) {
       acknowledged = Math.max(acknowledged, Frames.field(buffer, offset, 1));
-    } else if (Control.CODEC.knows(tag)
-        && Control.CODEC.decode(buffer, offset, length) instanceof Control.Pull pull) {
+    } else if (PeerMessage.CODEC.knows(tag)
+        && PeerMessage.CODEC.decode(buffer, offset, length) instanceof PeerMessage.Pull pull) {
       pullId = pull.id();
     }
   }

@@ -11,6 +11,7 @@ import dev.twinlane.fakes.FakeVolume;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.SmallFiles;
+import dev.twinlane.log.store.History;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.twinlane.fakes.FakeDisk;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.store.ArchivedSegment;
+import dev.twinlane.log.store.Inspection;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -210,7 +210,8 @@ class RulesTest implements ReplicatedLog.Owner {
     lead(1, 1, 1);
     act(
         north,
-        puppet -> puppet.send(Control.CODEC.toBytes(new Control.Summary(5, 1, 6, new byte[1]))));
+        puppet ->
+            puppet.send(PeerMessage.CODEC.toBytes(new PeerMessage.Summary(5, 1, 6, new byte[1]))));
 
     assertThat(southNode.alarms()).anyMatch(alarm -> alarm.contains("unreadable summary"));
     assertThat(south.agent().lastPosition()).isEqualTo(1);

@@ -19,7 +19,8 @@ import org.junit.jupiter.api.Test;
 
 /** A scripted second endpoint on a node stands in for a peer that is stale or misconfigured. */
 class SessionTest {
-  private static final Control.Hello HELLO = new Control.Hello(Control.VERSION, 7, 0, 42);
+  private static final PeerMessage.Hello HELLO =
+      new PeerMessage.Hello(PeerMessage.VERSION, 7, 0, 42);
 
   private final Cluster cluster = Cluster.running(1);
   private final List<String> alarms = cluster.node(SOUTH).alarms();
@@ -27,9 +28,11 @@ class SessionTest {
   @Test
   void peerOfAnotherClusterOrVersionIsTurnedAway() {
     FakeEndpoint<Caller> caller = caller("north.log/x");
-    for (Control hello :
-        List.of(new Control.Hello(Control.VERSION, 8, 0, 1), new Control.Hello(99, 7, 0, 1))) {
-      send(caller, Control.CODEC.toBytes(hello));
+    for (PeerMessage hello :
+        List.of(
+            new PeerMessage.Hello(PeerMessage.VERSION, 8, 0, 1),
+            new PeerMessage.Hello(99, 7, 0, 1))) {
+      send(caller, PeerMessage.CODEC.toBytes(hello));
       cluster.runMs(100);
     }
 
@@ -51,9 +54,9 @@ class SessionTest {
   @Test
   void linkThatIsNotConfirmedIsNeverRead() {
     FakeEndpoint<Caller> earlier = caller("north.log/x");
-    send(earlier, Control.CODEC.toBytes(HELLO));
+    send(earlier, PeerMessage.CODEC.toBytes(HELLO));
     cluster.runMs(10);
-    Control.Hello answer = earlier.agent().answer;
+    PeerMessage.Hello answer = earlier.agent().answer;
 
     send(earlier, Puppet.numbers(Frames.BEAT, 50, 0, 0, 0));
     cluster.runMs(10);
@@ -66,13 +69,15 @@ class SessionTest {
   @Test
   void earlierLifeCannotConfirmOnceALaterOneIsAnswered() {
     FakeEndpoint<Caller> earlier = caller("north.log/x");
-    send(earlier, Control.CODEC.toBytes(HELLO));
+    send(earlier, PeerMessage.CODEC.toBytes(HELLO));
     cluster.runMs(10);
     Link held = earlier.agent().dialer.link();
     FakeEndpoint<Caller> later = caller("north.log/y");
-    send(later, Control.CODEC.toBytes(HELLO));
+    send(later, PeerMessage.CODEC.toBytes(HELLO));
     cluster.runMs(10);
-    send(later, Control.CODEC.toBytes(new Control.Confirm(later.agent().answer.incarnation())));
+    send(
+        later,
+        PeerMessage.CODEC.toBytes(new PeerMessage.Confirm(later.agent().answer.incarnation())));
     cluster.runMs(10);
 
     assertThat(earlier.agent().dialer.link()).isNotSameAs(held);
@@ -85,9 +90,11 @@ class SessionTest {
     for (int i = 0; i < 60; i++) {
       cluster.await(() -> caller.agent().dialer.link() != null);
       caller.agent().answer = null;
-      send(caller, Control.CODEC.toBytes(HELLO));
+      send(caller, PeerMessage.CODEC.toBytes(HELLO));
       cluster.await(() -> caller.agent().answer != null);
-      send(caller, Control.CODEC.toBytes(new Control.Confirm(caller.agent().answer.incarnation())));
+      send(
+          caller,
+          PeerMessage.CODEC.toBytes(new PeerMessage.Confirm(caller.agent().answer.incarnation())));
       byte[] frame = new byte[1 + random.nextInt(200)];
       if (i % 2 == 0) {
         random.nextBytes(frame);
@@ -120,7 +127,7 @@ class SessionTest {
 
   private static final class Caller implements Agent, LinkHandler {
     final Dialer dialer;
-    Control.Hello answer;
+    PeerMessage.Hello answer;
 
     Caller(Environment environment) {
       dialer = new Dialer(environment, "south.log/0", "log-0", this);
@@ -133,8 +140,8 @@ class SessionTest {
 
     @Override
     public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
-      if (Codec.tag(buffer, offset) == Control.CODEC.tagOf(Control.Hello.class)) {
-        answer = (Control.Hello) Control.CODEC.decode(buffer, offset, length);
+      if (Codec.tag(buffer, offset) == PeerMessage.CODEC.tagOf(PeerMessage.Hello.class)) {
+        answer = (PeerMessage.Hello) PeerMessage.CODEC.decode(buffer, offset, length);
       }
     }
   }

@@ -2,10 +2,10 @@ package dev.twinlane.node;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.twinlane.api.Strategy;
-import dev.twinlane.engine.Materials;
+import dev.twinlane.engine.Artifacts;
 import dev.twinlane.engine.Replica;
-import dev.twinlane.engine.StrategyCode;
 import dev.twinlane.engine.Warmup;
+import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
@@ -21,7 +21,7 @@ public interface WorkerHooks {
   }
 
   /** Has the JVM compile a class before it trades. Called once for it, on a background thread. */
-  default void warm(Deployment deployment, Materials materials) {
+  default void warm(Deployment deployment, Artifacts materials) {
     Warmup.run(deployment, materials, TimeUnit.MILLISECONDS.toNanos(300), System::nanoTime);
   }
 

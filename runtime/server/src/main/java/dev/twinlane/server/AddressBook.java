@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Where a running node finds its peers, and which certificates it refuses. Both follow {@code
  * cluster.json}, so that a peer can be added or replaced without a restart.
  */
-final class AddressBook implements AutoCloseable {
+public final class AddressBook implements AutoCloseable {
   private final Path directory;
   private final String node;
   private final Identity identity;
@@ -33,7 +33,7 @@ final class AddressBook implements AutoCloseable {
   private List<?> taken = List.of();
   private String complaint = "";
 
-  AddressBook(
+  public AddressBook(
       Path directory, ClusterConfig config, String node, Identity identity, Console console) {
     this.directory = directory;
     this.config = config;
@@ -43,7 +43,7 @@ final class AddressBook implements AutoCloseable {
     var unused = reader.scheduleWithFixedDelay(this::refresh, 1, 1, TimeUnit.SECONDS);
   }
 
-  ClusterConfig config() {
+  public ClusterConfig config() {
     return config;
   }
 

@@ -4,14 +4,11 @@ import dev.twinlane.host.Certificates;
 import dev.twinlane.host.Identity;
 import dev.twinlane.host.WholeFiles;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.io.Names;
 import dev.twinlane.wire.OrderIds;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayList;
-import java.util.List;
 
 /** The files of a cluster's directory: {@code cluster.json} and {@code certificates/}. */
 public final class ClusterFiles {
@@ -23,19 +20,6 @@ public final class ClusterFiles {
   /** Draws the id of a new cluster. */
   public static int newClusterId() {
     return new SecureRandom().nextInt(OrderIds.CLUSTER_IDS);
-  }
-
-  /**
-   * Writes fresh certificates for every node, desk and operator, and the first user, then the
-   * configuration, so that whoever finds the configuration finds everything.
-   */
-  public static void write(Path directory, ClusterConfig config) throws IOException {
-    List<String> names = new ArrayList<>(config.nodes().keySet());
-    names.add(Names.OPERATOR);
-    names.addAll(config.desks().keySet());
-    Certificates.generate(directory.resolve(CERTIFICATES), config.topology().clusterId(), names);
-    Users.create(directory);
-    writeConfig(directory, config);
   }
 
   /** Replaces the configuration in one step. */

@@ -70,7 +70,7 @@ final class RunningNode implements Closeable {
                 HostEnvironment real =
                     new HostEnvironment(host, endpoint, directories.disks(endpoint), console);
                 Agent agent = agent(decorators.environment(endpoint, real), Names.laneOf(endpoint));
-                Echo.listen(host.network());
+                EchoService.listen(host.network());
                 TelemetryService.listen(real, config.dataDirectory(endpoint), identity.endMs());
                 real.event(Event.Kind.START, "listening at " + hostConfig.listen());
                 return decorators.agent(endpoint, agent);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * that off, since its heap is small and it may host thousands.
  */
 @SuppressWarnings("ReachabilityFenceUsage") // no access can throw once it has begun
-final class Block {
+public final class Block {
   static final int LARGEST_ON_HEAP_BYTES = 640 << 10;
 
   private static final boolean ALL_OFF_HEAP = Boolean.getBoolean("twinlane.offHeap");
@@ -34,7 +34,7 @@ final class Block {
    *
    * @param memoryBytes the size of the memory that the block serves
    */
-  Block(long bytes, long zeroedBytes, long memoryBytes) {
+  public Block(long bytes, long zeroedBytes, long memoryBytes) {
     if (!ALL_OFF_HEAP && memoryBytes <= LARGEST_ON_HEAP_BYTES) {
       array = new long[(int) ((bytes + Long.BYTES - 1) / Long.BYTES)];
       start = UnsafeApi.arrayBaseOffset(long[].class);
@@ -51,7 +51,7 @@ final class Block {
     }
   }
 
-  long get(long offset) {
+  public long get(long offset) {
     long[] words = array;
     long value = words == null ? UnsafeApi.getLong(start + offset) : words[(int) (offset >>> 3)];
     Reference.reachabilityFence(this);
@@ -62,7 +62,7 @@ final class Block {
     return array == null ? start + offset : 0;
   }
 
-  void put(long offset, long value) {
+  public void put(long offset, long value) {
     if (array == null) {
       UnsafeApi.putLong(start + offset, value);
       Reference.reachabilityFence(this);
@@ -93,7 +93,7 @@ final class Block {
     users.incrementAndGet();
   }
 
-  void release() {
+  public void release() {
     if (users.decrementAndGet() == 0 && cleanable != null) {
       cleanable.clean();
     }

@@ -16,8 +16,8 @@ import org.agrona.MutableDirectBuffer;
  * <p>Address space is reserved for every line to be saved once, so saving cannot fail. Only the
  * part that is used becomes resident.
  */
-final class FrozenView {
-  static final int CHUNK_BYTES = 1 << 20;
+public final class FrozenView {
+  public static final int CHUNK_BYTES = 1 << 20;
   static final int LINE_BYTES = 64;
 
   /** A saved line follows a word that holds its chunk's previous entry and its own place. */
@@ -44,7 +44,7 @@ final class FrozenView {
   private long residentBytes;
 
   /** Prepares a view, on the reader's thread. The caller keeps {@code live} allocated. */
-  FrozenView(Block live, long bytes) {
+  public FrozenView(Block live, long bytes) {
     long lines = (bytes + LINE_BYTES - 1) / LINE_BYTES;
     this.live = live;
     this.bytes = bytes;
@@ -87,17 +87,17 @@ final class FrozenView {
   }
 
   /** Tells the writer that the reader has finished with everything before {@code offset}. */
-  void passed(long offset) {
+  public void passed(long offset) {
     passedBytes = offset;
   }
 
   /** Tells the writer how much it has saved. */
-  long savedBytes() {
+  public long savedBytes() {
     return endOfEntries - bitmapBytes;
   }
 
   /** Has the reader take the page faults for the lines that the writer will save next. */
-  void makeRoom(long savedBytes) {
+  public void makeRoom(long savedBytes) {
     long aheadBytes = Math.min(RESIDENT_AHEAD_BYTES, bytes / 16);
     long end = Math.min(capacityBytes, bitmapBytes + savedBytes + aheadBytes);
     for (; residentBytes < end; residentBytes += Disk.BLOCK_BYTES) {
@@ -106,7 +106,7 @@ final class FrozenView {
   }
 
   /** Has the reader copy the chunk at {@code offset}, in whole blocks. */
-  void read(long offset, MutableDirectBuffer into) {
+  public void read(long offset, MutableDirectBuffer into) {
     live.copyTo(offset, into, (int) Math.min(CHUNK_BYTES, bytes - offset));
     VarHandle.fullFence();
     long entry = newest.getAcquire((int) (offset / CHUNK_BYTES));
@@ -120,7 +120,7 @@ final class FrozenView {
   }
 
   /** Has the reader free the view, once the writer has let go of it. */
-  void close() {
+  public void close() {
     saved.release();
   }
 }

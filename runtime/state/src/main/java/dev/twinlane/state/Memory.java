@@ -43,12 +43,12 @@ public final class Memory {
   }
 
   /** Returns a memory whose every byte the caller will {@link #load}. */
-  static Memory toLoad(long bytes) {
+  public static Memory toLoad(long bytes) {
     return new Memory(bytes, 0);
   }
 
   /** Rounds a size up to whole disk blocks, as it is stored. The padding is always zero. */
-  static long padded(long bytes) {
+  public static long padded(long bytes) {
     return (bytes + Disk.BLOCK_BYTES - 1) & -Disk.BLOCK_BYTES;
   }
 
@@ -146,7 +146,7 @@ public final class Memory {
   }
 
   /** Returns the storage, which stays allocated until the caller releases it. */
-  Block retain() {
+  public Block retain() {
     if (freed) {
       throw refusal(0);
     }
@@ -155,19 +155,19 @@ public final class Memory {
   }
 
   /** Makes {@code frozen} show the present content from now on. */
-  void freeze(FrozenView frozen) {
+  public void freeze(FrozenView frozen) {
     if (view != null || uncommittedWrites() > 0) {
       throw new IllegalStateException("a memory freezes only between events, for one reader");
     }
     view = frozen;
   }
 
-  void thaw() {
+  public void thaw() {
     view = null;
   }
 
   /** Fills a range, once, with content whose share of the hash is known. */
-  void load(long offset, DirectBuffer content, int length, long contentHash) {
+  public void load(long offset, DirectBuffer content, int length, long contentHash) {
     Objects.checkFromIndexSize(offset, length, padded(bytes));
     block.copyFrom(offset, content, length);
     hash += contentHash;

@@ -5,7 +5,7 @@ package dev.twinlane.state;
  * that it has never seen taken, so the first snapshot would otherwise throw away the compiled path
  * of a tick, and stall its strategy for milliseconds.
  */
-final class Rehearsal {
+public final class Rehearsal {
   private static final int ROUNDS = 4;
   private static final long BYTES = 2L * Block.LARGEST_ON_HEAP_BYTES;
 
@@ -31,5 +31,5 @@ final class Rehearsal {
   private Rehearsal() {}
 
   /** Makes sure that it has run, once in this process. */
-  static void require() {}
+  public static void require() {}
 }

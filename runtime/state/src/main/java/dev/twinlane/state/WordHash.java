@@ -7,7 +7,7 @@ import org.agrona.DirectBuffer;
  * offset. A zero word adds nothing, and a change to one word always changes the sum. It guards
  * against accidents, not attackers. It is part of the snapshot format.
  */
-final class WordHash {
+public final class WordHash {
   private WordHash() {}
 
   /** Returns what the hash gains when the word at {@code offset} changes. */
@@ -18,7 +18,7 @@ final class WordHash {
   }
 
   /** Returns the share of the hash of a range that lies at {@code offset} in its memory. */
-  static long of(long offset, DirectBuffer buffer, int index, int bytes) {
+  public static long of(long offset, DirectBuffer buffer, int index, int bytes) {
     long sum = 0;
     for (int at = 0; at < bytes; at += Long.BYTES) {
       long word = buffer.getLong(index + at);

@@ -2,6 +2,7 @@ package dev.twinlane.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.state.snapshot.Owner;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;

@@ -31,7 +31,7 @@ public final class MemoryBenchmark {
     }
   }
 
-  static void fill(Memory memory) {
+  public static void fill(Memory memory) {
     SplittableRandom random = new SplittableRandom(1);
     for (long at = 0; at < memory.bytes(); at += Long.BYTES) {
       memory.putLong(at, random.nextLong());
@@ -39,7 +39,7 @@ public final class MemoryBenchmark {
   }
 
   /** Runs one event, which reads and writes a word chosen by {@code dice}. */
-  static void round(Memory memory, long dice) {
+  public static void round(Memory memory, long dice) {
     long offset = Math.multiplyHigh(dice >>> 1, memory.bytes() / Long.BYTES * 2) * Long.BYTES;
     memory.begin();
     memory.putLong(offset, memory.getLong(offset) + dice);

@@ -19,19 +19,25 @@ import org.agrona.MutableDirectBuffer;
 final class Archivist {
   private final Disk archive;
   private final int lane;
-  private final Scribe current;
-  private final Scribe mending;
-  private final Scribe causes;
-  private final Volume volume = new Volume();
+  private final TrailWriter current;
+  private final TrailWriter mending;
+  private final TrailWriter causes;
+  private final TrailFile volume = new TrailFile();
   private final BitSet wanted = new BitSet();
   private final MutableDirectBuffer single = new ExpandableArrayBuffer();
 
   Archivist(Disk archive, int clusterId, int lane, int volumeBytes) {
     this.archive = archive;
     this.lane = lane;
-    current = new Scribe(archive, new Draft(Spine.Kind.TRAIL, clusterId, lane), volumeBytes);
-    mending = new Scribe(archive, new Draft(Spine.Kind.TRAIL, clusterId, lane), volumeBytes);
-    causes = new Scribe(archive, new Draft(Spine.Kind.CAUSES, clusterId, lane), volumeBytes);
+    current =
+        new TrailWriter(
+            archive, new TrailFileBuilder(TrailFileName.Kind.TRAIL, clusterId, lane), volumeBytes);
+    mending =
+        new TrailWriter(
+            archive, new TrailFileBuilder(TrailFileName.Kind.TRAIL, clusterId, lane), volumeBytes);
+    causes =
+        new TrailWriter(
+            archive, new TrailFileBuilder(TrailFileName.Kind.CAUSES, clusterId, lane), volumeBytes);
   }
 
   /** Returns the last position that any volume covers. */
@@ -104,9 +110,9 @@ final class Archivist {
 
   private boolean isSoundlyCovered(long first, long last) throws IOException {
     long next = first;
-    for (Spine.Shelved shelved : volumes()) {
+    for (TrailFileName.Shelved shelved : volumes()) {
       if (next <= last && shelved.spine().first() <= next && next <= shelved.spine().last()) {
-        try (Volume opened = volume.open(shelved)) {
+        try (TrailFile opened = volume.open(shelved)) {
           opened.check();
           next = shelved.spine().last() + 1;
         } catch (Pages.Damage useless) {
@@ -119,9 +125,9 @@ final class Archivist {
 
   private void findCauses(long first, long last) throws IOException {
     wanted.clear();
-    for (Spine.Shelved shelved : volumes()) {
+    for (TrailFileName.Shelved shelved : volumes()) {
       if (shelved.spine().lowestIntent() <= last && shelved.spine().last() >= first) {
-        try (Volume opened = volume.open(shelved)) {
+        try (TrailFile opened = volume.open(shelved)) {
           opened.reports(
               first,
               (position, report) -> {
@@ -138,7 +144,7 @@ final class Archivist {
     }
   }
 
-  private List<Spine.Shelved> volumes() throws IOException {
-    return Spine.list(List.of(archive), lane, Spine.Kind.TRAIL);
+  private List<TrailFileName.Shelved> volumes() throws IOException {
+    return TrailFileName.list(List.of(archive), lane, TrailFileName.Kind.TRAIL);
   }
 }

@@ -19,7 +19,7 @@ final class Search {
   /** Keeps an answer to a few megabytes, however often an order was replaced. */
   static final int MAX_REPORTS = 20_000;
 
-  private final Shelf shelf;
+  private final TrailFiles shelf;
   private final int strategy;
   private final long id;
   private final long position;
@@ -31,7 +31,7 @@ final class Search {
   private boolean overtaken;
   private boolean cut;
 
-  Search(Shelf shelf, int strategy, long id) {
+  Search(TrailFiles shelf, int strategy, long id) {
     this.shelf = shelf;
     this.strategy = strategy;
     this.id = id;
@@ -40,7 +40,7 @@ final class Search {
 
   Trail.Facts run() throws IOException {
     long next = 1;
-    for (Spine spine = shelf.find(next); spine != null; spine = shelf.find(next)) {
+    for (TrailFileName spine = shelf.find(next); spine != null; spine = shelf.find(next)) {
       try {
         search(spine, next);
         cover(Math.max(next, spine.first()), spine.last());
@@ -55,13 +55,13 @@ final class Search {
     return new Trail.Facts(entries, reports, cause, covered, endTimeNs, overtaken, cut);
   }
 
-  private void search(Spine spine, long from) throws IOException {
+  private void search(TrailFileName spine, long from) throws IOException {
     boolean later = spine.last() >= position;
     boolean mayName = later && spine.lowestRoot() <= position && !cut;
     if (spine.entries() == 0 && !mayName && (overtaken || !later) && spine.last() < shelf.end()) {
       return;
     }
-    try (Volume volume = shelf.open()) {
+    try (TrailFile volume = shelf.open()) {
       endTimeNs = Math.max(endTimeNs, volume.endTimeNs());
       volume.entries(from, Trail.END, this::onEntry);
       if (mayName) {
@@ -82,7 +82,7 @@ final class Search {
       if (later && !overtaken) {
         volume.find(
             strategy,
-            Volume.TAKEN,
+            TrailFile.TAKEN,
             (at, newest) -> {
               overtaken = newest.order.id > id;
               return false;
@@ -93,7 +93,7 @@ final class Search {
 
   private void onEntry(long timeNs, DirectBuffer buffer, int record) {
     Entry entry = Records.entry(buffer, record);
-    if (Register.strategyOf(entry) == strategy || Almanac.takes(entry)) {
+    if (StrategyHistory.strategyOf(entry) == strategy || DayIndex.takes(entry)) {
       entries.add(kept(timeNs, buffer, record));
     }
     if (Records.position(buffer, record) == position) {
@@ -108,11 +108,12 @@ final class Search {
         position,
         (batch, term) ->
             Archivist.extract(batch, position, record) && cause.add(kept(0, record, 0)));
-    for (Spine.Shelved saved : cause.isEmpty() ? shelf.causes() : List.<Spine.Shelved>of()) {
+    for (TrailFileName.Shelved saved :
+        cause.isEmpty() ? shelf.causes() : List.<TrailFileName.Shelved>of()) {
       if (cause.isEmpty()
           && saved.spine().first() <= position
           && position <= saved.spine().last()) {
-        try (Volume volume = shelf.open(saved)) {
+        try (TrailFile volume = shelf.open(saved)) {
           volume.entries(
               position, position, (timeNs, buffer, at) -> cause.add(kept(0, buffer, at)));
         } catch (Pages.Damage damage) {

@@ -2,7 +2,7 @@ package dev.twinlane.trail;
 
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Disk;
-import dev.twinlane.log.Inspection;
+import dev.twinlane.log.store.Inspection;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import java.io.IOException;
@@ -26,20 +26,21 @@ public final class StoredTrail implements Trail {
   private static final int STEP_VOLUMES = 64;
   private static final int TRIES = 5;
 
-  private final Shelf shelf;
+  private final TrailFiles shelf;
   private final MutableDirectBuffer gathered = new ExpandableDirectByteBuffer();
   private int length;
   private long stopAt;
   private long previous;
 
   public StoredTrail(List<Disk> disks, int clusterId, int lane) {
-    shelf = new Shelf(disks, clusterId, lane);
+    shelf = new TrailFiles(disks, clusterId, lane);
   }
 
   /** Returns the cluster that a directory's volumes belong to, if it has a sound one. */
   public static OptionalInt clusterOf(Disk disk, int lane) throws IOException {
-    for (Spine.Shelved shelved : Spine.list(List.of(disk), lane, Spine.Kind.TRAIL)) {
-      try (Volume volume = new Volume().open(shelved)) {
+    for (TrailFileName.Shelved shelved :
+        TrailFileName.list(List.of(disk), lane, TrailFileName.Kind.TRAIL)) {
+      try (TrailFile volume = new TrailFile().open(shelved)) {
         return OptionalInt.of(volume.clusterId());
       } catch (Pages.Damage | NoSuchFileException unusable) {
         // The next may do.
@@ -59,19 +60,19 @@ public final class StoredTrail implements Trail {
       throws IOException {
     int count = 0;
     long reached = 0;
-    Volume volume = new Volume();
-    for (Spine.Kind kind : Spine.Kind.values()) {
-      for (Spine.Shelved shelved : Spine.list(disks, lane, kind)) {
+    TrailFile volume = new TrailFile();
+    for (TrailFileName.Kind kind : TrailFileName.Kind.values()) {
+      for (TrailFileName.Shelved shelved : TrailFileName.list(disks, lane, kind)) {
         count++;
         long first =
             logFirst == 0 ? shelved.spine().first() : Math.min(logFirst, shelved.spine().first());
-        if (kind == Spine.Kind.TRAIL && first > reached + 1) {
+        if (kind == TrailFileName.Kind.TRAIL && first > reached + 1) {
           String what =
               "no trail before it covers positions " + (reached + 1) + " to " + (first - 1);
           flaws.accept(new Inspection.Flaw(shelved.path(), 0, what, false));
         }
         reached = Math.max(reached, shelved.spine().last());
-        try (Volume opened = volume.open(shelved)) {
+        try (TrailFile opened = volume.open(shelved)) {
           opened.check();
         } catch (Pages.Damage damage) {
           String what = String.valueOf(damage.getMessage());
@@ -136,7 +137,7 @@ public final class StoredTrail implements Trail {
     length = 0;
     long next = query.position();
     for (int volumes = 0; length < STEP_BYTES && volumes < STEP_VOLUMES; ) {
-      Spine spine = shelf.find(next);
+      TrailFileName spine = shelf.find(next);
       if (spine == null || spine.first() > next) {
         if (volumes > 0) {
           break;
@@ -156,12 +157,12 @@ public final class StoredTrail implements Trail {
     return new Step(true, next, shelf.end());
   }
 
-  private void gather(Spine spine, long from, Query query) throws IOException {
+  private void gather(TrailFileName spine, long from, Query query) throws IOException {
     stopAt = spine.last() + 1;
     if (query.types() == 0 && spine.entries() == 0) {
       return;
     }
-    try (Volume volume = shelf.open()) {
+    try (TrailFile volume = shelf.open()) {
       if (query.types() == 0) {
         volume.entries(from, END, this::take);
       } else if (volume.mayHold(query.fromNs(), query.toNs())) {
@@ -186,8 +187,8 @@ public final class StoredTrail implements Trail {
     }
     int[] strategies = query.strategies();
     if ((query.types() & Query.bit(report.type)) != 0
-        && Volume.timeOf(report) >= query.fromNs()
-        && Volume.timeOf(report) < query.toNs()
+        && TrailFile.timeOf(report) >= query.fromNs()
+        && TrailFile.timeOf(report) < query.toNs()
         && (strategies.length == 0
             || Arrays.binarySearch(strategies, report.order.strategy) >= 0)) {
       gathered.putLong(length, report.timeNs);

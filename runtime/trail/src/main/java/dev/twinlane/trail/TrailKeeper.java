@@ -163,10 +163,10 @@ public final class TrailKeeper {
       int end = batch.offset() + batch.length();
       for (int at = batch.offset(); at < end; at += Records.length(buffer, at)) {
         int tag = Records.tag(buffer, at);
-        if (!Draft.isRoutine(tag)) {
+        if (!TrailFileBuilder.isRoutine(tag)) {
           records.putBytes(length, buffer, at, Records.length(buffer, at));
           length += Records.length(buffer, at);
-          notable |= tag != Draft.CLOCK_TAG;
+          notable |= tag != TrailFileBuilder.CLOCK_TAG;
         }
         if (tag == SESSION_TAG) {
           closed = !((Entry.Session) Records.entry(buffer, at)).open();

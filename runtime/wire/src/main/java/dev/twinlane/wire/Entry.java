@@ -24,16 +24,16 @@ public sealed interface Entry {
               SnapshotsHeld.class,
               Rebuild.class,
               TakeSnapshots.class,
-              Drain.class,
+              Handover.class,
               SiteGone.class,
-              Halt.class,
+              HistoryLost.class,
               Sources.class,
               SiteBack.class,
               Move.class,
               Moved.class,
-              Retire.class,
+              DrainWorker.class,
               Change.class,
-              HaltOrder.class,
+              Halt.class,
               Lift.class));
 
   /** Moves log time on and fires timers. It also records where both inputs continue. */
@@ -92,7 +92,7 @@ public sealed interface Entry {
    * @param strategy a name, or {@link #ALL}, which covers those deployed later too
    * @param cancelOrders whether resting orders are cancelled
    */
-  record HaltOrder(long id, String strategy, boolean cancelOrders, String operator, String reason)
+  record Halt(long id, String strategy, boolean cancelOrders, String operator, String reason)
       implements Entry {
     public static final String ALL = "*";
 
@@ -101,8 +101,8 @@ public sealed interface Entry {
     }
 
     /** Returns it as it is logged again, behind the deployment of a strategy that it covers. */
-    public HaltOrder repeatedFor(String name) {
-      return new HaltOrder(id, name, false, operator, reason);
+    public Halt repeatedFor(String name) {
+      return new Halt(id, name, false, operator, reason);
     }
 
     /** Says who gave it, and why. */
@@ -112,7 +112,7 @@ public sealed interface Entry {
   }
 
   /**
-   * An operator ends the halt of a strategy, or of {@link HaltOrder#ALL}.
+   * An operator ends the halt of a strategy, or of {@link Halt#ALL}.
    *
    * @param through how far the operator had seen the log. A later halt stands
    */
@@ -123,7 +123,7 @@ public sealed interface Entry {
   }
 
   private static boolean names(String scope, String name) {
-    return scope.equals(HaltOrder.ALL) || scope.equals(name);
+    return scope.equals(Halt.ALL) || scope.equals(name);
   }
 
   /**
@@ -186,9 +186,9 @@ public sealed interface Entry {
   }
 
   /** An operator moves emitters off a worker, or lets them back. Worker 0 means all at the site. */
-  record Drain(Site site, int worker, boolean drained, String operator) implements Entry {
+  record Handover(Site site, int worker, boolean drained, String operator) implements Entry {
     /** Makes one that no person asked for. */
-    public Drain(Site site, int worker, boolean drained) {
+    public Handover(Site site, int worker, boolean drained) {
       this(site, worker, drained, "");
     }
   }
@@ -203,7 +203,7 @@ public sealed interface Entry {
   record Moved(int strategy, long since) implements Entry {}
 
   /** An operator closes a worker, at both sites, to further strategies, or opens it again. */
-  record Retire(int worker, boolean retired) implements Entry {}
+  record DrainWorker(int worker, boolean retired) implements Entry {}
 
   /** An operator declares a site gone, so that nothing is kept for it until it returns. */
   record SiteGone(Site site) implements Entry {}
@@ -212,7 +212,7 @@ public sealed interface Entry {
   record SiteBack(Site site) implements Entry {}
 
   /** History is lost, so nothing in the lane may trade. */
-  record Halt(String reason) implements Entry {}
+  record HistoryLost(String reason) implements Entry {}
 
   /** Names the streams that the lane's cursors count in. */
   record Sources(StreamMessage.Source feed, StreamMessage.Source reports) implements Entry {}

@@ -1,7 +1,6 @@
 package dev.twinlane.wire;
 
 import dev.twinlane.api.Side;
-import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -124,7 +123,7 @@ public final class Order {
   }
 
   static <T> T choice(T[] values, DirectBuffer buffer, int offset) {
-    int index = Codec.tag(buffer, offset);
+    int index = buffer.getByte(offset) & 0xff;
     MalformedException.check(index < values.length, "an order has an unknown code");
     return values[index];
   }

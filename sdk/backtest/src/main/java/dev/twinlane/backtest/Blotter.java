@@ -1,8 +1,8 @@
 package dev.twinlane.backtest;
 
 import dev.twinlane.api.Prices;
-import dev.twinlane.engine.Holding;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.evidence.TableWriter;
 import dev.twinlane.exchange.market.RecordedMarket;
 import dev.twinlane.wire.Order;

@@ -5,7 +5,7 @@ import dev.twinlane.api.Side;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.Replayer;
 import dev.twinlane.engine.Replica;
-import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;

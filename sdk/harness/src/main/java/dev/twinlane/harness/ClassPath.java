@@ -1,7 +1,7 @@
 package dev.twinlane.harness;
 
 import dev.twinlane.api.Strategy;
-import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.engine.sandbox.StrategyCode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

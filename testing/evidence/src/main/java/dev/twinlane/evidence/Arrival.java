@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fencedEpoch the strategy's highest accepted fence before this row, or 0
  */
-record Arrival(
+public record Arrival(
     Row row,
     long timeNs,
     Replayed.Deployed strategy,
@@ -25,17 +25,18 @@ record Arrival(
    * @param intent the saved intent with its order ID, if there is one
    * @param sentNs its arrival, less the time for which faults can have held it
    */
-  record OfOrder(Arrival at, long key, long id, Replayed.@Nullable Intent intent, long sentNs) {
-    boolean taken() {
+  public record OfOrder(
+      Arrival at, long key, long id, Replayed.@Nullable Intent intent, long sentNs) {
+    public boolean taken() {
       return Words.taken(at.result);
     }
   }
 
-  Emitters.Worker sender() {
+  public Emitters.Worker sender() {
     return strategy.sender(epoch, site);
   }
 
-  String place() {
+  public String place() {
     return row.place();
   }
 }

@@ -1,5 +1,6 @@
 package dev.twinlane.evidence;
 
+import dev.twinlane.evidence.check.Holds;
 import dev.twinlane.io.BadInputException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -8,9 +9,9 @@ import java.util.List;
 import java.util.TreeMap;
 
 /** Streams {@code exchange.csv} to the checks, keeping track of fences on the way. */
-final class Arrivals {
+public final class Arrivals {
   /** Hears of each row in the order that the exchange handled them. */
-  interface Listener {
+  public interface Listener {
     default void onFence(Arrival fence) {}
 
     default void onOrder(Arrival.OfOrder order) {}

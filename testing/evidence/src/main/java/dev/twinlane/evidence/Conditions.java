@@ -29,7 +29,7 @@ public record Conditions(
     Map<String, Usage> processes) {
 
   /** Returns the time over which latency is measured. */
-  Span window() {
+  public Span window() {
     return new Span(measureFromNs, Math.min(measureToNs, durationNs));
   }
 

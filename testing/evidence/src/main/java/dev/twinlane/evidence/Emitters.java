@@ -11,25 +11,25 @@ import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Who held each strategy's epoch at the exchange, and whose orders it took. */
-final class Emitters implements Arrivals.Listener {
+public final class Emitters implements Arrivals.Listener {
   /**
    * A fence that raised a strategy's epoch.
    *
    * @param from the site of the epoch before, if there was one
    */
-  record Change(long timeNs, String strategy, @Nullable Site from, Site to) {}
+  public record Change(long timeNs, String strategy, @Nullable Site from, Site to) {}
 
   /** A worker process. */
-  record Worker(Site site, int number) {
-    String name() {
+  public record Worker(Site site, int number) {
+    public String name() {
       return Names.worker(site, number);
     }
   }
 
   private static final long WAVE_GAP_NS = 1_000_000_000;
 
-  final List<Change> changes = new ArrayList<>();
-  final Map<Worker, LongArrayList> orderTimesNs = new HashMap<>();
+  public final List<Change> changes = new ArrayList<>();
+  public final Map<Worker, LongArrayList> orderTimesNs = new HashMap<>();
   private final Map<Integer, Site> siteByStrategy = new HashMap<>();
 
   @Override
@@ -49,12 +49,12 @@ final class Emitters implements Arrivals.Listener {
   }
 
   /** Returns the changes after the open, apart from a strategy's first emitter. */
-  List<Change> moves() {
+  public List<Change> moves() {
     return changes.stream().filter(change -> change.from != null && change.timeNs >= 0).toList();
   }
 
   /** Gathers the moves that go the same way in quick succession, in the order of their first. */
-  static List<List<Change>> inWaves(List<Change> moves) {
+  public static List<List<Change>> inWaves(List<Change> moves) {
     List<List<Change>> waves = new ArrayList<>();
     Map<String, List<Change>> latestByWay = new HashMap<>();
     for (Change move : moves) {

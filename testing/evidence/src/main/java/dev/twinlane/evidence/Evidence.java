@@ -1,5 +1,6 @@
 package dev.twinlane.evidence;
 
+import dev.twinlane.evidence.report.ReportFiles;
 import dev.twinlane.io.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -40,7 +40,7 @@ public record Fault(
   /**
    * Returns whether it is an operator's halt. Its target is the nodes that the operator reaches.
    */
-  boolean halts() {
+  public boolean halts() {
     return action.equals("halt") || action.equals("halt-and-cancel");
   }
 
@@ -48,21 +48,21 @@ public record Fault(
     return covers(target, node);
   }
 
-  boolean activeAt(long timeNs) {
+  public boolean activeAt(long timeNs) {
     return startNs <= timeNs && timeNs < endNs;
   }
 
   /** Returns how long it lasts. A command that leaves nothing to undo takes no time. */
-  Span inForce() {
+  public Span inForce() {
     return new Span(startNs, endNs == NEVER && OVER_AT_ONCE.contains(action) ? startNs : endNs);
   }
 
   /** Returns a few words for it, such as {@code cut north to south}. */
-  String label() {
+  public String label() {
     return action + " " + target + (peer.isEmpty() ? "" : " to " + peer);
   }
 
-  boolean harmsDisk() {
+  public boolean harmsDisk() {
     return HARMS_DISK.contains(action);
   }
 
@@ -70,17 +70,17 @@ public record Fault(
     return harmsDisk() || action.equals("kill");
   }
 
-  boolean pauses() {
+  public boolean pauses() {
     return action.equals("pause") || action.equals("pause-at-send");
   }
 
   /** Returns whether the node runs no code meanwhile. */
-  boolean stops(String node) {
+  public boolean stops(String node) {
     return (kills() || pauses()) && hits(node);
   }
 
   /** Returns whether the node's syncs hang or fail meanwhile. */
-  boolean blocksDisk(String node) {
+  public boolean blocksDisk(String node) {
     return (action.equals("disk-stall") || fillsDisk()) && hits(node);
   }
 

@@ -5,9 +5,9 @@ import java.util.Comparator;
 import java.util.List;
 
 /** One row of {@code faults.csv}. */
-record FaultEvent(long timeNs, String phase, String action, String target, String peer) {
+public record FaultEvent(long timeNs, String phase, String action, String target, String peer) {
   /** Returns the starts and ends of faults, in the order of time. */
-  static List<FaultEvent> of(List<Fault> faults) {
+  public static List<FaultEvent> of(List<Fault> faults) {
     List<FaultEvent> events = new ArrayList<>();
     for (Fault f : faults) {
       events.add(new FaultEvent(f.startNs(), "start", f.action(), f.target(), f.peer()));

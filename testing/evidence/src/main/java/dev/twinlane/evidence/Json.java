@@ -14,8 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Reads and writes {@code run.json}, and writes {@code report.json}. */
-final class Json {
-  static final String RUN = "run.json";
+public final class Json {
+  public static final String RUN = "run.json";
   static final String REPORT = "report.json";
 
   private static final int VERSION = 1;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Exact percentiles of waits, some of which may be endless. */
 public final class Latencies {
   /** The wait of an intent that the exchange never took. */
-  static final long ENDLESS_NS = Long.MAX_VALUE;
+  public static final long ENDLESS_NS = Long.MAX_VALUE;
 
   /** JSON has no infinity. This number compares as one, so a reader cannot take it for fast. */
   public static final double ENDLESS_US = 1e300;
@@ -26,16 +26,16 @@ public final class Latencies {
     endless += waitNs == ENDLESS_NS ? 1 : 0;
   }
 
-  int count() {
+  public int count() {
     return waitsNs.size();
   }
 
-  int endless() {
+  public int endless() {
     return endless;
   }
 
   /** Returns the waits that ended. */
-  Latencies sent() {
+  public Latencies sent() {
     Latencies sent = new Latencies();
     Arrays.stream(sortedNs(), 0, count() - endless).forEach(sent::add);
     return sent;
@@ -66,16 +66,16 @@ public final class Latencies {
   }
 
   /** Like {@link #micros}, where there is a wait. */
-  long nanos(int thousandths) {
+  public long nanos(int thousandths) {
     return nanosAtMillionths(thousandths * 1000L);
   }
 
-  long nanosAtMillionths(long millionths) {
+  public long nanosAtMillionths(long millionths) {
     return sortedNs()[(int) Math.max(1, (count() * millionths + 999_999) / 1_000_000) - 1];
   }
 
   /** Returns the percentile that has so many nines, which need not be whole, in millionths. */
-  static long millionths(double nines) {
+  public static long millionths(double nines) {
     return Math.round(1e6 * (1 - Math.pow(10, -nines)));
   }
 
@@ -87,7 +87,7 @@ public final class Latencies {
     return sortedNs;
   }
 
-  static double toMicros(long nanos) {
+  public static double toMicros(long nanos) {
     return nanos == ENDLESS_NS ? ENDLESS_US : nanos / 1e3;
   }
 }

@@ -7,11 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The halts in the log, whoever gave them, from {@code halts.csv}. */
-final class LoggedHalts {
+public final class LoggedHalts {
   private record Halt(long lane, String strategy, long position, long timeNs) {
     boolean catches(Replayed.Intent intent) {
       Replayed.Deployed owner = intent.strategy();
-      boolean covers = strategy.equals(Entry.HaltOrder.ALL) || strategy.equals(owner.name());
+      boolean covers = strategy.equals(Entry.Halt.ALL) || strategy.equals(owner.name());
       return covers && lane == owner.lane() && position > intent.position();
     }
   }
@@ -32,7 +32,7 @@ final class LoggedHalts {
   }
 
   /** Returns when a halt first followed an intent, or {@code Long.MAX_VALUE} if none did. */
-  long catchesNs(Replayed.Intent intent) {
+  public long catchesNs(Replayed.Intent intent) {
     return halts.stream()
         .filter(halt -> halt.catches(intent))
         .mapToLong(Halt::timeNs)

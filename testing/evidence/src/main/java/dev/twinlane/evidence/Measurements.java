@@ -1,4 +1,4 @@
 package dev.twinlane.evidence;
 
 /** What the plots need beyond the figures of {@code report.json}. */
-record Measurements(Conditions run, Waits waits, WaitFigures figures, Emitters emitters) {}
+public record Measurements(Conditions run, Waits waits, WaitFigures figures, Emitters emitters) {}

@@ -1,7 +1,7 @@
 package dev.twinlane.evidence;
 
 /** The promises that the checker judges. */
-enum Promise {
+public enum Promise {
   P1("Every saved intent reaches the exchange, or is cancelled and reported."),
   P2("The exchange takes each intent at most once, and only under the current epoch."),
   P3("Each strategy's orders reach the exchange in log order."),
@@ -19,7 +19,7 @@ enum Promise {
     this.title = title;
   }
 
-  Verdict verdict(boolean held, String reason) {
+  public Verdict verdict(boolean held, String reason) {
     return new Verdict(name(), title, held, reason.replaceAll("\\p{Cntrl}", " ") + ".");
   }
 }

@@ -52,7 +52,7 @@ public final class Reach {
    * Names the sites that should have given a strategy's last state, but are not among those that
    * did.
    */
-  List<String> missing(Replayed.Deployed strategy, Predicate<Site> gave) {
+  public List<String> missing(Replayed.Deployed strategy, Predicate<Site> gave) {
     List<String> missing =
         Stream.of(Site.values())
             .filter(
@@ -63,7 +63,7 @@ public final class Reach {
   }
 
   /** Returns the spans in which a node was down or without a majority, joined where they touch. */
-  List<Span> cutOffSpans(String node, int lane) {
+  public List<Span> cutOffSpans(String node, int lane) {
     return Span.union(steadySpans().filter(span -> cutOff(node, lane, span.fromNs())).toList());
   }
 
@@ -71,7 +71,7 @@ public final class Reach {
    * Returns the spans in which the sites were apart in some lane. Another fault starts a new span,
    * since it may fail the site that was chosen.
    */
-  List<Span> splitSpans() {
+  public List<Span> splitSpans() {
     return steadySpans()
         .filter(
             span ->
@@ -80,7 +80,7 @@ public final class Reach {
   }
 
   /** Returns the first time from {@code fromNs} on at which no fault impairs a node or a link. */
-  long wholeFromNs(long fromNs) {
+  public long wholeFromNs(long fromNs) {
     long timeNs = fromNs;
     for (Span span :
         Span.union(faults.stream().filter(Reach::canFailSite).map(Fault::inForce).toList())) {
@@ -119,7 +119,7 @@ public final class Reach {
   }
 
   /** Returns whether a lane's log nodes both run but are apart, so that only one stays current. */
-  boolean split(int lane, long timeNs) {
+  public boolean split(int lane, long timeNs) {
     String north = logNodes.name(Site.NORTH, lane);
     String south = logNodes.name(Site.SOUTH, lane);
     return runs(north, timeNs) && runs(south, timeNs) && !talk(north, south, timeNs);

@@ -1,12 +1,15 @@
 package dev.twinlane.evidence;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.twinlane.engine.Materials;
-import dev.twinlane.engine.Stock;
+import dev.twinlane.engine.ArtifactFinder;
+import dev.twinlane.engine.Artifacts;
+import dev.twinlane.evidence.replay.LaneReplay;
+import dev.twinlane.evidence.replay.ReplayTables;
+import dev.twinlane.evidence.replay.Turns;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;
-import dev.twinlane.log.History;
+import dev.twinlane.log.store.History;
 import dev.twinlane.wire.Deployment;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -34,7 +37,8 @@ final class Recorder {
   void write() throws IOException {
     write(
         lane -> History.read(lane.disks(), lane.commitPosition()),
-        new Stock(run.jars(), run.lanes().stream().flatMap(lane -> lane.disks().stream()).toList())
+        new ArtifactFinder(
+                run.jars(), run.lanes().stream().flatMap(lane -> lane.disks().stream()).toList())
             ::of,
         Math.min(MAX_GROUPS, 2 * Runtime.getRuntime().availableProcessors()),
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
@@ -44,7 +48,7 @@ final class Recorder {
 
   void write(
       Function<Run.LaneLog, Iterable<Batch>> logs,
-      Function<Deployment, Materials> code,
+      Function<Deployment, Artifacts> code,
       int groups,
       long memoryBytes)
       throws IOException {

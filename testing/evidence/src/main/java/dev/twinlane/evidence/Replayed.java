@@ -14,7 +14,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** What the committed log holds, read back from the files of the fresh replay. */
-final class Replayed {
+public final class Replayed {
   /** One row of {@code lanes.csv}. */
   record Lane(long endPosition, long ticks, long deliveries, long logBytes) {}
 
@@ -24,7 +24,7 @@ final class Replayed {
    * @param index its place among the strategies, from 0
    * @param finalPosition the last tick or report that it had to see
    */
-  record Deployed(
+  public record Deployed(
       int index,
       String name,
       int lane,
@@ -34,7 +34,7 @@ final class Replayed {
       String fault,
       String contradiction,
       Map<Long, Emitters.Worker> grants) {
-    String workerAt(Site site) {
+    public String workerAt(Site site) {
       return Names.worker(site, worker);
     }
 
@@ -58,7 +58,7 @@ final class Replayed {
   }
 
   /** One row of {@code intents.csv}, small enough to hold millions. */
-  record Intent(
+  public record Intent(
       int index,
       int line,
       Deployed strategy,
@@ -68,7 +68,7 @@ final class Replayed {
       long causeTimeNs,
       long maxAgeNs,
       String outcome) {
-    String place() {
+    public String place() {
       return Table.INTENTS.file + " line " + line;
     }
   }
@@ -79,11 +79,11 @@ final class Replayed {
           "strategy,order_id,position,ordinal,kind,symbol,side,quantity,price,cause,cause_time_ns"
               .split(","));
 
-  final List<Lane> lanes = new ArrayList<>();
-  final List<Deployed> strategies = new ArrayList<>();
-  final List<Intent> intents = new ArrayList<>();
-  final TradingDays days;
-  final LoggedHalts halts;
+  public final List<Lane> lanes = new ArrayList<>();
+  public final List<Deployed> strategies = new ArrayList<>();
+  public final List<Intent> intents = new ArrayList<>();
+  public final TradingDays days;
+  public final LoggedHalts halts;
   private final Map<String, Deployed> byName = new HashMap<>();
   private final Long2ObjectHashMap<Intent> byKey = new Long2ObjectHashMap<>();
 
@@ -103,7 +103,7 @@ final class Replayed {
   }
 
   /** Returns what stands for all that an intent and its order must have in common. */
-  static long terms(Row row) {
+  public static long terms(Row row) {
     row.choice("kind", Words.KINDS);
     row.number("quantity");
     return row.digest(TERMS);
@@ -119,7 +119,7 @@ final class Replayed {
     return OrderIds.of(position, (int) ordinal);
   }
 
-  Deployed strategy(Row row) {
+  public Deployed strategy(Row row) {
     Deployed strategy = byName.get(row.text("strategy"));
     if (strategy == null) {
       throw row.malformed("the log deploys no strategy \"" + row.text("strategy") + "\"");
@@ -131,7 +131,7 @@ final class Replayed {
     return byKey.get(key);
   }
 
-  long endPosition(Deployed strategy) {
+  public long endPosition(Deployed strategy) {
     return lanes.get(strategy.lane).endPosition;
   }
 

@@ -23,7 +23,7 @@ import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 
 /** One row of a CSV file. Whatever is malformed throws {@link BadInputException}. */
-final class Row {
+public final class Row {
   private static final int BYTE_ORDER_MARK = 0xFEFF;
 
   private final String file;
@@ -39,14 +39,15 @@ final class Row {
   }
 
   /** Streams a file that must have rows. */
-  static void readSome(Path directory, Table table, Consumer<Row> consumer) throws IOException {
+  public static void readSome(Path directory, Table table, Consumer<Row> consumer)
+      throws IOException {
     if (read(directory, table, consumer) == 0) {
       throw new BadInputException(table.file + " has no rows");
     }
   }
 
   /** Streams a file's rows, finding columns by their header, and returns how many there were. */
-  static long read(Path directory, Table table, Consumer<Row> consumer) throws IOException {
+  public static long read(Path directory, Table table, Consumer<Row> consumer) throws IOException {
     return read(directory, table.file, header -> table.columns(), consumer);
   }
 
@@ -108,15 +109,15 @@ final class Row {
   }
 
   /** Returns the file and line, for a message. */
-  String place() {
+  public String place() {
     return file + " line " + line;
   }
 
-  String text(String column) {
+  public String text(String column) {
     return cells.get(Objects.requireNonNull(columns.get(column), column));
   }
 
-  long number(String column) {
+  public long number(String column) {
     try {
       return Long.parseLong(text(column));
     } catch (NumberFormatException e) {
@@ -125,7 +126,7 @@ final class Row {
   }
 
   /** Returns a cell that must be one of {@code choices}, as the list's own instance. */
-  String choice(String column, List<String> choices) {
+  public String choice(String column, List<String> choices) {
     int index = choices.indexOf(text(column));
     if (index < 0) {
       throw malformed(column + " must be one of " + choices + ", not \"" + text(column) + "\"");
@@ -133,7 +134,7 @@ final class Row {
     return choices.get(index);
   }
 
-  Site site(String column) {
+  public Site site(String column) {
     return choice(column, Words.SITES).equals(Site.NORTH.label()) ? Site.NORTH : Site.SOUTH;
   }
 
@@ -150,7 +151,7 @@ final class Row {
     return digest;
   }
 
-  BadInputException malformed(String cause) {
+  public BadInputException malformed(String cause) {
     return new BadInputException(place() + ": " + cause);
   }
 }

@@ -28,7 +28,7 @@ public record Run(
     List<LastReplica> replicas,
     Map<Integer, Map<Integer, Long>> exchangePositions) {
 
-  String symbol(int symbol) {
+  public String symbol(int symbol) {
     return symbol >= 0 && symbol < symbols.size() ? symbols.get(symbol) : "#" + symbol;
   }
 

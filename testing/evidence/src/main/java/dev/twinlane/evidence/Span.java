@@ -5,11 +5,11 @@ import java.util.Comparator;
 import java.util.List;
 
 /** The time from {@code fromNs} up to but excluding {@code toNs}. */
-record Span(long fromNs, long toNs) {
+public record Span(long fromNs, long toNs) {
   static final Span ALWAYS = new Span(Long.MIN_VALUE, Long.MAX_VALUE);
 
   /** Returns the same time as sorted spans that neither overlap nor touch. */
-  static List<Span> union(List<Span> spans) {
+  public static List<Span> union(List<Span> spans) {
     List<Span> joined = new ArrayList<>();
     for (Span span : spans.stream().sorted(Comparator.comparingLong(Span::fromNs)).toList()) {
       int last = joined.size() - 1;

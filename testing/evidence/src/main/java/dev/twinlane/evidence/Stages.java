@@ -16,10 +16,10 @@ import java.util.stream.Stream;
 import org.agrona.collections.LongArrayList;
 
 /** Breaks tick-to-order down by stage, from the traced orders in {@code stages.csv}. */
-final class Stages {
+public final class Stages {
   static final String FILE = "stages.csv";
-  static final String WHOLE = "whole path";
-  static final List<String> HEADINGS = List.of("p50", "p99", "p99.9", "mean", "slowest 1%");
+  public static final String WHOLE = "whole path";
+  public static final List<String> HEADINGS = List.of("p50", "p99", "p99.9", "mean", "slowest 1%");
 
   private static final String CAUSE_TIME = "cause_time_ns";
   private static final String UNIT = "_ns";
@@ -51,7 +51,7 @@ final class Stages {
   }
 
   /** Spells a stage's figures as whole microseconds, in the order of {@link #HEADINGS}. */
-  static List<String> cells(JsonNode stage) {
+  public static List<String> cells(JsonNode stage) {
     return Stream.of("p50", "p99", "p999", "mean", "tail_mean")
         .map(field -> Words.count(Math.round(stage.path(field).asDouble())))
         .toList();

@@ -3,7 +3,7 @@ package dev.twinlane.evidence;
 import java.util.List;
 
 /** The CSV files of the evidence, with their columns. */
-enum Table {
+public enum Table {
   EXCHANGE(
       "exchange.csv",
       "time_ns,event,strategy,epoch,site,order_id,position,ordinal,kind,symbol,side,quantity,price,"
@@ -24,7 +24,7 @@ enum Table {
   REPLAY_HASHES("replay-hashes.csv", "strategy,position,hash"),
   REPLICAS("replicas.csv", "strategy,site,position,hash,problem");
 
-  final String file;
+  public final String file;
   final String header;
 
   Table(String file, String header) {

@@ -18,7 +18,7 @@ public final class TableWriter implements Closeable {
 
   private final CSVPrinter printer;
 
-  TableWriter(Path directory, Table table) throws IOException {
+  public TableWriter(Path directory, Table table) throws IOException {
     this(directory.resolve(table.file), table.columns());
   }
 

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** When each trading day gave way to the next, from {@code days.csv}. */
-final class TradingDays {
+public final class TradingDays {
   private final TreeMap<Long, Long> dayByOpenNs = new TreeMap<>();
 
   /** Refuses lanes that leave a day out, or disagree on when one opened. */
@@ -37,7 +37,7 @@ final class TradingDays {
   }
 
   /** Returns when the day that holds a time ended, or {@code Long.MAX_VALUE} if it has not. */
-  long endNs(long timeNs) {
+  public long endNs(long timeNs) {
     // What comes before the first open belongs to the first day.
     Long endNs =
         dayByOpenNs.isEmpty()

@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Works out the figures of tick-to-order: overall, by strategy and around faults. */
-final class WaitFigures {
-  static final String FILE = "latency.csv";
+public final class WaitFigures {
+  public static final String FILE = "latency.csv";
 
   private static final List<String> COLUMNS =
       List.of("strategy", "count", "p50_us", "p99_us", "max_us", "cancelled");
@@ -24,9 +24,9 @@ final class WaitFigures {
   /** By this long after a fault began, the failover is over and what lasts can be measured. */
   private static final long ONSET_NS = 2 * SECOND_NS;
 
-  final Latencies inWindow;
-  final Latencies firstSecond;
-  final Latencies duringFaults;
+  public final Latencies inWindow;
+  public final Latencies firstSecond;
+  public final Latencies duringFaults;
   private final Map<String, Latencies> byStrategy;
   private final Conditions run;
   private final Replayed log;
@@ -45,19 +45,19 @@ final class WaitFigures {
   }
 
   /** Returns the strategy with the highest p99, and its waits. */
-  Optional<Map.Entry<String, Latencies>> worstStrategy() {
+  public Optional<Map.Entry<String, Latencies>> worstStrategy() {
     return byStrategy.entrySet().stream()
         .max(Comparator.comparingLong(entry -> entry.getValue().nanos(990)));
   }
 
-  long floorNs() {
+  public long floorNs() {
     Conditions.RoundTrips links = run.roundTrips();
     return (links.northExchangeNs() + links.northSouthNs() + links.southExchangeNs()) / 2
         + run.idleSync().p50Ns();
   }
 
   /** Returns the floor of the site that was never cut off, or else the lower of the two. */
-  long witnessFloorNs() {
+  public long witnessFloorNs() {
     Reach reach = new Reach(run.faults(), run.logNodes());
     List<Site> survivors =
         Stream.of(Site.values())
@@ -91,7 +91,7 @@ final class WaitFigures {
         .forEach((name, of) -> of.describe(groups.putObject(name)).put("cancelled", of.endless()));
   }
 
-  void writeTable(Path directory) throws IOException {
+  public void writeTable(Path directory) throws IOException {
     try (TableWriter table = new TableWriter(directory.resolve(FILE), COLUMNS)) {
       for (Replayed.Deployed strategy : log.strategies) {
         String name = strategy.plainName();

@@ -9,7 +9,7 @@ import java.util.function.Function;
 import java.util.function.LongPredicate;
 
 /** How long each tick-caused intent waited until the exchange took it. */
-final class Waits implements Arrivals.Listener {
+public final class Waits implements Arrivals.Listener {
   private final List<Replayed.Intent> byCauseTime;
   private final long[] waitsNs;
 
@@ -32,7 +32,7 @@ final class Waits implements Arrivals.Listener {
     }
   }
 
-  Latencies causedIn(Span span) {
+  public Latencies causedIn(Span span) {
     return causedIn(span, causeNs -> true);
   }
 

@@ -9,39 +9,39 @@ import java.util.Locale;
 import java.util.stream.Stream;
 
 /** How the evidence spells its values, and how verdicts spell numbers. */
-final class Words {
-  static final String ACCEPTED = "accepted";
+public final class Words {
+  public static final String ACCEPTED = "accepted";
   static final String REJECTED = "rejected";
-  static final String DUPLICATE = "duplicate";
+  public static final String DUPLICATE = "duplicate";
   static final String STALE_EPOCH = "stale-epoch";
-  static final String CANCELLED_UNSENT = "cancelled-unsent";
-  static final String NONE = "none";
-  static final String NEVER_SENT = "never sent";
+  public static final String CANCELLED_UNSENT = "cancelled-unsent";
+  public static final String NONE = "none";
+  public static final String NEVER_SENT = "never sent";
 
   static final List<String> RESULTS = List.of(ACCEPTED, REJECTED, DUPLICATE, STALE_EPOCH);
   static final List<String> OUTCOMES = List.of(ACCEPTED, REJECTED, CANCELLED_UNSENT, NONE);
-  static final List<String> SITES = Stream.of(Site.values()).map(Site::label).toList();
+  public static final List<String> SITES = Stream.of(Site.values()).map(Site::label).toList();
   static final List<String> KINDS = Stream.of(Order.Kind.values()).map(Words::of).toList();
   static final List<String> CAUSES = Stream.of(Order.Cause.values()).map(Words::of).toList();
 
   private Words() {}
 
   /** Spells {@code CANCELLED_UNSENT} as {@code cancelled-unsent}. */
-  static String of(Enum<?> value) {
+  public static String of(Enum<?> value) {
     return value.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
   /** Returns whether a result or an outcome says that the exchange took the order. */
-  static boolean taken(String word) {
+  public static boolean taken(String word) {
     return word.equals(ACCEPTED) || word.equals(REJECTED);
   }
 
-  static String count(long count) {
+  public static String count(long count) {
     return String.format(Locale.ROOT, "%,d", count);
   }
 
   /** Spells a wait that the report gives in microseconds. */
-  static String waited(JsonNode micros) {
+  public static String waited(JsonNode micros) {
     if (!micros.isNumber()) {
       return NONE;
     }
@@ -51,17 +51,17 @@ final class Words {
   }
 
   /** Spells a round duration in the unit that suits it, as for an axis. */
-  static String round(double nanos) {
+  public static String round(double nanos) {
     int power = nanos >= 1e9 ? 3 : nanos >= 1e6 ? 2 : 1;
     BigDecimal amount = BigDecimal.valueOf(Math.round(nanos), 3 * power).stripTrailingZeros();
     return amount.toPlainString() + List.of(" µs", " ms", " s").get(power - 1);
   }
 
-  static String seconds(long nanos) {
+  public static String seconds(long nanos) {
     return String.format(Locale.ROOT, "%,.2f s", nanos / 1e9);
   }
 
-  static String millis(long nanos) {
+  public static String millis(long nanos) {
     return String.format(Locale.ROOT, "%,.2f ms", nanos / 1e6);
   }
 }

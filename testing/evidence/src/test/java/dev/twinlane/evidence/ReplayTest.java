@@ -9,8 +9,8 @@ import dev.twinlane.api.Side;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Tick;
 import dev.twinlane.api.TickKind;
-import dev.twinlane.engine.Materials;
-import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.engine.Artifacts;
+import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;
 import dev.twinlane.wire.Deployment;
@@ -151,7 +151,7 @@ class ReplayTest {
           return batches.iterator();
         };
     new Recorder(run(), other)
-        .write(lane -> counted, deployment -> new Materials(Pairs::new, Map.of()), 2, 1);
+        .write(lane -> counted, deployment -> new Artifacts(Pairs::new, Map.of()), 2, 1);
 
     assertThat(reads).hasValue(4);
     for (Table table :
@@ -190,7 +190,7 @@ class ReplayTest {
         .write(
             lane -> batches,
             deployment ->
-                new Materials(() -> new StrategyCode(new byte[1]).create("Pairs"), Map.of()),
+                new Artifacts(() -> new StrategyCode(new byte[1]).create("Pairs"), Map.of()),
             2,
             Long.MAX_VALUE);
     assertAllBroken("could not be replayed");
@@ -286,7 +286,7 @@ class ReplayTest {
     new Recorder(run(), into)
         .write(
             lane -> batches,
-            deployment -> new Materials(Pairs::new, Map.of()),
+            deployment -> new Artifacts(Pairs::new, Map.of()),
             groups,
             Long.MAX_VALUE);
   }

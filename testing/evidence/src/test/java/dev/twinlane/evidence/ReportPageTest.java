@@ -3,6 +3,7 @@ package dev.twinlane.evidence;
 import static dev.twinlane.evidence.Sample.NEVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.evidence.report.ReportFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.twinlane.lab;
 
+import dev.twinlane.admin.client.Operator;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.evidence.Run;
@@ -13,7 +14,6 @@ import dev.twinlane.lab.remote.Meters;
 import dev.twinlane.lab.rig.Workspace;
 import dev.twinlane.lab.scenario.Scenario;
 import dev.twinlane.lab.scenario.Workload;
-import dev.twinlane.server.Operator;
 import dev.twinlane.wire.Sequences;
 import java.io.IOException;
 import java.io.PrintStream;

@@ -1,5 +1,6 @@
 package dev.twinlane.lab;
 
+import dev.twinlane.admin.client.Operator;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.evidence.Run;
@@ -9,7 +10,6 @@ import dev.twinlane.lab.scenario.Scenario;
 import dev.twinlane.lab.scenario.Workload;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.server.Operator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.twinlane.lab;
 
+import dev.twinlane.admin.client.Operator;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.io.Names;
 import dev.twinlane.lab.faults.Timeline;
 import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.server.Operator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,5 +1,6 @@
 package dev.twinlane.lab;
 
+import dev.twinlane.admin.client.Operator;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.evidence.Evidence;
 import dev.twinlane.evidence.Judgement;
@@ -11,7 +12,6 @@ import dev.twinlane.lab.rig.Workspace;
 import dev.twinlane.lab.scenario.Scenario;
 import dev.twinlane.lab.scenario.Workload;
 import dev.twinlane.lab.stages.StageTable;
-import dev.twinlane.server.Operator;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;

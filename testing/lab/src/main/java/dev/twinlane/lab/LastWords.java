@@ -1,5 +1,7 @@
 package dev.twinlane.lab;
 
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.Survey;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.evidence.Run;
 import dev.twinlane.exchange.ExchangeControl;
@@ -10,8 +12,6 @@ import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.server.Operator;
-import dev.twinlane.server.Survey;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,12 +1,12 @@
 package dev.twinlane.lab;
 
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.Survey;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.lab.faults.Timeline;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.server.Operator;
-import dev.twinlane.server.Survey;
 import dev.twinlane.wire.Sequences;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package dev.twinlane.lab;
 
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.Survey;
 import dev.twinlane.lab.scenario.Workload;
-import dev.twinlane.server.Operator;
-import dev.twinlane.server.Survey;
 import dev.twinlane.wire.Deployment;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,10 +1,10 @@
 package dev.twinlane.lab;
 
+import dev.twinlane.admin.client.Survey;
 import dev.twinlane.io.Names;
 import dev.twinlane.lab.scenario.Workload;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.server.Survey;
 import dev.twinlane.wire.Topology;
 import java.util.List;
 import java.util.Map;

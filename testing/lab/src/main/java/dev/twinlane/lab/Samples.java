@@ -1,9 +1,9 @@
 package dev.twinlane.lab;
 
+import dev.twinlane.admin.client.Survey;
 import dev.twinlane.lab.rig.Reading;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.server.Survey;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

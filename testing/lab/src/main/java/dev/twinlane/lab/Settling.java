@@ -1,5 +1,6 @@
 package dev.twinlane.lab;
 
+import dev.twinlane.admin.client.Survey;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.evidence.Reach;
 import dev.twinlane.evidence.Run;
@@ -8,7 +9,6 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.server.Survey;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Topology;

@@ -1,5 +1,7 @@
 package dev.twinlane.lab;
 
+import dev.twinlane.admin.client.Credentials;
+import dev.twinlane.admin.client.Operator;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.evidence.Run;
 import dev.twinlane.lab.faults.Injector;
@@ -12,8 +14,6 @@ import dev.twinlane.lab.scenario.Scenario;
 import dev.twinlane.lab.scenario.Workload;
 import dev.twinlane.lab.shaper.Shaper;
 import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.server.Credentials;
-import dev.twinlane.server.Operator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

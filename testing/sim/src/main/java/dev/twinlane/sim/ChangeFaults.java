@@ -1,9 +1,10 @@
 package dev.twinlane.sim;
 
 import dev.twinlane.api.Prices;
-import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.node.link.DataMessage;
+import dev.twinlane.sim.check.LogFacts;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;

@@ -10,6 +10,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.sim.check.Checks;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 
 /** The production agents of one trial, started in a world. */
-final class Cluster {
+public final class Cluster {
   private final World world;
   private final Plan plan;
   private final List<FakeEndpoint<?>> endpoints = new ArrayList<>();
@@ -42,7 +43,7 @@ final class Cluster {
     drawSpeeds(new Dice(world.random()));
   }
 
-  static boolean isLogMember(String node) {
+  public static boolean isLogMember(String node) {
     return !node.equals(Names.EXCHANGE) && Names.workerOf(node) == 0;
   }
 

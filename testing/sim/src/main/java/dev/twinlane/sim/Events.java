@@ -9,9 +9,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What happens in one trial: counted, traced if asked for, and offered to faults to aim at. */
-final class Events {
+public final class Events {
   /** A point at which a fault is most likely to do harm. */
-  enum Moment {
+  public enum Moment {
     ELECTION,
     GRANT,
     FENCE,
@@ -42,29 +42,29 @@ final class Events {
   }
 
   /** Ends the trial. An error, so that it passes through the code under test. */
-  static AssertionError violation(Object... words) {
+  public static AssertionError violation(Object... words) {
     return new AssertionError(join(words));
   }
 
-  long nowNs() {
+  public long nowNs() {
     return world.nowNs();
   }
 
-  void count(String event) {
+  public void count(String event) {
     count(event, 1);
   }
 
-  void count(String event, long times) {
+  public void count(String event, long times) {
     if (times > 0) {
       counts.merge(event, times, Long::sum);
     }
   }
 
-  Map<String, Long> counts() {
+  public Map<String, Long> counts() {
     return counts;
   }
 
-  void trace(String who, Object... words) {
+  public void trace(String who, Object... words) {
     if (trace != null) {
       // An array prints as its identity, which would differ between two runs of a seed.
       String text = join(words).replaceAll("\\[[IJB]@\\p{XDigit}+", "...");
@@ -73,7 +73,7 @@ final class Events {
   }
 
   /** Counts and traces. */
-  void log(String who, String event, Object... details) {
+  public void log(String who, String event, Object... details) {
     count(event);
     if (trace != null) {
       trace(who, event, join(details));
@@ -84,11 +84,11 @@ final class Events {
     this.watcher = watcher;
   }
 
-  void reach(Moment moment, String endpoint) {
+  public void reach(Moment moment, String endpoint) {
     reach(moment, endpoint, "");
   }
 
-  void reach(Moment moment, String endpoint, String peer) {
+  public void reach(Moment moment, String endpoint, String peer) {
     watcher.onMoment(moment, endpoint, peer);
   }
 

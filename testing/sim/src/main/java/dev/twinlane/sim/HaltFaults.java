@@ -4,6 +4,7 @@ import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.sim.check.LogFacts;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.HashSet;
@@ -26,7 +27,7 @@ final class HaltFaults {
   }
 
   /** Gives a halt to one lane of some nodes. */
-  void give(int lane, Entry.HaltOrder halt, List<String> nodes) {
+  void give(int lane, Entry.Halt halt, List<String> nodes) {
     stage.checks.facts().halts().given(lane, halt);
     nodes.forEach(node -> latch(Names.endpoint(node, lane), halt));
   }
@@ -38,8 +39,8 @@ final class HaltFaults {
     if (!busyLanes.add(lane)) {
       return false;
     }
-    String scope = dice.oneIn(2) ? Entry.HaltOrder.ALL : deployment.name();
-    var halt = new Entry.HaltOrder(dice.random().nextLong(), scope, dice.oneIn(2), "nemesis", "");
+    String scope = dice.oneIn(2) ? Entry.Halt.ALL : deployment.name();
+    var halt = new Entry.Halt(dice.random().nextLong(), scope, dice.oneIn(2), "nemesis", "");
     List<String> site =
         stage.cluster.site(stage.siteNear(node)).stream().map(FakeNode::name).toList();
     give(lane, halt, dice.oneIn(2) ? site : List.of(dice.pick(site)));
@@ -48,7 +49,7 @@ final class HaltFaults {
     return true;
   }
 
-  private void latch(String endpoint, Entry.HaltOrder halt) {
+  private void latch(String endpoint, Entry.Halt halt) {
     stage.operator.ask(
         endpoint,
         new AdminMessage.Latch(halt),
@@ -62,7 +63,7 @@ final class HaltFaults {
   }
 
   /** The nodes that got the halt may not have known the strategy, or may have lost their disks. */
-  private void lift(int lane, Entry.HaltOrder halt, Runnable ended) {
+  private void lift(int lane, Entry.Halt halt, Runnable ended) {
     LogFacts facts = stage.checks.facts();
     if (!facts.halts().isLogged(lane, halt)) {
       latch(Names.endpoint(Names.logNode(stage.dice.pick(List.of(Site.values()))), lane), halt);

@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A strategy that trades for no reason but to mix linked, must-send, cancel and replace intents.
  */
-final class Juggler implements Strategy {
+public final class Juggler implements Strategy {
   /** The parameter that names the callback in which it throws. */
   static final String BUG = "bug";
 
-  static final String BUG_MESSAGE = "a planted bug";
+  public static final String BUG_MESSAGE = "a planted bug";
 
   /** The parameter that makes some of its orders immediate or market orders. */
   static final String HASTY = "hasty";

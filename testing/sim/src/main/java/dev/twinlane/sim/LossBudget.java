@@ -6,6 +6,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.Trouble;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.sim.check.LogFacts;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

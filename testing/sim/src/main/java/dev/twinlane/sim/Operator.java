@@ -1,6 +1,6 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeNode;

@@ -40,8 +40,9 @@ final class OperatorFaults {
   private boolean drain(FakeNode node, long durationNs) {
     Site site = stage.siteNear(node);
     int worker = Names.workerOf(node.name());
-    Runnable lift = () -> command(new Entry.Drain(site, worker, false), () -> {});
-    command(new Entry.Drain(site, worker, true), () -> stage.mendAfter(durationNs, "drain", lift));
+    Runnable lift = () -> command(new Entry.Handover(site, worker, false), () -> {});
+    command(
+        new Entry.Handover(site, worker, true), () -> stage.mendAfter(durationNs, "drain", lift));
     return true;
   }
 

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  *
  * @param faultsNs how long faults go on
  */
-record Plan(
+public record Plan(
     Topology topology, List<Deployment> deployments, ExchangeConfig exchange, long faultsNs) {
   static final int SYMBOLS = 6;
 
@@ -75,7 +75,7 @@ record Plan(
     return new Plan(topology, deployments, exchange, faultsNs);
   }
 
-  long timeoutNs() {
+  public long timeoutNs() {
     return topology.settings().failureTimeoutNs();
   }
 }

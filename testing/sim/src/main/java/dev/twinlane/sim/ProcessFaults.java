@@ -4,6 +4,7 @@ import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Site;
+import dev.twinlane.sim.check.ReplicaCheck;
 import dev.twinlane.wire.Deployment;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

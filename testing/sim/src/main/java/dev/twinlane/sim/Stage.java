@@ -4,6 +4,7 @@ import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.sim.check.Checks;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

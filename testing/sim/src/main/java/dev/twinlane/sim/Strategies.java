@@ -1,13 +1,14 @@
 package dev.twinlane.sim;
 
 import dev.twinlane.api.Strategy;
-import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.examples.MarketMaker;
 import dev.twinlane.examples.Momentum;
 import dev.twinlane.examples.PairsHedger;
 import dev.twinlane.examples.Twap;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Site;
+import dev.twinlane.sim.check.ReplicaCheck;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Guards;
 import dev.twinlane.wire.Topology;
@@ -19,7 +20,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** The strategies that trials deploy. They come from the class path, as loading a jar is slow. */
-final class Strategies {
+public final class Strategies {
   private static final Map<String, Supplier<Strategy>> KINDS =
       Map.of(
           "juggler", Juggler::new,
@@ -43,7 +44,7 @@ final class Strategies {
     return "strategies from the class path".getBytes(StandardCharsets.UTF_8);
   }
 
-  static Strategy create(String kind) {
+  public static Strategy create(String kind) {
     return Objects.requireNonNull(KINDS.get(kind)).get();
   }
 

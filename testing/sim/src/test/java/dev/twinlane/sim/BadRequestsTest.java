@@ -55,16 +55,17 @@ class BadRequestsTest {
     assertRefused("state", deploy(9, 0, 1, jar, 1, -1));
     assertRefused("no such strategy", new Entry.Rebuild(9));
     assertRefused("no worker 2", new Entry.TakeSnapshots(Site.NORTH, 2));
-    assertRefused("no worker -1", new Entry.Drain(Site.NORTH, -1, true));
+    assertRefused("no worker -1", new Entry.Handover(Site.NORTH, -1, true));
     assertRefused("south is not gone", new Entry.SiteGone(Site.SOUTH));
     assertRefused("not a command", new Entry.Grant(0, Site.SOUTH, 1));
-    assertRefused("not a command", new Entry.Drain(Site.NORTH, 0, true), new Entry.Halt("no"));
+    assertRefused(
+        "not a command", new Entry.Handover(Site.NORTH, 0, true), new Entry.HistoryLost("no"));
     assertThat(script.lane(SOUTH_LOG).strategies()).hasSameSizeAs(Setting.KINDS);
   }
 
   @Test
   void requestsToTheWrongNodeAreRefused() {
-    AdminMessage drain = command(new Entry.Drain(Site.NORTH, 0, true));
+    AdminMessage drain = command(new Entry.Handover(Site.NORTH, 0, true));
     assertThat(script.ask(FOLLOWER, drain))
         .isEqualTo(new AdminMessage.Answer("lane 0 is not led from north", true));
     assertThat(refusal(Names.WITNESS, drain)).contains("takes no commands");
@@ -112,7 +113,7 @@ class BadRequestsTest {
     for (Entry entry :
         List.of(
             new Entry.Grant(0, Site.SOUTH, 1),
-            new Entry.Halt("no"),
+            new Entry.HistoryLost("no"),
             new Entry.Lease(Site.NORTH, 1, 1, 1, 1, 1, new int[0], List.of()),
             new Entry.Lease(Site.SOUTH, 2, 1, 1, 1, 1, new int[0], List.of()),
             new Entry.Hashes(Site.NORTH, 1, List.of()),

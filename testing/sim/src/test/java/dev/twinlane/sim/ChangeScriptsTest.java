@@ -2,8 +2,8 @@ package dev.twinlane.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.engine.Stock;
-import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.engine.ArtifactFinder;
+import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -33,7 +33,7 @@ class ChangeScriptsTest {
     script.submit(
         script.change(draft -> draft.data.put(Juggler.NOISE, hash)),
         new Operator.Files(List.of(), List.of(data)));
-    return Stock.DATA_PREFIX + hash;
+    return ArtifactFinder.DATA_PREFIX + hash;
   }
 
   @Seeds

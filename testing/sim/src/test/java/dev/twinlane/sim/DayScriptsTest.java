@@ -3,8 +3,8 @@ package dev.twinlane.sim;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.engine.Stock;
-import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.engine.ArtifactFinder;
+import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.wire.Entry;
@@ -64,7 +64,7 @@ class DayScriptsTest {
     byte[] data = {7, 7};
     String second = upgrade(script, "2", "", List.of(data));
     String third = upgrade(script, "3", "", List.of());
-    List<String> spare = List.of(second, Stock.DATA_PREFIX + StrategyCode.hash(data));
+    List<String> spare = List.of(second, ArtifactFinder.DATA_PREFIX + StrategyCode.hash(data));
     assertThat(files(script, Script.NORTH_LOG)).containsAll(spare);
 
     script.runMs(6000);
@@ -114,6 +114,6 @@ class DayScriptsTest {
               data.forEach(set -> draft.data.put(Juggler.NOISE, StrategyCode.hash(set)));
             });
     script.submit(change, new Operator.Files(List.of(jar), data));
-    return Stock.JAR_PREFIX + StrategyCode.hash(jar);
+    return ArtifactFinder.JAR_PREFIX + StrategyCode.hash(jar);
   }
 }

@@ -7,8 +7,8 @@ import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.engine.Holding;
-import dev.twinlane.engine.Valuation;
+import dev.twinlane.engine.orders.Holding;
+import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.Hashes;

@@ -6,7 +6,7 @@ import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.NORTH_WORKER;
 import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_WORKER;
-import static dev.twinlane.wire.Entry.HaltOrder.ALL;
+import static dev.twinlane.wire.Entry.Halt.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Names;
@@ -42,7 +42,7 @@ class HaltScriptsTest {
     script.awaitTradingFrom(Site.SOUTH);
 
     script.network.healAll();
-    script.runUntil(() -> script.count("entry HaltOrder") == 1);
+    script.runUntil(() -> script.count("entry Halt") == 1);
     script.runMs(200);
     assertSilentFor(script, 3000);
     assertThat(script.lane(SOUTH_LOG).strategies()).allMatch(s -> s.stopped().equals("halted"));
@@ -116,7 +116,7 @@ class HaltScriptsTest {
     List.of(NORTH_WORKER, SOUTH_WORKER).forEach(w -> script.network.cut(w, Names.EXCHANGE));
     script.runMs(1000);
     halt(script, ALL, false, SOUTH_LOG);
-    script.runUntil(() -> script.count("entry HaltOrder") == 1);
+    script.runUntil(() -> script.count("entry Halt") == 1);
     long haltedAt = script.stage.checks.facts().position(0);
     lift(script, ALL, haltedAt);
     long fromNs = script.nowNs();
@@ -175,7 +175,7 @@ class HaltScriptsTest {
     lift(script, "juggler-1", Long.MAX_VALUE);
     script.runMs(1000);
     assertThat(trading(script, fromNs)).containsExactly(1);
-    assertThat(script.count("entry HaltOrder")).isEqualTo(2);
+    assertThat(script.count("entry Halt")).isEqualTo(2);
     liftAndFinish(script);
   }
 
@@ -188,7 +188,7 @@ class HaltScriptsTest {
       lift(script, ALL, Long.MAX_VALUE); // the checks refuse a hedge that is cancelled after this
       script.runMs(150);
     }
-    assertThat(script.count("entry HaltOrder")).isEqualTo(20);
+    assertThat(script.count("entry Halt")).isEqualTo(20);
     script.finish();
   }
 
@@ -199,12 +199,12 @@ class HaltScriptsTest {
       String endpoint = Names.endpoint(node, 0);
       assertThat(script.ask(endpoint, new AdminMessage.Latch(order("nobody", true))))
           .isEqualTo(AdminMessage.Latched.UNKNOWN);
-      var nameless = new Entry.HaltOrder(9, ALL, false, " ", "");
+      var nameless = new Entry.Halt(9, ALL, false, " ", "");
       assertThat(script.ask(endpoint, new AdminMessage.Latch(nameless)).toString())
           .contains("needs its operator's name");
     }
     script.awaitTradingFrom(Site.NORTH);
-    assertThat(script.count("entry HaltOrder")).isZero();
+    assertThat(script.count("entry Halt")).isZero();
   }
 
   private static Setting setting(long seed) {
@@ -222,8 +222,8 @@ class HaltScriptsTest {
     script.network.cut(NORTH_LOG, Names.WITNESS);
   }
 
-  private Entry.HaltOrder order(String strategy, boolean cancelOrders) {
-    return new Entry.HaltOrder(++halts, strategy, cancelOrders, "ann", "test");
+  private Entry.Halt order(String strategy, boolean cancelOrders) {
+    return new Entry.Halt(++halts, strategy, cancelOrders, "ann", "test");
   }
 
   private void halt(Script script, String strategy, boolean cancelOrders, String... nodes) {

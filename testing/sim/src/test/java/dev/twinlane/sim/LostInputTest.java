@@ -7,7 +7,7 @@ import dev.twinlane.api.Context;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Tick;
-import dev.twinlane.engine.Materials;
+import dev.twinlane.engine.Artifacts;
 import dev.twinlane.exchange.Exchange;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.Observer;
@@ -125,7 +125,7 @@ class LostInputTest {
         };
     return new WorkerHooks() {
       @Override
-      public void warm(Deployment deployment, Materials materials) {}
+      public void warm(Deployment deployment, Artifacts materials) {}
 
       @Override
       public Function<String, Strategy> load(byte[] jar) {

@@ -86,12 +86,12 @@ class MoveScriptsTest {
   @Test
   void retiredAndUnknownWorkersTakeNoStrategy() {
     Script script = script(1);
-    script.command(new Entry.Retire(2, true));
+    script.command(new Entry.DrainWorker(2, true));
     assertThat(refusal(script, new Entry.Move(0, 2))).isEqualTo("worker 2 is retired");
     assertThat(refusal(script, new Entry.Move(0, 3))).contains("there is no worker 3");
     assertThat(refusal(script, new Entry.Move(9, 1))).contains("no such strategy");
     assertThat(refusal(script, new Entry.Moved(0, 1))).contains("not a command");
-    script.command(new Entry.Retire(2, false));
+    script.command(new Entry.DrainWorker(2, false));
     assertThat(refusal(script, new Entry.Move(0, 2))).isEmpty();
   }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.twinlane.exchange.Result;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Site;
+import dev.twinlane.sim.check.LogFacts;
+import dev.twinlane.sim.check.OrderCheck;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;

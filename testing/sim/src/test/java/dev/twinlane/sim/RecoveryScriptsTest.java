@@ -174,13 +174,13 @@ class RecoveryScriptsTest {
   @Seeds
   void handoverAndTheMoveHomeCancelAndResendNothing(long seed) {
     Script script = new Script(new Setting(seed));
-    script.command(new Entry.Drain(Site.NORTH, 0, true));
+    script.command(new Entry.Handover(Site.NORTH, 0, true));
     script.awaitTradingFrom(Site.SOUTH);
     long awayNs = script.nowNs();
     script.runMs(2000);
     assertThat(script.tap.sentSince(awayNs)).allMatch(seen -> seen.site() == Site.SOUTH);
 
-    script.command(new Entry.Drain(Site.NORTH, 0, false));
+    script.command(new Entry.Handover(Site.NORTH, 0, false));
     script.finish();
     assertThat(script.count("entry Release")).isGreaterThanOrEqualTo(4);
     assertThat(script.count("cancelled")).isZero();

@@ -11,6 +11,7 @@ import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.sim.check.ChangeCheck;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
 import java.util.ArrayList;

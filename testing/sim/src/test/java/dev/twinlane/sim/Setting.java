@@ -3,7 +3,7 @@ package dev.twinlane.sim;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 
-import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.io.Site;

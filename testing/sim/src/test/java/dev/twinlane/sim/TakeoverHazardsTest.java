@@ -92,7 +92,7 @@ class TakeoverHazardsTest {
   @CsvSource({"1, true", "2, true", "1, false", "2, false"})
   void h7LeaderStuckPastItsLeaseHasNoEffectOnWaking(long seed, boolean inSync) {
     Script script = new Script(Setting.northTrades(seed));
-    script.command(new Entry.Drain(Site.NORTH, 0, true));
+    script.command(new Entry.Handover(Site.NORTH, 0, true));
     script.awaitTradingFrom(Site.SOUTH);
     AdminMessage.LaneStatus before = script.lane(SOUTH_LOG);
     assertThat(before.member().role()).isEqualTo("leader");
@@ -107,7 +107,7 @@ class TakeoverHazardsTest {
     long movedNs = script.nowNs();
     script.runMs(1000);
     assertThat(script.lane(NORTH_LOG).member().term()).isGreaterThan(before.member().term());
-    script.command(new Entry.Drain(Site.NORTH, 0, false));
+    script.command(new Entry.Handover(Site.NORTH, 0, false));
     script.node(SOUTH_LOG).stallDisk(false);
     script.node(SOUTH_LOG).resume();
     script.finish();

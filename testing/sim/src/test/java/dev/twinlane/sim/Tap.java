@@ -8,6 +8,8 @@ import dev.twinlane.io.Codec;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.link.Control;
+import dev.twinlane.sim.check.Checks;
+import dev.twinlane.sim.check.OrderCheck;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.StreamMessage;

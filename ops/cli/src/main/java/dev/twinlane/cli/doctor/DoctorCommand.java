@@ -1,6 +1,7 @@
 package dev.twinlane.cli.doctor;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.twinlane.admin.client.Echo;
 import dev.twinlane.cli.ClusterOption;
 import dev.twinlane.host.Failures;
 import dev.twinlane.host.Identity;
@@ -8,7 +9,6 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
-import dev.twinlane.server.Echo;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.lang.management.ManagementFactory;

@@ -1,9 +1,9 @@
 package dev.twinlane.cli.doctor;
 
+import dev.twinlane.admin.client.Echo;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.server.Echo;
 import dev.twinlane.wire.Settings;
 import java.io.IOException;
 import java.time.Duration;

@@ -5,9 +5,9 @@ import static dev.twinlane.cli.doctor.Finding.Verdict.OK;
 import static dev.twinlane.cli.doctor.Finding.Verdict.WARN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.admin.setup.Setup;
 import dev.twinlane.evidence.Conditions.IdleSync;
 import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.server.setup.Setup;
 import dev.twinlane.wire.Settings;
 import java.io.IOException;
 import java.nio.file.Files;

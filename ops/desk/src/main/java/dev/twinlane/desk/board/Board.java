@@ -1,13 +1,13 @@
 package dev.twinlane.desk.board;
 
-import dev.twinlane.engine.Valuation;
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.health.Health;
+import dev.twinlane.admin.health.SiteLoss;
+import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
-import dev.twinlane.server.Health;
-import dev.twinlane.server.SiteLoss;
-import dev.twinlane.server.Survey;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Topology;
 import java.util.Arrays;

@@ -1,10 +1,10 @@
 package dev.twinlane.desk.board;
 
+import dev.twinlane.admin.client.Survey;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.Trouble;
-import dev.twinlane.server.Survey;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,9 +1,9 @@
 package dev.twinlane.desk.board;
 
+import dev.twinlane.admin.health.Health;
+import dev.twinlane.admin.health.Health.WorkerHealth;
 import dev.twinlane.io.Names;
 import dev.twinlane.log.MemberStatus;
-import dev.twinlane.server.Health;
-import dev.twinlane.server.Health.WorkerHealth;
 import dev.twinlane.wire.Settings;
 import java.util.List;
 import java.util.Locale;

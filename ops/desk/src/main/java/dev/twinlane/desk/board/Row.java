@@ -1,10 +1,10 @@
 package dev.twinlane.desk.board;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.twinlane.admin.health.Health;
+import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.api.Prices;
-import dev.twinlane.engine.Valuation;
-import dev.twinlane.server.Health;
-import dev.twinlane.server.Health.StrategyHealth;
+import dev.twinlane.engine.orders.Valuation;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;

@@ -17,12 +17,12 @@ import java.util.stream.Stream;
 public final class ActionHistory {
   private ActionHistory() {}
 
-  public static AccessRoutes.Actions gather(Doors doors, int limit, Duration patience)
+  public static AccessRoutes.Actions gather(ApiClients doors, int limit, Duration patience)
       throws IOException {
     Map<String, ActionLog.Action> byId = new HashMap<>();
     List<String> gaps = new ArrayList<>();
-    List<Door> all = Stream.concat(doors.desks().stream(), doors.local().stream()).toList();
-    for (Door door : all) {
+    List<ApiClient> all = Stream.concat(doors.desks().stream(), doors.local().stream()).toList();
+    for (ApiClient door : all) {
       try {
         door.read(
                 door.ask("/api/actions?limit=" + limit, null, patience), AccessRoutes.Actions.class)

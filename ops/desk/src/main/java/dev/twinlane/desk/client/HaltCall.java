@@ -1,9 +1,9 @@
 package dev.twinlane.desk.client;
 
+import dev.twinlane.admin.client.HaltOutcome;
 import dev.twinlane.desk.HaltRoutes;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.server.HaltOutcome;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ public final class HaltCall {
     this.patience = patience;
   }
 
-  public HaltOutcome send(Doors doors) throws IOException {
+  public HaltOutcome send(ApiClients doors) throws IOException {
     doors.desks().forEach(this::start);
     collect(HEAD_START);
     if (!complete()) {
@@ -79,9 +79,9 @@ public final class HaltCall {
     return sum != null && sum.complete();
   }
 
-  private void start(Door door) {
+  private void start(ApiClient door) {
     awaited++;
-    Doors.spawn(
+    ApiClients.spawn(
         () -> {
           try {
             results.add(
@@ -96,7 +96,7 @@ public final class HaltCall {
   private void collect(Duration wait) throws IOException {
     long endNs = System.nanoTime() + wait.toNanos();
     while (awaited > 0 && !complete()) {
-      Result result = Doors.next(results, endNs);
+      Result result = ApiClients.next(results, endNs);
       if (result == null) {
         return;
       }

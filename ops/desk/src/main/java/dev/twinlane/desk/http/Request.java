@@ -1,7 +1,7 @@
 package dev.twinlane.desk.http;
 
+import dev.twinlane.admin.client.Users;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.server.Users;
 import java.util.Map;
 
 /**

@@ -1,8 +1,8 @@
 package dev.twinlane.desk.http;
 
+import dev.twinlane.admin.client.Users;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.server.Users;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLDecoder;

@@ -1,7 +1,7 @@
 package dev.twinlane.desk.monitor;
 
-import dev.twinlane.server.Alert;
-import dev.twinlane.server.AlertKind;
+import dev.twinlane.admin.health.Alert;
+import dev.twinlane.admin.health.AlertKind;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

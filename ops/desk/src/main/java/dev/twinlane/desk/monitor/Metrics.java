@@ -1,14 +1,14 @@
 package dev.twinlane.desk.monitor;
 
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.health.AlertKind;
+import dev.twinlane.admin.health.Health;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
-import dev.twinlane.server.AlertKind;
-import dev.twinlane.server.Health;
-import dev.twinlane.server.Survey;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.io.IOException;

@@ -1,13 +1,13 @@
 package dev.twinlane.desk.monitor;
 
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.health.Alert;
+import dev.twinlane.admin.health.AlertKind;
+import dev.twinlane.admin.health.Health;
 import dev.twinlane.host.Certificates;
 import dev.twinlane.io.Names;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
-import dev.twinlane.server.Alert;
-import dev.twinlane.server.AlertKind;
-import dev.twinlane.server.Health;
-import dev.twinlane.server.Survey;
 import dev.twinlane.server.Telemetry;
 import dev.twinlane.wire.Topology;
 import java.time.Instant;

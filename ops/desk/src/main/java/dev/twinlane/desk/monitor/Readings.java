@@ -1,9 +1,9 @@
 package dev.twinlane.desk.monitor;
 
+import dev.twinlane.admin.health.Alert;
+import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.io.Event;
 import dev.twinlane.io.Names;
-import dev.twinlane.server.Alert;
-import dev.twinlane.server.AlertKind;
 import dev.twinlane.server.Telemetry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

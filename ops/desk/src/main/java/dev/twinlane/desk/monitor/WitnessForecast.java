@@ -1,9 +1,9 @@
 package dev.twinlane.desk.monitor;
 
+import dev.twinlane.admin.health.Alert;
+import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.io.Names;
 import dev.twinlane.log.Witness;
-import dev.twinlane.server.Alert;
-import dev.twinlane.server.AlertKind;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

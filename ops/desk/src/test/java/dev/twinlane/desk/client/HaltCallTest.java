@@ -2,7 +2,7 @@ package dev.twinlane.desk.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.server.HaltOutcome;
+import dev.twinlane.admin.client.HaltOutcome;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

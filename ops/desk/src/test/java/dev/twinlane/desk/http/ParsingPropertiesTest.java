@@ -2,10 +2,10 @@ package dev.twinlane.desk.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.admin.client.Credentials;
+import dev.twinlane.admin.client.Users;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.server.Credentials;
 import dev.twinlane.server.Json;
-import dev.twinlane.server.Users;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;

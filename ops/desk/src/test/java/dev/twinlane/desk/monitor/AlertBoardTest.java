@@ -3,9 +3,9 @@ package dev.twinlane.desk.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.twinlane.admin.health.Alert;
+import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.desk.monitor.AlertBoard.Raised;
-import dev.twinlane.server.Alert;
-import dev.twinlane.server.AlertKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

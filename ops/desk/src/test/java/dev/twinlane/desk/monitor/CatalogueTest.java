@@ -2,7 +2,7 @@ package dev.twinlane.desk.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.server.AlertKind;
+import dev.twinlane.admin.health.AlertKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,10 +3,10 @@ package dev.twinlane.desk.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.health.Health;
 import dev.twinlane.desk.monitor.LatencySeries.Point;
 import dev.twinlane.io.Event;
-import dev.twinlane.server.Health;
-import dev.twinlane.server.Survey;
 import dev.twinlane.server.Telemetry;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;

@@ -1,15 +1,15 @@
 package dev.twinlane.node.admin;
 
-import dev.twinlane.engine.Denials;
-import dev.twinlane.engine.Holding;
-import dev.twinlane.engine.Inventory;
 import dev.twinlane.engine.Replica;
-import dev.twinlane.engine.Valuation;
+import dev.twinlane.engine.orders.Denials;
+import dev.twinlane.engine.orders.Holding;
+import dev.twinlane.engine.orders.Inventory;
+import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
-import dev.twinlane.state.Snapshots;
+import dev.twinlane.state.snapshot.Snapshots;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.List;
@@ -142,7 +142,7 @@ public sealed interface AdminMessage {
   record Rehearsed(Replica.Rehearsal outcome) implements AdminMessage {}
 
   /** Has a worker or a log node obey a halt at once. It needs no leader. */
-  record Latch(Entry.HaltOrder halt) implements AdminMessage {}
+  record Latch(Entry.Halt halt) implements AdminMessage {}
 
   /**
    * Answers a {@link Latch} once it is durable.

@@ -7,7 +7,7 @@ import java.util.function.BooleanSupplier;
 
 /** Tells people of the operators' commands that a log node applies. */
 record CommandNotes(Environment environment, BooleanSupplier leading) {
-  void halted(Entry.HaltOrder halt, long position) {
+  void halted(Entry.Halt halt, long position) {
     environment.note(
         "halt of " + halt.strategy() + " at position " + position + " " + halt.describe());
   }

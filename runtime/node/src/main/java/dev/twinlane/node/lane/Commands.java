@@ -4,6 +4,10 @@ import dev.twinlane.engine.Replica;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.lane.artifact.DataStore;
+import dev.twinlane.node.lane.artifact.JarStore;
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.OrderIds;
@@ -71,11 +75,11 @@ final class Commands {
         checkOperator(lift.operator());
       } else if (entry instanceof Entry.Move move) {
         check(move, state);
-      } else if (entry instanceof Entry.Retire retire) {
+      } else if (entry instanceof Entry.DrainWorker retire) {
         checkWorker(retire.worker(), 1);
       } else if (entry instanceof Entry.Rebuild rebuild) {
         require(deployed.containsKey(rebuild.strategy()), "no such strategy in lane " + lane);
-      } else if (entry instanceof Entry.Drain drain) {
+      } else if (entry instanceof Entry.Handover drain) {
         checkWorker(drain.worker(), 0);
         checkOperator(drain.operator());
       } else if (entry instanceof Entry.TakeSnapshots snapshots) {
@@ -94,7 +98,7 @@ final class Commands {
   /** Returns false for a repeat of the last change. */
   private boolean isNew(Entry.Change change, LaneState state) {
     Deployment next = change.deployment();
-    Hosted hosted = state.find(next.strategy());
+    StrategyRecord hosted = state.find(next.strategy());
     if (hosted == null) {
       throw new BadInputException("no such strategy in lane " + lane);
     }
@@ -144,7 +148,7 @@ final class Commands {
   }
 
   private void check(Entry.Move move, LaneState state) {
-    Hosted hosted = state.find(move.strategy());
+    StrategyRecord hosted = state.find(move.strategy());
     require(hosted != null, "no such strategy in lane " + lane);
     checkWorker(move.worker(), 1);
     if (hosted != null && hosted.worker() != move.worker()) {

@@ -1,7 +1,10 @@
 package dev.twinlane.node.lane;
 
 import dev.twinlane.io.Site;
-import dev.twinlane.node.lane.Chronicle.Why;
+import dev.twinlane.node.lane.GrantEvents.Why;
+import dev.twinlane.node.lane.state.GrantState;
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Settings;
 import org.agrona.collections.Long2LongHashMap;
@@ -18,10 +21,10 @@ final class Granter {
   private static final int STABLE_TIMEOUTS = 10;
 
   private final LaneState state;
-  private final Seats seats;
+  private final WorkerHealth seats;
   private final Appender appender;
   private final Settings settings;
-  private final Chronicle chronicle;
+  private final GrantEvents chronicle;
 
   /** When each holder last asked. Earlier leaders' renewals count as asked when this term began. */
   private final Long2LongHashMap renewedNs = new Long2LongHashMap(0);
@@ -37,10 +40,10 @@ final class Granter {
 
   Granter(
       LaneState state,
-      Seats seats,
+      WorkerHealth seats,
       Appender appender,
       Settings settings,
-      Chronicle chronicle,
+      GrantEvents chronicle,
       long nowNs) {
     this.chronicle = chronicle;
     this.state = state;
@@ -74,7 +77,7 @@ final class Granter {
       decideAtNs = nowNs + settings.renewalNs() / 2;
       deaf.clear();
       long before = appender.lastPosition();
-      for (Hosted hosted : state.strategies()) {
+      for (StrategyRecord hosted : state.strategies()) {
         decide(hosted, nowNs);
       }
       if (appender.lastPosition() > before) {
@@ -85,8 +88,8 @@ final class Granter {
     return decideAtNs;
   }
 
-  private void decide(Hosted hosted, long nowNs) {
-    Right right = hosted.right;
+  private void decide(StrategyRecord hosted, long nowNs) {
+    GrantState right = hosted.right;
     long lastNs = right.holder() == 0 ? 0 : renewedNs.get(right.holder());
     long expiryNs = lastNs + settings.leaseNs();
     if (lastNs == 0 || nowNs >= expiryNs) {
@@ -112,15 +115,15 @@ final class Granter {
   }
 
   /** The seat remembers renewals from before this term. */
-  private long lastHeardNs(Hosted hosted, long askedNs, long nowNs) {
-    Seats.Seat seat = seat(hosted, hosted.right.site());
+  private long lastHeardNs(StrategyRecord hosted, long askedNs, long nowNs) {
+    WorkerHealth.Seat seat = seat(hosted, hosted.right.site());
     if (seat.holder() == hosted.right.holder()) {
       return seat.renewedNs();
     }
     return askedNs == 0 ? nowNs : askedNs;
   }
 
-  private Why whyRecalled(Hosted hosted) {
+  private Why whyRecalled(StrategyRecord hosted) {
     Site from = hosted.right.site();
     if (lags(hosted, seat(hosted, from))) {
       return Why.LAGGING;
@@ -128,14 +131,14 @@ final class Granter {
     return drained(hosted, from) ? Why.HANDED_OVER : Why.HOME_IS_BACK;
   }
 
-  private boolean lags(Hosted hosted, Seats.Seat holder) {
+  private boolean lags(StrategyRecord hosted, WorkerHealth.Seat holder) {
     return holder.farBehindNs(hosted.strategy()) >= settings.failureTimeoutNs();
   }
 
-  private boolean shouldMove(Hosted hosted, long nowNs) {
+  private boolean shouldMove(StrategyRecord hosted, long nowNs) {
     Site from = hosted.right.site();
-    Seats.Seat holder = seat(hosted, from);
-    Seats.Seat twin = seat(hosted, from.other());
+    WorkerHealth.Seat holder = seat(hosted, from);
+    WorkerHealth.Seat twin = seat(hosted, from.other());
     // A site that has just died still looks ready, until a lease after its last renewal committed.
     if (expired(twin.holder(), nowNs)
         || !twin.ready(hosted.strategy(), nowNs)
@@ -149,11 +152,11 @@ final class Granter {
                     >= STABLE_TIMEOUTS * settings.failureTimeoutNs()));
   }
 
-  private void grant(Hosted hosted, long nowNs) {
+  private void grant(StrategyRecord hosted, long nowNs) {
     int strategy = hosted.strategy();
     Site site = preferred(hosted);
-    Seats.Seat first = seat(hosted, site);
-    Seats.Seat second = seat(hosted, site.other());
+    WorkerHealth.Seat first = seat(hosted, site);
+    WorkerHealth.Seat second = seat(hosted, site.other());
     // A seat is renewed at the commit, so it still looks ready just after its lease has run out.
     boolean lapsed =
         first.holder() != 0
@@ -171,7 +174,7 @@ final class Granter {
         site = site.other();
       }
     }
-    Seats.Seat chosen = seat(hosted, site);
+    WorkerHealth.Seat chosen = seat(hosted, site);
     // After a stall that hit everyone, the holder gets as long to be heard again as its twin had.
     boolean usurps = hosted.right.holder() != 0 && hosted.right.site() != site;
     if (chosen.able(strategy, nowNs)
@@ -182,23 +185,23 @@ final class Granter {
     }
   }
 
-  private Why whyChosen(Hosted hosted, Site site) {
+  private Why whyChosen(StrategyRecord hosted, Site site) {
     if (site != preferred(hosted)) {
       return Why.TWIN_NOT_READY;
     }
     return site == hosted.deployment.home() ? Why.AT_HOME : Why.HOME_HANDED_OVER;
   }
 
-  private Site preferred(Hosted hosted) {
+  private Site preferred(StrategyRecord hosted) {
     Site home = hosted.deployment.home();
     return drained(hosted, home) && !drained(hosted, home.other()) ? home.other() : home;
   }
 
-  private boolean drained(Hosted hosted, Site site) {
+  private boolean drained(StrategyRecord hosted, Site site) {
     return state.drained(site, hosted.worker());
   }
 
-  private Seats.Seat seat(Hosted hosted, Site site) {
+  private WorkerHealth.Seat seat(StrategyRecord hosted, Site site) {
     return seats.at(site, hosted.worker());
   }
 

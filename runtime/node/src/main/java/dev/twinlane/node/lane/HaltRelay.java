@@ -6,10 +6,12 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.Latches;
+import dev.twinlane.node.admin.PendingHalts;
+import dev.twinlane.node.lane.state.Halts;
+import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.node.link.HaltCourier;
-import dev.twinlane.wire.Entry.HaltOrder;
+import dev.twinlane.wire.Entry.Halt;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -26,13 +28,13 @@ final class HaltRelay implements LinkHandler {
 
   private final int lane;
   private final Dialer witness;
-  private final Latches latches;
+  private final PendingHalts latches;
   private final Consumer<Control> workers;
-  private final Consumer<HaltOrder> proposer;
+  private final Consumer<Halt> proposer;
   private final long repeatNs;
 
   /** Halts that the other site has logged. They stay latched until this one reads them. */
-  private final Set<HaltOrder> loggedElsewhere = new HashSet<>();
+  private final Set<Halt> loggedElsewhere = new HashSet<>();
 
   private List<Long> logged = List.of();
   private long repeatAtNs;
@@ -42,8 +44,8 @@ final class HaltRelay implements LinkHandler {
       int lane,
       long repeatNs,
       Consumer<Control> workers,
-      Consumer<HaltOrder> proposer) {
-    latches = new Latches(environment);
+      Consumer<Halt> proposer) {
+    latches = new PendingHalts(environment);
     this.lane = lane;
     witness = new Dialer(environment, Names.WITNESS, HaltCourier.SERVICE, this);
     this.repeatNs = repeatNs;
@@ -51,9 +53,9 @@ final class HaltRelay implements LinkHandler {
     this.proposer = proposer;
   }
 
-  void onRequest(HaltOrder halt, LaneState state, Consumer<AdminMessage> answer) {
-    Latches.check(halt);
-    if (!halt.strategy().equals(HaltOrder.ALL)
+  void onRequest(Halt halt, LaneState state, Consumer<AdminMessage> answer) {
+    PendingHalts.check(halt);
+    if (!halt.strategy().equals(Halt.ALL)
         && state.strategies().stream().noneMatch(hosted -> halt.covers(hosted.deployment.name()))) {
       answer.accept(AdminMessage.Latched.UNKNOWN);
     } else if (isLogged(halt)) {
@@ -101,7 +103,7 @@ final class HaltRelay implements LinkHandler {
   @Override
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
     HaltCourier.Parcel parcel = HaltCourier.CODEC.decode(buffer, offset, length);
-    HaltOrder halt = parcel.halt();
+    Halt halt = parcel.halt();
     if (parcel.lane() != lane) {
       return;
     }
@@ -116,12 +118,12 @@ final class HaltRelay implements LinkHandler {
     }
   }
 
-  private void offer(HaltOrder halt) {
+  private void offer(Halt halt) {
     proposer.accept(halt);
     HaltCourier.send(witness.link(), new HaltCourier.Parcel(lane, halt, false));
   }
 
-  private boolean isLogged(HaltOrder halt) {
+  private boolean isLogged(Halt halt) {
     return latches.isLogged(halt) || loggedElsewhere.contains(halt);
   }
 }

@@ -4,6 +4,9 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.lane.state.GrantState;
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Deployment;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,12 +22,12 @@ final class LaneReport {
       boolean hasInputs,
       boolean caughtUp,
       LaneState state,
-      Seats seats,
+      WorkerHealth seats,
       long nowNs) {
     // Leases read back during catch-up look fresh, but say nothing of the present.
     boolean present = log.serving() && caughtUp;
     // Strategies only ever join at the end of the list.
-    List<Hosted> all = state.strategies();
+    List<StrategyRecord> all = state.strategies();
     int from = Math.min(get.from(), all.size());
     int to = from + Math.min(get.most(), all.size() - from);
     AdminMessage status =
@@ -62,11 +65,11 @@ final class LaneReport {
   }
 
   private static AdminMessage.StrategyStatus strategy(
-      Hosted hosted, LaneState state, Seats seats, boolean present, long nowNs) {
+      StrategyRecord hosted, LaneState state, WorkerHealth seats, boolean present, long nowNs) {
     Deployment deployment = hosted.current();
-    Right right = hosted.right;
-    Seats.Seat emitter = seats.at(right.site(), hosted.worker());
-    Seats.Seat standby = seats.at(right.site().other(), hosted.worker());
+    GrantState right = hosted.right;
+    WorkerHealth.Seat emitter = seats.at(right.site(), hosted.worker());
+    WorkerHealth.Seat standby = seats.at(right.site().other(), hosted.worker());
     String suspension = state.suspension(hosted);
     return new AdminMessage.StrategyStatus(
         deployment.strategy(),
@@ -92,7 +95,11 @@ final class LaneReport {
   }
 
   private static AdminMessage.Twins twins(
-      Hosted hosted, boolean present, Seats.Seat emitter, Seats.Seat standby, long nowNs) {
+      StrategyRecord hosted,
+      boolean present,
+      WorkerHealth.Seat emitter,
+      WorkerHealth.Seat standby,
+      long nowNs) {
     int strategy = hosted.strategy();
     boolean hasStandby = present && standby.able(strategy, nowNs);
     AdminMessage.Hashes hashes = AdminMessage.Hashes.UNCHECKED;

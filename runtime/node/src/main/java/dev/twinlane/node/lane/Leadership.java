@@ -5,6 +5,7 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Settings;
 import java.util.ArrayList;
@@ -14,16 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** All that a lane's leader does beyond replication, for one term. */
 final class Leadership {
-  private static final int HALT_TAG = Entry.CODEC.tagOf(Entry.HaltOrder.class);
+  private static final int HALT_TAG = Entry.CODEC.tagOf(Entry.Halt.class);
 
   private final LaneState state;
   private final Appender appender;
   private final Sequencer sequencer;
-  private final Chronicle chronicle;
+  private final GrantEvents chronicle;
   private final Granter granter;
-  private final Homecoming homecoming;
+  private final SiteReturn homecoming;
   private final Mover mover;
-  private final Halter halter;
+  private final HaltAppender halter;
   private @Nullable Link commander;
   private long commandPosition;
   private AdminMessage.Answer verdict = AdminMessage.Answer.DONE;
@@ -33,18 +34,18 @@ final class Leadership {
       ReplicatedLog log,
       LaneState state,
       Site here,
-      Seats seats,
+      WorkerHealth seats,
       Inputs inputs,
       Settings settings,
-      Chronicle.Output output,
+      GrantEvents.Output output,
       long nowNs) {
     this.state = state;
-    chronicle = new Chronicle(output);
+    chronicle = new GrantEvents(output);
     appender = new Appender(log, settings);
     sequencer = new Sequencer(state, appender, inputs.feed(), inputs.reports(), settings);
     granter = new Granter(state, seats, appender, settings, chronicle, nowNs);
-    homecoming = new Homecoming(log, state, appender, here, settings);
-    halter = new Halter(state, appender);
+    homecoming = new SiteReturn(log, state, appender, here, settings);
+    halter = new HaltAppender(state, appender);
     mover = new Mover(state, seats, appender, settings);
   }
 
@@ -56,7 +57,7 @@ final class Leadership {
   void propose(
       Entry.@Nullable Lease lease, DirectBuffer buffer, int offset, int length, long nowNs) {
     if (Codec.tag(buffer, offset) == HALT_TAG) {
-      halter.propose((Entry.HaltOrder) Entry.CODEC.decode(buffer, offset, length));
+      halter.propose((Entry.Halt) Entry.CODEC.decode(buffer, offset, length));
     } else if ((lease == null || granter.admit(lease, nowNs)) && appender.hasRoom()) {
       appender.add(buffer, offset, length);
     }

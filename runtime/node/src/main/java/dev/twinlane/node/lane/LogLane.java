@@ -16,6 +16,12 @@ import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminService;
+import dev.twinlane.node.lane.artifact.ArtifactSweeper;
+import dev.twinlane.node.lane.artifact.DataStore;
+import dev.twinlane.node.lane.artifact.JarStore;
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.node.lane.stream.WorkerStreams;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.node.link.DataMessage;
 import dev.twinlane.node.link.JarClient;
@@ -48,11 +54,11 @@ public final class LogLane implements Agent {
   private final TrailKeeper trail;
   private final JarStore jars;
   private final DataStore data;
-  private final Sweeper sweeper;
-  private final Seats seats;
-  private final Crew crew;
-  private final Controls controls;
-  private final Streams streams;
+  private final ArtifactSweeper sweeper;
+  private final WorkerHealth seats;
+  private final LocalWorkerReadiness crew;
+  private final WorkerControls controls;
+  private final WorkerStreams streams;
   private final HaltRelay halts;
   private final Proposals proposals;
   private final Events events = new Events();
@@ -88,9 +94,9 @@ public final class LogLane implements Agent {
     fitness = new Fitness(environment, inputs, topology.settings().readyLagNs());
     notes = new CommandNotes(environment, () -> leadership != null);
     proposals = new Proposals();
-    seats = new Seats(topology);
-    crew = new Crew(topology);
-    sweeper = new Sweeper(environment, topology.settings().archiveRetentionMs());
+    seats = new WorkerHealth(topology);
+    crew = new LocalWorkerReadiness(topology);
+    sweeper = new ArtifactSweeper(environment, topology.settings().archiveRetentionMs());
     jars = new JarStore(environment, Names.endpoint(peer, lane), sweeper);
     data =
         new DataStore(
@@ -102,7 +108,7 @@ public final class LogLane implements Agent {
     log = Logs.open(environment, config, site, lane, events);
     hooks.onOpen(log);
     trimmer = new Trimmer(environment, log);
-    controls = new Controls(site, log, this::onProposal);
+    controls = new WorkerControls(site, log, this::onProposal);
     halts =
         new HaltRelay(
             environment,
@@ -110,7 +116,7 @@ public final class LogLane implements Agent {
             topology.settings().renewalNs(),
             message -> controls.send(0, message),
             this::propose);
-    streams = new Streams(site, log, topology.settings().streamFramesPerSecond());
+    streams = new WorkerStreams(site, log, topology.settings().streamFramesPerSecond());
     state = new LaneState(new byte[0], events);
 
     Predicate<String> workers =
@@ -182,7 +188,7 @@ public final class LogLane implements Agent {
   }
 
   /** Gets what a replica needs to start from the deployment, or from a fresh snapshot. */
-  private void stock(Hosted hosted) {
+  private void stock(StrategyRecord hosted) {
     boolean fromStart = hosted.deployedAt + 1 >= log.firstPosition();
     for (Deployment deployment :
         List.of(fromStart ? hosted.deployment : hosted.current(), hosted.current())) {
@@ -217,7 +223,7 @@ public final class LogLane implements Agent {
     return leadership == null ? Long.MAX_VALUE : leadership.poll(nowNs);
   }
 
-  private void propose(Entry.HaltOrder halt) {
+  private void propose(Entry.Halt halt) {
     byte[] bytes = Entry.CODEC.toBytes(halt);
     onProposal(0, new UnsafeBuffer(bytes), 0, bytes.length);
   }
@@ -256,7 +262,7 @@ public final class LogLane implements Agent {
               seats,
               nowNs));
     } else if (request instanceof AdminMessage.Describe describe) {
-      Hosted hosted = state.find(describe.strategy());
+      StrategyRecord hosted = state.find(describe.strategy());
       AdminMessage.CODEC.send(
           link,
           hosted == null
@@ -300,20 +306,21 @@ public final class LogLane implements Agent {
     }
   }
 
-  private final class Events implements LaneState.Listener, ReplicatedLog.Owner, Chronicle.Output {
+  private final class Events
+      implements LaneState.Listener, ReplicatedLog.Owner, GrantEvents.Output {
     @Override
     public void event(Event.Kind kind, long atNs, String text) {
       environment.event(kind, atNs, text);
     }
 
     @Override
-    public void onDeployed(Hosted hosted) {
+    public void onDeployed(StrategyRecord hosted) {
       stock(hosted);
       controls.changed(state, hosted);
     }
 
     @Override
-    public void onChanged(Hosted hosted) {
+    public void onChanged(StrategyRecord hosted) {
       controls.changed(state, hosted);
       if (leadership != null && hosted.right.holder() == 0) {
         leadership.onReleased();
@@ -321,7 +328,7 @@ public final class LogLane implements Agent {
     }
 
     @Override
-    public void onCancelled(Hosted hosted, long id) {
+    public void onCancelled(StrategyRecord hosted, long id) {
       if (hosted.right.site() == site) {
         controls.send(
             hosted.worker(), new Control.Cancelled(hosted.strategy(), hosted.right.epoch(), id));
@@ -337,7 +344,7 @@ public final class LogLane implements Agent {
         }
       } else if (entry instanceof Entry.TakeSnapshots wish && wish.site() == site) {
         controls.send(wish.worker(), new Control.SnapshotsDue(state.position));
-      } else if (entry instanceof Entry.HaltOrder halt) {
+      } else if (entry instanceof Entry.Halt halt) {
         halts.onLogged(state.halts);
         notes.halted(halt, state.position);
       } else if (entry instanceof Entry.Lift lift) {

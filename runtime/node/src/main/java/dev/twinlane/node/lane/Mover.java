@@ -1,6 +1,8 @@
 package dev.twinlane.node.lane;
 
 import dev.twinlane.io.Site;
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Settings;
 import java.util.List;
@@ -13,14 +15,14 @@ final class Mover {
   private static final long STABLE_NS = 1_000_000_000L;
 
   private final LaneState state;
-  private final Seats seats;
+  private final WorkerHealth seats;
   private final Appender appender;
   private final long everyNs;
   private final long slackNs;
   private long lookAtNs;
   private long loggedAt;
 
-  Mover(LaneState state, Seats seats, Appender appender, Settings settings) {
+  Mover(LaneState state, WorkerHealth seats, Appender appender, Settings settings) {
     this.state = state;
     this.seats = seats;
     this.appender = appender;
@@ -33,9 +35,9 @@ final class Mover {
       return;
     }
     lookAtNs = nowNs + everyNs;
-    List<Hosted> strategies = state.strategies();
+    List<StrategyRecord> strategies = state.strategies();
     for (int i = 0; i < strategies.size() && appender.hasRoom(); i++) {
-      Hosted hosted = strategies.get(i);
+      StrategyRecord hosted = strategies.get(i);
       if (hosted.hosting().moving()
           && arrived(hosted, Site.NORTH, nowNs)
           && arrived(hosted, Site.SOUTH, nowNs)) {
@@ -45,11 +47,11 @@ final class Mover {
     }
   }
 
-  private boolean arrived(Hosted hosted, Site site, long nowNs) {
+  private boolean arrived(StrategyRecord hosted, Site site, long nowNs) {
     int strategy = hosted.strategy();
     int target = hosted.hosting().target();
-    Seats.Seat from = seats.at(site, hosted.worker());
-    Seats.Seat to = seats.at(site, target);
+    WorkerHealth.Seat from = seats.at(site, hosted.worker());
+    WorkerHealth.Seat to = seats.at(site, target);
     // The first lets a strategy move that keeps up nowhere; the second, to a worker further off.
     boolean level =
         (to.able(strategy, nowNs) && to.lagNs(strategy) <= from.lagNs(strategy) + slackNs)

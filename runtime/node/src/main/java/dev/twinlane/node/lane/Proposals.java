@@ -36,7 +36,7 @@ final class Proposals {
     }
     MalformedException.check(
         entry instanceof Entry.Release
-            || entry instanceof Entry.HaltOrder
+            || entry instanceof Entry.Halt
             || (entry instanceof Entry.Hashes hashes && hashes.site() == site)
             || (entry instanceof Entry.SnapshotsHeld held
                 && held.site() == site

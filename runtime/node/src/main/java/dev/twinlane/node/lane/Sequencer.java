@@ -2,6 +2,8 @@ package dev.twinlane.node.lane;
 
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.stream.Symbols;
 import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -60,7 +62,7 @@ final class Sequencer {
    * <p>A new replica sees nothing from before its deployment, so a halt of all is repeated for it,
    * and then the open. Both share its batch, or a change of leader could keep it and lose them.
    */
-  void deploy(List<Entry.Deploy> deploys, Optional<Entry.HaltOrder> haltOfAll) {
+  void deploy(List<Entry.Deploy> deploys, Optional<Entry.Halt> haltOfAll) {
     for (int i = 0; i < deploys.size(); i++) {
       Deployment deployment = deploys.get(i).deployment();
       appender.addLeavingOpen(deploys.get(i));
@@ -145,7 +147,7 @@ final class Sequencer {
   private void halt(String reason) {
     if (!halted) {
       halted = true;
-      appender.add(new Entry.Halt(reason));
+      appender.add(new Entry.HistoryLost(reason));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.twinlane.node.lane;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Environment;
 import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.node.lane.state.LaneState;
 import java.util.function.Supplier;
 
 /**

@@ -88,7 +88,7 @@ public sealed interface Control {
   record SnapshotsDue(long position) implements Control {}
 
   /** A halt that the log node has latched, and the log does not hold yet. */
-  record Latch(Entry.HaltOrder halt) implements Control {}
+  record Latch(Entry.Halt halt) implements Control {}
 
   /** The IDs of the latest halts in the log. The standings sent before this reflect them. */
   record HaltsLogged(List<Long> ids) implements Control {}

@@ -1,6 +1,6 @@
 package dev.twinlane.node.link;
 
-import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Disk;

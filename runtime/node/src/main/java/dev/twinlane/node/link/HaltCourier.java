@@ -26,7 +26,7 @@ public final class HaltCourier implements LinkHandler {
    *
    * @param logged true in the answer, which says that the log holds it
    */
-  public record Parcel(int lane, Entry.HaltOrder halt, boolean logged) {}
+  public record Parcel(int lane, Entry.Halt halt, boolean logged) {}
 
   private final List<Link> links = new ArrayList<>();
 

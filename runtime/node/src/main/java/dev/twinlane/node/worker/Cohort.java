@@ -11,37 +11,37 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Replicas that replay one stream together, on the agent's thread. */
-final class Cohort implements Inbox.Reader {
+final class Cohort implements StreamInbox.Reader {
   private static final int SLICE_RECORDS = 512;
   private static final long SLICE_NS = 500_000L;
 
   /** The worker that replicas belong to. It is called on the agent's thread. */
   interface Owner extends Replayer.Listener {
     /** The events that follow are those of {@code slots}. */
-    void beforeReplay(List<Slot> slots);
+    void beforeReplay(List<ReplicaSlot> slots);
 
     /** A record has been applied to every replica. */
     void afterRecord();
 
     /** A slot's replica is back from another thread. */
-    void onStill(Slot slot);
+    void onStill(ReplicaSlot slot);
 
     /** The log no longer holds what comes before {@code logStart}. */
-    void onTrimmed(List<Slot> slots, long logStart);
+    void onTrimmed(List<ReplicaSlot> slots, long logStart);
   }
 
   private final Environment environment;
-  private final Inbox inbox;
+  private final StreamInbox inbox;
   private final Owner owner;
   private final RecentPeak stepsNs = new RecentPeak();
-  private List<Slot> slots = List.of();
+  private List<ReplicaSlot> slots = List.of();
   private @Nullable Replayer replayer;
   private long timeNs;
   private long earlierDeliveries;
 
   Cohort(Environment environment, String logEndpoint, int windowBytes, Owner owner) {
     this.environment = environment;
-    this.inbox = new Inbox(environment, logEndpoint, windowBytes, this);
+    this.inbox = new StreamInbox(environment, logEndpoint, windowBytes, this);
     this.owner = owner;
   }
 
@@ -55,7 +55,7 @@ final class Cohort implements Inbox.Reader {
   }
 
   @Override
-  public List<Slot> slots() {
+  public List<ReplicaSlot> slots() {
     return slots;
   }
 
@@ -79,7 +79,7 @@ final class Cohort implements Inbox.Reader {
   }
 
   /** Changes the members, which must all be loaded, and goes on from the one furthest behind. */
-  void regroup(List<Slot> members) {
+  void regroup(List<ReplicaSlot> members) {
     slots.forEach(slot -> slot.reach(timeNs()));
     earlierDeliveries = deliveries();
     slots = List.copyOf(members);

@@ -58,12 +58,12 @@ final class Cohorts implements Agent {
   }
 
   /** Starts to replay a slot that was just loaded. */
-  void add(Slot slot) {
+  void add(ReplicaSlot slot) {
     catchingUp.regroup(join(catchingUp.slots(), List.of(slot)));
   }
 
   /** Stops replaying a slot, whose replica must be still. */
-  void remove(Slot slot) {
+  void remove(ReplicaSlot slot) {
     if (slot.siding != null) {
       slot.siding.clear();
     } else {
@@ -73,7 +73,7 @@ final class Cohorts implements Agent {
   }
 
   /** Has the next poll set a slot aside that has just turned slow. */
-  void onSlow(Slot slot) {
+  void onSlow(ReplicaSlot slot) {
     // The caller may be a siding's thread, which must touch nothing here.
     if (slot.siding == null) {
       sampleAtNs = 0;
@@ -84,7 +84,7 @@ final class Cohorts implements Agent {
   public long poll(long nowNs) {
     long deadlineNs = Math.min(main.poll(nowNs), catchingUp.poll(nowNs));
     if (!catchingUp.slots().isEmpty() && catchingUp.position() >= main.position()) {
-      List<Slot> level = catchingUp.slots();
+      List<ReplicaSlot> level = catchingUp.slots();
       catchingUp.regroup(List.of());
       joinMain(level);
     }
@@ -102,7 +102,7 @@ final class Cohorts implements Agent {
     for (int i = 0; i < sidings.size(); i++) {
       Siding siding = sidings.get(i);
       if (!siding.busy() && !siding.slots().isEmpty()) {
-        Slot slot = siding.slots().get(0);
+        ReplicaSlot slot = siding.slots().get(0);
         slot.slowAtNs = slot.slow() ? nowNs : slot.slowAtNs;
         if (nowNs - slot.slowAtNs >= QUICK_FOR_NS && slot.timeNs >= main.timeNs()) {
           siding.clear();
@@ -115,8 +115,8 @@ final class Cohorts implements Agent {
     return deadlineNs;
   }
 
-  private void joinMain(List<Slot> slots) {
-    for (Slot slot : slots) {
+  private void joinMain(List<ReplicaSlot> slots) {
+    for (ReplicaSlot slot : slots) {
       slot.serving = true;
       slot.straggling = false;
       slot.reach(main.timeNs());
@@ -125,9 +125,9 @@ final class Cohorts implements Agent {
   }
 
   private void sample(Cohort cohort) {
-    List<Slot> slots = cohort.slots();
+    List<ReplicaSlot> slots = cohort.slots();
     for (int i = 0; i < slots.size(); i++) {
-      Slot slot = slots.get(i);
+      ReplicaSlot slot = slots.get(i);
       slot.reach(cohort.timeNs());
       slot.sample();
       Siding siding = slot.slow() ? freeSiding() : null;
@@ -159,7 +159,7 @@ final class Cohorts implements Agent {
     return siding;
   }
 
-  private static List<Slot> join(List<Slot> some, List<Slot> others) {
+  private static List<ReplicaSlot> join(List<ReplicaSlot> some, List<ReplicaSlot> others) {
     return Stream.concat(some.stream(), others.stream()).toList();
   }
 }

@@ -1,8 +1,8 @@
 package dev.twinlane.node.worker;
 
 import dev.twinlane.api.Denial;
-import dev.twinlane.engine.Denials;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.io.Environment;
 
 /** Tells the operator of a replica's denials: of a runaway at once, of others once a minute. */

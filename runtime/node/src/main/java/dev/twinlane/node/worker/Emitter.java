@@ -1,7 +1,7 @@
 package dev.twinlane.node.worker;
 
-import dev.twinlane.engine.Outbox;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.orders.Outbox;
 import dev.twinlane.io.Environment;
 import dev.twinlane.node.venue.Venue;
 import dev.twinlane.wire.Order;

@@ -1,8 +1,8 @@
 package dev.twinlane.node.worker;
 
-import dev.twinlane.engine.Inventory;
 import dev.twinlane.engine.Replica;
-import dev.twinlane.engine.Valuation;
+import dev.twinlane.engine.orders.Inventory;
+import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.node.admin.AdminMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,7 @@ final class Paging {
   private Paging() {}
 
   /** Returns the slots from a number on. They are in the order of their numbers. */
-  static List<Slot> from(List<Slot> slots, int strategy) {
+  static List<ReplicaSlot> from(List<ReplicaSlot> slots, int strategy) {
     int low = 0;
     for (int high = slots.size(); low < high; ) {
       int middle = (low + high) >>> 1;
@@ -35,7 +35,7 @@ final class Paging {
     return slots.subList(low, slots.size());
   }
 
-  static void valuations(List<Slot> slots, int from, Consumer<AdminMessage> done) {
+  static void valuations(List<ReplicaSlot> slots, int from, Consumer<AdminMessage> done) {
     make(
         slots,
         from,
@@ -45,7 +45,7 @@ final class Paging {
             done.accept(new AdminMessage.Valuations(page, next)));
   }
 
-  static void inventories(List<Slot> slots, int from, Consumer<AdminMessage> done) {
+  static void inventories(List<ReplicaSlot> slots, int from, Consumer<AdminMessage> done) {
     make(
         slots,
         from,
@@ -56,14 +56,14 @@ final class Paging {
   }
 
   private static <T> void make(
-      List<Slot> slots,
+      List<ReplicaSlot> slots,
       int from,
       Function<Replica, T> read,
       ToIntFunction<T> rows,
       BiConsumer<List<T>, Integer> done) {
     List<T> page = new ArrayList<>();
     int symbols = 0;
-    for (Slot slot : from(slots, from)) {
+    for (ReplicaSlot slot : from(slots, from)) {
       Replica replica = slot.replica;
       if (replica == null || !slot.serving || slot.lent()) {
         continue;

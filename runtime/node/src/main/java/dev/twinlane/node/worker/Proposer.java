@@ -1,7 +1,7 @@
 package dev.twinlane.node.worker;
 
 import dev.twinlane.api.Ticket;
-import dev.twinlane.engine.Outbox;
+import dev.twinlane.engine.orders.Outbox;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Link;
 import dev.twinlane.wire.Entry;

@@ -23,7 +23,7 @@ final class Renewal {
   }
 
   /** The slots must be in the order of their numbers. */
-  void propose(List<Slot> slots, long appliedTimeNs, long nowNs) {
+  void propose(List<ReplicaSlot> slots, long appliedTimeNs, long nowNs) {
     length = 0;
     frame.putByte(length++, (byte) TAG);
     frame.putByte(length++, (byte) seat.site().ordinal());
@@ -37,12 +37,12 @@ final class Renewal {
     proposer.propose(frame, length);
   }
 
-  private void putReady(List<Slot> slots, boolean onlyApart) {
+  private void putReady(List<ReplicaSlot> slots, boolean onlyApart) {
     int countAt = length;
     int count = 0;
     putInt(0);
     for (int i = 0; i < slots.size(); i++) {
-      Slot slot = slots.get(i);
+      ReplicaSlot slot = slots.get(i);
       if (slot.ready() && (!onlyApart || slot.apart())) {
         count++;
         putInt(slot.strategy());

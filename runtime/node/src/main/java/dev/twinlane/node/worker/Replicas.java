@@ -9,7 +9,7 @@ import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.state.Memory;
-import dev.twinlane.state.Snapshots;
+import dev.twinlane.state.snapshot.Snapshots;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
@@ -35,18 +35,18 @@ final class Replicas implements Agent {
   private final long memoryBytes;
   private final Events events = new Events();
   private final Snapshots snapshots;
-  private final Library library;
-  private final Loader loader;
+  private final ArtifactCache library;
+  private final ReplicaLoader loader;
   private final Reviser reviser;
   private final Cohorts cohorts;
-  private final List<Slot> slots = new ArrayList<>();
-  private final Int2ObjectHashMap<Slot> byNumber = new Int2ObjectHashMap<>();
-  private final ArrayDeque<Slot> due = new ArrayDeque<>();
+  private final List<ReplicaSlot> slots = new ArrayList<>();
+  private final Int2ObjectHashMap<ReplicaSlot> byNumber = new Int2ObjectHashMap<>();
+  private final ArrayDeque<ReplicaSlot> due = new ArrayDeque<>();
 
   /** Slots found damaged while the snapshots were being polled. */
-  private final ArrayDeque<Slot> damaged = new ArrayDeque<>();
+  private final ArrayDeque<ReplicaSlot> damaged = new ArrayDeque<>();
 
-  private List<Slot> replaying = List.of();
+  private List<ReplicaSlot> replaying = List.of();
 
   /** Whether slots wait for a renewal. No record brings one, so they are asked once a poll. */
   private boolean leaseAwaited;
@@ -70,18 +70,18 @@ final class Replicas implements Agent {
                 settings.snapshotBytesPerSecond() / topology.lanes()),
             events);
     Background background = environment.background("load");
-    library = new Library(environment, topology, seat, hooks, this::mayNeed);
-    loader = new Loader(environment, seat, snapshots, library, background, this::onLoaded);
+    library = new ArtifactCache(environment, topology, seat, hooks, this::mayNeed);
+    loader = new ReplicaLoader(environment, seat, snapshots, library, background, this::onLoaded);
     cohorts = new Cohorts(environment, seat.logEndpoint(topology), settings, events);
     reviser = new Reviser(environment, library, background, cohorts, this::onReturned);
   }
 
   /** Returns the slots, by strategy number. */
-  List<Slot> slots() {
+  List<ReplicaSlot> slots() {
     return slots;
   }
 
-  @Nullable Slot find(int strategy) {
+  @Nullable ReplicaSlot find(int strategy) {
     return byNumber.get(strategy);
   }
 
@@ -101,15 +101,15 @@ final class Replicas implements Agent {
     return memoryBytes;
   }
 
-  void add(Slot slot) {
+  void add(ReplicaSlot slot) {
     slots.add(slot);
-    slots.sort(Comparator.comparingInt(Slot::strategy));
+    slots.sort(Comparator.comparingInt(ReplicaSlot::strategy));
     byNumber.put(slot.strategy(), slot);
     loader.load(slot);
     wake(slot);
   }
 
-  void update(Slot slot, Control.Standing standing) {
+  void update(ReplicaSlot slot, Control.Standing standing) {
     boolean newMove = standing.part().movingSince() != slot.standing.part().movingSince();
     slot.standing = standing;
     if (slot.replica == null) {
@@ -128,14 +128,14 @@ final class Replicas implements Agent {
     wake(slot);
   }
 
-  private void trustIfAgreed(Slot slot) {
+  private void trustIfAgreed(ReplicaSlot slot) {
     if (slot.hashes.confirm(slot.standing.agreed(), slot.standing.agreedHash())) {
       snapshots.trust(slot.strategy(), slot.standing.agreed());
     }
   }
 
   /** Has a slot look at its standing and its outbox soon. */
-  void wake(Slot slot) {
+  void wake(ReplicaSlot slot) {
     if (!slot.due) {
       slot.due = true;
       due.add(slot);
@@ -161,7 +161,7 @@ final class Replicas implements Agent {
   /** Proposes again whatever the log does not show yet. */
   void repeatProposals() {
     for (int i = 0; i < slots.size(); i++) {
-      Slot slot = slots.get(i);
+      ReplicaSlot slot = slots.get(i);
       slot.repeatProposals();
       if (slot.takeWishForSnapshot()) {
         snapshots.take(slot.strategy());
@@ -173,7 +173,7 @@ final class Replicas implements Agent {
     if (!due.isEmpty()) {
       // Those held back go round again, to be tried at the next chance.
       for (int i = due.size(); i > 0; i--) {
-        Slot slot = due.remove();
+        ReplicaSlot slot = due.remove();
         slot.due = false;
         if (!slot.emit()) {
           wake(slot);
@@ -184,7 +184,7 @@ final class Replicas implements Agent {
     }
   }
 
-  private void onLoaded(Slot slot, Replica replica) {
+  private void onLoaded(ReplicaSlot slot, Replica replica) {
     boolean unwanted =
         slot.role() == Control.Role.NONE
             || (slot.role() == Control.Role.TARGET
@@ -203,7 +203,7 @@ final class Replicas implements Agent {
     replay(slot, replica);
   }
 
-  private void onReturned(Slot slot, Replica replica) {
+  private void onReturned(ReplicaSlot slot, Replica replica) {
     slot.follow(replica);
     Memory former = Objects.requireNonNull(slot.tracked).follow(replica);
     if (!former.equals(replica.memory())) {
@@ -214,8 +214,8 @@ final class Replicas implements Agent {
     replay(slot, replica);
   }
 
-  private void replay(Slot slot, Replica replica) {
-    slot.gauge = new Gauge(environment, hooks, replica, () -> cohorts.onSlow(slot));
+  private void replay(ReplicaSlot slot, Replica replica) {
+    slot.gauge = new CallbackTimer(environment, hooks, replica, () -> cohorts.onSlow(slot));
     cohorts.add(slot);
     events.onStanding(replica);
   }
@@ -223,7 +223,7 @@ final class Replicas implements Agent {
   /** A replica that is being made may be about to need any jar or data set. */
   private boolean mayNeed(String hash) {
     for (int i = 0; i < slots.size(); i++) {
-      Slot slot = slots.get(i);
+      ReplicaSlot slot = slots.get(i);
       if (slot.loading
           || slot.sidelined
           || (slot.replica != null && slot.replica.deployment().names(hash))) {
@@ -233,7 +233,7 @@ final class Replicas implements Agent {
     return false;
   }
 
-  private void reload(Slot slot) {
+  private void reload(ReplicaSlot slot) {
     Replica replica = slot.replica;
     if (slot.busy()) {
       slot.whenStill(() -> reload(slot));
@@ -247,7 +247,7 @@ final class Replicas implements Agent {
     }
   }
 
-  private Slot slotOf(int strategy) {
+  private ReplicaSlot slotOf(int strategy) {
     return Objects.requireNonNull(byNumber.get(strategy));
   }
 
@@ -273,7 +273,7 @@ final class Replicas implements Agent {
 
     @Override
     public void onStanding(Replica replica) {
-      Slot slot = slotOf(replica.strategy());
+      ReplicaSlot slot = slotOf(replica.strategy());
       String problem = WorkerReport.problem(replica);
       if (!problem.equals(slot.problem) && !problem.isEmpty()) {
         environment.alarm(replica.deployment().name() + ": " + problem);
@@ -289,7 +289,7 @@ final class Replicas implements Agent {
     @Override
     public void onCheckpoint(long position) {
       List<Entry.Hash> hashes = new ArrayList<>();
-      for (Slot slot : replaying) {
+      for (ReplicaSlot slot : replaying) {
         Replica replica = slot.replica;
         if (replica != null && replica.position() == position) {
           hooks.onCheckpoint(replica);
@@ -308,12 +308,12 @@ final class Replicas implements Agent {
     }
 
     @Override
-    public void beforeReplay(List<Slot> members) {
+    public void beforeReplay(List<ReplicaSlot> members) {
       replaying = members;
     }
 
     @Override
-    public void onStill(Slot slot) {
+    public void onStill(ReplicaSlot slot) {
       wake(slot);
     }
 
@@ -325,9 +325,9 @@ final class Replicas implements Agent {
     }
 
     @Override
-    public void onTrimmed(List<Slot> members, long logStart) {
+    public void onTrimmed(List<ReplicaSlot> members, long logStart) {
       loader.trimmedTo(logStart);
-      for (Slot slot : members) {
+      for (ReplicaSlot slot : members) {
         if (slot.replica != null && slot.replica.position() + 1 < logStart) {
           reload(slot);
         }
@@ -343,7 +343,7 @@ final class Replicas implements Agent {
 
     @Override
     public void onDamaged(int strategy) {
-      Slot slot = slotOf(strategy);
+      ReplicaSlot slot = slotOf(strategy);
       environment.alarm(slot.deployment.name() + ": its memory no longer matches its hash");
       slot.distrusted = true;
       damaged.add(slot);

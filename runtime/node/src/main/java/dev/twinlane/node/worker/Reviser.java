@@ -1,7 +1,7 @@
 package dev.twinlane.node.worker;
 
 import dev.twinlane.api.Strategy;
-import dev.twinlane.engine.Materials;
+import dev.twinlane.engine.Artifacts;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.BadInputException;
@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reviser {
   private final Environment environment;
-  private final Library library;
+  private final ArtifactCache library;
   private final Background background;
   private final Cohorts cohorts;
-  private final BiConsumer<Slot, Replica> returned;
+  private final BiConsumer<ReplicaSlot, Replica> returned;
 
   /** Each returns true once it is done with. */
   private final List<BooleanSupplier> errands = new ArrayList<>();
@@ -34,10 +34,10 @@ final class Reviser {
   /** {@code returned} gets the replica that goes on in a slot that was lent. */
   Reviser(
       Environment environment,
-      Library library,
+      ArtifactCache library,
       Background background,
       Cohorts cohorts,
-      BiConsumer<Slot, Replica> returned) {
+      BiConsumer<ReplicaSlot, Replica> returned) {
     this.environment = environment;
     this.library = library;
     this.background = background;
@@ -46,15 +46,16 @@ final class Reviser {
   }
 
   /** Sees to a replica that has stopped at a change. */
-  void onStopped(Slot slot, Replica replica) {
+  void onStopped(ReplicaSlot slot, Replica replica) {
     errands.add(() -> revise(slot, replica));
   }
 
   /** Answers a {@link AdminMessage.Prepare}. The slot is null if the strategy is not here. */
-  void prepare(@Nullable Slot slot, AdminMessage.Prepare request, Consumer<AdminMessage> answer) {
+  void prepare(
+      @Nullable ReplicaSlot slot, AdminMessage.Prepare request, Consumer<AdminMessage> answer) {
     Deployment next = request.deployment();
     long unused = Replica.memoryBytes(next); // refuses impossible limits and sizes
-    Materials materials = library.find(next);
+    Artifacts materials = library.find(next);
     if (materials == null) {
       answer.accept(new AdminMessage.Answer("it is fetching the jar or the data", true));
     } else if (request.rehearse()) {
@@ -64,7 +65,7 @@ final class Reviser {
     }
   }
 
-  private static AdminMessage tryCode(Materials materials) {
+  private static AdminMessage tryCode(Artifacts materials) {
     try {
       Strategy unused = materials.code().get();
       return AdminMessage.Answer.DONE;
@@ -80,7 +81,7 @@ final class Reviser {
     }
   }
 
-  private boolean revise(Slot slot, Replica replica) {
+  private boolean revise(ReplicaSlot slot, Replica replica) {
     if (slot.busy()) {
       return false;
     }
@@ -89,7 +90,7 @@ final class Reviser {
       return true;
     }
     sideline(slot);
-    Materials materials = library.find(change.deployment());
+    Artifacts materials = library.find(change.deployment());
     if (materials != null) {
       lend(
           slot,
@@ -101,7 +102,10 @@ final class Reviser {
   }
 
   private boolean rehearse(
-      @Nullable Slot slot, Deployment next, Materials materials, Consumer<AdminMessage> answer) {
+      @Nullable ReplicaSlot slot,
+      Deployment next,
+      Artifacts materials,
+      Consumer<AdminMessage> answer) {
     Replica replica = slot == null ? null : slot.replica;
     if (slot == null || replica == null || !slot.serving) {
       answer.accept(new AdminMessage.Answer("its replica is not ready", true));
@@ -130,7 +134,7 @@ final class Reviser {
     return true;
   }
 
-  private void sideline(Slot slot) {
+  private void sideline(ReplicaSlot slot) {
     if (!slot.sidelined) {
       cohorts.remove(slot);
       slot.sidelined = true;
@@ -139,7 +143,8 @@ final class Reviser {
   }
 
   /** One strategy's lack of memory must not stop the worker's others. */
-  private <T> void lend(Slot slot, Supplier<T> work, Consumer<T> done, Consumer<String> failed) {
+  private <T> void lend(
+      ReplicaSlot slot, Supplier<T> work, Consumer<T> done, Consumer<String> failed) {
     slot.lend();
     background.<Runnable>submit(
         () -> {

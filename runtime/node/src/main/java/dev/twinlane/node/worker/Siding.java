@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  * Where one slow replica replays, with a stream of its own and off the agent's thread. While a job
  * is out, the replica is the job's. An empty siding keeps its link for the next replica.
  */
-final class Siding implements Inbox.Reader, Job {
+final class Siding implements StreamInbox.Reader, Job {
   private final Environment environment;
   private final Background thread;
-  private final Inbox inbox;
+  private final StreamInbox inbox;
   private final Cohort.Owner owner;
   private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
-  private List<Slot> slots = List.of();
+  private List<ReplicaSlot> slots = List.of();
   private @Nullable Stint stint;
   private boolean busy;
   private long position;
@@ -33,12 +33,12 @@ final class Siding implements Inbox.Reader, Job {
       Cohort.Owner owner) {
     this.environment = environment;
     this.thread = thread;
-    this.inbox = new Inbox(environment, logEndpoint, windowBytes, this);
+    this.inbox = new StreamInbox(environment, logEndpoint, windowBytes, this);
     this.owner = owner;
   }
 
   /** Takes a loaded slot that has left its cohort. */
-  void admit(Slot slot) {
+  void admit(ReplicaSlot slot) {
     slots = List.of(slot);
     slot.siding = this;
     stint = new Stint(environment, Objects.requireNonNull(slot.replica));
@@ -56,7 +56,7 @@ final class Siding implements Inbox.Reader, Job {
   }
 
   @Override
-  public List<Slot> slots() {
+  public List<ReplicaSlot> slots() {
     return slots;
   }
 

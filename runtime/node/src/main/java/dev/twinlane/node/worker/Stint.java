@@ -55,7 +55,7 @@ final class Stint implements Replayer.Listener {
   }
 
   /** Copies more records if it has run out. Returns whether there are any to replay. */
-  boolean refill(Inbox inbox) {
+  boolean refill(StreamInbox inbox) {
     if (readAt == writeAt) {
       readAt = 0;
       writeAt = 0;

@@ -2,18 +2,18 @@ package dev.twinlane.node.worker;
 
 import dev.twinlane.engine.Replica;
 import dev.twinlane.state.Memory;
-import dev.twinlane.state.Stateful;
+import dev.twinlane.state.snapshot.Stateful;
 
 /**
  * A slot's replica as snapshots see it, through all its changes. While another thread has it, they
  * get only what they plan by: a position that it has reached, and a memory to take the size of.
  */
 final class Tracked implements Stateful {
-  private final Slot slot;
+  private final ReplicaSlot slot;
   private Replica replica;
   private Memory memory;
 
-  Tracked(Slot slot, Replica replica) {
+  Tracked(ReplicaSlot slot, Replica replica) {
     this.slot = slot;
     this.replica = replica;
     memory = replica.memory();

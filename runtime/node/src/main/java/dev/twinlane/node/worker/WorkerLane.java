@@ -38,7 +38,7 @@ public final class WorkerLane implements Agent {
   private final Replicas replicas;
   private final Renewal renewal;
   private final Pauses pauses;
-  private final Brake brake;
+  private final WorkerHalts brake;
   private Control.@Nullable Assigned assigned;
   private long session;
   private long renewAtNs;
@@ -57,7 +57,7 @@ public final class WorkerLane implements Agent {
     replicas = new Replicas(topology, seat, hooks, means);
     renewal = new Renewal(seat, venue, means.proposer());
     pauses = new Pauses(means, control);
-    brake = new Brake(means, replicas);
+    brake = new WorkerHalts(means, replicas);
     AdminService.listen(environment, this::onRequest);
   }
 
@@ -107,7 +107,7 @@ public final class WorkerLane implements Agent {
   }
 
   private boolean emitsForAny() {
-    List<Slot> slots = replicas.slots();
+    List<ReplicaSlot> slots = replicas.slots();
     for (int i = 0; i < slots.size(); i++) {
       if (slots.get(i).named()) {
         return true;
@@ -117,12 +117,12 @@ public final class WorkerLane implements Agent {
   }
 
   private void onStanding(Control.Standing standing) {
-    Slot slot = replicas.find(standing.strategy());
+    ReplicaSlot slot = replicas.find(standing.strategy());
     if (slot == null) {
       if (assigned == null || assigned.deployment().strategy() != standing.strategy()) {
         throw new MalformedException("a standing came before its assignment");
       }
-      Slot added = new Slot(assigned, standing, means);
+      ReplicaSlot added = new ReplicaSlot(assigned, standing, means);
       brake.applyTo(added);
       if (replicas.slots().isEmpty()) {
         renewAtNs = 0;
@@ -152,7 +152,7 @@ public final class WorkerLane implements Agent {
       if (message instanceof Control.Standing standing) {
         onStanding(standing);
       } else if (message instanceof Control.Cancelled news) {
-        Slot slot = replicas.find(news.strategy());
+        ReplicaSlot slot = replicas.find(news.strategy());
         if (slot != null) {
           slot.onCancelled(news);
         }

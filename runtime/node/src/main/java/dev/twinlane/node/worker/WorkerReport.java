@@ -36,12 +36,12 @@ final class WorkerReport {
       long exchangeTimeNs,
       Consumer<AdminMessage> done) {
     WorkerReport report = new WorkerReport(replicas, get.withPositions(), exchangeTimeNs, done);
-    List<Slot> slots = Paging.from(replicas.slots(), get.from());
+    List<ReplicaSlot> slots = Paging.from(replicas.slots(), get.from());
     if (slots.size() > get.most()) {
       report.next = slots.get(get.most()).strategy();
       slots = slots.subList(0, get.most());
     }
-    for (Slot slot : slots) {
+    for (ReplicaSlot slot : slots) {
       if (slot.lent()) {
         // A change may take seconds, and the others' status must not wait for it.
         report.loading++;
@@ -55,12 +55,12 @@ final class WorkerReport {
     report.finish();
   }
 
-  private void addLate(Slot slot) {
+  private void addLate(ReplicaSlot slot) {
     add(slot);
     finish();
   }
 
-  private void add(Slot slot) {
+  private void add(ReplicaSlot slot) {
     Replica replica = slot.replica;
     loading += slot.serving || slot.role() == Control.Role.NONE ? 0 : 1;
     if (replica != null && slot.gauge != null) {
@@ -101,7 +101,7 @@ final class WorkerReport {
   }
 
   /** Answers with a replica's books, as soon as it is still. */
-  static void books(@Nullable Slot slot, Consumer<AdminMessage> done) {
+  static void books(@Nullable ReplicaSlot slot, Consumer<AdminMessage> done) {
     Replica replica = slot == null || slot.lent() ? null : slot.replica;
     if (slot == null || replica == null) {
       done.accept(new AdminMessage.Answer("it has no replica at hand", true));

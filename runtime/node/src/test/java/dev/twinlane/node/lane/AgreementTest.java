@@ -3,6 +3,7 @@ package dev.twinlane.node.lane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Site;
+import dev.twinlane.node.lane.state.Agreement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -3,7 +3,7 @@ package dev.twinlane.node.lane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.wire.Entry;
-import dev.twinlane.wire.Entry.HaltOrder;
+import dev.twinlane.wire.Entry.Halt;
 import dev.twinlane.wire.Records;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,11 +12,11 @@ import org.junit.jupiter.api.Test;
 
 /** What a leader logs behind a deployment, whose replica sees nothing that came before it. */
 class DeployUnderHaltTest {
-  private static final HaltOrder ALL = new HaltOrder(7, HaltOrder.ALL, true, "ann", "bad feed");
+  private static final Halt ALL = new Halt(7, Halt.ALL, true, "ann", "bad feed");
   private static final Entry.Session OPEN = new Entry.Session(0, 5, true);
 
   private final SoloLog log = new SoloLog();
-  private final Halter halter = new Halter(log.state, log.appender);
+  private final HaltAppender halter = new HaltAppender(log.state, log.appender);
   private final Sequencer sequencer;
 
   DeployUnderHaltTest() {
@@ -34,8 +34,8 @@ class DeployUnderHaltTest {
   void haltOfAllThatIsNotYetCommittedCoversADeployment() {
     halter.propose(ALL);
     deploy(SoloLog.deploy(3));
-    assertThat(log.entries(HaltOrder.class))
-        .containsExactly(ALL, new HaltOrder(7, "s3", false, "ann", "bad feed"));
+    assertThat(log.entries(Halt.class))
+        .containsExactly(ALL, new Halt(7, "s3", false, "ann", "bad feed"));
   }
 
   @Test
@@ -46,19 +46,19 @@ class DeployUnderHaltTest {
     assertThat(tags(log.batches.get(log.batches.size() - 1)))
         .containsExactly(
             Entry.CODEC.tagOf(Entry.Deploy.class),
-            Entry.CODEC.tagOf(HaltOrder.class),
+            Entry.CODEC.tagOf(Halt.class),
             Entry.CODEC.tagOf(Entry.Session.class));
   }
 
   @Test
   void neitherALiftedHaltNorAnotherStrategysCoversADeployment() {
     halter.propose(ALL);
-    log.commit(new Entry.Lift(HaltOrder.ALL, Long.MAX_VALUE, "ann"));
+    log.commit(new Entry.Lift(Halt.ALL, Long.MAX_VALUE, "ann"));
     deploy(SoloLog.deploy(3));
-    HaltOrder single = new HaltOrder(8, "s3", false, "ann", "");
+    Halt single = new Halt(8, "s3", false, "ann", "");
     halter.propose(single);
     deploy(SoloLog.deploy(4));
-    assertThat(log.entries(HaltOrder.class)).containsExactly(ALL, single);
+    assertThat(log.entries(Halt.class)).containsExactly(ALL, single);
   }
 
   @Test
@@ -77,7 +77,7 @@ class DeployUnderHaltTest {
         .hasSizeGreaterThan(1)
         .allSatisfy(
             batch -> {
-              assertThat(SoloLog.entries(batch, HaltOrder.class))
+              assertThat(SoloLog.entries(batch, Halt.class))
                   .hasSameSizeAs(SoloLog.entries(batch, Entry.Deploy.class));
               assertThat(tags(batch)).endsWith(Entry.CODEC.tagOf(Entry.Session.class));
             });

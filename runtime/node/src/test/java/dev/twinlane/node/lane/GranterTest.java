@@ -3,6 +3,7 @@ package dev.twinlane.node.lane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Site;
+import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Topology;
@@ -19,7 +20,8 @@ class GranterTest {
   private static final Entry.Grant TO_SOUTH = new Entry.Grant(0, Site.SOUTH, 2);
 
   private final SoloLog log = new SoloLog();
-  private final Seats seats = new Seats(new Topology(1, 1, List.of(Site.SOUTH), SoloLog.SETTINGS));
+  private final WorkerHealth seats =
+      new WorkerHealth(new Topology(1, 1, List.of(Site.SOUTH), SoloLog.SETTINGS));
 
   /** How far behind each site's worker is. One that is missing does not renew. */
   private final Map<Site, Long> lagsMs = new EnumMap<>(Map.of(Site.NORTH, 0L, Site.SOUTH, 0L));
@@ -29,7 +31,7 @@ class GranterTest {
 
   private long nowNs = 1000 * MS;
   private final List<String> told = new ArrayList<>();
-  private final Chronicle chronicle = new Chronicle((kind, atNs, text) -> told.add(text));
+  private final GrantEvents chronicle = new GrantEvents((kind, atNs, text) -> told.add(text));
   private Granter granter = newLeader();
 
   GranterTest() {
@@ -74,7 +76,7 @@ class GranterTest {
 
   @Test
   void holderThatIgnoresARecallIsRefusedRenewalsUntilItsLeaseRunsOut() {
-    log.commit(new Entry.Drain(Site.NORTH, 0, true));
+    log.commit(new Entry.Handover(Site.NORTH, 0, true));
     runMs(2 * LEASE_MS);
     assertThat(granter.admit(lease(Site.NORTH), nowNs)).isFalse();
     assertThat(grants()).containsExactly(TO_NORTH);
@@ -123,7 +125,7 @@ class GranterTest {
 
   @Test
   void emitterIsNotCalledHomeToASiteThatHasJustDied() {
-    log.commit(new Entry.Drain(Site.NORTH, 0, true));
+    log.commit(new Entry.Handover(Site.NORTH, 0, true));
     lagsMs.remove(Site.NORTH);
     runMs(500);
     lagsMs.put(Site.NORTH, 0L);
@@ -136,7 +138,7 @@ class GranterTest {
     seats.at(Site.NORTH, 1).renew(last, nowNs, nowNs);
     runMs(LEASE_MS / 2 + 1);
     int recalls = log.entries(Entry.Recall.class).size();
-    log.commit(new Entry.Drain(Site.NORTH, 0, false));
+    log.commit(new Entry.Handover(Site.NORTH, 0, false));
     granter.wake();
     runMs(LEASE_MS);
 
@@ -201,13 +203,13 @@ class GranterTest {
       log.commit(SoloLog.deploy(strategy));
     }
     told();
-    for (Hosted hosted : log.state.strategies()) {
+    for (StrategyRecord hosted : log.state.strategies()) {
       chronicle.onFree(hosted, false, nowNs, nowNs);
-      chronicle.onGrant(hosted, Site.SOUTH, Chronicle.Why.TWIN_NOT_READY, nowNs);
+      chronicle.onGrant(hosted, Site.SOUTH, GrantEvents.Why.TWIN_NOT_READY, nowNs);
     }
-    chronicle.poll(nowNs + Chronicle.GATHER_NS - 1);
+    chronicle.poll(nowNs + GrantEvents.GATHER_NS - 1);
     assertThat(told).isEmpty();
-    chronicle.poll(nowNs + Chronicle.GATHER_NS);
+    chronicle.poll(nowNs + GrantEvents.GATHER_NS);
     assertThat(told)
         .singleElement()
         .asString()

@@ -3,6 +3,8 @@ package dev.twinlane.node.lane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Site;
+import dev.twinlane.node.lane.state.GrantState;
+import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.StreamMessage;
@@ -30,7 +32,8 @@ class LaneStateTest {
     log.commitReport(Report.Type.CANCELLED_UNSENT, 0, oldEpoch);
     log.commitReport(Report.Type.FENCED, 0, oldEpoch);
 
-    assertThat(log.hosted(0).right).isEqualTo(new Right(epoch, Site.SOUTH, 2, false, false, 0));
+    assertThat(log.hosted(0).right)
+        .isEqualTo(new GrantState(epoch, Site.SOUTH, 2, false, false, 0));
   }
 
   @Test
@@ -61,7 +64,7 @@ class LaneStateTest {
 
   @Test
   void lastDrainThatCoversAWorkerDecides() {
-    log.commit(new Entry.Drain(Site.NORTH, 0, true), new Entry.Drain(Site.NORTH, 2, false));
+    log.commit(new Entry.Handover(Site.NORTH, 0, true), new Entry.Handover(Site.NORTH, 2, false));
 
     assertThat(log.state.drained(Site.NORTH, 1)).isTrue();
     assertThat(log.state.drained(Site.NORTH, 2)).isFalse();
@@ -77,9 +80,9 @@ class LaneStateTest {
         new Entry.Clock(11, 12, 13),
         hashes(Site.NORTH, epoch),
         held(Site.NORTH, epoch),
-        new Entry.Drain(Site.NORTH, 1, true),
+        new Entry.Handover(Site.NORTH, 1, true),
         new Entry.SiteGone(Site.NORTH),
-        new Entry.Halt("a reason"));
+        new Entry.HistoryLost("a reason"));
 
     assertThat(new LaneState(log.state.summary().get(), log.listener))
         .usingRecursiveComparison()
@@ -94,7 +97,7 @@ class LaneStateTest {
     log.commit(
         hashes(Site.NORTH, epoch),
         held(Site.NORTH, epoch),
-        new Entry.Drain(Site.NORTH, 1, true),
+        new Entry.Handover(Site.NORTH, 1, true),
         new Entry.Release(0, epoch));
 
     assertThat(summary.get()).isEqualTo(atOnce).isNotEqualTo(log.state.summary().get());

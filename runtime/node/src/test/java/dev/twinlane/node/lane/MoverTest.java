@@ -3,6 +3,7 @@ package dev.twinlane.node.lane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Site;
+import dev.twinlane.node.lane.state.Placement;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Topology;
 import java.util.List;
@@ -12,7 +13,8 @@ class MoverTest {
   private static final long MS = 1_000_000;
 
   private final SoloLog log = new SoloLog();
-  private final Seats seats = new Seats(new Topology(1, 1, List.of(Site.SOUTH), SoloLog.SETTINGS));
+  private final WorkerHealth seats =
+      new WorkerHealth(new Topology(1, 1, List.of(Site.SOUTH), SoloLog.SETTINGS));
   private final Mover mover = new Mover(log.state, seats, log.appender, SoloLog.SETTINGS);
   private final long since;
   private long nowNs = 10_000 * MS;
@@ -59,9 +61,9 @@ class MoverTest {
   @Test
   void repeatKeepsAMoveAndAnotherTargetVoidsItsEnd() {
     log.commit(new Entry.Move(0, 2));
-    assertThat(log.hosted(0).hosting()).isEqualTo(new Hosting(1, 2, since, List.of()));
+    assertThat(log.hosted(0).hosting()).isEqualTo(new Placement(1, 2, since, List.of()));
     log.commit(new Entry.Move(0, 3), new Entry.Moved(0, since));
-    assertThat(log.hosted(0).hosting()).isEqualTo(new Hosting(1, 3, since + 2, List.of(2)));
+    assertThat(log.hosted(0).hosting()).isEqualTo(new Placement(1, 3, since + 2, List.of(2)));
   }
 
   private static Entry held(Site site, int worker, long position) {

@@ -5,6 +5,8 @@ import dev.twinlane.log.Batch;
 import dev.twinlane.log.LogReader;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
@@ -97,7 +99,7 @@ final class SoloLog implements ReplicatedLog {
     return found;
   }
 
-  Hosted hosted(int strategy) {
+  StrategyRecord hosted(int strategy) {
     return Objects.requireNonNull(state.find(strategy));
   }
 
@@ -215,16 +217,16 @@ final class SoloLog implements ReplicatedLog {
 
   private final class Alarms implements LaneState.Listener {
     @Override
-    public void onDeployed(Hosted hosted) {}
+    public void onDeployed(StrategyRecord hosted) {}
 
     @Override
-    public void onChanged(Hosted hosted) {}
+    public void onChanged(StrategyRecord hosted) {}
 
     @Override
     public void onPassing(Entry entry) {}
 
     @Override
-    public void onCancelled(Hosted hosted, long id) {}
+    public void onCancelled(StrategyRecord hosted, long id) {}
 
     @Override
     public void onAlarm(String message) {

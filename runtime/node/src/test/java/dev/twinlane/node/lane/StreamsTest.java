@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
+import dev.twinlane.node.lane.stream.WorkerStreams;
 import dev.twinlane.node.link.Streaming;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -89,7 +90,7 @@ class StreamsTest {
 
   private static final class Lane {
     final SoloLog log = new SoloLog();
-    final Streams streams = new Streams(Site.NORTH, log, 10_000);
+    final WorkerStreams streams = new WorkerStreams(Site.NORTH, log, 10_000);
     final List<Worker> workers = new ArrayList<>();
     final Random random;
     private long nowNs;

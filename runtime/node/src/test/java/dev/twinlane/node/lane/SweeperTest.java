@@ -6,29 +6,31 @@ import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
+import dev.twinlane.node.lane.artifact.ArtifactSweeper;
 import dev.twinlane.wire.Entry;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 class SweeperTest {
-  private static final long HOUR_NS = Sweeper.UPLOAD_GRACE_NS;
+  private static final long HOUR_NS = ArtifactSweeper.UPLOAD_GRACE_NS;
 
   private final World world = new World(1);
   private final SoloLog log = new SoloLog();
   private final Files jars = new Files();
   private final FakeEndpoint<Owner> endpoint =
       world.start(
-          "north.log/0", environment -> new Owner(environment, new Sweeper(environment, 1000)));
+          "north.log/0",
+          environment -> new Owner(environment, new ArtifactSweeper(environment, 1000)));
 
-  private record Owner(Environment environment, Sweeper sweeper) implements Agent {
+  private record Owner(Environment environment, ArtifactSweeper sweeper) implements Agent {
     @Override
     public long poll(long nowNs) {
       return Long.MAX_VALUE;
     }
   }
 
-  private static final class Files implements Sweeper.Shelf {
+  private static final class Files implements ArtifactSweeper.Shelf {
     final Set<String> hashes = new TreeSet<>();
 
     @Override

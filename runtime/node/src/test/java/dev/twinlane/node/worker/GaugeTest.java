@@ -46,7 +46,8 @@ class GaugeTest {
   private long tickNs;
   private int timed;
   private int alerts;
-  private final Gauge gauge = new Gauge(environment(), new Hooks(), replica, () -> alerts++);
+  private final CallbackTimer gauge =
+      new CallbackTimer(environment(), new Hooks(), replica, () -> alerts++);
 
   @Test
   void quickReplicaHasTwoCallbacksTimedForEachSample() {

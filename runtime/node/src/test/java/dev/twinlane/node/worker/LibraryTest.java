@@ -2,7 +2,7 @@ package dev.twinlane.node.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Agent;
@@ -28,7 +28,7 @@ class LibraryTest {
   @Test
   void aJarThatNoReplicaRunsIsLetGoAndFetchedAgainWhenNeeded() {
     world.start("north.log/0", LibraryTest::logNode);
-    FakeEndpoint<Library> worker = world.start("north.worker1/0", LibraryTest::library);
+    FakeEndpoint<ArtifactCache> worker = world.start("north.worker1/0", LibraryTest::library);
     assertThat(holds(worker)).containsExactly(false, false);
     assertThat(holds(worker)).containsExactly(true, true);
 
@@ -42,7 +42,7 @@ class LibraryTest {
   }
 
   /** Asks for both jars, and gives any that is missing time to come. */
-  private List<Boolean> holds(FakeEndpoint<Library> worker) {
+  private List<Boolean> holds(FakeEndpoint<ArtifactCache> worker) {
     List<Boolean> held = new ArrayList<>();
     for (byte[] jar : List.of(RUNNING, REPLACED)) {
       worker.call(library -> held.add(library.find(deployment(jar)) != null));
@@ -57,8 +57,8 @@ class LibraryTest {
         0, "s", 0, Site.NORTH, 1, hash, "S", Map.of(), new int[0], 0, Deployment.Limits.DEFAULTS);
   }
 
-  private static Library library(Environment environment) {
-    return new Library(
+  private static ArtifactCache library(Environment environment) {
+    return new ArtifactCache(
         environment,
         new Topology(1, 1, List.of(Site.SOUTH), Settings.DEFAULTS),
         new WorkerSeat(Site.NORTH, 1, 0),

@@ -6,7 +6,7 @@ import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Tick;
 import dev.twinlane.api.Ticket;
 import dev.twinlane.engine.Replica;
-import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.Observer;
 import dev.twinlane.fakes.World;

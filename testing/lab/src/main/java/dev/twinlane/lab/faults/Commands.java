@@ -1,10 +1,10 @@
 package dev.twinlane.lab.faults;
 
+import dev.twinlane.admin.client.Operator;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.lab.scenario.Action;
 import dev.twinlane.lab.scenario.PlannedFault;
 import dev.twinlane.lab.scenario.Scenario;
-import dev.twinlane.server.Operator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;

@@ -1,5 +1,6 @@
 package dev.twinlane.lab.faults;
 
+import dev.twinlane.admin.client.Operator;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.io.Names;
 import dev.twinlane.lab.rig.Directories;
@@ -9,7 +10,6 @@ import dev.twinlane.lab.scenario.Action;
 import dev.twinlane.lab.scenario.PlannedFault;
 import dev.twinlane.lab.scenario.Scenario;
 import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.server.Operator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,5 +1,6 @@
 package dev.twinlane.lab.faults;
 
+import dev.twinlane.admin.client.Operator;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
@@ -7,7 +8,6 @@ import dev.twinlane.io.Site;
 import dev.twinlane.lab.scenario.Action;
 import dev.twinlane.lab.scenario.PlannedFault;
 import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.server.Operator;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
 import java.time.Duration;
@@ -80,7 +80,7 @@ final class OperatorActions {
   /** Each attempt says what holds now, so a delayed one cannot undo a later handover. */
   private void drain(String worker) throws IOException {
     synchronized (drainLock) {
-      log(new Entry.Drain(siteOf(worker), Names.workerOf(worker), isDrained.test(worker)));
+      log(new Entry.Handover(siteOf(worker), Names.workerOf(worker), isDrained.test(worker)));
     }
   }
 
@@ -88,7 +88,7 @@ final class OperatorActions {
     boolean cancels = fault.action() == Action.HALT_AND_CANCEL;
     if (haltsInForce.get() > 0) {
       long id = ThreadLocalRandom.current().nextLong();
-      var order = new Entry.HaltOrder(id, Entry.HaltOrder.ALL, cancels, "lab", "");
+      var order = new Entry.Halt(id, Entry.Halt.ALL, cancels, "lab", "");
       operator.haltAt(fault.effect()::hits, order, ATTEMPT).describe().forEach(say);
     }
   }
@@ -96,7 +96,7 @@ final class OperatorActions {
   /** A lifting that was held up must not end a later halt. */
   private void lift() throws IOException {
     if (haltsInForce.get() == 0) {
-      operator.lift(Entry.HaltOrder.ALL, "lab", ATTEMPT);
+      operator.lift(Entry.Halt.ALL, "lab", ATTEMPT);
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.twinlane.lab.remote;
 
+import dev.twinlane.admin.client.Operator;
 import dev.twinlane.lab.child.AuditMessage;
-import dev.twinlane.server.Operator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

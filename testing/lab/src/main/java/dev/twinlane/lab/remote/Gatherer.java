@@ -1,14 +1,14 @@
 package dev.twinlane.lab.remote;
 
+import dev.twinlane.admin.client.Operator;
 import dev.twinlane.evidence.Run;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Names;
 import dev.twinlane.lab.child.AuditMessage.Shelf;
 import dev.twinlane.lab.rig.Workspace;
-import dev.twinlane.log.History;
+import dev.twinlane.log.store.History;
 import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.server.Operator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

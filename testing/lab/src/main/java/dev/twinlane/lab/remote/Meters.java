@@ -1,5 +1,6 @@
 package dev.twinlane.lab.remote;
 
+import dev.twinlane.admin.client.Operator;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -8,7 +9,6 @@ import dev.twinlane.lab.child.AuditMessage.Use;
 import dev.twinlane.lab.faults.Timeline;
 import dev.twinlane.lab.rig.Reading;
 import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.server.Operator;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

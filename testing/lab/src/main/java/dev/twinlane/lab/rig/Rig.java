@@ -1,5 +1,6 @@
 package dev.twinlane.lab.rig;
 
+import dev.twinlane.admin.setup.NewCluster;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.lab.child.DeskMain;
@@ -63,7 +64,7 @@ public final class Rig implements Closeable {
 
   /** Writes the cluster's files and starts every node. */
   public void start() throws IOException, InterruptedException {
-    ClusterFiles.write(space.root(), config());
+    NewCluster.write(space.root(), config());
     withDesks().forEach(machine -> machine.become(Machine.State.HEALTHY));
     shaper.awaitListening();
   }

@@ -1,10 +1,10 @@
 package dev.twinlane.lab.rig;
 
+import dev.twinlane.admin.client.Credentials;
+import dev.twinlane.admin.client.Users;
 import dev.twinlane.desk.http.ActionLog;
 import dev.twinlane.evidence.Evidence;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.server.Credentials;
-import dev.twinlane.server.Users;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

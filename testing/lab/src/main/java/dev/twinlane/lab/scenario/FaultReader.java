@@ -1,8 +1,8 @@
 package dev.twinlane.lab.scenario;
 
+import dev.twinlane.admin.toml.Section;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.io.Names;
-import dev.twinlane.server.toml.Section;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;

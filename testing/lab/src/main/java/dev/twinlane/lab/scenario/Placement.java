@@ -1,7 +1,7 @@
 package dev.twinlane.lab.scenario;
 
+import dev.twinlane.admin.placement.Tally;
 import dev.twinlane.io.Site;
-import dev.twinlane.server.placement.Tally;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.twinlane.lab.scenario;
 
+import dev.twinlane.admin.toml.ClusterTable;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.server.toml.ClusterTable;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;

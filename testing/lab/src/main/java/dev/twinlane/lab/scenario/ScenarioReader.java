@@ -1,13 +1,13 @@
 package dev.twinlane.lab.scenario;
 
-import static dev.twinlane.server.toml.Section.MAX_NS;
-import static dev.twinlane.server.toml.Section.SECOND_NS;
+import static dev.twinlane.admin.toml.Section.MAX_NS;
+import static dev.twinlane.admin.toml.Section.SECOND_NS;
 
+import dev.twinlane.admin.toml.ClusterTable;
+import dev.twinlane.admin.toml.Section;
 import dev.twinlane.exchange.market.FileOptions;
 import dev.twinlane.exchange.market.Market;
 import dev.twinlane.exchange.market.MarketConfig;
-import dev.twinlane.server.toml.ClusterTable;
-import dev.twinlane.server.toml.Section;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Ticks;

@@ -1,9 +1,9 @@
 package dev.twinlane.lab.scenario;
 
-import dev.twinlane.engine.StrategyCode;
+import dev.twinlane.admin.toml.Section;
+import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.server.toml.Section;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Guards;
 import dev.twinlane.wire.OrderIds;

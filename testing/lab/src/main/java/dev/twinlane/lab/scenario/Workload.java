@@ -1,8 +1,8 @@
 package dev.twinlane.lab.scenario;
 
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.toml.Section;
 import dev.twinlane.exchange.ExchangeConfig;
-import dev.twinlane.server.Operator;
-import dev.twinlane.server.toml.Section;
 import dev.twinlane.wire.Deployment;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,0 +1,80 @@
+package dev.twinlane.admin.audit;
+
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.io.Site;
+import dev.twinlane.trail.StoredTrail;
+import dev.twinlane.trail.Trail;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Topology;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+
+/** A cluster's audit trail. One instance serves one thread. */
+public final class Audit {
+  private final int clusterId;
+  private final Map<Integer, List<Trail>> lanes;
+  private final IntFunction<String> symbols;
+
+  Audit(int clusterId, Map<Integer, List<Trail>> lanes, IntFunction<String> symbols) {
+    this.clusterId = clusterId;
+    this.lanes = lanes;
+    this.symbols = symbols;
+  }
+
+  /** Asks both sites' running log nodes. */
+  public static Audit of(Operator operator, IntFunction<String> symbols) {
+    Topology topology = operator.config().topology();
+    Map<Integer, List<Trail>> lanes = new TreeMap<>();
+    for (int lane = 0; lane < topology.lanes(); lane++) {
+      for (Site site : Site.values()) {
+        lanes
+            .computeIfAbsent(lane, first -> new ArrayList<>())
+            .add(new RemoteTrail(operator, topology.logNodes().endpoint(site, lane)));
+      }
+    }
+    return new Audit(topology.clusterId(), lanes, symbols);
+  }
+
+  /** Reads files, and changes none. */
+  public static Audit of(LogDirectories directories, IntFunction<String> symbols) {
+    int clusterId = directories.requireClusterId();
+    Map<Integer, List<Trail>> lanes = new TreeMap<>();
+    directories
+        .lanes()
+        .forEach(
+            (lane, disks) -> lanes.put(lane, List.of(new StoredTrail(disks, clusterId, lane))));
+    return new Audit(clusterId, lanes, symbols);
+  }
+
+  /** Throws {@link UnknownOrderException} if the record shows no sign of the order. */
+  public Explanation explain(OrderIds.Parts order) throws IOException {
+    List<Trail> trails = lanes.get(order.lane());
+    if (order.clusterId() != clusterId) {
+      String own = OrderIds.text(clusterId, 0, 0, 0).substring(0, 5);
+      throw new UnknownOrderException(
+          order.text(), "it is of another cluster; the IDs of this one start with " + own);
+    } else if (trails == null) {
+      throw new UnknownOrderException(
+          order.text(),
+          "it is of lane " + order.lane() + ", and only " + lanes.keySet() + " are here");
+    }
+    return new Explainer(order, Dossier.gather(trails, order), symbols).explain();
+  }
+
+  /**
+   * Finds what a filter selects, up to the present end of each lane, without reading it yet.
+   *
+   * @param partial whether a gap in the record is passed over, rather than an error
+   */
+  public Selection select(Filter filter, boolean partial) throws IOException {
+    List<LaneReader> readers = new ArrayList<>();
+    for (Map.Entry<Integer, List<Trail>> lane : lanes.entrySet()) {
+      readers.add(new LaneReader(lane.getKey(), lane.getValue()));
+    }
+    return new Selection(clusterId, readers, filter, symbols, partial);
+  }
+}

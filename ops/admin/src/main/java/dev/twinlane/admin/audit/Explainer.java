@@ -1,0 +1,297 @@
+package dev.twinlane.admin.audit;
+
+import dev.twinlane.admin.audit.Dossier.Logged;
+import dev.twinlane.trail.DayIndex;
+import dev.twinlane.trail.StrategyHistory;
+import dev.twinlane.trail.StrategyHistory.Version;
+import dev.twinlane.trail.Trail;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Ticks;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Makes an {@link Explanation} of a {@link Dossier}. */
+final class Explainer {
+  private final OrderIds.Parts id;
+  private final long position;
+  private final Dossier dossier;
+  private final StrategyHistory register;
+  private final IntFunction<String> symbols;
+  private final EntryView view;
+  private final List<Logged> reports;
+  private final @Nullable Version version;
+
+  Explainer(OrderIds.Parts id, Dossier dossier, IntFunction<String> symbols) {
+    this.id = id;
+    this.dossier = dossier;
+    this.symbols = symbols;
+    position = OrderIds.position(id.id());
+    register = dossier.register;
+    view = new EntryView(id.clusterId(), id.lane(), symbols);
+    reports = dossier.reports();
+    version = register.versionAt(position);
+  }
+
+  Explanation explain() throws UnknownOrderException {
+    Report own =
+        reports.stream()
+            .map(Logged::report)
+            .filter(report -> report.order.id == id.id())
+            .findFirst()
+            .orElse(null);
+    if (own == null) {
+      refuseUnlessPossible();
+    }
+    // An outcome may lie in a gap. A later fill or cancellation still shows that it was accepted.
+    Report outcome = own != null && own.type.isOutcome() ? own : null;
+    Trail.Kept cause = dossier.cause;
+    return new Explanation(
+        id.text(),
+        name(),
+        id.lane(),
+        position,
+        OrderIds.ordinal(id.id()),
+        own == null ? null : dossier.almanac.dayAt(own.order.causeTimeNs),
+        own == null
+            ? Explanation.UNKNOWN
+            : Spelling.word(outcome == null ? Report.Type.ACCEPTED : outcome.type),
+        outcome == null ? null : Spelling.time(outcome.timeNs),
+        outcome == null ? null : outcome.timeNs - outcome.order.causeTimeNs,
+        own == null ? null : terms(own.order),
+        new Explanation.Cause(
+            own == null ? null : Spelling.word(own.order.cause),
+            own == null ? null : Spelling.time(own.order.causeTimeNs),
+            cause == null ? null : view.of(position, cause.body())),
+        outcome == null ? null : emitter(outcome.epoch),
+        version == null ? null : code(version.deployment()),
+        settings(Deployment::parameters),
+        settings(Deployment::data),
+        settings(deployment -> Map.of("limits", EntryView.components(deployment.limits()))).stream()
+            .findAny()
+            .orElse(null),
+        reports.isEmpty() ? null : life(),
+        notes(own));
+  }
+
+  /** The log holds no intent until its outcome, so without one this is all that can be told. */
+  private void refuseUnlessPossible() throws UnknownOrderException {
+    String why = "";
+    List<Trail.Span> gaps = dossier.gaps();
+    if (position > dossier.end()) {
+      why = "it names position " + position + ", but " + ending();
+    } else if (version == null && gaps.stream().noneMatch(gap -> gap.first() < position)) {
+      why = "lane " + id.lane() + " had no strategy " + id.strategy() + " at position " + position;
+    } else if (dossier.cause != null && !couldCause(dossier.cause.body())) {
+      why = "the entry at position " + position + " is not one that " + name() + " reacts to";
+    } else if (dossier.overtaken && gaps.stream().noneMatch(gap -> gap.last() >= position)) {
+      why = "it has no outcome, though the exchange has taken later intents of " + name();
+    }
+    if (!why.isEmpty()) {
+      List<String> parts = Stream.concat(Stream.of(why), dossier.silentSites.stream()).toList();
+      throw new UnknownOrderException(id.text(), String.join("; ", parts));
+    }
+  }
+
+  private boolean couldCause(byte[] body) {
+    UnsafeBuffer buffer = new UnsafeBuffer(body);
+    if (body[0] == Report.TAG) {
+      return Report.strategy(buffer, 0) == id.strategy();
+    } else if (body[0] == Ticks.TAG) {
+      int symbol = Ticks.symbol(buffer.getLong(Ticks.at(0, 0)));
+      return version == null
+          || Arrays.stream(version.deployment().symbols()).anyMatch(s -> s == symbol);
+    }
+    Entry entry = Entry.CODEC.fromBytes(body);
+    return !(entry instanceof Entry.Lease
+        || entry instanceof Entry.Checkpoint
+        || entry instanceof Entry.Hashes);
+  }
+
+  private String name() {
+    return register.name(id.strategy());
+  }
+
+  private String ending() {
+    String time = dossier.endTimeNs == 0 ? "" : " (" + Spelling.time(dossier.endTimeNs) + ")";
+    return "the record ends at position " + dossier.end() + time;
+  }
+
+  private Explanation.Terms terms(Order order) {
+    return new Explanation.Terms(
+        Spelling.word(order.kind),
+        Spelling.word(order.side),
+        order.quantity,
+        symbols.apply(order.symbol),
+        Spelling.price(order.price),
+        order.immediate,
+        order.maxAgeNs == Order.NEVER_EXPIRES ? null : order.maxAgeNs);
+  }
+
+  private Explanation.Emitter emitter(long epoch) {
+    StrategyHistory.Grant grant = register.grant(epoch);
+    return grant == null
+        ? new Explanation.Emitter(epoch, null, null)
+        : new Explanation.Emitter(epoch, grant.site().label(), Spelling.time(grant.timeNs()));
+  }
+
+  private Explanation.Code code(Deployment deployment) {
+    return new Explanation.Code(
+        deployment.className(),
+        deployment.jarHash(),
+        origin(earlier -> earlier.hasSameCode(deployment)));
+  }
+
+  private List<Explanation.Setting> settings(Function<Deployment, Map<String, String>> part) {
+    List<Explanation.Setting> settings = new ArrayList<>();
+    if (version != null) {
+      part.apply(version.deployment())
+          .forEach(
+              (name, value) ->
+                  settings.add(
+                      new Explanation.Setting(
+                          name, value, origin(then -> value.equals(part.apply(then).get(name))))));
+    }
+    return settings;
+  }
+
+  /** Returns the earliest version since which something has held without a break. */
+  private Explanation.Origin origin(Predicate<Deployment> holds) {
+    Version since = Objects.requireNonNull(version);
+    for (Version earlier : register.versionsBackFrom(position)) {
+      if (!holds.test(earlier.deployment())) {
+        break;
+      }
+      since = earlier;
+    }
+    return new Explanation.Origin(
+        since.number(), since.operator(), since.position(), Spelling.time(since.timeNs()));
+  }
+
+  private Explanation.Life life() {
+    long root = reports.get(0).report().order.rootId;
+    String state = Explanation.UNKNOWN;
+    long filled = 0;
+    long leaves = 0;
+    BigDecimal worth = BigDecimal.ZERO;
+    for (Logged logged : reports) {
+      Report report = logged.report();
+      if (report.type == Report.Type.FILL) {
+        filled += report.fillQuantity;
+        worth =
+            worth.add(
+                Spelling.price(report.fillPrice).multiply(new BigDecimal(report.fillQuantity)));
+      }
+      boolean failed = report.type.isOutcome() && report.type != Report.Type.ACCEPTED;
+      if (!failed) {
+        leaves = report.leavesQuantity;
+        state = leaves > 0 ? "open" : end(report.type);
+      } else if (report.order.id == root) {
+        state = Spelling.word(report.type);
+      }
+    }
+    return new Explanation.Life(
+        text(root),
+        state,
+        filled,
+        filled == 0 ? null : worth.divide(new BigDecimal(filled), RoundingMode.HALF_EVEN),
+        leaves,
+        reports.stream().map(this::event).toList());
+  }
+
+  private static String end(Report.Type last) {
+    return switch (last) {
+      case FILL -> "filled";
+      case CANCELLED -> "cancelled-by-exchange";
+      default -> "cancelled";
+    };
+  }
+
+  private Explanation.Event event(Logged logged) {
+    Report report = logged.report();
+    boolean fill = report.type == Report.Type.FILL;
+    return new Explanation.Event(
+        logged.position(),
+        Spelling.time(report.timeNs),
+        report.type == Report.Type.CANCELLED ? end(report.type) : Spelling.word(report.type),
+        text(report.order.id),
+        Spelling.word(report.order.kind),
+        fill ? report.fillQuantity : report.order.quantity,
+        Spelling.price(fill ? report.fillPrice : report.order.price),
+        report.type == Report.Type.CANCELLED_UNSENT ? null : report.leavesQuantity,
+        report.epoch,
+        emitter(report.epoch).site());
+  }
+
+  private List<String> notes(@Nullable Report own) {
+    List<String> notes = new ArrayList<>();
+    if (own == null) {
+      notes.add(
+          "No outcome is logged, and "
+              + ending()
+              + ". If the strategy made this intent, it is in its outbox or on its way.");
+    } else if (own.type == Report.Type.CANCELLED_UNSENT) {
+      notes.add("It was never sent" + whyUnsent(own));
+    }
+    long settled = reports.isEmpty() ? dossier.end() : reports.get(reports.size() - 1).position();
+    DayIndex.Halt halt = dossier.almanac.haltBetween(name(), position, settled);
+    if (halt != null) {
+      notes.add(
+          "A halt stood during its life. It was logged at "
+              + Spelling.time(halt.timeNs())
+              + ", position "
+              + halt.position()
+              + ", "
+              + halt.order().describe());
+    }
+    if (reports.size() > 0 && life().state().equals("open")) {
+      notes.add("The order is open where " + ending() + ".");
+    }
+    if (dossier.cause == null) {
+      notes.add(
+          "The entry that caused it is not here. A data directory or the other site may have it.");
+    }
+    if (dossier.cut) {
+      notes.add("The order has too many reports to give, so its state and totals are partial.");
+    }
+    for (Trail.Span gap : dossier.gaps()) {
+      notes.add(
+          "Positions "
+              + gap.first()
+              + " to "
+              + gap.last()
+              + " are missing, so a change or a report among them is not shown.");
+    }
+    dossier.silentSites.forEach(silence -> notes.add("One site was not heard: " + silence));
+    return notes;
+  }
+
+  /** The record does not hold the emitter's reason, but its times show the usual one. */
+  private String whyUnsent(Report cancellation) {
+    Order order = cancellation.order;
+    if (order.linked) {
+      return ": it shared the fate of " + text(id.id() - 1) + ".";
+    }
+    return cancellation.timeNs - order.causeTimeNs > order.maxAgeNs
+        ? ": it was older than its strategy allows."
+        : ". It was about to expire, or was halted, or passed over before a failover, or its day had ended.";
+  }
+
+  private String text(long intent) {
+    return OrderIds.text(id.clusterId(), id.lane(), id.strategy(), intent);
+  }
+}

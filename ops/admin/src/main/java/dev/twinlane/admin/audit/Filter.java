@@ -1,0 +1,102 @@
+package dev.twinlane.admin.audit;
+
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.Report;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Which reports to list.
+ *
+ * @param strategies names, or none for all
+ * @param fromNs the earliest time of a fill, or of an intent's cause
+ * @param toNs the time after the latest
+ * @param tradingDay a day's number, or 0 for all
+ */
+public record Filter(
+    List<Report.Type> types, List<String> strategies, long fromNs, long toNs, int tradingDay) {
+  private static final List<Report.Type> OUTCOMES =
+      Arrays.stream(Report.Type.values()).filter(Report.Type::isOutcome).toList();
+
+  /**
+   * Reads a person's words, each of which may be empty, or throws {@link BadInputException}.
+   *
+   * @param what {@code orders} or {@code fills}
+   * @param strategies names, with commas between
+   * @param day a date in UTC, or a trading day's number
+   */
+  public static Filter parse(
+      String what, String strategies, String outcome, String day, String from, String to) {
+    long fromNs = from.isEmpty() ? Long.MIN_VALUE : time("from", from);
+    long toNs = to.isEmpty() ? Long.MAX_VALUE : time("to", to);
+    int tradingDay = day.strip().matches("[1-9]\\d{0,4}") ? Integer.parseInt(day.strip()) : 0;
+    if (tradingDay == 0 && !day.isEmpty()) {
+      Instant midnight = midnight(day);
+      fromNs = Math.max(fromNs, nanos("day", midnight));
+      toNs = Math.min(toNs, nanos("day", midnight.plus(Duration.ofDays(1))));
+    }
+    if (fromNs >= toNs) {
+      throw new BadInputException("from, to and day leave no time between them");
+    }
+    List<String> names =
+        strategies.isEmpty()
+            ? List.of()
+            : Stream.of(strategies.split(",", -1)).map(String::strip).toList();
+    return new Filter(types(what, outcome), names, fromNs, toNs, tradingDay);
+  }
+
+  boolean isFills() {
+    return types.contains(Report.Type.FILL);
+  }
+
+  private static List<Report.Type> types(String what, String outcome) {
+    if (what.equals("fills") && outcome.isEmpty()) {
+      return List.of(Report.Type.FILL);
+    } else if (!what.equals("orders")) {
+      throw new BadInputException(
+          what.equals("fills") ? "fills have no outcome" : "the exports are orders and fills");
+    }
+    List<Report.Type> chosen =
+        OUTCOMES.stream()
+            .filter(type -> outcome.isEmpty() || outcome.equals(Spelling.word(type)))
+            .toList();
+    if (chosen.isEmpty()) {
+      throw new BadInputException(
+          "outcome: give one of " + OUTCOMES.stream().map(Spelling::word).toList());
+    }
+    return chosen;
+  }
+
+  private static Instant midnight(String day) {
+    try {
+      return LocalDate.parse(day.strip()).atStartOfDay(ZoneOffset.UTC).toInstant();
+    } catch (DateTimeException e) {
+      throw new BadInputException("day: give a date such as 2031-03-14, or a trading day's number");
+    }
+  }
+
+  private static long time(String option, String text) {
+    try {
+      return nanos(option, OffsetDateTime.parse(text.strip()).toInstant());
+    } catch (DateTimeException e) {
+      throw new BadInputException(
+          option
+              + ": give a time with its zone, such as 2031-03-14T13:30Z or 2031-03-14T09:30:05.25-04:00");
+    }
+  }
+
+  private static long nanos(String option, Instant instant) {
+    try {
+      return Duration.between(Instant.EPOCH, instant).toNanos();
+    } catch (ArithmeticException e) {
+      throw new BadInputException(option + ": the year must be from 1678 to 2261");
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package dev.twinlane.admin.audit;
+
+import dev.twinlane.trail.DayIndex;
+import dev.twinlane.trail.StrategyHistory;
+import dev.twinlane.trail.Trail;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Records;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Goes through one lane's trail, taking each part from whichever site has it. */
+final class LaneReader {
+  private static final Trail.Query REGISTERS = new Trail.Query(1, new int[0], 0, 0, 0);
+
+  final int lane;
+  final DayIndex almanac = new DayIndex();
+  final Map<Integer, StrategyHistory> registers = new TreeMap<>();
+
+  /** What no site held, in any pass so far. */
+  final Set<Trail.Span> gaps = new LinkedHashSet<>();
+
+  private final List<Trail> trails;
+  final long end;
+
+  /** Fixes where the record ends, and reads the almanac and the registers up to there. */
+  LaneReader(int lane, List<Trail> sites) throws IOException {
+    this.lane = lane;
+    Map<Trail, Long> ends =
+        Answers.gather(sites, trail -> trail.read(REGISTERS, (time, buffer, at) -> {}).end())
+            .given();
+    trails = new ArrayList<>(ends.keySet());
+    end = ends.values().stream().mapToLong(last -> last).max().orElse(0);
+    read(
+        REGISTERS,
+        (timeNs, buffer, record) -> {
+          Entry entry = Records.entry(buffer, record);
+          long position = Records.position(buffer, record);
+          almanac.add(position, timeNs, entry);
+          if (StrategyHistory.strategyOf(entry) >= 0) {
+            register(StrategyHistory.strategyOf(entry)).add(position, timeNs, entry);
+          }
+        });
+  }
+
+  StrategyHistory register(int strategy) {
+    return registers.computeIfAbsent(strategy, unseen -> new StrategyHistory());
+  }
+
+  void read(Trail.Query query, Trail.Visitor visitor) throws IOException {
+    // The visitor's own failure must not pass for a site's.
+    Trail.Visitor bounded =
+        (timeNs, buffer, record) -> {
+          try {
+            if (Records.position(buffer, record) <= end) {
+              visitor.visit(timeNs, buffer, record);
+            }
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+    try {
+      for (long next = 1; next <= end; ) {
+        next = step(query.at(next), bounded);
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause() == null ? new IOException(e) : e.getCause();
+    }
+  }
+
+  /** A site that fails has visited nothing of the step, so the other can take over. */
+  private long step(Trail.Query query, Trail.Visitor visitor) throws IOException {
+    long resume = end + 1;
+    for (Trail trail : List.copyOf(trails)) {
+      try {
+        Trail.Step step = trail.read(query, visitor);
+        if (step.held()) {
+          return step.next();
+        }
+        resume = Math.min(resume, step.next());
+      } catch (IOException e) {
+        trails.remove(trail);
+        if (trails.isEmpty()) {
+          throw e;
+        }
+      }
+    }
+    gaps.add(new Trail.Span(query.position(), resume - 1));
+    return resume;
+  }
+}

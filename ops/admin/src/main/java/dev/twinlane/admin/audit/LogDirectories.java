@@ -1,0 +1,118 @@
+package dev.twinlane.admin.audit;
+
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.host.ReadOnlyDisk;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Disk;
+import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.server.ClusterFiles;
+import dev.twinlane.server.NodeDirectories;
+import dev.twinlane.trail.StoredTrail;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The directories, at or below those that a person names, that hold some of one cluster's log. */
+public final class LogDirectories {
+  /** Enough to get from a cluster's directory, through data and a node, to a lane. */
+  private static final int MAX_DEPTH = 3;
+
+  private static final Pattern LANE_FILE =
+      Pattern.compile("lane(\\d{1,2})-.*\\.(log|archive|trail|causes)1");
+
+  private final Map<Integer, List<Disk>> lanes = new TreeMap<>();
+  private final Map<Integer, Path> clusters = new TreeMap<>();
+  private final Set<Path> seen = new HashSet<>();
+
+  /** Throws {@link BadInputException} if they hold no log, or they are of different clusters. */
+  public LogDirectories(List<Path> roots) throws IOException {
+    for (Path root : roots) {
+      if (!Files.isDirectory(root)) {
+        throw new BadInputException(root + " is not a directory");
+      }
+      search(root, MAX_DEPTH);
+    }
+    if (lanes.isEmpty()) {
+      throw new BadInputException("there is no log and no archive in " + roots);
+    } else if (clusters.size() > 1) {
+      throw new BadInputException("these are of different clusters: " + clusters.values());
+    }
+  }
+
+  /** Returns each lane's directories, opened only for reading. */
+  public Map<Integer, List<Disk>> lanes() {
+    return lanes;
+  }
+
+  /** Returns the cluster's ID, or -1 for segments that were copied away from their node's mark. */
+  public int clusterId() {
+    return clusters.keySet().stream().findAny().orElse(-1);
+  }
+
+  /**
+   * Returns the names of symbols, which only the cluster's configuration has. Unless told where
+   * that is, it looks in the directories above the log's. Without it, symbols go by their numbers.
+   */
+  public SymbolNames symbols(@Nullable Path clusterDirectory) {
+    Path at = clusterDirectory == null ? clusters.get(clusterId()) : clusterDirectory;
+    for (; at != null; at = at.getParent()) {
+      if (at.equals(clusterDirectory) || Files.isReadable(at.resolve(ClusterFiles.CONFIG_FILE))) {
+        ClusterConfig config = ClusterFiles.read(at);
+        if (config.topology().clusterId() == clusterId()) {
+          return SymbolNames.orNumbers(config.exchange());
+        } else if (clusterDirectory != null) {
+          throw new BadInputException("those files are not of the cluster in " + clusterDirectory);
+        }
+      }
+    }
+    return SymbolNames.orNumbers(null);
+  }
+
+  int requireClusterId() {
+    if (clusters.isEmpty()) {
+      throw new BadInputException(
+          "these files do not say whose they are; add the archive, or the node's file named owner");
+    }
+    return clusterId();
+  }
+
+  private void search(Path directory, int depth) throws IOException {
+    Set<Integer> here = new TreeSet<>();
+    try (Stream<Path> listed = Files.list(directory).sorted()) {
+      for (Path path : listed.toList()) {
+        Matcher name = LANE_FILE.matcher(path.getFileName().toString());
+        if (name.matches()) {
+          here.add(Integer.parseInt(name.group(1)));
+        } else if (depth > 0 && Files.isDirectory(path)) {
+          search(path, depth - 1);
+        }
+      }
+    }
+    if (!here.isEmpty() && seen.add(directory.toRealPath())) {
+      add(directory, here);
+    }
+  }
+
+  private void add(Path directory, Set<Integer> itsLanes) throws IOException {
+    Disk disk = new ReadOnlyDisk(directory);
+    Path node = directory.toRealPath().resolve("..").normalize();
+    OptionalInt owner = NodeDirectories.clusterOf(new ReadOnlyDisk(node));
+    for (int lane : itsLanes) {
+      lanes.computeIfAbsent(lane, first -> new ArrayList<>()).add(disk);
+      owner = owner.isPresent() ? owner : StoredTrail.clusterOf(disk, lane);
+    }
+    owner.ifPresent(cluster -> clusters.putIfAbsent(cluster, node));
+  }
+}

@@ -1,0 +1,40 @@
+package dev.twinlane.admin.audit;
+
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.trail.Trail;
+import dev.twinlane.trail.TrailMessage;
+import java.io.IOException;
+import java.time.Duration;
+
+/** The trail that one lane of a running log node serves. */
+record RemoteTrail(Operator operator, String endpoint) implements Trail {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  @Override
+  public Facts about(int strategy, long id) throws IOException {
+    return ask(new TrailMessage.About(strategy, id), TrailMessage.Found.class).facts();
+  }
+
+  @Override
+  public Step read(Query query, Visitor visitor) throws IOException {
+    TrailMessage.Part part = ask(new TrailMessage.Read(query), TrailMessage.Part.class);
+    part.replay(visitor);
+    return part.step();
+  }
+
+  private <T> T ask(TrailMessage request, Class<T> expected) throws IOException {
+    TrailMessage answer =
+        operator.ask(endpoint, TrailMessage.SERVICE, TrailMessage.CODEC, request, TIMEOUT);
+    if (answer instanceof TrailMessage.Failed failed) {
+      throw new IOException(endpoint + ": " + failed.reason());
+    } else if (!expected.isInstance(answer)) {
+      throw new IOException(endpoint + ": its answer does not fit the request");
+    }
+    return expected.cast(answer);
+  }
+
+  @Override
+  public String toString() {
+    return endpoint;
+  }
+}

@@ -1,0 +1,235 @@
+package dev.twinlane.admin.audit;
+
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Cells;
+import dev.twinlane.trail.StrategyHistory;
+import dev.twinlane.trail.Trail;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Records;
+import dev.twinlane.wire.Report;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import org.apache.commons.csv.CSVFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The orders or the fills that a {@link Filter} selects: lane by lane, in the order in which they
+ * were logged. Its memory grows with the strategies and their changes, not with the orders.
+ */
+public final class Selection {
+  private static final CSVFormat CSV = CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
+  private static final List<String> ORDER_COLUMNS =
+      List.of(
+          ("order_id,strategy,lane,position,ordinal,kind,root_order_id,symbol,side,quantity,price,"
+                  + "immediate,cause,cause_time,outcome,outcome_time,epoch,site,change,jar,day")
+              .split(","));
+  private static final List<String> FILL_COLUMNS =
+      List.of(
+          "order_id,strategy,lane,fill_position,symbol,side,quantity,price,leaves,time,day"
+              .split(","));
+  private static final int FLUSH_CHARS = 1 << 16;
+
+  /** Takes the cells of a row, which are in the order of {@link #columns}. */
+  public interface Rows {
+    void take(@Nullable Object[] cells) throws IOException;
+  }
+
+  private final int clusterId;
+  private final List<LaneReader> lanes;
+  private final Filter filter;
+  private final boolean partial;
+  private final IntFunction<String> symbols;
+
+  Selection(
+      int clusterId,
+      List<LaneReader> lanes,
+      Filter filter,
+      IntFunction<String> symbols,
+      boolean partial)
+      throws IOException {
+    this.partial = partial;
+    this.clusterId = clusterId;
+    this.lanes = lanes;
+    this.filter = filter;
+    this.symbols = symbols;
+    requireWhole();
+    for (String name : filter.strategies()) {
+      if (lanes.stream().allMatch(lane -> numbers(lane, List.of(name)).length == 0)) {
+        throw new BadInputException("the record has no strategy named " + name);
+      }
+    }
+  }
+
+  public List<String> columns() {
+    return filter.isFills() ? FILL_COLUMNS : ORDER_COLUMNS;
+  }
+
+  /** Says what no site holds. Damage that only reading the rows finds is added then. */
+  public List<String> gaps() {
+    return lanes.stream()
+        .flatMap(
+            lane ->
+                lane.gaps.stream()
+                    .map(
+                        gap ->
+                            "lane "
+                                + lane.lane
+                                + " lacks positions "
+                                + gap.first()
+                                + " to "
+                                + gap.last()))
+        .toList();
+  }
+
+  /** Says how far the record goes. */
+  public String extent() {
+    return lanes.stream()
+        .map(lane -> "lane " + lane.lane + " up to position " + lane.end)
+        .collect(Collectors.joining(", "));
+  }
+
+  /** Writes a header and the rows, in UTF-8. */
+  public void writeCsv(OutputStream out) throws IOException {
+    StringBuilder text = new StringBuilder();
+    CSV.printRecord(text, columns().toArray());
+    read(
+        cells -> {
+          for (int i = 0; i < cells.length; i++) {
+            Object cell = cells[i];
+            CSV.print(cell instanceof String words ? Cells.text(words) : cell, text, i == 0);
+          }
+          CSV.println(text);
+          if (text.length() >= FLUSH_CHARS) {
+            flush(text, out);
+          }
+        });
+    flush(text, out);
+  }
+
+  /** Passes on each row. */
+  public void read(Rows rows) throws IOException {
+    Report report = new Report();
+    int types = filter.types().stream().mapToInt(Trail.Query::bit).sum();
+    for (LaneReader lane : lanes) {
+      int[] strategies = numbers(lane, filter.strategies());
+      if (strategies.length == 0 && !filter.strategies().isEmpty()) {
+        continue;
+      }
+      Map<Integer, Set<Long>> cancelled = new HashMap<>();
+      int day = filter.tradingDay();
+      long fromNs =
+          Math.max(filter.fromNs(), day == 0 ? Long.MIN_VALUE : lane.almanac.openAfterNs(day - 1));
+      long toNs =
+          Math.min(filter.toNs(), day == 0 ? Long.MAX_VALUE : lane.almanac.openAfterNs(day));
+      lane.read(
+          new Trail.Query(1, strategies, fromNs, toNs, types),
+          (timeNs, buffer, record) -> {
+            long position = Records.position(buffer, record);
+            report.read(buffer, Records.body(record), Records.bodyLength(buffer, record));
+            StrategyHistory register = lane.register(report.order.strategy);
+            if (!register.isVoid(position, report) && !repeats(report, register, cancelled)) {
+              rows.take(
+                  filter.isFills()
+                      ? fill(lane, register, position, report)
+                      : order(lane, register, report));
+            }
+          });
+    }
+    requireWhole();
+  }
+
+  private void requireWhole() throws IOException {
+    List<String> gaps = gaps();
+    if (!partial && !gaps.isEmpty()) {
+      throw new IOException(
+          "the record has gaps ("
+              + String.join("; ", gaps.subList(0, Math.min(5, gaps.size())))
+              + "). The archive, or the other site, may fill them; a partial export does without");
+    }
+  }
+
+  private static void flush(StringBuilder text, OutputStream out) throws IOException {
+    out.write(text.toString().getBytes(StandardCharsets.UTF_8));
+    text.setLength(0);
+  }
+
+  /**
+   * A cancellation is proposed again only while its intent is in the outbox, so no more than an
+   * outbox's worth of others can come between it and its repeat. Twice that is remembered.
+   */
+  private static boolean repeats(
+      Report report, StrategyHistory register, Map<Integer, Set<Long>> seen) {
+    if (report.type != Report.Type.CANCELLED_UNSENT) {
+      return false;
+    }
+    Set<Long> recent = seen.computeIfAbsent(report.order.strategy, first -> new LinkedHashSet<>());
+    StrategyHistory.Version version = register.versionAt(Long.MAX_VALUE);
+    if (version != null && recent.size() > 2L * version.deployment().limits().outboxIntents()) {
+      recent.remove(recent.iterator().next());
+    }
+    return !recent.add(report.order.id);
+  }
+
+  private @Nullable Object[] order(LaneReader lane, StrategyHistory register, Report report) {
+    Order order = report.order;
+    StrategyHistory.Grant grant = register.grant(report.epoch);
+    StrategyHistory.Version version = register.versionAt(OrderIds.position(order.id));
+    return new @Nullable Object[] {
+      OrderIds.text(clusterId, lane.lane, order.strategy, order.id),
+      register.name(order.strategy),
+      lane.lane,
+      OrderIds.position(order.id),
+      OrderIds.ordinal(order.id),
+      Spelling.word(order.kind),
+      OrderIds.text(clusterId, lane.lane, order.strategy, order.rootId),
+      symbols.apply(order.symbol),
+      Spelling.word(order.side),
+      order.quantity,
+      Spelling.price(order.price),
+      order.immediate,
+      Spelling.word(order.cause),
+      Spelling.time(order.causeTimeNs),
+      Spelling.word(report.type),
+      Spelling.time(report.timeNs),
+      report.epoch,
+      grant == null ? null : grant.site().label(),
+      version == null ? null : version.number(),
+      version == null ? null : version.deployment().jarHash(),
+      lane.almanac.dayAt(order.causeTimeNs)
+    };
+  }
+
+  private @Nullable Object[] fill(
+      LaneReader lane, StrategyHistory register, long position, Report report) {
+    Order order = report.order;
+    return new @Nullable Object[] {
+      OrderIds.text(clusterId, lane.lane, order.strategy, order.rootId),
+      register.name(order.strategy),
+      lane.lane,
+      position,
+      symbols.apply(order.symbol),
+      Spelling.word(order.side),
+      report.fillQuantity,
+      Spelling.price(report.fillPrice),
+      report.leavesQuantity,
+      Spelling.time(report.timeNs),
+      lane.almanac.dayAt(report.timeNs)
+    };
+  }
+
+  private static int[] numbers(LaneReader lane, List<String> names) {
+    return lane.registers.entrySet().stream()
+        .filter(known -> names.contains(known.getValue().name(known.getKey())))
+        .mapToInt(Map.Entry::getKey)
+        .toArray();
+  }
+}

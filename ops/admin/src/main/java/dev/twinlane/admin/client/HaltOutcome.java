@@ -1,0 +1,43 @@
+package dev.twinlane.admin.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How far a halt got.
+ *
+ * @param reached the log nodes and workers that answered in every lane
+ * @param unreachable by node, why it has not confirmed the halt
+ * @param logged whether the log holds it, so that it binds every node whatever happens next
+ * @param cancelAsked whether a worker has asked the exchange to cancel resting orders
+ */
+public record HaltOutcome(
+    List<String> reached, Map<String, String> unreachable, boolean logged, boolean cancelAsked) {
+  /** Returns whether no node can go on sending, though some may be out of reach. */
+  public boolean complete() {
+    return logged || unreachable.isEmpty();
+  }
+
+  /** Returns lines for people. */
+  public List<String> describe() {
+    List<String> lines = new ArrayList<>();
+    lines.add("Halted at " + String.join(", ", reached) + ".");
+    unreachable.forEach((node, why) -> lines.add("NOT REACHED: " + node + " (" + why + ")"));
+    if (cancelAsked) {
+      lines.add("The exchange was asked to cancel resting orders.");
+    }
+    if (logged) {
+      lines.add("The log holds the halt, so it binds every node.");
+    } else {
+      lines.add("The log does not hold the halt yet. It will once these nodes reach a majority.");
+    }
+    if (!complete()) {
+      lines.add(
+          "Until then the nodes not reached may be trading: give the halt from their side too.");
+    }
+    lines.add("Unsent orders are cancelled, hedges and the later legs of pairs too.");
+    lines.add("Check for unhedged positions with twinlane cancelled and twinlane positions.");
+    return lines;
+  }
+}

@@ -1,0 +1,124 @@
+package dev.twinlane.admin.client;
+
+import dev.twinlane.admin.health.Cover;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Topology;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Takes one node out of use and puts it back, with no wait for any timeout in between. Both steps
+ * are safe to repeat, and throw {@link IOException} with what stands in the way.
+ */
+public final class Maintenance {
+  private static final Duration GLANCE = Duration.ofSeconds(2);
+
+  /** How long an obstacle may last before it counts as more than a hiccup. */
+  private static final Duration DOUBT = Duration.ofSeconds(3);
+
+  private static final long CHECK_NS = 100_000_000L;
+  private static final int SHOWN_OBSTACLES = 3;
+
+  private final Operator operator;
+  private final Topology topology;
+  private final String node;
+
+  public Maintenance(Operator operator, String node) {
+    operator.config().node(node);
+    if (node.equals(Names.EXCHANGE)) {
+      throw new BadInputException("nothing can stand in for the exchange");
+    }
+    this.operator = operator;
+    this.topology = operator.config().topology();
+    this.node = node;
+  }
+
+  /** Returns once the node can be stopped. If the others could not do without it, nothing moves. */
+  public void begin(Duration timeout) throws IOException {
+    await(Cover::withoutIt, DOUBT, "the cluster cannot do without " + node + " now");
+    drain(true, timeout);
+    await(
+        cover -> tell(true, cover).stillOnIt(),
+        timeout,
+        node + " is not safe to stop yet, and stays in maintenance until you end that");
+  }
+
+  /** Waits for the node to catch up, gives it its work back, and returns once it has it. */
+  public void end(Duration timeout) throws IOException {
+    Survey earlier = operator.survey(GLANCE);
+    await(
+        cover -> cover.notBack(earlier),
+        timeout,
+        node + " is not back yet, and stays in maintenance");
+    drain(false, timeout);
+    await(
+        cover -> tell(false, cover).notWhole(),
+        timeout,
+        node + " may have its work back, but the cluster is not whole yet");
+  }
+
+  /** A log node feeds all the workers of its site, so for it they are all drained in its lanes. */
+  private void drain(boolean drained, Duration timeout) throws IOException {
+    Site site = Names.siteOf(node).orElse(null);
+    if (site != null) {
+      Entry drain = new Entry.Handover(site, Names.workerOf(node), drained);
+      for (int lane : Cover.lanes(topology, node)) {
+        operator.command(lane, List.of(drain), timeout);
+      }
+    }
+  }
+
+  /** A member forgets this when it stops, and may be down now, so it is told at every look. */
+  private Cover tell(boolean aside, Cover cover) {
+    if (Names.workerOf(node) == 0) {
+      for (String endpoint : ClusterConfig.endpointsOf(topology, node)) {
+        if (!cover.survey().unreachable().containsKey(endpoint)) {
+          try {
+            operator.ask(
+                endpoint,
+                AdminMessage.SERVICE,
+                AdminMessage.CODEC,
+                new AdminMessage.StandAside(aside),
+                GLANCE);
+          } catch (IOException stoppedMeanwhile) {
+            return look();
+          }
+        }
+      }
+    }
+    return cover;
+  }
+
+  private Cover look() {
+    return new Cover(topology, node, operator.survey(GLANCE));
+  }
+
+  private void await(Function<Cover, List<String>> question, Duration timeout, String failure)
+      throws IOException {
+    long startNs = System.nanoTime();
+    List<String> obstacles = question.apply(look());
+    while (!obstacles.isEmpty()) {
+      if (System.nanoTime() - startNs > timeout.toNanos()) {
+        List<String> distinct = obstacles.stream().distinct().toList();
+        int more = distinct.size() - SHOWN_OBSTACLES;
+        throw new IOException(
+            distinct.stream()
+                .limit(SHOWN_OBSTACLES)
+                .collect(
+                    Collectors.joining(
+                        "; ", failure + ": ", more > 0 ? "; and " + more + " more" : "")));
+      }
+      LockSupport.parkNanos(CHECK_NS);
+      obstacles = question.apply(look());
+    }
+  }
+}

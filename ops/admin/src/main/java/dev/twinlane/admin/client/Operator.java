@@ -1,0 +1,329 @@
+package dev.twinlane.admin.client;
+
+import dev.twinlane.engine.sandbox.StrategyCode;
+import dev.twinlane.exchange.ExchangeControl;
+import dev.twinlane.host.Console;
+import dev.twinlane.host.Identity;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.AdminMessage.Answer;
+import dev.twinlane.server.AddressBook;
+import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.server.ClusterFiles;
+import dev.twinlane.server.Telemetry;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A blocking client of a cluster's nodes. Safe for any thread. It throws {@link IOException} when
+ * the cluster does not answer in time, and {@link BadInputException} when it refuses for good.
+ */
+public final class Operator implements AutoCloseable {
+  /** How long one site may take over a command before the other is tried. */
+  private static final Duration ATTEMPT = Duration.ofSeconds(2);
+
+  private static final long RETRY_NS = 50_000_000L;
+  private static final int ENTRIES_A_COMMAND = 128;
+
+  private final Path directory;
+  private final String name;
+  private final ClusterConfig first;
+  private final Identity identity;
+
+  private final Calls calls;
+  private volatile @Nullable AddressBook book;
+
+  /** Reads the cluster's files. Links open when first needed. */
+  public Operator(Path clusterDirectory) {
+    this(clusterDirectory, Names.OPERATOR);
+  }
+
+  /** Likewise, with the certificate of {@code name}: the operator's or a desk's. */
+  public Operator(Path clusterDirectory, String name) {
+    this.directory = clusterDirectory;
+    this.name = name;
+    first = ClusterFiles.read(clusterDirectory);
+    identity = ClusterFiles.identity(clusterDirectory, first, name);
+    calls = new Calls(this::config, name, identity);
+  }
+
+  /** Takes new workers, addresses and revocations from {@code cluster.json} from now on. */
+  public void follow(Console console) {
+    book = new AddressBook(directory, first, name, identity, console);
+  }
+
+  public ClusterConfig config() {
+    AddressBook followed = book;
+    return followed == null ? first : followed.config();
+  }
+
+  /** Asks all log nodes, workers and the witness at once for their status. */
+  public Survey survey(Duration timeout) {
+    return new Surveyor(this, false, timeout).next();
+  }
+
+  /** Like {@link #survey(Duration)}, with each replica's positions. */
+  public Survey surveyWithPositions(Duration timeout) {
+    return new Surveyor(this, true, timeout).next();
+  }
+
+  Calls.Call start(String endpoint, AdminMessage request, Duration timeout) {
+    return calls.start(
+        endpoint, AdminMessage.SERVICE, AdminMessage.CODEC.toBytes(request), timeout);
+  }
+
+  /** Asks every endpoint at once, and returns the readings of those that answer. */
+  public Map<String, Telemetry.Reading> readTelemetry(
+      Function<String, Telemetry.Ask> asks, Duration timeout) {
+    Map<String, Calls.Call> asked = new TreeMap<>();
+    for (String endpoint : config().endpoints().keySet()) {
+      byte[] request = Telemetry.CODEC.toBytes(asks.apply(endpoint));
+      asked.put(endpoint, calls.start(endpoint, Telemetry.SERVICE, request, timeout));
+    }
+    Map<String, Telemetry.Reading> readings = new TreeMap<>();
+    asked.forEach(
+        (endpoint, call) -> {
+          try {
+            if (call.await(Telemetry.CODEC) instanceof Telemetry.Reading reading) {
+              readings.put(endpoint, reading);
+            }
+          } catch (IOException silent) {
+            // A survey says why.
+          }
+        });
+    return readings;
+  }
+
+  /** Returns when this client's certificate or the authority's runs out. */
+  public long certificateEndMs() {
+    return identity.endMs();
+  }
+
+  /** Sends one request to any service, the exchange's control included, and returns its answer. */
+  public <T> T ask(String endpoint, String service, Codec<T> codec, T request, Duration timeout)
+      throws IOException {
+    try {
+      return calls.start(endpoint, service, codec.toBytes(request), timeout).await(codec);
+    } catch (IOException e) {
+      throw new IOException(endpoint + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Sends one request to the simulated exchange and returns its answer. */
+  public ExchangeControl askExchange(ExchangeControl request, Duration timeout) throws IOException {
+    return ask(Names.EXCHANGE, ExchangeControl.SERVICE, ExchangeControl.CODEC, request, timeout);
+  }
+
+  /** Returns the hash by which a {@link Deployment} names a jar. */
+  public static String jarHash(byte[] jar) {
+    return StrategyCode.hash(jar);
+  }
+
+  /** Stores a jar at both sites, then logs the deployments, which all name it. */
+  public void deploy(byte[] jar, List<Deployment> deployments, Duration timeout)
+      throws IOException {
+    if (jar.length > AdminMessage.MAX_JAR_BYTES) {
+      throw new BadInputException(
+          "a jar may have at most " + AdminMessage.MAX_JAR_BYTES + " bytes");
+    }
+    Map<Integer, List<Entry>> byLane = new TreeMap<>();
+    for (Deployment deployment : deployments) {
+      byLane
+          .computeIfAbsent(deployment.lane(), lane -> new ArrayList<>())
+          .add(new Entry.Deploy(deployment));
+    }
+    for (int lane : byLane.keySet()) {
+      for (String endpoint : logEndpoints(lane)) {
+        insist(List.of(endpoint), new AdminMessage.PutJar(jar), timeout, timeout);
+      }
+    }
+    for (Map.Entry<Integer, List<Entry>> lane : byLane.entrySet()) {
+      command(lane.getKey(), lane.getValue(), timeout);
+    }
+  }
+
+  /** Has a lane's leader commit entries, trying both sites until the timeout. */
+  public void command(int lane, List<Entry> entries, Duration timeout) throws IOException {
+    List<byte[]> encoded = entries.stream().map(Entry.CODEC::toBytes).toList();
+    for (int from = 0; from < encoded.size(); from += ENTRIES_A_COMMAND) {
+      List<byte[]> part = encoded.subList(from, Math.min(encoded.size(), from + ENTRIES_A_COMMAND));
+      insist(logEndpoints(lane), new AdminMessage.Command(part), ATTEMPT, timeout);
+    }
+  }
+
+  /**
+   * Commits an entry in every lane. All are asked at once: the lanes share the witness's quota, so
+   * one may be unable to commit until another has heard that a site is gone.
+   */
+  public void commandAllLanes(Entry entry, Duration timeout) throws IOException {
+    List<Callable<Entry>> commands = new ArrayList<>();
+    for (int i = 0; i < config().topology().lanes(); i++) {
+      int lane = i;
+      commands.add(
+          () -> {
+            command(lane, List.of(entry), timeout);
+            return entry;
+          });
+    }
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try {
+      for (Future<Entry> outcome : threads.invokeAll(commands)) {
+        outcome.get();
+      }
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException refusal) {
+        throw refusal;
+      }
+      throw e.getCause() instanceof IOException failure ? failure : new IOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted, and safe to try again");
+    } finally {
+      threads.shutdown();
+    }
+  }
+
+  /**
+   * Stops the orders of a strategy, or of {@link Entry.Halt#ALL}, at every node in reach. It needs
+   * no majority. It returns once all have answered and the log holds the halt, or else after the
+   * timeout.
+   */
+  public HaltOutcome halt(
+      String strategy, boolean cancelOrders, String who, String why, Duration timeout)
+      throws IOException {
+    long id = UUID.randomUUID().getLeastSignificantBits();
+    return halt(new Entry.Halt(id, strategy, cancelOrders, who, why), timeout);
+  }
+
+  /** Likewise. Copies of one order that take several ways count as one halt. */
+  public HaltOutcome halt(Entry.Halt order, Duration timeout) throws IOException {
+    return haltAt(node -> true, order, timeout);
+  }
+
+  /** Likewise, as if only some nodes were in reach. */
+  public HaltOutcome haltAt(Predicate<String> nodes, Entry.Halt order, Duration timeout)
+      throws IOException {
+    return new Halting(calls, order).run(config(), nodes, timeout);
+  }
+
+  /** Ends the halt of a strategy, or of all, and returns the names freed. It needs a majority. */
+  public List<String> lift(String strategy, String who, Duration timeout) throws IOException {
+    return Lifting.lift(this, strategy, who, timeout);
+  }
+
+  /** Tells a recovering log node or the witness that its disk is current. */
+  public void vouch(String node, Duration timeout) throws IOException {
+    config().node(node);
+    if (node.equals(Names.EXCHANGE) || Names.workerOf(node) > 0) {
+      throw new BadInputException("only a log node or the witness can be vouched for, not " + node);
+    }
+    List<String> endpoints = ClusterConfig.endpointsOf(config().topology(), node);
+    List<String> refusals = new ArrayList<>();
+    for (String endpoint : endpoints) {
+      try {
+        insist(List.of(endpoint), new AdminMessage.Vouch(), timeout, timeout);
+      } catch (BadInputException refused) {
+        refusals.add(refused.getMessage()); // the other lanes may still need it
+      }
+    }
+    if (!refusals.isEmpty()) {
+      throw new BadInputException(String.join("; ", refusals));
+    }
+  }
+
+  @Override
+  public void close() {
+    CloseHelper.closeAll(calls, book);
+  }
+
+  /** Returns a lane's two log nodes, the likelier leader first. */
+  List<String> logEndpoints(int lane) {
+    if (lane < 0 || lane >= config().topology().lanes()) {
+      throw new BadInputException("there is no lane " + lane);
+    }
+    Site leader = config().topology().preferredLeaders().get(lane);
+    return Stream.of(leader, leader.other())
+        .map(site -> config().topology().logNodes().endpoint(site, lane))
+        .toList();
+  }
+
+  /** Returns a lane's leader, once it has shown by a commit that no other has succeeded it. */
+  String provenLeader(int lane, Duration timeout) throws IOException {
+    AdminMessage nothing = new AdminMessage.Command(List.of());
+    return firstReply(logEndpoints(lane), nothing, Answer.class, ATTEMPT, timeout).getKey();
+  }
+
+  /** Asks the endpoints in turn until one has done it. Every request is safe to repeat. */
+  void insist(List<String> endpoints, AdminMessage request, Duration attempt, Duration timeout)
+      throws IOException {
+    insist(endpoints, request, Answer.class, attempt, timeout);
+  }
+
+  /** Likewise, and returns the first reply of the type expected. */
+  <T extends AdminMessage> T insist(
+      List<String> endpoints,
+      AdminMessage request,
+      Class<T> expected,
+      Duration attempt,
+      Duration timeout)
+      throws IOException {
+    return firstReply(endpoints, request, expected, attempt, timeout).getValue();
+  }
+
+  private <T extends AdminMessage> Map.Entry<String, T> firstReply(
+      List<String> endpoints,
+      AdminMessage request,
+      Class<T> expected,
+      Duration attempt,
+      Duration timeout)
+      throws IOException {
+    long startNs = System.nanoTime();
+    Map<String, String> obstacles = new TreeMap<>();
+    do {
+      for (String endpoint : endpoints) {
+        try {
+          AdminMessage reply =
+              ask(endpoint, AdminMessage.SERVICE, AdminMessage.CODEC, request, attempt);
+          if (!(reply instanceof Answer answer) || answer.refusal().isEmpty()) {
+            if (!expected.isInstance(reply)) {
+              throw new IOException(endpoint + ": its answer does not fit the request");
+            }
+            return Map.entry(endpoint, expected.cast(reply));
+          } else if (!answer.retry()) {
+            throw new BadInputException(endpoint + " refused: " + answer.refusal());
+          }
+          obstacles.put(endpoint, endpoint + ": " + answer.refusal());
+        } catch (IOException e) {
+          obstacles.put(endpoint, e.getMessage());
+        }
+      }
+      LockSupport.parkNanos(RETRY_NS);
+    } while (System.nanoTime() - startNs < timeout.toNanos()
+        && !Thread.currentThread().isInterrupted());
+    throw new IOException(
+        "not confirmed, and safe to try again (" + String.join("; ", obstacles.values()) + ")");
+  }
+}

@@ -1,0 +1,261 @@
+package dev.twinlane.admin.client;
+
+import dev.twinlane.admin.health.Health;
+import dev.twinlane.engine.Replica;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Topology;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+
+/**
+ * The steps by which an operator deploys or changes one strategy. Each is safe to repeat, and
+ * throws as the {@link Operator} does.
+ */
+public final class StrategyClient {
+  private static final Duration ATTEMPT = Duration.ofSeconds(2);
+  private static final long PAUSE_NS = 20_000_000L;
+
+  /** A worker that fetches data or copies state more slowly than this is not waited for. */
+  private static final long SLOWEST_BYTES_PER_SECOND = 5 << 20;
+
+  private final Operator operator;
+  private final Survey survey;
+  private final int strategy;
+  private final int lane;
+  private final int worker;
+  private final Duration timeout;
+  private long bulkBytes;
+
+  /** The survey says which nodes are in reach. */
+  public StrategyClient(
+      Operator operator, Survey survey, int strategy, int lane, int worker, Duration timeout) {
+    this.operator = operator;
+    this.survey = survey;
+    this.strategy = strategy;
+    this.lane = lane;
+    this.worker = worker;
+    this.timeout = timeout;
+  }
+
+  /** Finds a strategy by its name. */
+  public static StrategyClient named(
+      Operator operator, Survey survey, String name, Duration timeout) throws IOException {
+    Topology topology = operator.config().topology();
+    for (Health.StrategyHealth found : Health.of(topology, survey).strategies()) {
+      if (found.name().equals(name)) {
+        return new StrategyClient(
+            operator, survey, found.number(), found.lane(), found.worker(), timeout);
+      }
+    }
+    survey.requireLeaders(topology.lanes());
+    throw new BadInputException("no strategy is named " + name);
+  }
+
+  /** Returns the strategy as the more advanced log node has it. */
+  public AdminMessage.Description describe() throws IOException {
+    List<AdminMessage.Description> views = new ArrayList<>();
+    IOException failure = new IOException("no log node of lane " + lane + " is in reach");
+    for (String endpoint : logsInReach()) {
+      try {
+        views.add(describe(endpoint));
+      } catch (IOException e) {
+        failure = e;
+      }
+    }
+    if (views.isEmpty()) {
+      throw failure;
+    }
+    return Collections.max(views, Comparator.comparingLong(AdminMessage.Description::changes));
+  }
+
+  /**
+   * Returns the strategy with every change so far, which needs a majority. A command must start
+   * from this: a log node that is cut off could make it seem that there is nothing to do.
+   */
+  public AdminMessage.Description describeLatest() throws IOException {
+    return describe(operator.provenLeader(lane, timeout));
+  }
+
+  private AdminMessage.Description describe(String endpoint) throws IOException {
+    return operator.insist(
+        List.of(endpoint),
+        new AdminMessage.Describe(strategy),
+        AdminMessage.Description.class,
+        ATTEMPT,
+        Duration.ZERO);
+  }
+
+  /**
+   * Makes jars and data sets durable at both sites.
+   *
+   * @param oneSite whether one site will do while the other is out of reach. It always does while
+   *     the other is declared gone
+   */
+  public void store(List<byte[]> jars, Collection<DataFile> data, boolean oneSite)
+      throws IOException {
+    List<String> endpoints = logsInReach();
+    boolean gone = survey.lane(lane).filter(view -> !view.goneSite().isEmpty()).isPresent();
+    if (endpoints.size() < Site.values().length
+        && !oneSite
+        && !gone
+        && !(jars.isEmpty() && data.isEmpty())) {
+      throw new IOException(
+          "only "
+              + String.join("", endpoints)
+              + " is in reach; pass --one-site to keep the only copy there until the other returns");
+    }
+    for (String endpoint : endpoints) {
+      for (byte[] jar : jars) {
+        operator.insist(List.of(endpoint), new AdminMessage.PutJar(jar), timeout, timeout);
+      }
+    }
+    try {
+      for (DataFile file : data) {
+        bulkBytes += file.bytes();
+        endpoints.parallelStream().forEach(endpoint -> upload(file, endpoint));
+      }
+    } catch (UncheckedIOException e) {
+      throw Objects.requireNonNull(e.getCause());
+    }
+  }
+
+  private void upload(DataFile file, String endpoint) {
+    try {
+      file.upload(operator, endpoint, timeout);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Waits until the workers in reach have loaded all that a deployment names. */
+  public void prepare(Deployment next) throws IOException {
+    AdminMessage request = new AdminMessage.Prepare(next, false);
+    List<String> endpoints = workersInReach();
+    // Both are set fetching before either is waited for.
+    for (String endpoint : endpoints) {
+      operator.ask(endpoint, AdminMessage.SERVICE, AdminMessage.CODEC, request, timeout);
+    }
+    for (String endpoint : endpoints) {
+      operator.insist(List.of(endpoint), request, timeout, patience(bulkBytes));
+    }
+  }
+
+  /** Tries a change on the present state, at the site that is not emitting if that is ready. */
+  public Replica.Rehearsal rehearse(Deployment next) throws IOException {
+    Duration patience = patience(next.stateBytes());
+    return operator
+        .insist(
+            someWorkers(),
+            new AdminMessage.Prepare(next, true),
+            AdminMessage.Rehearsed.class,
+            patience,
+            patience)
+        .outcome();
+  }
+
+  /** Commits a deployment or a change. */
+  public void commit(Entry entry) throws IOException {
+    operator.command(lane, List.of(entry), timeout);
+  }
+
+  /** Commits the change that follows {@code before}, and returns what the log then says. */
+  public AdminMessage.Description change(
+      AdminMessage.Description before, Entry.Change.Action action, Deployment next, String who)
+      throws IOException {
+    commit(new Entry.Change(action, next, before.changes() + 1, who));
+    AdminMessage.Description after = describe();
+    if (after.changes() <= before.changes()) {
+      throw new IOException("the change is committed, but the log node that knows where has gone");
+    }
+    return after;
+  }
+
+  /** Ends a pause, a fault or the latch on a runaway, and returns what the log then says. */
+  public AdminMessage.Description resume(String who) throws IOException {
+    AdminMessage.Description now = describeLatest();
+    if (now.deployment().retired()) {
+      throw new BadInputException(now.deployment().name() + " is retired");
+    }
+    return now.paused() || needsReset(await(now, books -> true))
+        ? change(now, Entry.Change.Action.RESUME, now.deployment(), who)
+        : now;
+  }
+
+  private static boolean needsReset(AdminMessage.Books books) {
+    return !books.problem().isEmpty() || books.denials().runaway();
+  }
+
+  /** Returns the books of a replica that is past a description and meets a condition. */
+  public AdminMessage.Books await(
+      AdminMessage.Description after, Predicate<AdminMessage.Books> condition) throws IOException {
+    long endNs = System.nanoTime() + patience(after.deployment().stateBytes()).toNanos();
+    List<String> endpoints = new ArrayList<>(someWorkers());
+    while (true) {
+      Collections.rotate(endpoints, 1);
+      Duration left = Duration.ofNanos(endNs - System.nanoTime());
+      AdminMessage.Books books =
+          operator.insist(
+              endpoints,
+              new AdminMessage.Describe(strategy),
+              AdminMessage.Books.class,
+              ATTEMPT,
+              left);
+      if (books.position() >= after.position() && condition.test(books)) {
+        return books;
+      } else if (left.isNegative()) {
+        throw new IOException(
+            after.deployment().name() + " has not finished with it yet; twinlane status says why");
+      }
+      LockSupport.parkNanos(PAUSE_NS);
+    }
+  }
+
+  private Duration patience(long bytes) {
+    return timeout.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
+  }
+
+  private List<String> logsInReach() {
+    return operator.logEndpoints(lane).stream().filter(survey.lanes()::containsKey).toList();
+  }
+
+  /** Returns the strategy's workers whose log nodes answer too, the standby first. */
+  private List<String> workersInReach() {
+    return Arrays.stream(Site.values())
+        .filter(
+            site ->
+                logsInReach()
+                    .contains(operator.config().topology().logNodes().endpoint(site, lane)))
+        .map(site -> Names.endpoint(Names.worker(site, worker), lane))
+        .filter(survey.workers()::containsKey)
+        .sorted(Comparator.comparing(this::emits))
+        .toList();
+  }
+
+  private List<String> someWorkers() throws IOException {
+    List<String> endpoints = workersInReach();
+    if (endpoints.isEmpty()) {
+      throw new IOException("worker " + worker + " is out of reach at both sites");
+    }
+    return endpoints;
+  }
+
+  private boolean emits(String endpoint) {
+    return Objects.requireNonNull(survey.workers().get(endpoint)).replicas().stream()
+        .anyMatch(replica -> replica.strategy() == strategy && replica.emitting());
+  }
+}

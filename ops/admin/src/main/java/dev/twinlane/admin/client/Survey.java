@@ -1,0 +1,44 @@
+package dev.twinlane.admin.client;
+
+import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
+import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the log nodes, the workers and the witness each say of themselves.
+ *
+ * @param lanes by endpoint, such as {@code north.log/0}
+ * @param workers by endpoint, such as {@code north.worker1/0}
+ * @param unreachable by endpoint, why it did not answer
+ */
+public record Survey(
+    Map<String, LaneStatus> lanes,
+    Map<String, WorkerStatus> workers,
+    @Nullable WitnessStatus witness,
+    Map<String, String> unreachable) {
+  /** Returns the more advanced of the two sites' views of a lane, if either answered. */
+  public Optional<LaneStatus> lane(int lane) {
+    return lanes.values().stream()
+        .filter(status -> status.member().lane() == lane)
+        .max(Comparator.comparingLong(LaneStatus::position));
+  }
+
+  /** Throws unless each of so many lanes has a leader. */
+  public void requireLeaders(int count) throws IOException {
+    for (int lane = 0; lane < count; lane++) {
+      if (!hasLeader(lane)) {
+        throw new IOException("lane " + lane + " has no leader in reach; twinlane status says why");
+      }
+    }
+  }
+
+  public boolean hasLeader(int lane) {
+    return lanes.values().stream()
+        .anyMatch(view -> view.member().lane() == lane && view.member().role().equals("leader"));
+  }
+}

@@ -1,0 +1,133 @@
+package dev.twinlane.admin.client;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.twinlane.host.WholeFiles;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.server.Json;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Who may use the desks, as {@code users.json} has it. Nobody chooses a secret: each is 160 random
+ * bits, so one round of SHA-256 is enough to keep it from whoever reads the file.
+ */
+public record Users(List<User> users) {
+  public static final String FILE = "users.json";
+  public static final String LOCK = ".users.lock";
+  public static final String FIRST = "admin";
+
+  private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}._@-]{0,63}");
+  private static final int SECRET_BYTES = 20;
+
+  /** What a user may do: look, or also act. */
+  public enum Role {
+    @JsonProperty("viewer")
+    VIEWER,
+    @JsonProperty("operator")
+    OPERATOR;
+
+    public String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** One user. {@code sha256} is the secret's, in hex. */
+  public record User(String name, Role role, String sha256) {
+    public User {
+      Objects.requireNonNull(role);
+      if (!NAME.matcher(name).matches()) {
+        throw new BadInputException(
+            "a user's name is up to 64 letters, digits and . _ @ -, and starts with a letter or digit");
+      } else if (!sha256.matches("[0-9a-f]{64}")) {
+        throw new BadInputException("the hash of " + name + " is not 64 hex digits");
+      }
+    }
+  }
+
+  public Users {
+    users = List.copyOf(users);
+    Set<String> names = new HashSet<>();
+    for (User user : users) {
+      if (!names.add(user.name)) {
+        throw new BadInputException("there is already a user named " + user.name);
+      }
+    }
+  }
+
+  /** Makes a cluster's first user, an operator, and saves the credentials beside the list. */
+  public static void create(Path directory) throws IOException {
+    Credentials first = draw(FIRST);
+    first.write(directory.resolve(Credentials.FILE));
+    new Users(List.of()).with(first, Role.OPERATOR).write(directory);
+  }
+
+  /** Returns an operator who is on no list, and whom no secret fits. */
+  public static User operator(String name) {
+    return new User(name, Role.OPERATOR, "0".repeat(64));
+  }
+
+  public static Credentials draw(String name) {
+    byte[] secret = new byte[SECRET_BYTES];
+    new SecureRandom().nextBytes(secret);
+    return new Credentials(name, HexFormat.of().formatHex(secret));
+  }
+
+  /** Reads a directory's users, or throws {@link BadInputException}. */
+  public static Users read(Path directory) {
+    return Json.read(directory.resolve(FILE), Users.class);
+  }
+
+  public void write(Path directory) throws IOException {
+    WholeFiles.replace(directory.resolve(FILE), Json.write(this), "rw-r--r--");
+  }
+
+  public Users with(Credentials credentials, Role role) {
+    User added = new User(credentials.name(), role, hash(credentials.secret()));
+    return new Users(Stream.concat(users.stream(), Stream.of(added)).toList());
+  }
+
+  public Users without(String name) {
+    List<User> rest = users.stream().filter(user -> !user.name.equals(name)).toList();
+    if (rest.size() == users.size()) {
+      throw new BadInputException("no user is named " + name);
+    }
+    return new Users(rest);
+  }
+
+  /** Returns whose these are. It takes as long whichever part of them is wrong. */
+  public Optional<User> authenticate(Credentials credentials) {
+    byte[] given = bytes(hash(credentials.secret()) + credentials.name());
+    User found = null;
+    for (User user : users) {
+      if (MessageDigest.isEqual(given, bytes(user.sha256 + user.name))) {
+        found = user;
+      }
+    }
+    return Optional.ofNullable(found);
+  }
+
+  private static String hash(String secret) {
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes(secret)));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this JDK lacks SHA-256", e);
+    }
+  }
+
+  private static byte[] bytes(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,2 @@
+/** Talks to a cluster's nodes for an operator. */
+package dev.twinlane.admin.client;

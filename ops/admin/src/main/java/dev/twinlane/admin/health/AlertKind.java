@@ -1,0 +1,92 @@
+package dev.twinlane.admin.health;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/**
+ * The catalogue of alerts. Each has a rule in {@code release/prometheus/alerts.yml} and an entry in
+ * {@code docs/runbook.md}, and a test keeps the three in step.
+ */
+public enum AlertKind {
+  LANE_WITHOUT_LEADER(Severity.CRITICAL, 2, "Bring back a log node or the witness."),
+  LANE_HALTED(Severity.CRITICAL, 0, "History is lost: cancel and reconcile at the venue."),
+  MEMBER_NEEDS_VOUCHING(
+      Severity.CRITICAL, 5, "Bring back the silent member, or vouch for a disk that is current."),
+  WITNESS_FULL(Severity.CRITICAL, 0, "Bring back the missing site, or declare it gone."),
+  STRATEGY_NOT_TRADING(Severity.CRITICAL, 5, "Bring back one of the two workers."),
+  STRATEGY_SUSPENDED(Severity.CRITICAL, 5, "Make sure that both replicas run, then rebuild it."),
+  STRATEGY_FAULTED(Severity.CRITICAL, 0, "Cancel its orders, then upgrade it to a corrected jar."),
+  STRATEGY_RUNAWAY(Severity.CRITICAL, 0, "Find out why it broke its limits, then resume it."),
+  SITE_CANNOT_BE_LOST(Severity.CRITICAL, 5, "Start no maintenance, and mend what the text names."),
+  NODE_UNREACHABLE(Severity.WARNING, 2, "Read its last output, and start it again."),
+  LINK_DOWN(Severity.WARNING, 2, "Mend the network between the two."),
+  SITES_SPLIT(Severity.WARNING, 0, "Mend the link between the sites, and leave the witness alone."),
+  EXCHANGE_UNHEARD(Severity.WARNING, 2, "Check the exchange, and the way to it from that site."),
+  MEMBER_RECOVERING(Severity.WARNING, 5, "Let it catch up, and stop no other member."),
+  LOG_DAMAGED(Severity.WARNING, 0, "Let it fetch a sound copy, then replace the disk."),
+  DISK_STALLED(Severity.WARNING, 2, "Put the node in maintenance, and check its disk."),
+  DISK_LOW(Severity.WARNING, 0, "Free space before the node stops."),
+  WITNESS_FILLING(Severity.WARNING, 5, "Bring back the missing site, or declare it gone in time."),
+  SITE_DECLARED_GONE(Severity.WARNING, 0, "Start that site's log node as soon as you can."),
+  STANDBY_MISSING(Severity.WARNING, 5, "Start what is down, or let the worker finish loading."),
+  STANDBY_LAGGING(Severity.WARNING, 5, "Find what slows the worker, or move strategies off it."),
+  HASH_MISMATCH(Severity.WARNING, 0, "Check that it trades again, then look for the cause."),
+  STRATEGY_HALTED(Severity.WARNING, 0, "Ask whoever halted it before you lift the halt."),
+  RISK_DENIALS(Severity.WARNING, 0, "Decide whether the strategy or its limit is wrong."),
+  INTENTS_CANCELLED_UNSENT(Severity.WARNING, 0, "Find the pause in the timeline."),
+  CERTIFICATE_EXPIRING(Severity.WARNING, 0, "Renew it with cluster configure --renew."),
+  NODE_IN_MAINTENANCE(Severity.INFO, 0, "End the maintenance when the work is done.");
+
+  /** How soon a person is needed, the most urgent first. */
+  public enum Severity {
+    /** Trading has stopped, or one more fault would stop it. */
+    CRITICAL,
+    WARNING,
+    INFO;
+
+    @JsonValue
+    public String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  private final Severity severity;
+  private final Duration hold;
+  private final String advice;
+
+  AlertKind(Severity severity, int holdSeconds, String advice) {
+    this.severity = severity;
+    this.hold = Duration.ofSeconds(holdSeconds);
+    this.advice = advice;
+  }
+
+  /** Returns its name for people and for Prometheus, such as {@code LinkDown}. */
+  @JsonValue
+  public String label() {
+    return Arrays.stream(name().split("_"))
+        .map(word -> word.charAt(0) + word.substring(1).toLowerCase(Locale.ROOT))
+        .collect(Collectors.joining());
+  }
+
+  public Severity severity() {
+    return severity;
+  }
+
+  /** Returns how long its condition must last before a desk raises it. */
+  public Duration hold() {
+    return hold;
+  }
+
+  /** Returns what to do first. */
+  public String advice() {
+    return advice;
+  }
+
+  /** Returns its entry, relative to {@code docs/}. */
+  public String runbook() {
+    return "runbook.md#" + label().toLowerCase(Locale.ROOT);
+  }
+}

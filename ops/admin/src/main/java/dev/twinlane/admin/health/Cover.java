@@ -1,0 +1,229 @@
+package dev.twinlane.admin.health;
+
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.MemberStatus;
+import dev.twinlane.log.Trouble;
+import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
+import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
+import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.wire.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a {@link Survey} means for the maintenance of one node. Each question returns what stands in
+ * the way, or nothing.
+ */
+public record Cover(Topology topology, String node, Survey survey) {
+  /** Returns the lanes in which a node takes part. */
+  public static List<Integer> lanes(Topology topology, String node) {
+    return node.equals(Names.WITNESS)
+        ? IntStream.range(0, topology.lanes()).boxed().toList()
+        : ClusterConfig.endpointsOf(topology, node).stream().map(Names::laneOf).toList();
+  }
+
+  /** Could the others carry all of the node's work? */
+  public List<String> withoutIt() {
+    return withoutIt(true);
+  }
+
+  /** Would they, if it died now? That asks less: a twin that is handed over takes over too. */
+  public List<String> ifLost() {
+    return withoutIt(false);
+  }
+
+  private List<String> withoutIt(boolean planned) {
+    Predicate<Trouble> matters =
+        trouble -> !trouble.peer().equals(node) && (planned || stopsTakeover(trouble));
+    List<String> obstacles = new ArrayList<>();
+    Site other = Names.siteOf(node).map(Site::other).orElse(null);
+    for (int lane : lanes(topology, node)) {
+      for (String member : members(lane)) {
+        if (!member.equals(node)) {
+          checkMember(member, lane, matters, obstacles);
+        }
+      }
+      LaneStatus view = view(lane, obstacles);
+      if (view != null && other != null) {
+        for (StrategyStatus strategy : strategies(view)) {
+          String twin = Names.worker(other, strategy.worker());
+          if (planned && view.drainedWorkers().contains(twin)) {
+            obstacles.add(twin + " is handed over or in maintenance");
+          } else if (!(emits(strategy, other) ? strategy.trading() : strategy.standbyReady())) {
+            obstacles.add(strategy.name() + " is not ready on " + twin);
+          }
+        }
+      }
+    }
+    return obstacles;
+  }
+
+  /** Has all of its work moved? */
+  public List<String> stillOnIt() {
+    List<String> obstacles = withoutIt();
+    Site other = Names.siteOf(node).map(Site::other).orElse(null);
+    if (other != null) {
+      for (int lane : lanes(topology, node)) {
+        if (Names.isLogNode(node)) {
+          checkLeader(other, lane, obstacles);
+        }
+        survey.lane(lane).stream()
+            .flatMap(view -> strategies(view).stream())
+            .forEach(strategy -> checkEmitter(strategy, other, obstacles));
+      }
+    }
+    return obstacles;
+  }
+
+  /**
+   * Has it, in its present life, caught up with {@code earlier}? The log cannot tell: for one lease
+   * a node that has just been stopped still looks ready there.
+   */
+  public List<String> notBack(Survey earlier) {
+    List<String> obstacles = new ArrayList<>();
+    Site site = Names.siteOf(node).orElse(null);
+    for (String endpoint : ClusterConfig.endpointsOf(topology, node)) {
+      if (survey.unreachable().containsKey(endpoint)) {
+        obstacles.add(silence(endpoint));
+      } else if (site != null) {
+        int lane = Names.laneOf(endpoint);
+        long needed = earlier.lane(lane).map(LaneStatus::position).orElse(0L);
+        LaneStatus own = survey.lanes().get(endpoint);
+        if (own != null && (own.position() < needed || own.member().role().equals("recovering"))) {
+          obstacles.add(
+              endpoint + " is catching up, at position " + own.position() + " of " + needed);
+        }
+        survey.lane(lane).stream()
+            .flatMap(view -> strategies(view).stream())
+            .map(strategy -> Names.endpoint(Names.worker(site, strategy.worker()), lane))
+            .distinct()
+            .forEach(worker -> checkWorker(worker, needed, obstacles));
+      }
+    }
+    return obstacles;
+  }
+
+  /** Does it have all that is its own, and could another node be stopped? */
+  public List<String> notWhole() {
+    List<String> obstacles = new ArrayList<>();
+    for (int lane : lanes(topology, node)) {
+      members(lane).forEach(member -> checkMember(member, lane, any -> true, obstacles));
+      if (Names.isLogNode(node)) {
+        checkLeader(topology.preferredLeaders().get(lane), lane, obstacles);
+      }
+      LaneStatus view = view(lane, obstacles);
+      if (view != null && !node.equals(Names.WITNESS)) {
+        strategies(view).forEach(strategy -> checkHome(view, strategy, obstacles));
+      }
+    }
+    return obstacles;
+  }
+
+  /** A worker that is down does not keep its log node in maintenance. */
+  private void checkWorker(String endpoint, long needed, List<String> obstacles) {
+    WorkerStatus worker = survey.workers().get(endpoint);
+    if (worker != null && (worker.loading() > 0 || worker.position() < needed)) {
+      obstacles.add(
+          endpoint + " is catching up, at position " + worker.position() + " of " + needed);
+    }
+  }
+
+  /** Returns the members that the node's absence leans on, itself included. A worker's has none. */
+  private List<String> members(int lane) {
+    return Names.workerOf(node) > 0
+        ? List.of()
+        : List.of(
+            topology.logNodes().name(Site.NORTH, lane),
+            topology.logNodes().name(Site.SOUTH, lane),
+            Names.WITNESS);
+  }
+
+  private static boolean stopsTakeover(Trouble trouble) {
+    return switch (trouble.kind()) {
+      case QUOTA_HALF_USED, TIE_BROKEN, UNVOUCHED, ARCHIVE_DAMAGED -> false;
+      case OUT_OF_TOUCH, DISK_STALLED, LOG_DAMAGED, QUOTA_REACHED, IN_MAINTENANCE -> true;
+    };
+  }
+
+  private void checkMember(
+      String member, int lane, Predicate<Trouble> matters, List<String> obstacles) {
+    String endpoint = Names.endpoint(member, lane);
+    MemberStatus status;
+    if (member.equals(Names.WITNESS)) {
+      if (survey.witness() == null) {
+        obstacles.add(silence(member));
+        return;
+      }
+      status = survey.witness().lanes().get(lane);
+    } else {
+      LaneStatus view = survey.lanes().get(endpoint);
+      if (view == null) {
+        obstacles.add(silence(endpoint));
+        return;
+      } else if (!view.hasInputs()) {
+        obstacles.add(endpoint + " does not hear the exchange");
+      }
+      status = view.member();
+    }
+    if (status.role().equals("recovering")) {
+      obstacles.add(endpoint + " is recovering: " + status.waiting());
+    }
+    status.troubles().stream()
+        .filter(matters)
+        .forEach(trouble -> obstacles.add(endpoint + ": " + trouble.text()));
+  }
+
+  private void checkLeader(Site site, int lane, List<String> obstacles) {
+    String endpoint = topology.logNodes().endpoint(site, lane);
+    LaneStatus view = survey.lanes().get(endpoint);
+    if (view == null || !view.member().role().equals("leader")) {
+      obstacles.add(endpoint + " does not lead yet");
+    }
+  }
+
+  private void checkHome(LaneStatus view, StrategyStatus strategy, List<String> obstacles) {
+    Site home = strategy.home();
+    boolean away =
+        view.drainedWorkers().contains(Names.worker(home, strategy.worker()))
+            && !view.drainedWorkers().contains(Names.worker(home.other(), strategy.worker()));
+    checkEmitter(strategy, away ? home.other() : home, obstacles);
+    if (!strategy.standbyReady()) {
+      obstacles.add(strategy.name() + " has no ready standby");
+    }
+  }
+
+  private static void checkEmitter(StrategyStatus strategy, Site site, List<String> obstacles) {
+    if (!emits(strategy, site) || !strategy.trading()) {
+      obstacles.add(strategy.name() + " does not trade from " + site.label() + " yet");
+    }
+  }
+
+  private static boolean emits(StrategyStatus strategy, Site site) {
+    return strategy.emitter().equals(site.label());
+  }
+
+  private @Nullable LaneStatus view(int lane, List<String> obstacles) {
+    if (!survey.hasLeader(lane)) {
+      obstacles.add("lane " + lane + " has no leader");
+    }
+    return survey.lane(lane).orElse(null);
+  }
+
+  /** Returns the strategies that depend on the node. A suspended one has no trading to lose. */
+  private List<StrategyStatus> strategies(LaneStatus view) {
+    int worker = Names.workerOf(node);
+    return view.strategies().stream()
+        .filter(s -> s.suspended().isEmpty() && (worker == 0 || s.worker() == worker))
+        .toList();
+  }
+
+  private String silence(String endpoint) {
+    return endpoint + " is unreachable: " + survey.unreachable().get(endpoint);
+  }
+}

@@ -1,0 +1,121 @@
+package dev.twinlane.admin.health;
+
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.MemberStatus;
+import dev.twinlane.log.Trouble;
+import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.wire.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+
+/** The alerts about sites, nodes, links and lanes that one {@link Survey} shows. */
+final class NodeAlerts {
+  private final Survey survey;
+  private final Map<String, List<MemberStatus>> members;
+  private final List<Alert> alerts = new ArrayList<>();
+
+  private NodeAlerts(Survey survey, Map<String, List<MemberStatus>> members) {
+    this.survey = survey;
+    this.members = members;
+  }
+
+  /** {@code spare} tells the numbers of the workers that are retired and empty. */
+  static List<Alert> of(
+      Topology topology,
+      Survey survey,
+      Map<String, List<MemberStatus>> members,
+      IntPredicate spare) {
+    NodeAlerts found = new NodeAlerts(survey, members);
+    for (int lane = 0; lane < topology.lanes(); lane++) {
+      found.checkLane(lane);
+    }
+    members.forEach((node, lanes) -> lanes.forEach(member -> found.checkMember(node, member)));
+    found.checkNodes(spare);
+    for (Site site : Site.values()) {
+      List<String> obstacles = SiteLoss.obstacles(topology, site, survey);
+      if (!obstacles.isEmpty()) {
+        found.add(AlertKind.SITE_CANNOT_BE_LOST, site.label(), Alert.some(obstacles, "; "));
+      }
+    }
+    return found.alerts;
+  }
+
+  private void checkLane(int lane) {
+    LaneStatus view = survey.lane(lane).orElse(null);
+    if (!survey.hasLeader(lane)) {
+      add(
+          AlertKind.LANE_WITHOUT_LEADER,
+          "lane " + lane,
+          view == null ? "neither log node answers" : "two of the three members must serve");
+    }
+    if (view != null && !view.halt().isEmpty()) {
+      add(AlertKind.LANE_HALTED, "lane " + lane, view.halt());
+    }
+    if (view != null && !view.goneSite().isEmpty()) {
+      add(AlertKind.SITE_DECLARED_GONE, view.goneSite(), "one disk holds the only copy of the log");
+    }
+  }
+
+  private void checkNodes(IntPredicate spare) {
+    survey
+        .unreachable()
+        .forEach(
+            (endpoint, why) -> {
+              String node = Names.nodeOf(endpoint);
+              if (!spare.test(Names.workerOf(node))) {
+                add(AlertKind.NODE_UNREACHABLE, node, why);
+              }
+            });
+    survey
+        .lanes()
+        .forEach(
+            (endpoint, lane) -> {
+              if (!lane.hasInputs()) {
+                add(
+                    AlertKind.EXCHANGE_UNHEARD,
+                    Names.nodeOf(endpoint),
+                    "it does not hear the exchange's feed and reports");
+              }
+            });
+  }
+
+  private void checkMember(String node, MemberStatus member) {
+    // If the other two trade on, an operator's word would be a risk with nothing to gain.
+    boolean needsVouching =
+        !survey.hasLeader(member.lane())
+            && member.troubles().stream().anyMatch(t -> t.kind() == Trouble.Kind.UNVOUCHED);
+    if (!member.waiting().isEmpty()) {
+      AlertKind kind =
+          needsVouching ? AlertKind.MEMBER_NEEDS_VOUCHING : AlertKind.MEMBER_RECOVERING;
+      add(kind, node, member.waiting());
+    }
+    for (Trouble trouble : member.troubles()) {
+      switch (trouble.kind()) {
+        case OUT_OF_TOUCH -> checkLink(node, trouble.peer());
+        case DISK_STALLED -> add(AlertKind.DISK_STALLED, node, trouble.text());
+        case LOG_DAMAGED, ARCHIVE_DAMAGED -> add(AlertKind.LOG_DAMAGED, node, trouble.text());
+        case QUOTA_HALF_USED -> add(AlertKind.WITNESS_FILLING, node, trouble.text());
+        case QUOTA_REACHED -> add(AlertKind.WITNESS_FULL, node, trouble.text());
+        case TIE_BROKEN -> add(AlertKind.SITES_SPLIT, node, trouble.text());
+        case IN_MAINTENANCE -> add(AlertKind.NODE_IN_MAINTENANCE, node, trouble.text());
+        case UNVOUCHED -> {}
+      }
+    }
+  }
+
+  /** A peer that does not answer here either has an alert of its own. */
+  private void checkLink(String node, String peer) {
+    if (members.containsKey(peer)) {
+      String ends = node.compareTo(peer) < 0 ? node + " to " + peer : peer + " to " + node;
+      add(AlertKind.LINK_DOWN, ends, "both run, but " + node + " is out of touch with " + peer);
+    }
+  }
+
+  private void add(AlertKind kind, String subject, String text) {
+    alerts.add(Alert.of(kind, subject, text));
+  }
+}

@@ -1,0 +1,147 @@
+package dev.twinlane.admin.health;
+
+import dev.twinlane.admin.health.Health.StrategyHealth;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.MemberStatus;
+import dev.twinlane.server.Json;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** A cluster's {@link Health}, for people and for programs. */
+public final class StatusText {
+  private static final int NAMES_SHOWN = 4;
+
+  private StatusText() {}
+
+  public static String json(Health health) throws IOException {
+    return Json.write(health);
+  }
+
+  public static List<String> lines(Health health) {
+    List<String> lines = new ArrayList<>();
+    List<StrategyHealth> strategies = health.strategies();
+    long halted = count(strategies, s -> s.stopped().equals("halted"));
+    lines.add(
+        format(
+            "%s: %d of %d known strategies trading (%d from north, %d from south), %d with a ready standby%s",
+            health.ready() ? "READY" : "NOT READY",
+            count(strategies, StrategyHealth::trading),
+            strategies.size(),
+            count(strategies, s -> s.trading() && s.emitter().equals(Site.NORTH.label())),
+            count(strategies, s -> s.trading() && s.emitter().equals(Site.SOUTH.label())),
+            count(strategies, StrategyHealth::standbyReady),
+            halted == 0 ? "" : "; " + halted + " HALTED"));
+    health.alerts().forEach(alert -> lines.add("ALERT    " + alert.line()));
+    health.waiting().forEach(reason -> lines.add("waiting  " + reason));
+    health.drained().forEach(worker -> lines.add("drained  " + worker));
+    health.retired().forEach(worker -> lines.add("retired  worker " + worker));
+    strategies.stream()
+        .filter(s -> s.movingTo() != 0)
+        .collect(Collectors.groupingBy(StrategyHealth::movingTo, TreeMap::new, Collectors.toList()))
+        .forEach((to, group) -> lines.add("moving   " + names(group) + " to worker " + to));
+    strategies.stream()
+        .filter(s -> !s.stopped().isEmpty())
+        .collect(Collectors.groupingBy(StrategyHealth::stopped, TreeMap::new, Collectors.toList()))
+        .forEach((how, group) -> lines.add(format("%-8s %s", how, names(group))));
+    addGroups(lines, strategies, "halt", s -> s.risk().halt());
+    addGroups(lines, strategies, "denied", s -> s.risk().lastDenial());
+    addGroups(lines, strategies, "waiting", StrategyHealth::waiting);
+    long cancelled = strategies.stream().mapToLong(StrategyHealth::cancelledUnsent).sum();
+    if (cancelled > 0) {
+      lines.add("note     intents cancelled unsent so far: " + cancelled);
+    }
+    if (health.tradingDay() > 0) {
+      lines.add("day      " + health.tradingDay());
+    }
+    addMembers(health, lines);
+    addWorkers(health, lines);
+    return lines;
+  }
+
+  /** Adds a line for each remark, with the strategies that share it. */
+  private static void addGroups(
+      List<String> lines,
+      List<StrategyHealth> strategies,
+      String label,
+      Function<StrategyHealth, String> remark) {
+    strategies.stream()
+        .filter(s -> !remark.apply(s).isEmpty())
+        .collect(Collectors.groupingBy(remark, TreeMap::new, Collectors.toList()))
+        .forEach((text, group) -> lines.add(format("%-8s %s: %s", label, names(group), text)));
+  }
+
+  private static void addMembers(Health health, List<String> lines) {
+    String row = "%-18s %-10s %6s %14s %14s %10s";
+    if (!health.members().isEmpty()) {
+      lines.addAll(
+          List.of("", format(row, "log", "role", "term", "last", "committed", "stored MB")));
+    }
+    health
+        .members()
+        .forEach(
+            (node, lanes) -> {
+              for (MemberStatus lane : lanes) {
+                String name = Names.endpoint(node, lane.lane());
+                long megabytes = lane.storedBytes() >> 20;
+                lines.add(
+                    format(
+                        row,
+                        name,
+                        lane.role(),
+                        lane.term(),
+                        lane.lastPosition(),
+                        lane.commitPosition(),
+                        megabytes));
+              }
+            });
+  }
+
+  private static void addWorkers(Health health, List<String> lines) {
+    String row = "%-18s %8s %8s %8s %14s %10s";
+    if (!health.workers().isEmpty()) {
+      lines.addAll(
+          List.of(
+              "", format(row, "worker", "replicas", "emitting", "loading", "position", "lag ms")));
+    }
+    health
+        .workers()
+        .forEach(
+            (name, lane) ->
+                lines.add(
+                    format(
+                        row,
+                        name,
+                        lane.replicas(),
+                        lane.emitting(),
+                        lane.loading(),
+                        lane.position(),
+                        lane.lagNs() / 1_000_000)));
+  }
+
+  /** Returns the first few names, and how many more there are. */
+  public static String names(List<StrategyHealth> group) {
+    String shown =
+        group.stream()
+            .limit(NAMES_SHOWN)
+            .map(StrategyHealth::name)
+            .collect(Collectors.joining(", "));
+    return group.size() > NAMES_SHOWN
+        ? shown + " and " + (group.size() - NAMES_SHOWN) + " more"
+        : shown;
+  }
+
+  private static long count(List<StrategyHealth> strategies, Predicate<StrategyHealth> test) {
+    return strategies.stream().filter(test).count();
+  }
+
+  private static String format(String pattern, Object... values) {
+    return String.format(Locale.ROOT, pattern, values);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.twinlane.admin.health;
+
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.health.Health.StrategyHealth;
+import dev.twinlane.api.Denial;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
+import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
+import dev.twinlane.node.admin.Mishaps;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** The alerts about strategies that one {@link Survey} shows. */
+final class StrategyAlerts {
+  /** For how much log time an alert outlasts a denial or a cancellation. */
+  static final long RECENT_NS = TimeUnit.MINUTES.toNanos(2);
+
+  /** A mismatch mends itself in a moment, but its cause does not. */
+  static final long MISMATCH_RECENT_NS = TimeUnit.MINUTES.toNanos(15);
+
+  /** The denials that an operator asked for. */
+  private static final Set<String> ORDERED = Set.of(Denial.PAUSED.name(), Denial.HALTED.name());
+
+  /** One alert for all the strategies that a worker lets down. */
+  private record Shared(AlertKind kind, String subject) {}
+
+  private final Map<Integer, StrategyHealth> byNumber = new HashMap<>();
+  private final Map<Shared, List<StrategyHealth>> shared = new HashMap<>();
+  private final List<Alert> alerts = new ArrayList<>();
+
+  private StrategyAlerts(List<StrategyHealth> strategies) {
+    strategies.forEach(strategy -> byNumber.put(strategy.number(), strategy));
+  }
+
+  static List<Alert> of(int lanes, Survey survey, List<StrategyHealth> strategies) {
+    StrategyAlerts found = new StrategyAlerts(strategies);
+    for (int lane = 0; lane < lanes; lane++) {
+      boolean led = survey.hasLeader(lane);
+      survey.lane(lane).ifPresent(view -> found.checkLane(view, led));
+    }
+    survey.workers().values().forEach(worker -> worker.replicas().forEach(found::checkReplica));
+    found.shared.forEach(found::addShared);
+    return found.alerts;
+  }
+
+  private void checkLane(LaneStatus view, boolean led) {
+    for (StrategyStatus status : view.strategies()) {
+      StrategyHealth strategy = byNumber.get(status.strategy());
+      if (strategy != null && !strategy.stopped().equals("retired")) {
+        // A lane that is halted or has no leader says it once for all its strategies.
+        if (led && view.halt().isEmpty()) {
+          checkReadiness(strategy, status);
+        }
+        checkRisk(strategy, view.timeNs());
+        checkMishaps(strategy, status.mishaps(), view.timeNs());
+      }
+    }
+  }
+
+  private void checkReadiness(StrategyHealth strategy, StrategyStatus status) {
+    if (!status.suspended().isEmpty()) {
+      add(AlertKind.STRATEGY_SUSPENDED, strategy, status.suspended());
+    } else if (!strategy.trading()) {
+      share(AlertKind.STRATEGY_NOT_TRADING, "worker " + strategy.worker(), strategy);
+    } else if (!strategy.standbyReady()) {
+      Site site = strategy.emitter().equals(Site.NORTH.label()) ? Site.SOUTH : Site.NORTH;
+      AlertKind kind =
+          strategy.standbyLagNs() < 0 ? AlertKind.STANDBY_MISSING : AlertKind.STANDBY_LAGGING;
+      share(kind, Names.worker(site, strategy.worker()), strategy);
+    }
+  }
+
+  private void checkRisk(StrategyHealth strategy, long logTimeNs) {
+    RiskHealth risk = strategy.risk();
+    if (!risk.halt().isEmpty()) {
+      add(AlertKind.STRATEGY_HALTED, strategy, risk.halt());
+    }
+    if (risk.runaway()) {
+      add(AlertKind.STRATEGY_RUNAWAY, strategy, "it is latched off for " + risk.lastDenial());
+    } else if (!ORDERED.contains(risk.lastDenial())
+        && within(RECENT_NS, risk.lastDenialNs(), logTimeNs)) {
+      String text = risk.denials() + " denied so far, the last for " + risk.lastDenial();
+      add(AlertKind.RISK_DENIALS, strategy, text);
+    }
+  }
+
+  private void checkMishaps(StrategyHealth strategy, Mishaps mishaps, long logTimeNs) {
+    if (within(MISMATCH_RECENT_NS, mishaps.lastMismatchNs(), logTimeNs)) {
+      String text = "its replicas' hashes differed; that makes " + mishaps.mismatches() + " so far";
+      add(AlertKind.HASH_MISMATCH, strategy, text);
+    }
+    if (within(RECENT_NS, mishaps.lastCancelledNs(), logTimeNs)) {
+      String text = strategy.cancelledUnsent() + " cancelled so far";
+      add(AlertKind.INTENTS_CANCELLED_UNSENT, strategy, text);
+    }
+  }
+
+  private void checkReplica(ReplicaStatus replica) {
+    StrategyHealth strategy = byNumber.get(replica.strategy());
+    if (!replica.problem().isEmpty()) {
+      String name = strategy == null ? "strategy " + replica.strategy() : strategy.name();
+      alerts.add(Alert.of(AlertKind.STRATEGY_FAULTED, name, replica.problem()));
+    }
+  }
+
+  private static boolean within(long spanNs, long thenNs, long nowNs) {
+    return thenNs != 0 && nowNs - thenNs < spanNs;
+  }
+
+  private void add(AlertKind kind, StrategyHealth strategy, String text) {
+    alerts.add(Alert.of(kind, strategy.name(), text));
+  }
+
+  private void share(AlertKind kind, String subject, StrategyHealth strategy) {
+    shared.computeIfAbsent(new Shared(kind, subject), key -> new ArrayList<>()).add(strategy);
+  }
+
+  private void addShared(Shared key, List<StrategyHealth> group) {
+    String why = group.get(0).waiting();
+    if (key.kind == AlertKind.STANDBY_LAGGING) {
+      long lagNs = group.stream().mapToLong(StrategyHealth::standbyLagNs).max().orElseThrow();
+      why = "up to " + TimeUnit.NANOSECONDS.toMillis(lagNs) + " ms behind";
+    }
+    String names = Alert.some(group.stream().map(StrategyHealth::name).toList(), ", ");
+    alerts.add(Alert.of(key.kind, key.subject, names + ": " + why));
+  }
+}

@@ -1,0 +1,2 @@
+/** Chooses workers for strategies. */
+package dev.twinlane.admin.placement;

@@ -1,0 +1,138 @@
+package dev.twinlane.admin.setup;
+
+import dev.twinlane.admin.toml.Section;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Topology;
+import java.util.List;
+
+/** How an edited {@code cluster.toml} differs from the cluster that was made from it. */
+final class Changes {
+  private static final String FIXED = " cannot change once a cluster is made";
+
+  private final ClusterConfig before;
+  private final ClusterToml file;
+  private final ClusterConfig after;
+
+  /** Throws {@link BadInputException} at the first change that a live cluster could not take. */
+  Changes(ClusterConfig before, ClusterToml file) {
+    this.before = before;
+    this.file = file;
+    this.after = file.config();
+    checkShape(before.topology(), after.topology());
+    file.top
+        .table("exchange")
+        .require(
+            before.exchange() == null || before.exchange().equals(after.exchange()),
+            "market",
+            "the market" + FIXED);
+    ClusterConfig.nodeNames(before.topology()).forEach(this::checkNode);
+    checkCopies();
+  }
+
+  /** Returns the nodes that now run on another host. */
+  List<String> moved() {
+    return before.processes().stream().filter(this::moved).toList();
+  }
+
+  /** Returns the nodes that keep their host, and take a change only when they are restarted. */
+  List<String> toRestart() {
+    boolean all = !before.topology().settings().equals(after.topology().settings());
+    return before.processes().stream()
+        .filter(node -> !moved(node))
+        .filter(
+            node ->
+                Names.isDesk(node)
+                    ? !before.desk(node).equals(after.desk(node))
+                    : (all && !node.equals(Names.EXCHANGE))
+                        || !before.node(node).equals(after.node(node))
+                        || !first(before, node).equals(first(after, node)))
+        .toList();
+  }
+
+  private void checkShape(Topology was, Topology is) {
+    Section cluster = file.top.table("cluster");
+    fixed(cluster, "lanes", was.lanes(), is.lanes());
+    cluster.require(
+        was.preferredLeaders().equals(is.preferredLeaders()), "leaders", "leaders" + FIXED);
+    // A lease is safe only while its holder and the leader agree on its length.
+    Settings old = was.settings();
+    fixed(
+        cluster,
+        "failure_timeout",
+        old.failureTimeoutMs() + "ms",
+        is.settings().failureTimeoutMs() + "ms");
+    fixed(
+        cluster,
+        "segment_size",
+        Section.Units.BYTES.show(old.segmentBytes()),
+        Section.Units.BYTES.show(is.settings().segmentBytes()));
+    Section north = file.top.table(Site.NORTH.label());
+    north.require(
+        was.logNodesPerSite() == is.logNodesPerSite(),
+        "logs",
+        "the number of log nodes" + FIXED + "; it is " + was.logNodesPerSite());
+    north.require(
+        was.workersPerSite() <= is.workersPerSite(),
+        "workers",
+        "workers can be added but not removed; each site has " + was.workersPerSite());
+  }
+
+  private static void fixed(Section table, String key, Object was, Object is) {
+    table.require(was.equals(is), key, key + FIXED + "; it is " + was);
+  }
+
+  private void checkNode(String node) {
+    int port = first(before, node).dial().port();
+    if (!moved(node) && port != first(after, node).dial().port()) {
+      String cause = node + " listens at port " + port + ", which can change only with its host";
+      throw file.own(node).has("port")
+          ? file.own(node).refusal("port", cause)
+          : file.top.refusal("base_port", cause);
+    }
+    if (node.equals(Names.EXCHANGE) && losesDisk(node)) {
+      throw file.refusal(
+          node, "the exchange's host and data" + FIXED + ": it holds the only journal");
+    }
+  }
+
+  /** Two of a lane's members, or both twins, may between them hold the only copy of something. */
+  private void checkCopies() {
+    List<String> emptied =
+        ClusterConfig.nodeNames(before.topology()).stream().filter(this::losesDisk).toList();
+    for (String node : emptied) {
+      for (String other : emptied.subList(0, emptied.indexOf(node))) {
+        if (backsUp(other, node)) {
+          throw file.refusal(
+              node,
+              other
+                  + " and "
+                  + node
+                  + " hold each other's copies; change the host or data of one, and of the other once the cluster is whole again");
+        }
+      }
+    }
+  }
+
+  private static boolean backsUp(String first, String second) {
+    return first.equals(Names.WITNESS)
+        ? Names.isLogNode(second)
+        : Names.logNodeOf(first) == Names.logNodeOf(second)
+            && Names.workerOf(first) == Names.workerOf(second);
+  }
+
+  private boolean losesDisk(String node) {
+    return moved(node) || !before.node(node).data().equals(after.node(node).data());
+  }
+
+  private boolean moved(String node) {
+    return !before.host(node).equals(after.host(node));
+  }
+
+  private static ClusterConfig.Endpoint first(ClusterConfig config, String node) {
+    return config.endpoint(ClusterConfig.endpointsOf(config.topology(), node).get(0));
+  }
+}

@@ -1,0 +1,232 @@
+package dev.twinlane.admin.setup;
+
+import dev.twinlane.admin.toml.ClusterTable;
+import dev.twinlane.admin.toml.Section;
+import dev.twinlane.exchange.ExchangeConfig;
+import dev.twinlane.host.Address;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.server.DeskConfig;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Topology;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A checked {@code cluster.toml}: what it describes, and where in the file each part stands. */
+public final class ClusterToml {
+  public static final int MAX_WORKERS = 1000;
+
+  private static final int MAX_PORT = 65_535;
+  private static final int BASE_PORT = 7400;
+  private static final String LABEL = "[A-Za-z0-9_]([A-Za-z0-9_-]{0,62})";
+  private static final Pattern HOST =
+      Pattern.compile(
+          LABEL + "(\\." + LABEL + "){0,20}\\.?|([0-9A-Fa-f.]{0,15}:){2,8}[0-9A-Fa-f.]{0,15}");
+
+  /** Makes the simulated exchange from a scenario's market. */
+  public interface Markets {
+    ExchangeConfig load(Path scenario, boolean closes, Settings settings);
+  }
+
+  final Section top;
+  private final Topology topology;
+  private final int basePort;
+  private final Map<String, ClusterConfig.Node> nodes = new TreeMap<>();
+  private final Map<String, ClusterConfig.Endpoint> endpoints = new TreeMap<>();
+  private final Map<Address, String> taken = new HashMap<>();
+  private final ClusterConfig config;
+
+  /** Reads the file, or throws {@link BadInputException} with the line and the cause. */
+  public ClusterToml(Path file, int clusterId, Markets markets) {
+    top = Section.read(file, "cluster");
+    top.allow(
+        "data",
+        "archive",
+        "base_port",
+        "cluster",
+        "north",
+        "south",
+        "witness",
+        "exchange",
+        "nodes");
+    Path data = directory(top, "data");
+    Path archive = directory(top, "archive");
+    basePort = top.count("base_port", 1, MAX_PORT, BASE_PORT);
+    ClusterTable table = ClusterTable.read(top.table("cluster"), Settings.DEFAULTS);
+    top.table("witness").allow("host");
+    top.table("exchange").allow("host", "market", "closes");
+    topology =
+        table.topology(
+            clusterId,
+            count("workers", MAX_WORKERS, ""),
+            count("logs", table.lanes(), ", one for each lane"));
+    List<String> names = ClusterConfig.nodeNames(topology);
+    for (String name : top.table("nodes").keys()) {
+      top.table("nodes")
+          .require(
+              names.contains(name) || Names.isDesk(name),
+              name,
+              "no node is named "
+                  + name
+                  + "; write a node's name in quotes, as in [nodes.\"north.log\"]");
+    }
+    for (String name : names) {
+      Section own = own(name).allow("data", "archive", "scratch", "port", "listen");
+      addDirectories(name, own, data, archive);
+      addEndpoints(name, own);
+    }
+    Map<String, DeskConfig> desks = new TreeMap<>();
+    for (Site site : Site.values()) {
+      desks.put(Names.desk(site), desk(site, data));
+    }
+    config =
+        new ClusterConfig(ClusterConfig.VERSION, topology, nodes, endpoints, exchange(markets))
+            .withDesks(desks);
+  }
+
+  public ClusterConfig config() {
+    return config;
+  }
+
+  /** Returns the error for a node, placed where the file names its host. */
+  BadInputException refusal(String node, String cause) {
+    return hostTable(node).refusal(hostKey(node), cause);
+  }
+
+  /** Returns a node's own table, which is empty if it has none. */
+  Section own(String node) {
+    return top.table("nodes").table(node);
+  }
+
+  private Section hostTable(String node) {
+    return top.table(Names.siteOf(node).map(Site::label).orElse(node));
+  }
+
+  private static String hostKey(String node) {
+    return Names.isLogNode(node) ? "logs" : Names.workerOf(node) > 0 ? "workers" : "host";
+  }
+
+  /** Returns how many hosts each site lists under a key. */
+  private int count(String key, int most, String why) {
+    int count = 0;
+    for (Site site : Site.values()) {
+      Section table = top.table(site.label()).allow("logs", "workers", "desk");
+      int listed = table.texts(key).size();
+      table.require(
+          listed >= 1 && listed <= most,
+          key,
+          "[%s] needs %s: a list of 1 to %d hosts%s".formatted(site.label(), key, most, why));
+      table.require(
+          count == 0 || count == listed,
+          key,
+          "both sites need as many %s: north has %d, and south %d".formatted(key, count, listed));
+      count = listed;
+    }
+    return count;
+  }
+
+  private void addDirectories(String name, Section own, Path dataRoot, Path archiveRoot) {
+    ClusterConfig.Node usual =
+        top.at(
+            "archive",
+            () -> ClusterConfig.Node.under(dataRoot, archiveRoot, topology.clusterId(), name));
+    Path data = own.has("data") ? directory(own, "data").resolve(name) : usual.data();
+    Path archive = own.has("archive") ? directory(own, "archive").resolve(name) : usual.archive();
+    Path scratch =
+        own.has("scratch")
+            ? directory(own, "scratch").resolve(usual.scratch().getFileName())
+            : usual.scratch();
+    nodes.put(
+        name, own.at("archive", () -> new ClusterConfig.Node(data, archive, scratch, Map.of())));
+  }
+
+  private void addEndpoints(String name, Section own) {
+    Section table = hostTable(name);
+    String key = hostKey(name);
+    int index = Math.max(Names.workerOf(name), Names.logNodeOf(name)) - 1;
+    String host = host(table, key, index < 0 ? table.text(key) : table.texts(key).get(index));
+    String listen = own.has("listen") ? host(own, "listen", own.text("listen")) : host;
+    List<String> all = ClusterConfig.endpointsOf(topology, name);
+    int port = own.count("port", 1, MAX_PORT, usualPort(all.get(0)));
+    Section portTable = own.has("port") ? own : top;
+    String portKey = own.has("port") ? "port" : "base_port";
+    for (String endpoint : all) {
+      portTable.require(
+          port <= MAX_PORT,
+          portKey,
+          endpoint + " would need the port " + port + ", above " + MAX_PORT);
+      Address dial = new Address(host, port);
+      String other = taken.put(dial, endpoint);
+      if (other != null) {
+        throw (own.has("port") ? own : own(Names.nodeOf(other)))
+            .refusal("port", other + " and " + endpoint + " would both listen at " + dial);
+      }
+      endpoints.put(endpoint, new ClusterConfig.Endpoint(new Address(listen, port++), dial));
+    }
+  }
+
+  /** The desks have the two ports below the others, and by default their first log node's host. */
+  private DeskConfig desk(Site site, Path dataRoot) {
+    String name = Names.desk(site);
+    Section table = top.table(site.label());
+    Section own = own(name).allow("data", "port", "listen");
+    String host =
+        table.has("desk") ? host(table, "desk", table.text("desk")) : table.texts("logs").get(0);
+    String listen = own.has("listen") ? host(own, "listen", own.text("listen")) : "127.0.0.1";
+    int port = own.count("port", 1, MAX_PORT, basePort - 2 + site.ordinal());
+    top.require(port >= 1, "base_port", "the desks need the two ports below base_port");
+    String other = taken.put(new Address(host, port), name);
+    if (other != null) {
+      throw (own.has("port") ? own : own(Names.nodeOf(other)))
+          .refusal("port", other + " and " + name + " would both listen at " + host + ":" + port);
+    }
+    Path data = own.has("data") ? directory(own, "data") : dataRoot;
+    return new DeskConfig(host, new Address(listen, port), data.resolve(name), Map.of());
+  }
+
+  /** No two are alike, so any nodes can share a host, and adding workers moves none. */
+  private int usualPort(String endpoint) {
+    Site site = Names.siteOf(endpoint).orElse(null);
+    if (site == null) {
+      return basePort + (endpoint.equals(Names.WITNESS) ? 1 : 0);
+    }
+    int row = 2 * Names.workerOf(Names.nodeOf(endpoint)) + site.ordinal();
+    return basePort + 2 + row * topology.lanes() + Names.laneOf(endpoint);
+  }
+
+  private @Nullable ExchangeConfig exchange(Markets markets) {
+    Section table = top.table("exchange");
+    boolean closes = table.flag("closes", false);
+    if (!table.has("market")) {
+      table.require(!closes, "closes", "closes needs a market");
+      return null;
+    }
+    Path scenario = table.path("market");
+    return table.at("market", () -> markets.load(scenario, closes, topology.settings()));
+  }
+
+  private static String host(Section table, String key, String host) {
+    table.require(
+        HOST.matcher(host).matches(),
+        key,
+        Section.quote(host) + " is not a host name or an IP address");
+    return host;
+  }
+
+  /** The directory is on another machine, so it is not looked for here. */
+  private static Path directory(Section table, String key) {
+    String text = table.text(key);
+    table.require(
+        text.startsWith("/") && text.chars().noneMatch(Character::isISOControl),
+        key,
+        key + " must be an absolute path, not " + Section.quote(text));
+    return Path.of(text).normalize();
+  }
+}

@@ -1,0 +1,2 @@
+/** Turns {@code cluster.toml} into the files that nodes and the operator need. */
+package dev.twinlane.admin.setup;

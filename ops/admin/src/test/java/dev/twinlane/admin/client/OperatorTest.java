@@ -1,0 +1,174 @@
+package dev.twinlane.admin.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.twinlane.host.Address;
+import dev.twinlane.host.Host;
+import dev.twinlane.host.HostConfig;
+import dev.twinlane.host.Identity;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.AdminMessage.Answer;
+import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.server.ClusterFiles;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The operator's client against scripted log nodes. */
+class OperatorTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final List<Entry> REBUILD = List.of(new Entry.Rebuild(3));
+  private static final Deployment DEPLOYMENT =
+      new Deployment(
+          0, "a", 1, Site.SOUTH, 1, "", "A", Map.of(), new int[0], 0, Deployment.Limits.DEFAULTS);
+
+  @TempDir Path directory;
+  private ClusterConfig config;
+  private Operator operator;
+  private final List<Host> hosts = new ArrayList<>();
+  private final List<String> heard = new CopyOnWriteArrayList<>();
+
+  @BeforeEach
+  void open() throws IOException {
+    config = TestCluster.write(directory, 7);
+    operator = new Operator(directory);
+  }
+
+  @AfterEach
+  void close() {
+    operator.close();
+    hosts.forEach(Host::close);
+  }
+
+  @Test
+  void aCommandFindsTheLeader() throws Exception {
+    serve("south.log/0", request -> new Answer("not the leader", true));
+    serve("north.log/0", request -> Answer.DONE);
+    operator.command(0, REBUILD, PATIENCE);
+    assertThat(heard).endsWith("north.log/0 Command");
+  }
+
+  @Test
+  void aSilentSiteDoesNotHoldACommandUp() throws Exception {
+    serve("south.log/0", request -> null);
+    serve("north.log/0", request -> Answer.DONE);
+    operator.command(0, REBUILD, PATIENCE);
+    assertThat(heard).endsWith("north.log/0 Command");
+  }
+
+  @Test
+  void aFinalRefusalIsBadInput() throws Exception {
+    serve("south.log/0", request -> new Answer("no such strategy", false));
+    assertThatThrownBy(() -> operator.command(0, REBUILD, PATIENCE))
+        .isInstanceOf(BadInputException.class)
+        .hasMessage("south.log/0 refused: no such strategy");
+  }
+
+  @Test
+  void givingUpNamesEachSitesObstacle() {
+    assertThatThrownBy(() -> operator.command(1, REBUILD, Duration.ofMillis(1)))
+        .isInstanceOf(IOException.class)
+        .hasMessageContainingAll("safe to try again", "north.log/1: ", "south.log/1: ");
+  }
+
+  @Test
+  void aJarIsAtBothSitesBeforeAnyEntryNamesIt() throws Exception {
+    serve("north.log/1", request -> Answer.DONE);
+    List<Deployment> deployments = List.of(DEPLOYMENT);
+    assertThatThrownBy(() -> operator.deploy(new byte[1], deployments, Duration.ofMillis(300)))
+        .isInstanceOf(IOException.class);
+    assertThat(heard).doesNotContain("north.log/1 Command");
+    serve("south.log/1", request -> Answer.DONE);
+    operator.deploy(new byte[1], deployments, PATIENCE);
+    assertThat(heard)
+        .containsSubsequence("north.log/1 PutJar", "south.log/1 PutJar", "north.log/1 Command");
+  }
+
+  @Test
+  void vouchingReachesEveryLaneThoughOneRefuses() throws Exception {
+    serve("north.log/0", request -> new Answer("its disk is damaged", false));
+    serve("north.log/1", request -> Answer.DONE);
+    assertThatThrownBy(() -> operator.vouch("north.log", PATIENCE))
+        .hasMessage("north.log/0 refused: its disk is damaged");
+    assertThat(heard).contains("north.log/1 Vouch");
+  }
+
+  @Test
+  void aLaneThatWaitsForAnotherDoesNotKeepACommandFromIt() throws Exception {
+    Answer full = new Answer("the witness is full of lane 1", true);
+    serve("south.log/0", request -> heard.contains("south.log/1 Command") ? Answer.DONE : full);
+    serve("south.log/1", request -> Answer.DONE);
+    operator.commandAllLanes(new Entry.SiteGone(Site.NORTH), PATIENCE);
+    assertThat(heard).contains("south.log/0 Command", "south.log/1 Command");
+  }
+
+  @Test
+  void aChangeNeverStartsFromTheViewOfALogNodeThatIsCutOff() throws Exception {
+    serve("south.log/1", describing(4, new Answer("lane 1 is not led from south", true)));
+    Survey none = new Survey(Map.of(), Map.of(), null, Map.of());
+    StrategyClient hasty = new StrategyClient(operator, none, 0, 1, 1, Duration.ofMillis(100));
+    assertThatThrownBy(hasty::describeLatest).hasMessageContaining("not confirmed");
+
+    serve("north.log/1", describing(5, Answer.DONE));
+    StrategyClient client = new StrategyClient(operator, none, 0, 1, 1, PATIENCE);
+    assertThat(client.describeLatest().changes()).isEqualTo(5);
+  }
+
+  private static UnaryOperator<AdminMessage> describing(long changes, Answer toCommands) {
+    return request ->
+        request instanceof AdminMessage.Describe
+            ? new AdminMessage.Description(DEPLOYMENT, changes, 9, "", false, "")
+            : toCommands;
+  }
+
+  /** Runs an endpoint that answers as told, and not at all for null. */
+  private void serve(String endpoint, UnaryOperator<AdminMessage> script)
+      throws InterruptedException {
+    CountDownLatch listening = new CountDownLatch(1);
+    LinkHandler handler =
+        (link, buffer, offset, length) -> {
+          AdminMessage request = AdminMessage.CODEC.decode(buffer, offset, length);
+          heard.add(endpoint + " " + request.getClass().getSimpleName());
+          AdminMessage answer = script.apply(request);
+          if (answer != null) {
+            AdminMessage.CODEC.send(link, answer);
+          }
+        };
+    Identity identity = ClusterFiles.identity(directory, config, Names.nodeOf(endpoint));
+    Address address = config.endpoint(endpoint).listen();
+    hosts.add(
+        Host.start(
+            new HostConfig(
+                endpoint,
+                identity,
+                address,
+                any -> address,
+                false,
+                alarm -> {},
+                Throwable::printStackTrace),
+            host -> {
+              host.network().listen(AdminMessage.SERVICE, Names.OPERATOR::equals, handler);
+              listening.countDown();
+              return nowNs -> Long.MAX_VALUE;
+            }));
+    assertThat(listening.await(PATIENCE.toSeconds(), TimeUnit.SECONDS)).isTrue();
+  }
+}

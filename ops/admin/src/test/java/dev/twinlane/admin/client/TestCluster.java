@@ -1,0 +1,64 @@
+package dev.twinlane.admin.client;
+
+import dev.twinlane.admin.setup.NewCluster;
+import dev.twinlane.exchange.ExchangeConfig;
+import dev.twinlane.exchange.market.MarketConfig;
+import dev.twinlane.host.Address;
+import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Topology;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The files of a small cluster on loopback. */
+public final class TestCluster {
+  private TestCluster() {}
+
+  public static ClusterConfig write(Path directory, int clusterId) throws IOException {
+    Settings usual = Settings.DEFAULTS;
+    Settings settings =
+        new Settings(
+            1000,
+            1 << 20,
+            1 << 20,
+            64 << 20,
+            usual.archiveRetentionMs(),
+            usual.snapshotIntervalMs(),
+            usual.snapshotBytesPerSecond(),
+            Settings.MAX_STREAM_RATE,
+            false);
+    Topology topology = new Topology(clusterId, 1, Topology.crossedLanes(2), settings);
+    Map<String, ClusterConfig.Node> nodes = new TreeMap<>();
+    Map<String, ClusterConfig.Endpoint> endpoints = new TreeMap<>();
+    List<ServerSocket> held = new ArrayList<>();
+    for (String node : ClusterConfig.nodeNames(topology)) {
+      Path home = directory.resolve(node);
+      nodes.put(
+          node,
+          new ClusterConfig.Node(
+              home.resolve("data"), home.resolve("archive"), home.resolve("scratch"), Map.of()));
+      for (String endpoint : ClusterConfig.endpointsOf(topology, node)) {
+        ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        held.add(free);
+        Address address = Address.loopback(free.getLocalPort());
+        endpoints.put(endpoint, new ClusterConfig.Endpoint(address, address));
+      }
+    }
+    for (ServerSocket socket : held) {
+      socket.close();
+    }
+    ExchangeConfig exchange =
+        ExchangeConfig.of(
+            1, MarketConfig.steady(10, 100), ExchangeConfig.ENDLESS, 0, 0, settings, List.of());
+    ClusterConfig config =
+        new ClusterConfig(ClusterConfig.VERSION, topology, nodes, endpoints, exchange);
+    NewCluster.write(directory, config);
+    return config;
+  }
+}

@@ -1,0 +1,142 @@
+package dev.twinlane.admin.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.MemberStatus;
+import dev.twinlane.log.Trouble;
+import dev.twinlane.node.admin.AdminMessage.Hashes;
+import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
+import dev.twinlane.node.admin.AdminMessage.Twins;
+import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
+import dev.twinlane.node.admin.Mishaps;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Topology;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One lane, led from South, whose strategies trade from North. */
+class AlertsTest {
+  private static final Topology TOPOLOGY =
+      new Topology(1, 1, Topology.crossedLanes(1), Settings.DEFAULTS);
+
+  private final Map<String, MemberStatus> members =
+      new HashMap<>(
+          Map.of(
+              "north.log", member("follower"),
+              "south.log", member("leader"),
+              "witness", member("follower")));
+  private List<String> drained = List.of();
+  private Mishaps mishaps = Mishaps.NONE;
+  private int strategies = 1;
+  private long standbyLagNs;
+  private long logTimeNs = 1;
+
+  @Test
+  void soundClusterHasNoneEvenWhileASiteIsHandedOver() {
+    assertThat(alerts()).isEmpty();
+    drained = List.of("south.worker1");
+    assertThat(alerts()).isEmpty();
+  }
+
+  @Test
+  void withoutTheWitnessNeitherSiteCanBeLost() {
+    members.remove("witness");
+    members.put("south.log", member("leader", Trouble.outOfTouch("witness")));
+    assertThat(alerts())
+        .containsExactly(
+            "SiteCannotBeLost north", "SiteCannotBeLost south", "NodeUnreachable witness");
+  }
+
+  @Test
+  void siteThatIsCutFromTheWitnessMakesTheOtherIndispensable() {
+    members.put("north.log", member("follower", Trouble.outOfTouch("witness")));
+    members.put("witness", member("follower", Trouble.outOfTouch("north.log")));
+    assertThat(alerts()).containsExactly("SiteCannotBeLost south", "LinkDown north.log to witness");
+  }
+
+  @Test
+  void vouchingIsAskedForOnlyWhileTradingWaitsForIt() {
+    members.put("north.log", member("recovering", Trouble.of(Trouble.Kind.UNVOUCHED, "")));
+    assertThat(alerts()).contains("MemberRecovering north.log");
+    members.put("south.log", member("follower"));
+    assertThat(alerts())
+        .contains("LaneWithoutLeader lane 0", "MemberNeedsVouching north.log")
+        .doesNotContain("MemberRecovering north.log");
+  }
+
+  @Test
+  void aWorkersStrategiesShareOneAlert() {
+    strategies = 4000;
+    standbyLagNs = 900_000_000;
+    assertThat(alerts()).containsExactly("SiteCannotBeLost north", "StandbyLagging south.worker1");
+    assertThat(health().alerts().get(1).text())
+        .isEqualTo("s0, s1, s2 and 3997 more: up to 900 ms behind");
+    standbyLagNs = -1;
+    assertThat(alerts()).containsExactly("SiteCannotBeLost north", "StandbyMissing south.worker1");
+  }
+
+  @Test
+  void mishapsOutlastTheirMomentByLogTime() {
+    mishaps = Mishaps.NONE.withMismatch(1).withCancellation(1);
+    logTimeNs = StrategyAlerts.RECENT_NS;
+    assertThat(alerts()).containsExactly("HashMismatch s0", "IntentsCancelledUnsent s0");
+    logTimeNs++;
+    assertThat(alerts()).containsExactly("HashMismatch s0");
+    logTimeNs = 1 + StrategyAlerts.MISMATCH_RECENT_NS;
+    assertThat(alerts()).isEmpty();
+  }
+
+  private List<String> alerts() {
+    return health().alerts().stream().map(one -> one.name().label() + " " + one.subject()).toList();
+  }
+
+  private Health health() {
+    List<StrategyStatus> all = IntStream.range(0, strategies).mapToObj(this::strategy).toList();
+    Map<String, LaneStatus> lanes = new TreeMap<>();
+    for (String node : List.of("north.log", "south.log")) {
+      lanes.put(
+          node + "/0",
+          new LaneStatus(
+              members.get(node), true, 9, logTimeNs, 0, 0, 0, 0, "", "", drained, List.of(), all));
+    }
+    MemberStatus witness = members.get("witness");
+    return Health.of(
+        TOPOLOGY,
+        witness == null
+            ? new Survey(lanes, Map.of(), null, Map.of("witness", "refused"))
+            : new Survey(lanes, Map.of(), new WitnessStatus(List.of(witness)), Map.of()));
+  }
+
+  private StrategyStatus strategy(int number) {
+    Twins twins = new Twins(standbyLagNs, Hashes.AGREE, 0);
+    return new StrategyStatus(
+        number,
+        "s" + number,
+        Site.NORTH,
+        1,
+        0,
+        0,
+        "north",
+        4,
+        true,
+        standbyLagNs == 0,
+        twins,
+        mishaps,
+        0,
+        "",
+        "",
+        "");
+  }
+
+  private static MemberStatus member(String role, Trouble... troubles) {
+    String waiting = role.equals("recovering") ? "waiting to hear from witness" : "";
+    return new MemberStatus(0, role, 1, 1, 9, 9, 0, waiting, List.of(troubles), 0, 0);
+  }
+}

@@ -1,0 +1,159 @@
+package dev.twinlane.admin.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.MemberStatus;
+import dev.twinlane.log.Trouble;
+import dev.twinlane.node.admin.AdminMessage.Hashes;
+import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
+import dev.twinlane.node.admin.AdminMessage.Twins;
+import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
+import dev.twinlane.node.admin.Mishaps;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Topology;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class HealthTest {
+  private static final Topology ONE_LANE =
+      new Topology(1, 1, Topology.crossedLanes(1), Settings.DEFAULTS);
+
+  private final Map<String, LaneStatus> lanes = new TreeMap<>();
+
+  @Test
+  void readyWhenAllTradeWithStandbysThoughTheWitnessIsDown() throws IOException {
+    lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
+    Health health =
+        Health.of(
+            ONE_LANE, new Survey(lanes, Map.of(), null, Map.of("witness", "no answer in time")));
+    assertThat(health.ready()).isTrue();
+    assertThat(StatusText.lines(health))
+        .startsWith(
+            "READY: 1 of 1 known strategies trading (1 from north, 0 from south), 1 with a ready standby")
+        .contains("ALERT    NodeUnreachable (warning) witness: no answer in time");
+    assertThat(StatusText.json(health)).contains("\"ready\" : true");
+  }
+
+  @Test
+  void aSiteThatIsBehindDoesNotSpeakForTheLane() {
+    lanes.put("north.log/0", lane("follower", 5, "", strategy(true, true, "")));
+    lanes.put("south.log/0", lane("leader", 9, "", strategy(true, false, "")));
+    assertNotReady("waiting  maker: no standby: south.worker1/0 is unreachable");
+  }
+
+  @Test
+  void aLaneWithoutALeaderIsNotReadyWhateverItLastKnew() {
+    lanes.put(
+        "north.log/0",
+        lane("recovering", 5, "the witness has not answered", strategy(true, true, "")));
+    assertNotReady("waiting  north.log/0: the witness has not answered");
+  }
+
+  @Test
+  void aSuspensionIsShown() {
+    lanes.put("south.log/0", lane("leader", 9, "", strategy(false, true, "hashes differ")));
+    assertNotReady("waiting  maker: suspended: hashes differ");
+  }
+
+  @Test
+  void anEmptyOrSilentClusterIsNotReady() {
+    assertNotReady("waiting  lane 0: neither log node answers");
+    lanes.put("south.log/0", lane("leader", 9, ""));
+    assertNotReady("waiting  no strategy is deployed");
+  }
+
+  @Test
+  void theWitnesssAlarmsAreShown() {
+    WitnessStatus witness =
+        new WitnessStatus(
+            List.of(
+                member(
+                    "follower",
+                    "",
+                    List.of(Trouble.of(Trouble.Kind.QUOTA_HALF_USED, "near its quota")))));
+    assertThat(Health.of(ONE_LANE, new Survey(lanes, Map.of(), witness, Map.of())).alerts())
+        .contains(Alert.of(AlertKind.WITNESS_FILLING, "witness", "near its quota"));
+  }
+
+  @Test
+  void aSiteThatIsGoneAndDrainsAreShown() {
+    MemberStatus leader = member("leader", "", List.of());
+    lanes.put(
+        "south.log/0",
+        new LaneStatus(
+            leader,
+            true,
+            9,
+            0,
+            0,
+            0,
+            0,
+            0,
+            "",
+            "north",
+            List.of("north.worker1"),
+            List.of(),
+            List.of()));
+    Health health = Health.of(ONE_LANE, new Survey(lanes, Map.of(), null, Map.of()));
+    assertThat(health.alerts())
+        .filteredOn(alert -> alert.name() == AlertKind.SITE_DECLARED_GONE)
+        .extracting(Alert::subject)
+        .containsExactly("north");
+    assertThat(StatusText.lines(health)).contains("drained  north.worker1");
+  }
+
+  private void assertNotReady(String line) {
+    Health health = Health.of(ONE_LANE, new Survey(lanes, Map.of(), null, Map.of()));
+    assertThat(health.ready()).isFalse();
+    assertThat(StatusText.lines(health)).contains(line);
+  }
+
+  private static StrategyStatus strategy(boolean trading, boolean standbyReady, String suspended) {
+    Twins twins = new Twins(standbyReady ? 0 : -1, Hashes.UNCHECKED, 0);
+    return new StrategyStatus(
+        0,
+        "maker",
+        Site.NORTH,
+        1,
+        0,
+        0,
+        "north",
+        4,
+        trading,
+        standbyReady,
+        twins,
+        Mishaps.NONE,
+        0,
+        "",
+        suspended,
+        "");
+  }
+
+  private static LaneStatus lane(
+      String role, long position, String waiting, StrategyStatus... strategies) {
+    return new LaneStatus(
+        member(role, waiting, List.of()),
+        true,
+        position,
+        0,
+        0,
+        0,
+        0,
+        0,
+        "",
+        "",
+        List.of(),
+        List.of(),
+        List.of(strategies));
+  }
+
+  private static MemberStatus member(String role, String waiting, List<Trouble> troubles) {
+    return new MemberStatus(0, role, 1, 1, 9, 9, 0, waiting, troubles, 0, 0);
+  }
+}

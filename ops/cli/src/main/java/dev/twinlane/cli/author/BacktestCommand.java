@@ -1,0 +1,161 @@
+package dev.twinlane.cli.author;
+
+import dev.twinlane.api.DataSet;
+import dev.twinlane.api.Strategy;
+import dev.twinlane.backtest.Backtest;
+import dev.twinlane.cli.Ranges;
+import dev.twinlane.cli.fleet.Terms;
+import dev.twinlane.cli.fleet.Uploads;
+import dev.twinlane.engine.LoadedData;
+import dev.twinlane.engine.LocalLane;
+import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.sandbox.JarCheck;
+import dev.twinlane.engine.sandbox.StrategyCode;
+import dev.twinlane.exchange.market.FileOptions;
+import dev.twinlane.exchange.market.MarketFile;
+import dev.twinlane.exchange.market.RecordedMarket;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.Deployment;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs a strategy over a market data file. */
+@Command(
+    name = "backtest",
+    sortOptions = false,
+    description = "Runs a jar's strategy over a market data file, and writes its trades and P&L.")
+public final class BacktestCommand implements Callable<Integer> {
+  @Option(names = "--jar", required = true, paramLabel = "JAR", description = "The strategy's jar.")
+  Path jarFile = Path.of("");
+
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "FILE",
+      description = "Quotes or trades as CSV, ITCH 5.0 or LOBSTER, gzipped or not.")
+  Path dataFile = Path.of("");
+
+  @Option(names = "--class", paramLabel = "CLASS", description = "Its class, if there are several.")
+  @Nullable String className;
+
+  @Option(
+      names = "--symbols",
+      split = ",",
+      paramLabel = "SYMBOL",
+      description = "Its symbols (default: all in the file).")
+  List<String> symbols = new ArrayList<>();
+
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      description = "Where the results go (default: ${DEFAULT-VALUE}).")
+  Path directory = Path.of("runs", "backtest");
+
+  @Option(
+      names = "--latency-us",
+      paramLabel = "N",
+      description =
+          "From an event until its order reaches the exchange (default: ${DEFAULT-VALUE}).")
+  long latencyUs = 3000;
+
+  @Mixin Terms terms = new Terms();
+
+  @Option(names = "--attach", paramLabel = "NAME=FILE", description = "A data set to attach.")
+  Map<String, Path> attached = new TreeMap<>();
+
+  @Option(
+      names = "--columns",
+      split = ",",
+      paramLabel = "ROLE=HEADING",
+      description =
+          "A CSV column by heading or number, or nothing to ignore it. The roles: time, date,"
+              + " symbol, kind, bid, bid_size, ask, ask_size, price, size.")
+  Map<String, String> columns = new TreeMap<>();
+
+  @Option(
+      names = "--time-format",
+      paramLabel = "FORMAT",
+      description = "The unit of a count (s, ms, us, ns, excel), or a date's order (dmy, mdy).")
+  String timeFormat = "";
+
+  @Option(names = "--decimal-mark", paramLabel = "MARK", description = "A point or a comma.")
+  String decimalMark = "";
+
+  @Option(
+      names = "--price-scale",
+      paramLabel = "X",
+      description = "Multiplies CSV prices, and rounds them to 4 decimals.")
+  double priceScale;
+
+  @Option(
+      names = "--size-scale",
+      paramLabel = "X",
+      description = "Multiplies sizes (default: the power of ten that makes them whole).")
+  double sizeScale;
+
+  private final PrintStream out;
+
+  public BacktestCommand(PrintStream out) {
+    this.out = out;
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    Deployment.Limits limits = terms.limits(Deployment.Limits.DEFAULTS);
+    long stateBytes = terms.stateBytes(Terms.USUAL_STATE_MB << 20);
+    Ranges.check("--latency-us", latencyUs, 1, limits.maxAgeNs() / 1000);
+    Strategy code = load(Uploads.readJar(jarFile));
+    Map<String, DataSet> data = new TreeMap<>();
+    for (Map.Entry<String, Path> file : attached.entrySet()) {
+      data.put(file.getKey(), LoadedData.read(file.getValue()));
+    }
+
+    long startNs = System.nanoTime();
+    RecordedMarket market =
+        MarketFile.read(
+            dataFile,
+            new FileOptions(columns, timeFormat, decimalMark, priceScale, sizeScale, symbols));
+    long readNs = System.nanoTime();
+    market.notes().forEach(out::println);
+    Deployment deployment =
+        LocalLane.deployment(
+            code.getClass().getName(), terms.parameters, market.symbolCount(), stateBytes, limits);
+    Replica replica = Replica.start(deployment, 1, code, data);
+    if (!replica.fault().isEmpty()) {
+      throw new BadInputException(deployment.className() + " does not start: " + replica.fault());
+    }
+    Backtest.run(market, replica, latencyUs * 1000, directory).forEach(out::println);
+    double runSeconds = (double) (System.nanoTime() - readNs) / 1e9;
+    out.println("Files   trades.csv, pnl.csv and pnl.svg in " + directory);
+    if (ReplayCommand.printFault(replica, out)) {
+      return 1;
+    }
+    out.printf(
+        Locale.ROOT,
+        "Time    %.2f s to read, %.2f s to run (%,.0f ticks/s)%n",
+        (double) (readNs - startNs) / 1e9,
+        runSeconds,
+        (double) market.tickCount() / runSeconds);
+    return 0;
+  }
+
+  private Strategy load(byte[] jar) {
+    try {
+      return new StrategyCode(jar)
+          .create(className == null ? new JarCheck(jar).onlyStrategy() : className);
+    } catch (BadInputException e) {
+      throw new BadInputException(jarFile + ": " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The commands for a strategy's author. */
+package dev.twinlane.cli.author;

@@ -1,0 +1,82 @@
+package dev.twinlane.desk;
+
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.client.Surveyor;
+import dev.twinlane.admin.health.Health;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The one source of {@link View}s, so that many readers cost the nodes no more than one. */
+public final class StatusPoller implements AutoCloseable {
+  private static final long PERIOD_NS = 1_000_000_000L;
+  private static final long SHORTEST_GAP_NS = 200_000_000L;
+  private static final Duration PATIENCE = Duration.ofMillis(1500);
+
+  private final Operator operator;
+  private final Surveyor surveyor;
+  private final List<Consumer<View>> watchers = new CopyOnWriteArrayList<>();
+  private final Thread thread = new Thread(this::watch, "lookout");
+  private volatile @Nullable View latest;
+
+  StatusPoller(Operator operator) {
+    this.operator = operator;
+    surveyor = new Surveyor(operator, false, PATIENCE);
+  }
+
+  /** Has {@code watcher} hear of every view, in order and one at a time. It must not block. */
+  public void onView(Consumer<View> watcher) {
+    watchers.add(watcher);
+  }
+
+  /** Returns the last view at once. It is about a second old at most. */
+  public View latest() {
+    View view = latest;
+    return view == null ? fresh() : view;
+  }
+
+  /** Returns a view that was asked for after this call began. */
+  public View fresh() {
+    return since(System.nanoTime());
+  }
+
+  View view(boolean fresh) {
+    return fresh ? fresh() : latest();
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private synchronized View since(long oldestNs) {
+    View last = latest;
+    if (last != null && last.askedNs() - oldestNs >= 0) {
+      return last;
+    } else if (last != null) {
+      LockSupport.parkNanos(last.askedNs() + SHORTEST_GAP_NS - System.nanoTime());
+    }
+    long timeMs = System.currentTimeMillis();
+    long askedNs = System.nanoTime();
+    Survey survey = surveyor.next();
+    View view = new View(timeMs, askedNs, survey, Health.of(operator.config().topology(), survey));
+    watchers.forEach(watcher -> watcher.accept(view));
+    latest = view;
+    return view;
+  }
+
+  private void watch() {
+    while (!Thread.currentThread().isInterrupted()) {
+      View view = since(System.nanoTime() - PERIOD_NS);
+      LockSupport.parkNanos(view.askedNs() + PERIOD_NS - System.nanoTime());
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package dev.twinlane.desk.client;
+
+import dev.twinlane.admin.client.Credentials;
+import dev.twinlane.desk.http.Response;
+import dev.twinlane.desk.http.WebServer;
+import dev.twinlane.host.Failures;
+import dev.twinlane.host.WebTls;
+import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.server.ClusterFiles;
+import dev.twinlane.server.DeskConfig;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLConnection;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import javax.net.ssl.HttpsURLConnection;
+import org.jspecify.annotations.Nullable;
+
+/** A desk's server. The JDK's older client starts in a fraction of the newer one's time. */
+record HttpApiClient(Path directory, ClusterConfig config, String name, Credentials credentials)
+    implements ApiClient {
+  private static final int CONNECT_MS = 2000;
+
+  @Override
+  public Response send(String target, byte @Nullable [] body, Duration timeout) throws IOException {
+    HttpURLConnection http = open(target);
+    http.setConnectTimeout(CONNECT_MS);
+    http.setReadTimeout((int) timeout.toMillis());
+    http.setInstanceFollowRedirects(false);
+    http.setRequestProperty("Authorization", credentials.header());
+    http.setRequestProperty(
+        WebServer.CLUSTER_HEADER, Integer.toString(config.topology().clusterId()));
+    try {
+      if (body != null) {
+        http.setDoOutput(true);
+        http.setRequestProperty("Content-Type", Response.JSON);
+        try (OutputStream out = http.getOutputStream()) {
+          out.write(body);
+        }
+      }
+      int status = http.getResponseCode();
+      InputStream answer = status < 400 ? http.getInputStream() : http.getErrorStream();
+      return new Response(
+          status,
+          String.valueOf(http.getContentType()),
+          http.getContentLengthLong(),
+          out ->
+              copy(
+                  Objects.requireNonNullElse(answer, InputStream.nullInputStream()),
+                  out,
+                  http.getContentLengthLong()),
+          Boolean.parseBoolean(http.getHeaderField(WebServer.GOOD_HEADER)));
+    } catch (IOException e) {
+      throw new IOException(name + " at " + config.desk(name).url() + ": " + Failures.reason(e), e);
+    }
+  }
+
+  @Override
+  public void close() {}
+
+  /** The client takes an answer that breaks off for a whole one. */
+  private void copy(InputStream answer, OutputStream out, long length) throws IOException {
+    try (answer) {
+      if (answer.transferTo(out) < length) {
+        throw new IOException("the answer of " + name + " broke off");
+      }
+    }
+  }
+
+  private HttpURLConnection open(String target) throws IOException {
+    DeskConfig desk = config.desk(name);
+    // Whatever has that port on this machine must not be shown the secret.
+    if (!desk.usesTls() && !isThisMachine(desk.host())) {
+      throw new IOException(name + " listens only on the loopback address of " + desk.host());
+    }
+    URLConnection connection =
+        URI.create(desk.url() + target).toURL().openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection https) {
+      https.setSSLSocketFactory(
+          WebTls.client(directory.resolve(ClusterFiles.CERTIFICATES)).getSocketFactory());
+    }
+    return (HttpURLConnection) connection;
+  }
+
+  private static boolean isThisMachine(String host) throws IOException {
+    InetAddress address = InetAddress.getByName(host);
+    return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
+  }
+}

@@ -1,0 +1,73 @@
+package dev.twinlane.engine;
+
+import dev.twinlane.api.Tick;
+import dev.twinlane.api.TickKind;
+import dev.twinlane.engine.sandbox.Meter;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Ticks;
+import org.agrona.DirectBuffer;
+
+/**
+ * Where a replayer stands, and the entry that it is applying. All its replicas share one, so a tick
+ * is decoded once however many strategies get it.
+ */
+public final class ReplayCursor implements Tick {
+  public final Replayer.Listener listener;
+  final Order scratch = new Order();
+
+  LastPrices prices = new LastPrices(0);
+  public long position;
+  public Order.Cause cause = Order.Cause.COMMAND;
+  public long causeTimeNs;
+
+  /** The meter of the thread that is applying the entry. */
+  Meter meter = Meter.current();
+
+  long firstTickWord;
+  long secondTickWord;
+
+  /** The tick's symbol, as the strategy now being called numbers it. */
+  int symbol;
+
+  ReplayCursor(long position, Replayer.Listener listener) {
+    this.position = position;
+    this.listener = listener;
+  }
+
+  /** Shows the {@code i}th tick of a run, without moving the position. */
+  void readTick(DirectBuffer buffer, int run, int i) {
+    firstTickWord = buffer.getLong(Ticks.at(run, i));
+    secondTickWord = buffer.getLong(Ticks.at(run, i) + Long.BYTES);
+    causeTimeNs = Ticks.baseTimeNs(buffer, run) + Ticks.timeOffsetNs(secondTickWord);
+  }
+
+  public void causedBy(Order.Cause kind, long timeNs) {
+    cause = kind;
+    causeTimeNs = timeNs;
+  }
+
+  @Override
+  public int symbol() {
+    return symbol;
+  }
+
+  @Override
+  public TickKind kind() {
+    return Ticks.kind(firstTickWord);
+  }
+
+  @Override
+  public long price() {
+    return Ticks.price(firstTickWord);
+  }
+
+  @Override
+  public long size() {
+    return Ticks.size(secondTickWord);
+  }
+
+  @Override
+  public long timeNs() {
+    return causeTimeNs;
+  }
+}

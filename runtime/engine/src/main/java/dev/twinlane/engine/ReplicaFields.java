@@ -1,0 +1,108 @@
+package dev.twinlane.engine;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A replica's single values: its time, session, epochs, last IDs, fault and contradiction. */
+public final class ReplicaFields {
+  /** The fields. Changing a replica's layout in any way needs a new {@link #LAYOUT}. */
+  public enum Field {
+    LAYOUT_VERSION,
+    TIME_NS,
+    MARKET_OPEN,
+    EPOCH,
+    FENCED_EPOCH,
+    LAST_SAVED_ID,
+    LAST_TAKEN_ID,
+    PAUSED,
+    /** 1 once {@code onStart} has ended well. */
+    STARTED,
+    /** The last trading day that opened, or 0. */
+    DAY,
+    /** The day that the strategy believes open, or 0. A faulted one hears nothing. */
+    TOLD_OPEN,
+    /** The runtime cancels every open order whose ID is below this. */
+    CANCEL_BELOW_ID,
+    /** The position of the halt that stands, or 0. */
+    HALTED_AT,
+    /** 1 while it is latched off. */
+    RUNAWAY,
+    /** The log time by which the orders saved so far are paid for, at the rate allowed. */
+    ORDERS_PAID_NS,
+    /** Likewise for breaches of its limits. */
+    BREACHES_PAID_NS,
+    DENIALS,
+    LAST_DENIAL,
+    LAST_DENIAL_NS
+  }
+
+  static final int LAYOUT = 4;
+
+  private static final int TEXT_WORDS = 32;
+  private static final int FAULT = Field.values().length;
+  private static final int CONTRADICTION = FAULT + TEXT_WORDS;
+  static final int WORDS = CONTRADICTION + TEXT_WORDS;
+
+  private final Region words;
+  private String fault;
+  private String contradiction;
+
+  ReplicaFields(Region words) {
+    this.words = words;
+    fault = readText(FAULT);
+    contradiction = readText(CONTRADICTION);
+  }
+
+  public long get(Field field) {
+    return words.get(field.ordinal());
+  }
+
+  public void set(Field field, long value) {
+    words.set(field.ordinal(), value);
+  }
+
+  /** Raises a field to {@code value}, and returns whether it was lower. */
+  public boolean raise(Field field, long value) {
+    boolean lower = get(field) < value;
+    if (lower) {
+      set(field, value);
+    }
+    return lower;
+  }
+
+  String fault() {
+    return fault;
+  }
+
+  void setFault(String text) {
+    fault = writeText(FAULT, text);
+  }
+
+  public String contradiction() {
+    return contradiction;
+  }
+
+  public void setContradiction(String text) {
+    contradiction = writeText(CONTRADICTION, text);
+  }
+
+  /** Stores as much of the text as fits, as one line, and returns that. */
+  private String writeText(int first, String text) {
+    byte[] line = text.replaceAll("\\p{Cntrl}", " ").getBytes(StandardCharsets.UTF_8);
+    ByteBuffer bytes = ByteBuffer.wrap(Arrays.copyOf(line, TEXT_WORDS * Long.BYTES));
+    for (int i = 0; i < TEXT_WORDS; i++) {
+      words.set(first + i, bytes.getLong());
+    }
+    return readText(first);
+  }
+
+  private String readText(int first) {
+    byte[] bytes = new byte[TEXT_WORDS * Long.BYTES];
+    ByteBuffer view = ByteBuffer.wrap(bytes);
+    for (int i = 0; i < TEXT_WORDS; i++) {
+      view.putLong(words.get(first + i));
+    }
+    return new String(bytes, StandardCharsets.UTF_8).trim();
+  }
+}

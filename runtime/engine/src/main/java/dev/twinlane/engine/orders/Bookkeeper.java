@@ -1,0 +1,190 @@
+package dev.twinlane.engine.orders;
+
+import dev.twinlane.engine.Callback;
+import dev.twinlane.engine.Ledger;
+import dev.twinlane.engine.Replayer;
+import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.ReplicaFields;
+import dev.twinlane.engine.Runner;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Applies grants and reports to one replica. It books a report in full before the strategy hears of
+ * it, and outside the strategy's transaction, so a bug in the strategy cannot lose a fill.
+ */
+public final class Bookkeeper {
+  private final Replica replica;
+  private final Runner runner;
+  private final Ledger ledger;
+  private final ReplicaFields standing;
+  private final OpenOrders.Row root;
+
+  /** One for each intent that the report settles. */
+  private final List<OrderUpdate> updates = new ArrayList<>(List.of(new OrderUpdate()));
+
+  public Bookkeeper(Replica replica, Runner runner, Ledger ledger) {
+    this.replica = replica;
+    this.runner = runner;
+    this.ledger = ledger;
+    this.standing = ledger.standing;
+    this.root = ledger.orders.view();
+  }
+
+  public void grant() {
+    standing.set(ReplicaFields.Field.EPOCH, runner.cursor().position);
+    listener().onStanding(replica);
+  }
+
+  public void report(Report report) {
+    long epoch = standing.get(ReplicaFields.Field.EPOCH);
+    if (report.type == Report.Type.CANCELLED_UNSENT) {
+      if (report.epoch == epoch) {
+        cancelledUnsent(report);
+      }
+      return;
+    }
+    runner.cursor().causedBy(Order.Cause.REPORT, report.timeNs);
+    runner.advanceTime(report.timeNs);
+    if (report.epoch > epoch) {
+      contradict(report, "names epoch " + report.epoch + ", but the last grant is " + epoch);
+    }
+    switch (report.type) {
+      case FENCED -> fenced(report.epoch);
+      case FILL, CANCELLED -> fillOrCancel(report);
+      default -> taken(report);
+    }
+  }
+
+  private void fenced(long epoch) {
+    if (standing.raise(ReplicaFields.Field.FENCED_EPOCH, epoch)) {
+      listener().onStanding(replica);
+    }
+  }
+
+  private void taken(Report report) {
+    standing.raise(ReplicaFields.Field.LAST_TAKEN_ID, report.order.id);
+    int row = ledger.intents.find(report.order.id);
+    if (row < 0) {
+      contradict(report, "names intent " + report.order.id + ", which is not in the outbox");
+      return;
+    }
+    OrderUpdate update = updates.get(0);
+    boolean accepted = report.type == Report.Type.ACCEPTED;
+    settle(row, accepted, update);
+    if (!update.order.linked) {
+      ledger.intents.unlinkFrom(row);
+    }
+    compareTerms(report, update.order);
+    listener().onOutcome(replica, update.order, report.type);
+    if (!accepted) {
+      runner.run(Callback.REJECTED, update);
+    } else if (update.order.kind == Order.Kind.CANCEL) {
+      runner.run(Callback.CANCELLED, update);
+    } else {
+      runner.run(Callback.ACCEPTED, update);
+    }
+  }
+
+  /** The whole group leaves first, so that neither emitter nor strategy ever sees half of it. */
+  private void cancelledUnsent(Report report) {
+    int row = ledger.intents.find(report.order.id);
+    if (row < 0) {
+      return;
+    }
+    int count = 0;
+    do {
+      if (count == updates.size()) {
+        updates.add(new OrderUpdate());
+      }
+      settle(row, false, updates.get(count++));
+    } while (ledger.intents.isLinked(row));
+    compareTerms(report, updates.get(0).order);
+    for (int i = 0; i < count; i++) {
+      listener().onOutcome(replica, updates.get(i).order, report.type);
+    }
+    // Its time is the holder's estimate of the exchange's, so it does not move log time.
+    runner.cursor().causedBy(Order.Cause.REPORT, Math.max(report.timeNs, runner.timeNs()));
+    for (int i = 0; i < count; i++) {
+      runner.run(Callback.CANCELLED_UNSENT, updates.get(i));
+    }
+  }
+
+  /** Moves an intent from the outbox into {@code update}, and applies its outcome to its order. */
+  private void settle(int row, boolean accepted, OrderUpdate update) {
+    Order intent = update.order;
+    ledger.intents.read(row, intent);
+    ledger.intents.remove(row);
+    boolean open = findRoot(update);
+    if (intent.kind == Order.Kind.REPLACE) {
+      ledger.positions.addWorking(update.symbol, intent.side, -intent.quantity);
+    }
+    if (!open) {
+      return;
+    }
+    root.countPending(intent.kind, -1);
+    if (accepted && intent.kind == Order.Kind.REPLACE) {
+      root.setPrice(intent.price);
+      setLeaves(update, intent.quantity);
+    } else if (intent.kind == (accepted ? Order.Kind.CANCEL : Order.Kind.NEW)) {
+      setLeaves(update, 0);
+    }
+  }
+
+  private void fillOrCancel(Report report) {
+    boolean fill = report.type == Report.Type.FILL;
+    OrderUpdate update = updates.get(0);
+    update.order.copyFrom(report.order);
+    boolean open = findRoot(update);
+    if (fill && update.symbol >= 0) {
+      ledger.positions.book(
+          update.symbol, report.order.side.sign() * report.fillQuantity, report.fillPrice);
+      update.order.quantity = report.fillQuantity;
+      update.order.price = report.fillPrice;
+    }
+    if (!open) {
+      contradict(report, "names order " + report.order.rootId + ", which is not open");
+    } else if (root.symbol() != update.symbol || root.side() != report.order.side) {
+      contradict(report, "gives order " + report.order.rootId + " another symbol or side");
+    } else {
+      setLeaves(update, fill ? report.leavesQuantity : 0);
+      runner.run(fill ? Callback.FILL : Callback.CANCELLED, update);
+    }
+  }
+
+  /** Points {@link #root} at the update's order and fills the update in, if that order is open. */
+  private boolean findRoot(OrderUpdate update) {
+    int row = ledger.orders.find(update.order.rootId);
+    boolean open = row >= 0;
+    update.symbol = ledger.subscription.symbol(update.order.symbol);
+    update.tag = open ? root.at(row).tag() : 0;
+    update.leavesQuantity = open ? root.leavesQuantity() : 0;
+    return open;
+  }
+
+  private void setLeaves(OrderUpdate update, long leaves) {
+    update.leavesQuantity = leaves;
+    root.setLeaves(leaves);
+  }
+
+  private void compareTerms(Report report, Order held) {
+    if (!held.sameTerms(report.order)) {
+      contradict(report, "gives intent " + held.id + " other terms than the outbox holds");
+    }
+  }
+
+  /** Keeps the first contradiction, as later ones mostly follow from it. */
+  private void contradict(Report report, String how) {
+    if (standing.contradiction().isEmpty()) {
+      standing.setContradiction(
+          "the " + report.type + " report at position " + runner.cursor().position + " " + how);
+      listener().onStanding(replica);
+    }
+  }
+
+  private Replayer.Listener listener() {
+    return runner.cursor().listener;
+  }
+}

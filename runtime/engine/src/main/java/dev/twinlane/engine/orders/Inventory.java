@@ -1,0 +1,60 @@
+package dev.twinlane.engine.orders;
+
+import dev.twinlane.api.Side;
+import dev.twinlane.engine.Replica;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What one strategy holds and has open, at one position in the log. Money is in units of price.
+ *
+ * @param positions those with shares or with a realized profit
+ */
+public record Inventory(
+    Valuation valuation, long position, List<Marked> positions, List<Open> orders) {
+  /** A holding, and the price of its symbol's last tick, or 0. */
+  public record Marked(Holding holding, long mark) {}
+
+  /**
+   * An open order.
+   *
+   * @param pending whether the venue has yet to answer a request about it
+   */
+  public record Open(
+      long id,
+      int symbolId,
+      Side side,
+      long price,
+      long leaves,
+      long createdNs,
+      boolean pending,
+      boolean cancelling) {}
+
+  /** Reads the replica, which no other thread may have. */
+  public static Inventory of(Replica replica) {
+    List<Holding> holdings = replica.holdings();
+    List<Marked> positions = new ArrayList<>();
+    for (int symbol = 0; symbol < holdings.size(); symbol++) {
+      Holding held = holdings.get(symbol);
+      if (held.quantity() != 0 || held.realizedPnl() != 0) {
+        positions.add(new Marked(held, replica.runner().lastPrice(symbol)));
+      }
+    }
+    List<Open> orders = new ArrayList<>();
+    OpenOrders.Row row = replica.ledger().orders.view();
+    for (int i = 0; i < replica.openOrderCount(); i++) {
+      row.at(i);
+      orders.add(
+          new Open(
+              row.orderId(),
+              replica.subscription().symbolId(row.symbol()),
+              row.side(),
+              row.price(),
+              row.leavesQuantity(),
+              row.createdNs(),
+              row.isPending(),
+              row.isCancelling()));
+    }
+    return new Inventory(Valuation.of(replica), replica.position(), positions, orders);
+  }
+}

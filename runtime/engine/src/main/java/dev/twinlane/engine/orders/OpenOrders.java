@@ -1,0 +1,140 @@
+package dev.twinlane.engine.orders;
+
+import dev.twinlane.api.OpenOrder;
+import dev.twinlane.api.Side;
+import dev.twinlane.engine.Region;
+import dev.twinlane.wire.Order;
+import java.util.Objects;
+
+/**
+ * The orders that are saved or resting, oldest first. It keeps their share of the working
+ * quantities in {@link Positions} up to date.
+ */
+public final class OpenOrders {
+  private static final int SYMBOL = 1;
+  private static final int SIDE = 2;
+  private static final int PRICE = 3;
+  private static final int LEAVES = 4;
+  private static final int TAG = 5;
+  private static final int CREATED_NS = 6;
+
+  /** Each of the order's intents in the outbox adds 1, and a cancel adds CANCELLING instead. */
+  private static final int PENDING = 7;
+
+  private static final int WIDTH = 8;
+  private static final long CANCELLING = 1L << 32;
+  private static final Side[] SIDES = Side.values();
+
+  private final SortedRows rows;
+  private final Positions positions;
+
+  public OpenOrders(Region words, Positions positions) {
+    this.rows = new SortedRows(words, WIDTH);
+    this.positions = positions;
+  }
+
+  public static long words(int capacity) {
+    return SortedRows.words(capacity, WIDTH);
+  }
+
+  public int size() {
+    return rows.size();
+  }
+
+  /** Returns an order's row, or -1. */
+  public int find(long orderId) {
+    return rows.find(orderId);
+  }
+
+  void add(Order order, int symbol, long tag, long nowNs) {
+    int row = rows.append(order.id);
+    rows.set(row, SYMBOL, symbol);
+    rows.set(row, SIDE, order.side.ordinal());
+    rows.set(row, PRICE, order.price);
+    rows.set(row, LEAVES, order.quantity);
+    rows.set(row, TAG, tag);
+    rows.set(row, CREATED_NS, nowNs);
+    rows.set(row, PENDING, 1);
+    positions.addWorking(symbol, order.side, order.quantity);
+  }
+
+  /** Makes a view that {@link Row#at} points at one row after another. */
+  public Row view() {
+    return new Row();
+  }
+
+  /** One order. It is valid until an order is removed. */
+  public final class Row implements OpenOrder {
+    private int row;
+
+    public Row at(int index) {
+      row = Objects.checkIndex(index, size());
+      return this;
+    }
+
+    @Override
+    public long orderId() {
+      return rows.get(row, SortedRows.ID);
+    }
+
+    @Override
+    public int symbol() {
+      return (int) rows.get(row, SYMBOL);
+    }
+
+    @Override
+    public Side side() {
+      return SIDES[(int) rows.get(row, SIDE)];
+    }
+
+    @Override
+    public long price() {
+      return rows.get(row, PRICE);
+    }
+
+    @Override
+    public long leavesQuantity() {
+      return rows.get(row, LEAVES);
+    }
+
+    @Override
+    public long tag() {
+      return rows.get(row, TAG);
+    }
+
+    @Override
+    public long createdNs() {
+      return rows.get(row, CREATED_NS);
+    }
+
+    @Override
+    public boolean isPending() {
+      return rows.get(row, PENDING) != 0;
+    }
+
+    @Override
+    public boolean isCancelling() {
+      return rows.get(row, PENDING) >= CANCELLING;
+    }
+
+    /** Counts an intent into the outbox (+1) or out of it (-1). */
+    void countPending(Order.Kind kind, int change) {
+      long weight = kind == Order.Kind.CANCEL ? CANCELLING : 1;
+      rows.set(row, PENDING, rows.get(row, PENDING) + change * weight);
+    }
+
+    void setPrice(long price) {
+      rows.set(row, PRICE, price);
+    }
+
+    /** Sets how much is open. At zero the order is removed. */
+    void setLeaves(long leaves) {
+      positions.addWorking(symbol(), side(), leaves - leavesQuantity());
+      if (leaves == 0) {
+        rows.remove(row);
+      } else {
+        rows.set(row, LEAVES, leaves);
+      }
+    }
+  }
+}

@@ -1,0 +1,269 @@
+package dev.twinlane.engine.orders;
+
+import dev.twinlane.api.Denial;
+import dev.twinlane.api.Receipt;
+import dev.twinlane.api.Side;
+import dev.twinlane.api.Ticket;
+import dev.twinlane.engine.Ledger;
+import dev.twinlane.engine.ReplayCursor;
+import dev.twinlane.engine.ReplicaFields;
+import dev.twinlane.engine.Runner;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Turns a strategy's requests into intents, or denies them. It writes in the event's transaction.
+ */
+public final class OrderDesk implements Ticket, Receipt {
+  /** One new order on the ticket. */
+  private static final class Leg {
+    Side side = Side.BUY;
+    int symbol;
+    long quantity;
+    long price;
+  }
+
+  private final Runner runner;
+  private final Ledger ledger;
+  private final RiskLimits risk;
+  private final long maxAgeNs;
+  private final OpenOrders.Row target;
+  private final Order intent = new Order();
+  private final List<Leg> legs = new ArrayList<>();
+
+  private int legCount;
+  private boolean mustSend;
+  private boolean immediate;
+
+  /** Whether the first leg is a market order. */
+  private boolean atMarket;
+
+  private long tag;
+  private Denial denial = Denial.NONE;
+  private long orderId;
+
+  public OrderDesk(Runner runner, Ledger ledger, Deployment.Limits limits) {
+    this.runner = runner;
+    this.ledger = ledger;
+    this.risk = new RiskLimits(limits, ledger, runner);
+    this.maxAgeNs = limits.maxAgeNs();
+    this.target = ledger.orders.view();
+  }
+
+  public Ticket open(Side side, int symbol, long quantity, long price) {
+    legCount = 0;
+    mustSend = false;
+    immediate = false;
+    atMarket = false;
+    tag = 0;
+    return addLeg(side, symbol, quantity, price);
+  }
+
+  public Ticket openAtMarket(Side side, int symbol, long quantity) {
+    open(side, symbol, quantity, 0);
+    atMarket = true;
+    return this;
+  }
+
+  /** Voids the ticket, which is outside the replica's memory and so must not outlive its event. */
+  public void discardTicket() {
+    legCount = 0;
+  }
+
+  @Override
+  public Ticket mustSend() {
+    mustSend = true;
+    return this;
+  }
+
+  @Override
+  public Ticket immediateOrCancel() {
+    immediate = true;
+    return this;
+  }
+
+  @Override
+  public Ticket tag(long tag) {
+    this.tag = tag;
+    return this;
+  }
+
+  @Override
+  public Ticket linkedWith(Side side, int symbol, long quantity, long price) {
+    requireTicket();
+    if (legCount == MAX_LEGS) {
+      throw new IllegalArgumentException("an order can have " + MAX_LEGS + " legs at most");
+    }
+    return addLeg(side, symbol, quantity, price);
+  }
+
+  @Override
+  public Receipt send() {
+    requireTicket();
+    long firstId = nextId();
+    Denial verdict =
+        either(roomInEvent(Order.Kind.NEW, legCount), risk.roomForOrders(legCount, mustSend));
+    for (int i = 0; i < legCount; i++) {
+      Leg leg = legs.get(i);
+      boolean market = atMarket && i == 0;
+      verdict =
+          either(
+              verdict,
+              risk.terms(leg.symbol, leg.side, leg.quantity, leg.price, market, alongside(i)));
+    }
+    verdict = risk.conclude(verdict, legCount);
+    for (int i = 0; i < legCount && verdict == Denial.NONE; i++) {
+      Leg leg = legs.get(i);
+      describe(Order.Kind.NEW, firstId + i, leg.symbol, leg.side);
+      intent.linked = i > 0;
+      intent.immediate = immediate || (atMarket && i == 0);
+      save(leg.quantity, leg.price, mustSend);
+      ledger.orders.add(intent, leg.symbol, tag, runner.timeNs());
+    }
+    discardTicket();
+    return answer(verdict, firstId);
+  }
+
+  public Receipt cancel(long rootId) {
+    Denial verdict = aim(Order.Kind.CANCEL, rootId);
+    if (verdict == Denial.NONE) {
+      amend(Order.Kind.CANCEL, target.leavesQuantity(), target.price());
+    }
+    return answer(verdict, rootId);
+  }
+
+  public Receipt replace(long rootId, long quantity, long price) {
+    Denial verdict = aim(Order.Kind.REPLACE, rootId);
+    if (verdict == Denial.NONE) {
+      verdict = risk.terms(target.symbol(), target.side(), quantity, price, false, 0);
+    }
+    // An order that has just ended, or is about to, is no matter for the operator.
+    if (verdict != Denial.UNKNOWN_ORDER && verdict != Denial.ALREADY_CANCELLING) {
+      verdict = risk.conclude(verdict, 1);
+    }
+    if (verdict == Denial.NONE) {
+      amend(Order.Kind.REPLACE, quantity, price);
+      // The old quantity can nearly all fill before the new one takes its place.
+      ledger.positions.addWorking(target.symbol(), target.side(), quantity);
+    }
+    return answer(verdict, rootId);
+  }
+
+  @Override
+  public Denial denial() {
+    return denial;
+  }
+
+  @Override
+  public long orderId() {
+    return orderId;
+  }
+
+  private Ticket addLeg(Side side, int symbol, long quantity, long price) {
+    if (legCount == legs.size()) {
+      legs.add(new Leg());
+    }
+    Leg leg = legs.get(legCount);
+    leg.side = Objects.requireNonNull(side);
+    leg.symbol = Objects.checkIndex(symbol, ledger.subscription.symbolCount());
+    leg.quantity = quantity;
+    leg.price = price;
+    legCount++;
+    return this;
+  }
+
+  private void requireTicket() {
+    if (legCount == 0) {
+      throw new IllegalStateException("a ticket can be sent once, in the callback that made it");
+    }
+  }
+
+  /** Returns the quantity of the earlier legs that have the same symbol and side. */
+  private long alongside(int index) {
+    Leg leg = legs.get(index);
+    long quantity = 0;
+    for (int i = 0; i < index; i++) {
+      Leg earlier = legs.get(i);
+      quantity += earlier.symbol == leg.symbol && earlier.side == leg.side ? earlier.quantity : 0;
+    }
+    return quantity;
+  }
+
+  /** Points {@link #target} at an order, if it can be amended now. */
+  private Denial aim(Order.Kind kind, long rootId) {
+    int row = ledger.orders.find(rootId);
+    if (row < 0) {
+      return Denial.UNKNOWN_ORDER;
+    }
+    return target.at(row).isCancelling()
+        ? Denial.ALREADY_CANCELLING
+        : either(roomInEvent(kind, 1), risk.roomForAmendment(kind));
+  }
+
+  private void amend(Order.Kind kind, long quantity, long price) {
+    describe(kind, target.orderId(), target.symbol(), target.side());
+    save(quantity, price, kind == Order.Kind.CANCEL);
+    target.countPending(kind, 1);
+  }
+
+  private void describe(Order.Kind kind, long rootId, int symbol, Side side) {
+    intent.id = nextId();
+    intent.rootId = rootId;
+    intent.kind = kind;
+    intent.symbol = ledger.subscription.symbolId(symbol);
+    intent.side = side;
+    intent.linked = false;
+    intent.immediate = false;
+  }
+
+  private void save(long quantity, long price, boolean neverExpires) {
+    ReplayCursor cursor = runner.cursor();
+    intent.quantity = quantity;
+    intent.price = price;
+    intent.cause = cursor.cause;
+    intent.causeTimeNs = cursor.causeTimeNs;
+    intent.maxAgeNs = neverExpires ? Order.NEVER_EXPIRES : maxAgeNs;
+    ledger.intents.add(intent);
+    runner.countIntent();
+  }
+
+  /** Ordinals run on through all the callbacks that one entry causes. */
+  private long nextId() {
+    long afterLast = ledger.standing.get(ReplicaFields.Field.LAST_SAVED_ID) + 1;
+    return Math.max(afterLast, OrderIds.of(runner.cursor().position, 0));
+  }
+
+  private Denial roomInEvent(Order.Kind kind, int count) {
+    Denial bar = runner.bar();
+    if (bar == Denial.STARTING || (bar != Denial.NONE && kind != Order.Kind.CANCEL)) {
+      return bar;
+    }
+    boolean fits = OrderIds.position(nextId() + count - 1) == runner.cursor().position;
+    return fits ? Denial.NONE : Denial.EVENT_FULL;
+  }
+
+  private Receipt answer(Denial verdict, long id) {
+    denial = verdict;
+    orderId = verdict == Denial.NONE ? id : 0;
+    return this;
+  }
+
+  private static Denial either(Denial first, Denial second) {
+    return first == Denial.NONE ? second : first;
+  }
+
+  /**
+   * Cancels as many of the orders below {@code id} as there is room for. Returns if any is open.
+   */
+  public boolean cancelBelow(long id) {
+    int row = 0;
+    for (; row < ledger.orders.size() && target.at(row).orderId() < id; row++) {
+      cancel(target.orderId());
+    }
+    return row > 0;
+  }
+}

@@ -1,0 +1,57 @@
+package dev.twinlane.engine.orders;
+
+import dev.twinlane.api.OrderEvent;
+import dev.twinlane.api.Side;
+import dev.twinlane.wire.Order;
+
+/** An order event as the strategy sees it. Mutable and reusable. */
+final class OrderUpdate implements OrderEvent {
+  final Order order = new Order();
+  int symbol;
+  long leavesQuantity;
+  long tag;
+
+  @Override
+  public long orderId() {
+    return order.rootId;
+  }
+
+  @Override
+  public Request request() {
+    return switch (order.kind) {
+      case NEW -> Request.NEW;
+      case CANCEL -> Request.CANCEL;
+      case REPLACE -> Request.REPLACE;
+    };
+  }
+
+  @Override
+  public int symbol() {
+    return symbol;
+  }
+
+  @Override
+  public Side side() {
+    return order.side;
+  }
+
+  @Override
+  public long quantity() {
+    return order.quantity;
+  }
+
+  @Override
+  public long price() {
+    return order.price;
+  }
+
+  @Override
+  public long leavesQuantity() {
+    return leavesQuantity;
+  }
+
+  @Override
+  public long tag() {
+    return tag;
+  }
+}

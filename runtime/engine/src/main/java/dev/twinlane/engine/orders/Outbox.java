@@ -1,0 +1,19 @@
+package dev.twinlane.engine.orders;
+
+import dev.twinlane.wire.Order;
+
+/** A strategy's saved intents that have no outcome in the log yet, in log order. */
+public interface Outbox {
+  int size();
+
+  /**
+   * Reads the first intent whose ID is above {@code afterId}, or returns false if there is none.
+   *
+   * <p>An intent is {@code linked} only while the first of its group is still in the outbox. Once
+   * the exchange has taken the first, the rest are unlinked and never expire.
+   */
+  boolean next(long afterId, Order into);
+
+  /** Returns the highest ID that the exchange has taken, or 0. */
+  long lastTakenId();
+}

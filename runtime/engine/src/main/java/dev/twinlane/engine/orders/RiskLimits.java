@@ -1,0 +1,124 @@
+package dev.twinlane.engine.orders;
+
+import dev.twinlane.api.Denial;
+import dev.twinlane.api.Prices;
+import dev.twinlane.api.Side;
+import dev.twinlane.engine.Ledger;
+import dev.twinlane.engine.ReplicaFields;
+import dev.twinlane.engine.Runner;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Ticks;
+
+/**
+ * The checks before an intent is saved. The last quarter of the outbox and of the open-order table
+ * is closed to ordinary orders, and the last eighth of the outbox to all but cancels, so that a
+ * busy strategy can always get out of the market.
+ */
+final class RiskLimits {
+  private static final long BPS = 10_000;
+
+  private final Deployment.Limits limits;
+  private final Runner runner;
+  private final Allowance orders;
+  private final Allowance breaches;
+  private final Ledger ledger;
+
+  RiskLimits(Deployment.Limits limits, Ledger ledger, Runner runner) {
+    this.runner = runner;
+    orders =
+        new Allowance(
+            ledger.standing, ReplicaFields.Field.ORDERS_PAID_NS, limits.guards().ordersPerSecond());
+    breaches =
+        new Allowance(
+            ledger.standing,
+            ReplicaFields.Field.BREACHES_PAID_NS,
+            limits.guards().runawayDenials());
+    this.limits = limits;
+    this.ledger = ledger;
+  }
+
+  Denial roomForOrders(int count, boolean mustSend) {
+    int most = limits.openOrders();
+    return ledger.orders.size() + count > (mustSend ? most : most - most / 4)
+        ? Denial.OPEN_ORDERS
+        : roomInOutbox(count, limits.outboxIntents() / (mustSend ? 8 : 4));
+  }
+
+  Denial roomForAmendment(Order.Kind kind) {
+    return roomInOutbox(1, kind == Order.Kind.CANCEL ? 0 : limits.outboxIntents() / 4);
+  }
+
+  /** Checks an order's terms, given {@code alongside} more shares in its group on the same side. */
+  Denial terms(int symbol, Side side, long quantity, long price, boolean atMarket, long alongside) {
+    if (quantity <= 0 || quantity > limits.maxOrderQuantity()) {
+      return Denial.QUANTITY;
+    }
+    long last = runner.lastPrice(symbol);
+    if (atMarket && last == 0) {
+      return Denial.NO_MARKET_PRICE;
+    }
+    if (!atMarket && (price <= 0 || price > Ticks.MAX_PRICE)) {
+      return Denial.PRICE;
+    }
+    if (!atMarket && outsideBand(symbol, side, price, last)) {
+      return Denial.PRICE_BAND;
+    }
+    // A low limit does not make a sale any smaller: it fills at the market's price.
+    long worth = atMarket || side == Side.SELL ? Math.max(price, last) : price;
+    if (quantity > limits.guards().maxNotional() * Prices.UNIT / worth) {
+      return Denial.NOTIONAL;
+    }
+    long exposure =
+        side.sign() * ledger.positions.held(symbol)
+            + ledger.positions.working(symbol, side)
+            + alongside;
+    return exposure > limits.maxPosition() - quantity ? Denial.POSITION : Denial.NONE;
+  }
+
+  /**
+   * Has the last word on a request for {@code count} new orders or replaces that the other checks
+   * gave {@code verdict}, and keeps count.
+   */
+  Denial conclude(Denial verdict, int count) {
+    long nowNs = runner.timeNs();
+    if (verdict == Denial.NONE && orders.has(count, nowNs)) {
+      orders.spend(count, nowNs);
+      return Denial.NONE;
+    }
+    Denial denial = verdict == Denial.NONE ? Denial.RATE : verdict;
+    ReplicaFields standing = ledger.standing;
+    standing.set(ReplicaFields.Field.DENIALS, standing.get(ReplicaFields.Field.DENIALS) + 1);
+    if (standing.get(ReplicaFields.Field.RUNAWAY) == 0) {
+      standing.set(ReplicaFields.Field.LAST_DENIAL, denial.ordinal());
+      standing.set(ReplicaFields.Field.LAST_DENIAL_NS, nowNs);
+    }
+    if (isBreach(denial)) {
+      breaches.spend(1, nowNs);
+      standing.set(ReplicaFields.Field.RUNAWAY, breaches.has(0, nowNs) ? 0 : 1);
+    }
+    return denial;
+  }
+
+  /** A sound strategy meets the other denials too, when it is full or the exchange is slow. */
+  private static boolean isBreach(Denial denial) {
+    return denial == Denial.QUANTITY
+        || denial == Denial.PRICE
+        || denial == Denial.PRICE_BAND
+        || denial == Denial.NOTIONAL
+        || denial == Denial.RATE;
+  }
+
+  /** A dropped symbol's last price is too old to judge by. */
+  private boolean outsideBand(int symbol, Side side, long price, long last) {
+    return last != 0
+        && side.sign() * (price - last) * BPS > limits.guards().priceBandBps() * last
+        && ledger.subscription.isSubscribed(symbol);
+  }
+
+  private Denial roomInOutbox(int count, int reserve) {
+    return ledger.intents.size() + count > limits.outboxIntents() - reserve
+        ? Denial.OUTBOX_FULL
+        : Denial.NONE;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.twinlane.engine.orders;
+
+import dev.twinlane.engine.Region;
+
+/**
+ * A bounded list of rows, sorted by the ID in their first field. IDs arrive in order and mostly
+ * leave in order, so it is a ring that closes a gap by moving the shorter side.
+ */
+final class SortedRows {
+  static final int ID = 0;
+
+  private static final int HEAD = 0;
+  private static final int SIZE = 1;
+  private static final int ROWS = 2;
+
+  private final Region words;
+  private final int width;
+  private final long capacity;
+
+  SortedRows(Region words, int width) {
+    this.words = words;
+    this.width = width;
+    this.capacity = (words.length() - ROWS) / width;
+  }
+
+  static long words(int capacity, int width) {
+    return ROWS + (long) capacity * width;
+  }
+
+  int size() {
+    return (int) words.get(SIZE);
+  }
+
+  long get(int row, int field) {
+    return words.get(start(row) + field);
+  }
+
+  void set(int row, int field, long value) {
+    words.set(start(row) + field, value);
+  }
+
+  /** Adds a row whose ID is the highest so far. The caller sets every other field. */
+  int append(long id) {
+    int row = size();
+    if (row == capacity) {
+      throw new IllegalStateException("a risk check let a table overflow");
+    }
+    words.set(SIZE, row + 1);
+    set(row, ID, id);
+    return row;
+  }
+
+  /** Returns the first row whose ID is above {@code id}, or the size if there is none. */
+  int firstAbove(long id) {
+    int low = 0;
+    int high = size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (get(middle, ID) > id) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  /** Returns the row that has {@code id}, or -1. */
+  int find(long id) {
+    int row = firstAbove(id) - 1;
+    return row >= 0 && get(row, ID) == id ? row : -1;
+  }
+
+  void remove(int row) {
+    int last = size() - 1;
+    if (row < last - row) {
+      for (int to = row; to > 0; to--) {
+        copy(to - 1, to);
+      }
+      words.set(HEAD, (words.get(HEAD) + 1) % capacity);
+    } else {
+      for (int to = row; to < last; to++) {
+        copy(to + 1, to);
+      }
+    }
+    words.set(SIZE, last);
+  }
+
+  private void copy(int fromRow, int toRow) {
+    long from = start(fromRow);
+    long to = start(toRow);
+    for (int field = 0; field < width; field++) {
+      words.set(to + field, words.get(from + field));
+    }
+  }
+
+  private long start(int row) {
+    long slot = words.get(HEAD) + row;
+    return ROWS + (slot < capacity ? slot : slot - capacity) * width;
+  }
+}

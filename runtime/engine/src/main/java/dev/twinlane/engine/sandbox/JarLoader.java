@@ -1,0 +1,36 @@
+package dev.twinlane.engine.sandbox;
+
+import dev.twinlane.api.Strategy;
+
+/**
+ * Defines a jar's classes, with budgets written into them. Beside them it shows only the JDK, the
+ * API and the {@link Meter}.
+ */
+final class JarLoader extends ClassLoader {
+  private final Program program;
+
+  JarLoader(Program program) {
+    super("strategy", ClassLoader.getPlatformClassLoader());
+    this.program = program;
+    // Both replicas must skip assert statements, whatever flags their JVMs have.
+    setDefaultAssertionStatus(false);
+  }
+
+  /** Returns whether an internal name belongs to the API. */
+  static boolean isApi(String name) {
+    return name.replace('/', '.').startsWith(Strategy.class.getPackageName() + ".");
+  }
+
+  @Override
+  protected Class<?> findClass(String name) throws ClassNotFoundException {
+    if (isApi(name) || name.equals(Meter.class.getName())) {
+      return Meter.class.getClassLoader().loadClass(name);
+    }
+    String internalName = name.replace('.', '/');
+    if (!program.has(internalName)) {
+      throw new ClassNotFoundException(name);
+    }
+    byte[] bytes = Metering.rewrite(program.parse(internalName), program);
+    return defineClass(name, bytes, 0, bytes.length);
+  }
+}

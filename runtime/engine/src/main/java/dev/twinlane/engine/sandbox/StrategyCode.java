@@ -1,0 +1,128 @@
+package dev.twinlane.engine.sandbox;
+
+import dev.twinlane.api.DataSet;
+import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.Replica;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.Deployment;
+import java.lang.reflect.InvocationTargetException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.tree.ClassNode;
+
+/**
+ * Loads strategies from a jar's bytes, with only the API and the JDK visible to them. It refuses
+ * code that is not deterministic, and gives the rest step and depth budgets.
+ */
+public final class StrategyCode {
+  private static final int PROBLEMS_SHOWN = 5;
+
+  private final Function<String, byte @Nullable []> classes;
+
+  /** Strategies of one class share its code, so that it is compiled once. */
+  private final Map<String, Class<? extends Strategy>> loaded = new ConcurrentHashMap<>();
+
+  /** Throws {@link BadInputException} if the bytes are no jar. Safe for any thread. */
+  public StrategyCode(byte[] jar) {
+    this(JarClasses.read(jar)::get);
+  }
+
+  /** {@code classes} gives a class file by its internal name, or null if the jar would lack it. */
+  public StrategyCode(Function<String, byte @Nullable []> classes) {
+    this.classes = classes;
+  }
+
+  /** Throws {@link BadInputException}, naming the cause, if the class is no usable strategy. */
+  public Strategy create(String className) {
+    Meter.current().reset(Meter.EVENT_STEPS);
+    try {
+      return loaded.computeIfAbsent(className, this::load).getConstructor().newInstance();
+    } catch (InvocationTargetException | ExceptionInInitializerError e) {
+      throw unusable(className, "making one threw " + e.getCause());
+    } catch (ReflectiveOperationException e) {
+      throw unusable(
+          className, "it must be a public class with a public constructor that takes nothing");
+    } catch (BadInputException e) {
+      throw e;
+    } catch (RuntimeException | Error e) {
+      // A damaged class can fail in many ways, and a static initializer's Error is not wrapped.
+      throw unusable(className, e.toString());
+    }
+  }
+
+  /** Starts a replica on trial, and throws {@link BadInputException} if it would fault at once. */
+  public void checkStarts(Deployment deployment, Map<String, DataSet> data) {
+    Replica replica = Replica.start(deployment, 1, create(deployment.className()), data);
+    replica.memory().free();
+    if (!replica.fault().isEmpty()) {
+      throw new BadInputException(deployment.className() + " does not start: " + replica.fault());
+    }
+  }
+
+  /** Checks a strategy that has no data sets. */
+  public void checkStarts(Deployment deployment) {
+    checkStarts(deployment, Map.of());
+  }
+
+  /** Returns the SHA-256 of a jar, in hex. */
+  public static String hash(byte[] jar) {
+    MessageDigest digest = digest();
+    digest.update(jar);
+    return hash(digest);
+  }
+
+  /** Ends a {@link #digest}, and returns the hash in hex. */
+  public static String hash(MessageDigest digest) {
+    return HexFormat.of().formatHex(digest.digest());
+  }
+
+  /** Starts to hash a jar or a data set. */
+  public static MessageDigest digest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  private Class<? extends Strategy> load(String className) {
+    Program program = new Program(classes, className.replace('.', '/'));
+    if (program.classes().isEmpty()) {
+      throw unusable(className, "the jar has no such class");
+    }
+    JarLoader loader = new JarLoader(program);
+    Class<?> type = find(className, false, loader);
+    if (!Strategy.class.isAssignableFrom(type)) {
+      throw unusable(className, "it does not implement " + Strategy.class.getName());
+    }
+    List<String> problems = DeterminismCheck.problems(program);
+    if (!problems.isEmpty()) {
+      int shown = Math.min(problems.size(), PROBLEMS_SHOWN);
+      String more = shown < problems.size() ? " | and " + (problems.size() - shown) + " more" : "";
+      throw unusable(className, String.join(" | ", problems.subList(0, shown)) + more);
+    }
+    // Left until first use, an initializer's steps would count in different events at each site.
+    for (ClassNode reached : program.classes()) {
+      find(reached.name.replace('/', '.'), true, loader);
+    }
+    return type.asSubclass(Strategy.class);
+  }
+
+  private static Class<?> find(String className, boolean initialize, JarLoader loader) {
+    try {
+      return Class.forName(className, initialize, loader);
+    } catch (ClassNotFoundException e) {
+      throw unusable(className, "the jar has no such class");
+    }
+  }
+
+  private static BadInputException unusable(String className, String cause) {
+    return new BadInputException(className + ": " + cause.lines().findFirst().orElse(""));
+  }
+}

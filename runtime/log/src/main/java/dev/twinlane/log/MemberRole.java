@@ -1,0 +1,38 @@
+package dev.twinlane.log;
+
+import dev.twinlane.io.Site;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** What differs between a site's member and the witness's. */
+public interface MemberRole {
+  /** Returns whether this site has its inputs. */
+  default boolean fit() {
+    return false;
+  }
+
+  /** See {@link ReplicatedLog.Owner#useful}. */
+  default boolean useful() {
+    return false;
+  }
+
+  /** Returns up to which position the other site is declared gone, or 0. */
+  default long peerGoneThrough() {
+    return 0;
+  }
+
+  /** See {@link ReplicatedLog.Owner#checkSummary}. */
+  default void checkSummary(byte[] summary) {}
+
+  default void onForwarded(DirectBuffer buffer, int offset, int length) {}
+
+  /** Returns the site that the witness's tie-break chose, if one is in force. */
+  default @Nullable Site chosen() {
+    return null;
+  }
+
+  /** Returns whether the witness is at its quota. */
+  default boolean atQuota() {
+    return false;
+  }
+}

@@ -1,0 +1,73 @@
+package dev.twinlane.log;
+
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.MalformedException;
+import org.agrona.DirectBuffer;
+
+/** Decodes what peers send, and hands each message to the part of the member that acts on it. */
+final class PeerDispatcher {
+  private final Member member;
+  private final BatchFrame shipment = new BatchFrame();
+
+  PeerDispatcher(Member member) {
+    this.member = member;
+  }
+
+  void onFrame(Peer peer, DirectBuffer buffer, int offset, int length) {
+    int tag = Codec.tag(buffer, offset);
+    boolean onlySitesSend = tag == Frames.ANNOUNCE || tag == Frames.APPEND || tag == Frames.FORWARD;
+    MalformedException.check(peer.site != null || !onlySitesSend, "the witness acts as a site");
+    switch (tag) {
+      case Frames.BEAT, Frames.ANNOUNCE, Frames.ACK -> onShort(peer, tag, buffer, offset, length);
+      case Frames.APPEND, Frames.PULLED, Frames.MENDING ->
+          onShipment(peer, tag, shipment.read(buffer, offset, length));
+      case Frames.FORWARD -> {
+        MalformedException.check(length > 1, "a forward is empty");
+        if (member.leading()) {
+          member.seat.onForwarded(buffer, offset + 1, length - 1);
+        }
+      }
+      default -> onControl(peer, PeerMessage.CODEC.decode(buffer, offset, length));
+    }
+  }
+
+  private void onShort(Peer peer, int tag, DirectBuffer buffer, int offset, int length) {
+    MalformedException.check(length == Frames.SHORT_BYTES, "a frame has the wrong length");
+    long term = Frames.term(buffer, offset);
+    long second = Frames.field(buffer, offset, 1);
+    long third = Frames.field(buffer, offset, 2);
+    long fourth = Frames.field(buffer, offset, 3);
+    boolean current = member.observe(term);
+    if (tag == Frames.BEAT) {
+      peer.onBeat(term, second, third, fourth);
+      member.recovery.onAnswer(peer);
+    } else if (current && tag == Frames.ANNOUNCE) {
+      member.follower.onAnnounce(peer, second, third, fourth);
+    } else if (current && member.leader != null) {
+      member.leader.onAck(peer, second, third, fourth);
+    }
+  }
+
+  private void onShipment(Peer peer, int tag, BatchFrame batches) {
+    boolean current = member.observe(batches.term());
+    if (tag == Frames.PULLED) {
+      member.puller.onPulled(peer, batches);
+    } else if (tag == Frames.MENDING) {
+      member.repair.onMending(batches);
+    } else if (current) {
+      member.follower.onAppend(peer, batches);
+    }
+  }
+
+  private void onControl(Peer peer, PeerMessage message) {
+    if (message instanceof PeerMessage.Pull pull) {
+      member.supplierOf(peer).onPull(pull);
+    } else if (message instanceof PeerMessage.Mend mend) {
+      member.supplierOf(peer).onMend(mend);
+    } else if (message instanceof PeerMessage.Summary summary && peer.site != null) {
+      member.puller.onSummary(summary);
+    } else {
+      throw new MalformedException(peer.node + " sent a message out of turn");
+    }
+  }
+}

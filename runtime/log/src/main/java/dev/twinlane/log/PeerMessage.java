@@ -1,0 +1,46 @@
+package dev.twinlane.log;
+
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.log.store.BatchView;
+import java.util.List;
+
+/** The rare messages between members. The frequent ones are in {@link Frames}. */
+public sealed interface PeerMessage {
+  /** The version of all that members say to each other. */
+  int VERSION = 1;
+
+  Codec<PeerMessage> CODEC =
+      new Codec<>(
+          PeerMessage.class,
+          Frames.FIRST_CONTROL,
+          List.of(Hello.class, Confirm.class, Pull.class, Mend.class, Summary.class));
+
+  /** Opens a session. The incarnation is drawn anew in each life of the sender. */
+  record Hello(int version, int clusterId, int lane, long incarnation) implements PeerMessage {}
+
+  /** Shows that the dialer lived to see the other side's {@link Hello}. */
+  record Confirm(long incarnation) implements PeerMessage {}
+
+  /** Asks for the log from a position on. */
+  record Pull(long id, long from) implements PeerMessage {}
+
+  /**
+   * Asks for committed batches to write over damage, or from position 0 for the summary. It names a
+   * committed entry, since the other member may hold those batches without knowing that they are.
+   */
+  record Mend(long from, long last, long commit, long commitTerm) implements PeerMessage {}
+
+  /** Stands in for the log up to {@code base}, which the sender has trimmed. */
+  record Summary(long base, long baseTerm, long keepFrom, byte[] bytes) implements PeerMessage {
+    public Summary {
+      MalformedException.check(
+          base >= 0
+              && base < keepFrom
+              && keepFrom < BatchView.MAX_POSITION
+              && baseTerm >= 0
+              && baseTerm <= BatchView.MAX_TERM,
+          "a summary's positions are impossible");
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.twinlane.log;
+
+import dev.twinlane.io.Link;
+import dev.twinlane.log.store.BatchCursor;
+import dev.twinlane.log.store.LogStore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one peer's latest pull and latest request for repair, even while recovering. */
+final class PullServer {
+  private final Member member;
+  private final LogStore store;
+  private final Peer peer;
+  private final BatchCursor pullCursor;
+  private final BatchCursor mendCursor;
+  private PeerMessage.@Nullable Pull pull;
+  private PeerMessage.@Nullable Mend mend;
+  private long pulledBytes;
+  private boolean fetching;
+
+  PullServer(Member member, Peer peer) {
+    this.member = member;
+    this.store = member.store;
+    this.peer = peer;
+    this.pullCursor = new BatchCursor(store, 1);
+    this.mendCursor = new BatchCursor(store, 1);
+  }
+
+  void onPull(PeerMessage.Pull request) {
+    pull = request;
+    pulledBytes = 0;
+  }
+
+  void onMend(PeerMessage.Mend request) {
+    if (store.matches(request.commit(), request.commitTerm())) {
+      store.commit(request.commit());
+    }
+    mend = request;
+  }
+
+  void forget() {
+    pull = null;
+    mend = null;
+  }
+
+  /** Sends at most one frame for each request. Returns whether more could be sent at once. */
+  boolean poll() {
+    Link link = pull == null && mend == null ? null : peer.linkWithRoom();
+    if (link == null) {
+      return false;
+    }
+    if (mend != null && answer(link, mend)) {
+      mend = null;
+    }
+    return pull != null && answer(link, pull);
+  }
+
+  /** Streams up to a window of batches. Only the last frame carries the request's ID. */
+  private boolean answer(Link link, PeerMessage.Pull request) {
+    long from = pulledBytes == 0 ? request.from() : pullCursor.position();
+    if (member.site != null && peer.site != null && from < store.first()) {
+      sendSummary();
+      pull = null;
+      return false;
+    }
+    pullCursor.seek(Math.max(from, peer.site == null ? store.floor() + 1 : store.first()));
+    if (!load(pullCursor, store.last())) {
+      return false;
+    }
+    pulledBytes += member.outgoing.batchBytes();
+    boolean more = pulledBytes < member.limits.windowBytes && pullCursor.position() <= store.last();
+    member.outgoing.send(link, Frames.PULLED, member.ballot.term(), more ? 0 : request.id());
+    pull = more ? request : null;
+    return more;
+  }
+
+  /** Returns whether the request is dealt with. */
+  private boolean answer(Link link, PeerMessage.Mend request) {
+    long last = Math.min(request.last(), store.commit());
+    if (request.from() < store.first()) {
+      if (request.from() == 0 || member.site == null || peer.site == null) {
+        sendSummary();
+      } else if (!fetching) {
+        // Both sites trim at about the same time, so damage found then is often archived here.
+        fetching = true;
+        store.archive.fetch(request.from(), last, this::onFetched);
+      }
+    } else if (request.from() <= last) {
+      mendCursor.seek(request.from());
+      if (!load(mendCursor, last)) {
+        return false;
+      }
+      member.outgoing.send(link, Frames.MENDING, member.ballot.term(), 0);
+    }
+    return true;
+  }
+
+  private void onFetched(List<byte[]> batches) {
+    fetching = false;
+    Link link = peer.linkWithRoom();
+    if (batches.isEmpty()) {
+      sendSummary();
+    } else if (link != null) {
+      member.outgoing.load(store, batches);
+      member.outgoing.send(link, Frames.MENDING, member.ballot.term(), 0);
+    }
+  }
+
+  private void sendSummary() {
+    if (member.site != null && !member.lacksSummary()) {
+      peer.send(member.summaries.message());
+    }
+  }
+
+  private boolean load(BatchCursor cursor, long last) {
+    return member.outgoing.load(store, cursor, last, member.limits.chunkBytes);
+  }
+}

@@ -1,0 +1,149 @@
+package dev.twinlane.log;
+
+import dev.twinlane.io.Link;
+import dev.twinlane.log.store.BatchCursor;
+import dev.twinlane.log.store.LogStore;
+
+/**
+ * Streams the leader's log to one peer, a window ahead of its acknowledgements. Links lose nothing
+ * and a peer refuses aloud, so there are no resends on a timer.
+ */
+final class Replicator {
+  private static final long UNKNOWN_LAG_NS = Long.MAX_VALUE;
+
+  private final Member member;
+  private final LogStore store;
+  private final Limits limits;
+  private final Peer peer;
+  private final BatchCursor cursor;
+  private final Backlog inFlight = new Backlog();
+  private boolean placed;
+  private long matched;
+
+  /** Numbers each run of frames, so that one refusal rewinds the stream and its echoes do not. */
+  private long attempt = 1;
+
+  private long heartbeatAtNs;
+  private long summaryAtNs;
+  private long tidyAtNs;
+  private long markPosition;
+  private long markNs;
+  private long lastLagNs = UNKNOWN_LAG_NS;
+
+  Replicator(Member member, Peer peer) {
+    this.member = member;
+    this.store = member.store;
+    this.limits = member.limits;
+    this.peer = peer;
+    this.cursor = new BatchCursor(store, 1);
+  }
+
+  /** Returns how much of this log the peer holds durably. */
+  long matched() {
+    return matched;
+  }
+
+  boolean sentAll() {
+    return placed && cursor.position() > store.last();
+  }
+
+  void restart() {
+    placed = false;
+    matched = 0;
+    markPosition = 0;
+    lastLagNs = UNKNOWN_LAG_NS;
+    inFlight.clear();
+  }
+
+  void onAck(long position, long refusedAttempt, long resumeFrom) {
+    matched = Math.max(matched, position);
+    if (refusedAttempt == attempt) {
+      attempt++;
+      inFlight.clear();
+      cursor.seek(Math.max(1, Math.min(resumeFrom, store.last() + 1)));
+    }
+  }
+
+  /** Returns how long the peer has lately taken to sync what the leader had. */
+  long measureLagNs() {
+    if (markPosition == 0 || matched >= markPosition) {
+      if (markPosition > 0) {
+        lastLagNs = member.nowNs - markNs;
+      }
+      markPosition = matched < store.last() ? store.last() : 0;
+      markNs = member.nowNs;
+    }
+    if (matched == store.last()) {
+      lastLagNs = 0;
+    }
+    return Math.max(lastLagNs, member.nowNs - markNs);
+  }
+
+  /** Returns whether more could be sent at once. */
+  boolean poll(boolean needed) {
+    boolean shipped = needed && ship();
+    if (member.nowNs >= heartbeatAtNs) {
+      heartbeatAtNs = member.nowNs - member.nowNs % limits.heartbeatNs + limits.heartbeatNs;
+      boolean streaming = needed && peer.has(Flags.ACCEPTS);
+      // An empty append makes a witness that is not being fed drop what it no longer needs.
+      boolean tidy = !streaming && peer.has(Flags.HOLDS_BATCHES) && member.nowNs >= tidyAtNs;
+      if (tidy) {
+        tidyAtNs = member.nowNs + limits.timeoutNs;
+      }
+      if (!((streaming || tidy) && send(0))) {
+        announce();
+      }
+    }
+    return shipped && !sentAll();
+  }
+
+  /** Sends one frame of batches, if there are any and the peer has room. */
+  boolean ship() {
+    inFlight.releaseThrough(matched);
+    return peer.has(Flags.ACCEPTS)
+        && !sentAll()
+        && inFlight.bytes() < limits.windowBytes
+        && send(limits.chunkBytes);
+  }
+
+  void announce() {
+    peer.send(Frames.ANNOUNCE, store.durable(), store.commit(), store.floor());
+  }
+
+  private boolean send(int wantedBytes) {
+    Link link = peer.linkWithRoom();
+    BatchFrame shipment = member.outgoing;
+    if (link == null || !place() || !shipment.load(store, cursor, store.last(), wantedBytes)) {
+      return false;
+    }
+    shipment.send(link, Frames.APPEND, member.ballot.term(), attempt);
+    if (shipment.batchBytes() > 0) {
+      inFlight.add(shipment.lastPosition(), shipment.batchBytes());
+    }
+    return true;
+  }
+
+  /** Moves the cursor to what the peer needs next. Returns false if that is the summary. */
+  private boolean place() {
+    if (!placed) {
+      placed = true;
+      boolean prefix = store.matches(peer.last, peer.lastTerm);
+      cursor.seek((prefix ? peer.last : Math.min(peer.last, store.commit())) + 1);
+    }
+    if (peer.site == null) {
+      cursor.seek(Math.max(cursor.position(), store.floor() + 1));
+    } else if (cursor.position() < store.first()) {
+      if (peer.last >= store.first() - 1 && member.nowNs < summaryAtNs) {
+        cursor.seek(store.first());
+        summaryAtNs = 0;
+        return true;
+      }
+      if (member.nowNs >= summaryAtNs) {
+        summaryAtNs = member.nowNs + 2 * limits.timeoutNs;
+        peer.send(member.summaries.message());
+      }
+      return false;
+    }
+    return true;
+  }
+}

@@ -1,0 +1,93 @@
+package dev.twinlane.log.store;
+
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.log.Batch;
+import dev.twinlane.log.Limits;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a lane's whole committed log from stopped members' directories. */
+public final class History {
+  private static final int MAX_READ_BYTES = 1 << 20;
+
+  private History() {}
+
+  /**
+   * Returns the batches from position 1 to {@code commitPosition}, taking each from whichever
+   * directory has a sound copy. Throws {@link MalformedException} on reaching one that none has.
+   *
+   * @param disks data and archive directories of both sites; the first is a data directory whose
+   *     member reported {@code commitPosition}
+   */
+  public static Iterable<Batch> read(List<Disk> disks, long commitPosition) {
+    return () -> {
+      FileWalk walk = new FileWalk();
+      try {
+        walk.start(sources(disks), 1, commitPosition);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return new BatchIterator() {
+        @Override
+        @Nullable Batch read() throws IOException {
+          Batch batch = walk.next();
+          if (batch == null && walk.position() <= commitPosition) {
+            throw new MalformedException(
+                "no directory has a sound copy of log position " + walk.position());
+          }
+          return batch;
+        }
+      };
+    };
+  }
+
+  /**
+   * Like {@link #read}, as far as the files themselves show the log to be committed. The
+   * directories may come in any order, and their members may be running.
+   */
+  public static Iterable<Batch> readCommitted(List<Disk> disks) throws IOException {
+    List<Disk> ordered = new ArrayList<>();
+    long commit = 0;
+    for (Disk disk : disks) {
+      long known = commitIn(disk, new Segments(disk, ""));
+      for (ArchivedSegment segment : ArchivedSegment.list(disk)) {
+        known = Math.max(known, segment.last());
+      }
+      ordered.add(known > commit ? 0 : ordered.size(), disk);
+      commit = Math.max(commit, known);
+    }
+    return read(ordered, commit);
+  }
+
+  private static long commitIn(Disk disk, Segments segments) throws IOException {
+    return new StartupScan(disk, segments, new SegmentScanner(readBytesFor(segments.bytes())))
+        .commit;
+  }
+
+  /** Lists the files, those that are surely committed first. */
+  private static List<LogFile> sources(List<Disk> disks) throws IOException {
+    List<LogFile> sure = new ArrayList<>();
+    List<LogFile> unsure = new ArrayList<>();
+    for (int d = 0; d < disks.size(); d++) {
+      Disk disk = disks.get(d);
+      // The other site's tail may never have been committed.
+      long commit = d == 0 ? Long.MAX_VALUE : commitIn(disk, new Segments(disk, ""));
+      for (LogFile file : LogFile.list(disk, "")) {
+        sure.add(file.committedTo(commit));
+        if (!file.sure() && file.last() > commit) {
+          unsure.add(file);
+        }
+      }
+    }
+    sure.addAll(unsure);
+    return sure;
+  }
+
+  static int readBytesFor(long fileBytes) {
+    return Limits.blocks((int) Math.max(1, Math.min(fileBytes, MAX_READ_BYTES)));
+  }
+}

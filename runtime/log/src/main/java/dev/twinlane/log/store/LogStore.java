@@ -1,0 +1,260 @@
+package dev.twinlane.log.store;
+
+import dev.twinlane.io.Background;
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Milestone;
+import dev.twinlane.log.BatchFrame;
+import dev.twinlane.log.Limits;
+import java.io.IOException;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane's log on one member. Changes show in memory at once and reach the disk later.
+ *
+ * <p>{@code first - 1 <= floor <= commit <= last}, each the end of a batch. The <em>floor</em> is
+ * the position up to which the log is committed and durable at both sites, so that the witness need
+ * not keep it. Terms are remembered only from the commit position on.
+ */
+public final class LogStore {
+  /** What {@link #adopt} returns for batches that do not continue this log. */
+  public static final long MISMATCH = -1;
+
+  public final String prefix;
+  public final Disk disk;
+  public final Limits limits;
+  public final Segments segments;
+  final MemoryTail memory;
+  public final SegmentWriter writer;
+  public final Archive archive;
+  final Background reads;
+  final SegmentScanner scanner;
+  public final StartupScan found;
+  public Runnable onDurable = () -> {};
+
+  /** Pairs of a position and the term that starts there. */
+  private final LongArrayList terms = new LongArrayList();
+
+  private final Environment environment;
+  private final BatchView view = new BatchView();
+  private byte[] draft = new byte[0];
+  private long first = 1;
+  private long baseTerm;
+  private long commit;
+  private long floor;
+  private @Nullable Damage damage;
+  private long repairs;
+
+  /** Reads the disk. A site passes its owner; the witness archives and prepares nothing. */
+  public LogStore(Environment environment, Limits limits, int lane, Archive.@Nullable Policy policy)
+      throws IOException {
+    this.environment = environment;
+    this.prefix = Segment.prefix(lane);
+    this.disk = environment.disk();
+    this.limits = limits;
+    this.memory = new MemoryTail(limits);
+    this.reads = environment.background(prefix + "-reader");
+    this.scanner = new SegmentScanner(limits.transferBytes);
+    disk.sync();
+    this.segments = new Segments(disk, prefix);
+    for (Segment segment : segments.takeOverridden()) {
+      disk.delete(segment.name);
+      disk.sync();
+    }
+    this.found = new StartupScan(disk, segments, scanner);
+    if (segments.count() > 0) {
+      first = segments.get(0).first;
+      baseTerm = segments.get(0).previousTerm;
+    }
+    startAfter(found.commit, found.commitTerm);
+    floor = found.floor;
+    found.tail.forEach(batch -> remember(view.wrap(batch, 0)));
+    found.tail.clear();
+    segments.overrideFrom(last() + 2);
+    this.writer = new SegmentWriter(environment, limits, this, policy != null);
+    this.archive = new Archive(environment, this, policy);
+  }
+
+  public long first() {
+    return first;
+  }
+
+  /** Returns the term of the position before {@link #first}. */
+  long baseTerm() {
+    return baseTerm;
+  }
+
+  public long last() {
+    return memory.last();
+  }
+
+  public long lastTerm() {
+    return terms.getLong(terms.size() - 1);
+  }
+
+  public long durable() {
+    return writer.durable();
+  }
+
+  public long commit() {
+    return commit;
+  }
+
+  public long floor() {
+    return Math.max(floor, first - 1);
+  }
+
+  public long bytes() {
+    return segments.bytes() + writer.unwrittenBytes();
+  }
+
+  /** Returns the term of a position from {@link #commit} to {@link #last}. */
+  public long termAt(long position) {
+    int i = terms.size() - 2;
+    while (terms.getLong(i) > position) {
+      i -= 2;
+    }
+    return terms.getLong(i + 1);
+  }
+
+  /** Returns whether another log that has this entry agrees with this one up to it. */
+  public boolean matches(long position, long term) {
+    return position < commit || (position <= last() && termAt(position) == term);
+  }
+
+  /** Returns whether a log that ends so is better than this one. */
+  public boolean isBehind(long term, long position) {
+    return term > lastTerm() || (term == lastTerm() && position > last());
+  }
+
+  /** Raises the commit position, as far as the log is durable here. */
+  public void commit(long position) {
+    long reached = Math.min(position, durable());
+    if (reached > commit) {
+      commit = reached;
+      environment.passed(Milestone.COMMITTED, reached);
+    }
+    while (terms.size() > 2 && terms.getLong(2) <= commit) {
+      terms.removeAt(0);
+      terms.removeAt(0);
+    }
+    memory.evict(commit);
+  }
+
+  public void raiseFloor(long position) {
+    floor = Math.max(floor, Math.min(position, commit));
+  }
+
+  /** Makes a leader's batch. Returns its size. */
+  public int append(long term, DirectBuffer payload, int offset, int length, int entryCount) {
+    if (draft.length < BatchView.HEADER_BYTES + length) {
+      draft = new byte[2 * (BatchView.HEADER_BYTES + length)];
+    }
+    view.wrap(draft, 0).place(last() + 1, entryCount, term, lastTerm());
+    add(view.seal(commit, floor(), payload, offset, length));
+    return view.size();
+  }
+
+  /**
+   * Takes another member's batches, dropping only what conflicts with them. Returns the position up
+   * to which the two logs are now known to agree, or {@link #MISMATCH}.
+   */
+  public long adopt(BatchFrame shipment) {
+    if (!matches(shipment.previousPosition(), shipment.previousTerm())) {
+      return MISMATCH;
+    }
+    for (BatchView batch = shipment.first(); batch != null; batch = shipment.next()) {
+      long start = batch.firstPosition();
+      if (batch.lastPosition() <= commit) {
+        continue;
+      }
+      if (start <= commit || !matches(start - 1, batch.previousTerm())) {
+        return MISMATCH;
+      }
+      if (start <= last() && termAt(start) != batch.term()) {
+        truncate(start - 1);
+      }
+      if (start > last()) {
+        add(batch);
+      }
+    }
+    writer.write();
+    return shipment.lastPosition();
+  }
+
+  /** Drops the whole log, to go on after a committed entry. */
+  public void restartAfter(long position, long term) {
+    first = position + 1;
+    baseTerm = term;
+    floor = position;
+    startAfter(position, term);
+    segments.overrideFrom(0);
+    writer.restarted(position);
+    damageMended();
+  }
+
+  /** Stops offering the entries up to a committed position. */
+  public void forgetThrough(long position, long term) {
+    if (position >= first && position <= commit) {
+      first = position + 1;
+      baseTerm = term;
+    }
+  }
+
+  /** Returns the damage that awaits repair. Any other is found again afterwards. */
+  public @Nullable Damage damage() {
+    return damage;
+  }
+
+  void damageFound(Damage seen) {
+    if (damage == null) {
+      damage = seen;
+    }
+  }
+
+  public void damageMended() {
+    damage = null;
+    repairs++;
+  }
+
+  /** Returns how often damage has been mended or has ceased to matter. */
+  long repairs() {
+    return repairs;
+  }
+
+  private void startAfter(long position, long term) {
+    commit = position;
+    memory.reset(position);
+    terms.clear();
+    terms.addLong(position);
+    terms.addLong(term);
+  }
+
+  private void add(BatchView batch) {
+    remember(batch);
+    writer.appended(batch);
+  }
+
+  private void remember(BatchView batch) {
+    if (batch.term() != lastTerm()) {
+      terms.addLong(batch.firstPosition());
+      terms.addLong(batch.term());
+    }
+    memory.add(batch);
+  }
+
+  private void truncate(long position) {
+    memory.truncate(position);
+    while (terms.getLong(terms.size() - 2) > position) {
+      terms.removeAt(terms.size() - 1);
+      terms.removeAt(terms.size() - 1);
+    }
+    segments.overrideFrom(position + 2);
+    writer.truncated(position);
+  }
+
+  /** The positions from {@code start} up to, but not including, {@code end} cannot be read. */
+  public record Damage(Segment segment, Segment.Spot start, long end) {}
+}

@@ -1,0 +1,111 @@
+package dev.twinlane.log.store;
+
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.SmallFiles;
+import dev.twinlane.log.PeerMessage;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the owner's summary of the trimmed log. A site must have one that covers all it lacks. */
+public final class Summaries {
+  private static final Codec<Stored> CODEC = new Codec<>(Stored.class, 1, List.of(Stored.class));
+  private static final Stored NONE = new Stored(0, 0, 1, new byte[0]);
+
+  private final LogStore store;
+  private final String name;
+  private final boolean damaged;
+  private Stored stored;
+  private @Nullable Stored queued;
+  private boolean writing;
+
+  public Summaries(LogStore store) throws IOException {
+    this.store = store;
+    this.name = store.prefix + ".summary";
+    Optional<Stored> read = SmallFiles.read(store.disk, name).map(CODEC::fromBytes);
+    damaged = read.isEmpty() && store.disk.exists(name);
+    stored = read.orElse(NONE);
+    // The base may lie inside a segment, past damage that no peer can mend any more.
+    if (store.matches(stored.base(), stored.baseTerm())) {
+      store.commit(stored.base());
+      store.forgetThrough(stored.base(), stored.baseTerm());
+    }
+  }
+
+  public boolean wasDamaged() {
+    return damaged;
+  }
+
+  public boolean missing() {
+    return stored.keepFrom() < store.first();
+  }
+
+  public byte[] bytes() {
+    return stored.bytes();
+  }
+
+  public PeerMessage.Summary message() {
+    return new PeerMessage.Summary(store.first() - 1, store.baseTerm(), stored.keepFrom(), bytes());
+  }
+
+  /** Stores the owner's summary. Of those that wait, only the newest is kept. */
+  public void trim(long keepFrom, byte[] summary) {
+    queued = new Stored(0, 0, keepFrom, summary);
+    writeQueued();
+  }
+
+  /** Runs {@code then} once a summary at least as good is durable. If busy, the peer resends. */
+  public void install(PeerMessage.Summary theirs, Runnable then) {
+    if (writing) {
+      return;
+    }
+    if (theirs.keepFrom() > stored.keepFrom()) {
+      write(new Stored(theirs.base(), theirs.baseTerm(), theirs.keepFrom(), theirs.bytes()), then);
+    } else if (theirs.base() > stored.base()) {
+      write(stored.after(theirs.base(), theirs.baseTerm()), then);
+    } else {
+      then.run();
+    }
+  }
+
+  /** Returns the position below which the stored summary lets the log be trimmed now. */
+  public long keepFrom() {
+    return writing ? 1 : stored.keepFrom();
+  }
+
+  private void writeQueued() {
+    Stored next = queued;
+    if (next != null && !writing) {
+      queued = null;
+      // An owner that has not yet seen the peer's summary must not replace it with an older one.
+      if (next.keepFrom() >= store.first()) {
+        write(next.after(store.first() - 1, store.baseTerm()), () -> {});
+      }
+    }
+  }
+
+  private void write(Stored next, Runnable then) {
+    writing = true;
+    Jobs.submit(
+        store.archive.background,
+        () -> SmallFiles.write(store.disk, name, CODEC.toBytes(next)),
+        () -> {
+          writing = false;
+          stored = next;
+          then.run();
+          writeQueued();
+        });
+  }
+
+  /**
+   * The file's content. Its tag is the format's version.
+   *
+   * @param base the position up to which this site has given the log up
+   */
+  record Stored(long base, long baseTerm, long keepFrom, byte[] bytes) {
+    Stored after(long position, long term) {
+      return new Stored(position, term, keepFrom, bytes);
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.twinlane.node.admin;
+
+import dev.twinlane.io.Background;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.SmallFiles;
+import dev.twinlane.wire.Entry.Halt;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/**
+ * The halts that one lane of a node obeys and has not yet seen in the log. They are kept on its
+ * disk, and only the log can take one away.
+ */
+public final class PendingHalts {
+  private static final String FILE = "halts";
+  private static final int MOST = 4096;
+  private static final Codec<Stored> CODEC = new Codec<>(Stored.class, 1, List.of(Stored.class));
+  private static final Pattern OPERATOR = Pattern.compile("\\P{C}{1,64}");
+  private static final Pattern REASON = Pattern.compile("\\P{C}{0,120}");
+
+  record Stored(List<Halt> halts) {}
+
+  private final Environment environment;
+  private final Background background;
+  private final List<Halt> pending = new ArrayList<>();
+  private Set<Long> logged = Set.of();
+
+  public PendingHalts(Environment environment) {
+    this.environment = environment;
+    background = environment.background("halts");
+    try {
+      Optional<byte[]> stored = SmallFiles.read(environment.disk(), FILE);
+      stored.ifPresent(bytes -> pending.addAll(CODEC.fromBytes(bytes).halts()));
+      if (stored.isEmpty() && environment.disk().exists(FILE)) {
+        environment.alarm("its file of halts is damaged; those that other nodes hold still stand");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Throws {@link BadInputException} unless a halt's texts are fit for the log. */
+  public static void check(Halt halt) {
+    if (halt.operator().isBlank() || !OPERATOR.matcher(halt.operator()).matches()) {
+      throw new BadInputException(
+          "a halt needs its operator's name, of up to 64 printable characters");
+    }
+    if (!REASON.matcher(halt.reason()).matches()) {
+      throw new BadInputException("a halt's reason has up to 120 printable characters");
+    }
+  }
+
+  /** Returns the halts, oldest first. The list is live. */
+  public List<Halt> pending() {
+    return pending;
+  }
+
+  public boolean isLogged(Halt halt) {
+    return logged.contains(halt.id());
+  }
+
+  /** Takes up a halt in memory, and returns whether it is new. */
+  public boolean add(Halt halt) {
+    if (isLogged(halt) || pending.contains(halt)) {
+      return false;
+    }
+    if (pending.size() >= MOST && !halt.strategy().equals(Halt.ALL)) {
+      throw new BadInputException(MOST + " halts already wait for the log; halt all instead");
+    }
+    pending.add(halt);
+    return true;
+  }
+
+  /** Lets go of the halts that the log now holds, and returns whether there were any. */
+  public boolean onLogged(List<Long> ids) {
+    logged = Set.copyOf(ids);
+    boolean any = pending.removeIf(this::isLogged);
+    if (any) {
+      save(problem -> {});
+    }
+    return any;
+  }
+
+  /** Writes the halts down, then tells {@code done} why that failed, or the empty string. */
+  public void save(Consumer<String> done) {
+    byte[] bytes = CODEC.toBytes(new Stored(pending));
+    Disk disk = environment.disk();
+    background.submit(
+        () -> {
+          try {
+            SmallFiles.write(disk, FILE, bytes);
+            return "";
+          } catch (IOException e) {
+            // Stopping the process would lose the halt altogether.
+            return "it cannot write its halts to disk: " + e.getMessage();
+          }
+        },
+        problem -> {
+          if (!problem.isEmpty()) {
+            environment.alarm(problem);
+          }
+          done.accept(problem);
+        });
+  }
+}

@@ -1,0 +1,146 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.node.lane.state.GrantState;
+import dev.twinlane.node.lane.state.HaltState;
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.Placement;
+import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.node.link.Control;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Object2IntHashMap;
+
+/** The log node's end of its workers' {@link Control} links. */
+final class WorkerControls implements LinkHandler {
+  /** Takes a worker's proposal. */
+  interface Proposer {
+    void propose(int worker, DirectBuffer buffer, int offset, int length);
+  }
+
+  private final Site site;
+  private final ReplicatedLog log;
+  private final Proposer proposer;
+
+  /** Workers that have not been told the state yet, and so may hear nothing else. */
+  private final List<Link> waiting = new ArrayList<>();
+
+  private final List<Link> briefed = new ArrayList<>();
+  private final Object2IntHashMap<Link> workers = new Object2IntHashMap<>(0);
+
+  /** By strategy, what its workers were last told. */
+  private final Int2ObjectHashMap<Told> told = new Int2ObjectHashMap<>();
+
+  private record Told(Placement hosting, GrantState right, HaltState hold) {}
+
+  WorkerControls(Site site, ReplicatedLog log, Proposer proposer) {
+    this.site = site;
+    this.log = log;
+    this.proposer = proposer;
+  }
+
+  /** Tells the whole state to workers that have not had it. */
+  void brief(LaneState state, HaltRelay halts) {
+    while (!waiting.isEmpty()) {
+      Link link = waiting.remove(0);
+      briefed.add(link);
+      for (StrategyRecord hosted : state.strategies()) {
+        if (hosted.hosting().concerns(workers.getValue(link))) {
+          Control.CODEC.send(link, assignment(hosted));
+          Control.CODEC.send(link, standing(state, hosted, workers.getValue(link)));
+        }
+      }
+      halts.briefing().forEach(message -> Control.CODEC.send(link, message));
+    }
+  }
+
+  /** The state has jumped over entries, so every worker needs all of it again. */
+  void startOver() {
+    waiting.addAll(briefed);
+    briefed.clear();
+    told.clear();
+  }
+
+  /** Tells a strategy's workers of a change. Former ones hear only what they must act on. */
+  void changed(LaneState state, StrategyRecord hosted) {
+    Placement hosting = hosted.hosting();
+    Told before = told.put(hosted.strategy(), new Told(hosting, hosted.right, hosted.hold));
+    boolean rehosted = before == null || !before.hosting.equals(hosting);
+    boolean forAll =
+        before == null
+            || rehosted
+            || !before.right.equals(hosted.right)
+            || !before.hold.equals(hosted.hold);
+    for (int i = 0; i < briefed.size(); i++) {
+      Link link = briefed.get(i);
+      int worker = workers.getValue(link);
+      if (forAll ? hosting.concerns(worker) : hosting.role(worker) != Control.Role.NONE) {
+        if (rehosted) {
+          Control.CODEC.send(link, assignment(hosted));
+        }
+        Control.CODEC.send(link, standing(state, hosted, worker));
+      }
+    }
+  }
+
+  /** Sends to one worker, or to all if {@code worker} is 0. */
+  void send(int worker, Control message) {
+    for (Link link : briefed) {
+      if (worker == 0 || workers.getValue(link) == worker) {
+        Control.CODEC.send(link, message);
+      }
+    }
+  }
+
+  private static Control assignment(StrategyRecord hosted) {
+    return new Control.Assigned(hosted.deployment, hosted.deployedAt);
+  }
+
+  private Control standing(LaneState state, StrategyRecord hosted, int worker) {
+    Placement hosting = hosted.hosting();
+    return new Control.Standing(
+        hosted.strategy(),
+        state.position,
+        hosted.right.epoch(),
+        hosted.right.holder(),
+        hosted.right.recalled() || !state.suspension(hosted).isEmpty(),
+        !hosted.agreement.suspended().isEmpty(),
+        hosted.agreement.rebuild(),
+        hosted.agreement.agreed(),
+        hosted.agreement.agreedHash(),
+        hosted.held(site, worker),
+        hosted.held(site.other()).trusted() > 0,
+        log.firstPosition(),
+        new Control.Part(
+            hosting.role(worker),
+            hosting.worker(),
+            hosting.since(),
+            hosted.heldForMove(site, hosting.worker())),
+        hosted.hold.position(),
+        hosted.hold.stands());
+  }
+
+  @Override
+  public void onOpen(Link link) {
+    workers.put(link, Names.workerOf(link.peer()));
+    waiting.add(link);
+  }
+
+  @Override
+  public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+    proposer.propose(workers.getValue(link), buffer, offset, length);
+  }
+
+  @Override
+  public void onClose(Link link) {
+    waiting.remove(link);
+    briefed.remove(link);
+    workers.removeKey(link);
+  }
+}

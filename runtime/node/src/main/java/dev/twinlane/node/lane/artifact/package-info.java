@@ -1,0 +1,2 @@
+/** Keeps the jars and data sets that log entries name. */
+package dev.twinlane.node.lane.artifact;

@@ -1,0 +1,87 @@
+package dev.twinlane.node.lane.state;
+
+import dev.twinlane.io.Site;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Whether a strategy's two replicas agree, judged from the hashes in the log.
+ *
+ * @param agreed the last checkpoint with equal hashes
+ * @param agreedHash the hash at that checkpoint
+ * @param rebuild the position of the last order to rebuild both replicas, or 0
+ * @param suspended why the strategy may not trade, or empty
+ * @param waiting hashes that the other site has not matched yet, oldest first
+ */
+public record Agreement(
+    long agreed, long agreedHash, long rebuild, String suspended, List<Published> waiting) {
+  public static final Agreement NONE = new Agreement(0, 0, 0, "", List.of());
+
+  private static final int MAX_WAITING = 8;
+
+  /** One replica's hash at one checkpoint. */
+  public record Published(Site site, long checkpoint, long hash) {}
+
+  boolean sameVerdict(Agreement other) {
+    return agreed == other.agreed && rebuild == other.rebuild && suspended.equals(other.suspended);
+  }
+
+  /** Returns whether the strategy is suspended because its replicas' hashes differed. */
+  public boolean differs() {
+    return suspended.startsWith("its replicas differ");
+  }
+
+  /** Returns whether the hashes were equal at one of the last three checkpoints. */
+  public boolean recent() {
+    return agreed > rebuild && waiting.size() < 3;
+  }
+
+  /** Suspends the strategy until both replicas are rebuilt from agreed state and agree again. */
+  public Agreement rebuilding(long position, String reason) {
+    return new Agreement(agreed, agreedHash, position, reason, List.of());
+  }
+
+  /**
+   * Takes in a hash that was logged at {@code position}.
+   *
+   * @param alone whether the other site is declared gone, so that no twin can disagree
+   */
+  public Agreement with(long position, Published published, boolean alone) {
+    long checkpoint = published.checkpoint();
+    if (checkpoint <= agreed) {
+      return this;
+    }
+    Published twin = null;
+    List<Published> rest = new ArrayList<>();
+    for (Published other : waiting) {
+      if (other.site() != published.site() && other.checkpoint() == checkpoint) {
+        twin = other;
+      } else if (other.site() == published.site()
+          ? other.checkpoint() < checkpoint
+          : other.checkpoint() > checkpoint) {
+        rest.add(other);
+      }
+    }
+    if (twin == null && !alone) {
+      rest.add(published);
+      if (rest.size() > MAX_WAITING) {
+        // The oldest stay, so a twin that lags by any amount still reaches one to compare with.
+        rest.remove(MAX_WAITING / 2);
+      }
+      return new Agreement(agreed, agreedHash, rebuild, suspended, rest);
+    }
+    rest.removeIf(other -> other.checkpoint() <= checkpoint);
+    if (twin == null || twin.hash() == published.hash()) {
+      return new Agreement(
+          checkpoint, published.hash(), rebuild, checkpoint > rebuild ? "" : suspended, rest);
+    }
+    return suspended.isEmpty()
+        ? rebuilding(position, "its replicas differed at position " + checkpoint)
+        : new Agreement(
+            agreed,
+            agreedHash,
+            rebuild,
+            "its replicas differ even when rebuilt: it is not deterministic",
+            rest);
+  }
+}

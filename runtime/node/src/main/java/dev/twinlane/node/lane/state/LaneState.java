@@ -1,0 +1,348 @@
+package dev.twinlane.node.lane.state;
+
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.Batch;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Records;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Sequences;
+import dev.twinlane.wire.Ticks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A log node's own state for one lane: a pure function of the committed log. */
+public final class LaneState {
+  private static final Codec<Summary> CODEC = new Codec<>(Summary.class, 1, List.of(Summary.class));
+
+  /** Hears of changes, in log order. */
+  public interface Listener {
+    void onDeployed(StrategyRecord hosted);
+
+    void onChanged(StrategyRecord hosted);
+
+    /** An entry that the node acts on: a lease, a request for snapshots, a strategy's change. */
+    void onPassing(Entry entry);
+
+    /** A cancellation has counted, under the present grant. */
+    void onCancelled(StrategyRecord hosted, long id);
+
+    void onAlarm(String message);
+  }
+
+  /** The stored form. Its tag is its version. */
+  record Summary(
+      long position,
+      Entry.Clock clock,
+      long ticks,
+      long bytes,
+      String halt,
+      Halts halts,
+      List<Entry.Sources> sources,
+      List<Entry.Session> session,
+      List<Site> gone,
+      List<Entry.Handover> drains,
+      List<Integer> retired,
+      List<StrategyRecord.Saved> strategies) {}
+
+  private final Listener listener;
+  private final Report report = new Report();
+  private final Int2ObjectHashMap<StrategyRecord> byNumber = new Int2ObjectHashMap<>();
+  private final List<StrategyRecord> strategies = new ArrayList<>();
+  private final List<Entry.Handover> drains = new ArrayList<>();
+
+  /** The workers that take no further strategies. */
+  public final Set<Integer> retired = new TreeSet<>();
+
+  public long position;
+  public long timeNs;
+  public long nextFeedSequence;
+  public long nextReportSequence;
+  public long ticks;
+  public long bytes;
+  public String halt = "";
+  public Halts halts = Halts.NONE;
+  public Entry.@Nullable Sources sources;
+  public Entry.@Nullable Session session;
+  public @Nullable Site gone;
+
+  public LaneState(byte[] summary, Listener listener) {
+    this.listener = listener;
+    if (summary.length > 0) {
+      Summary saved = CODEC.fromBytes(summary);
+      position = saved.position();
+      tell(saved.clock());
+      ticks = saved.ticks();
+      bytes = saved.bytes();
+      halt = saved.halt();
+      halts = saved.halts();
+      sources = saved.sources().stream().findAny().orElse(null);
+      session = saved.session().stream().findAny().orElse(null);
+      gone = saved.gone().stream().findAny().orElse(null);
+      drains.addAll(saved.drains());
+      retired.addAll(saved.retired());
+      saved.strategies().forEach(strategy -> add(new StrategyRecord(strategy)));
+    }
+  }
+
+  /** Throws {@link dev.twinlane.io.MalformedException} if a summary cannot be read. */
+  public static void check(byte[] summary) {
+    if (summary.length > 0) {
+      CODEC.fromBytes(summary);
+    }
+  }
+
+  /** Returns an encoder of the state as it is now, for any thread. */
+  public Supplier<byte[]> summary() {
+    Summary summary =
+        new Summary(
+            position,
+            new Entry.Clock(timeNs, nextFeedSequence, nextReportSequence),
+            ticks,
+            bytes,
+            halt,
+            halts,
+            Stream.ofNullable(sources).toList(),
+            Stream.ofNullable(session).toList(),
+            Stream.ofNullable(gone).toList(),
+            List.copyOf(drains),
+            List.copyOf(retired),
+            strategies.stream().map(StrategyRecord::save).toList());
+    return () -> CODEC.toBytes(summary);
+  }
+
+  public List<StrategyRecord> strategies() {
+    return strategies;
+  }
+
+  public @Nullable StrategyRecord find(int strategy) {
+    return byNumber.get(strategy);
+  }
+
+  /** Returns why a strategy may not trade, or empty. */
+  public String suspension(StrategyRecord hosted) {
+    return halt.isEmpty() ? hosted.agreement.suspended() : halt;
+  }
+
+  public boolean drained(Site site, int worker) {
+    for (int i = drains.size() - 1; i >= 0; i--) {
+      Entry.Handover drain = drains.get(i);
+      if (drain.site() == site && (drain.worker() == 0 || drain.worker() == worker)) {
+        return drain.drained();
+      }
+    }
+    return false;
+  }
+
+  /** Returns the lowest position that some replica may still need. */
+  public long keepFrom() {
+    long covered = position;
+    for (StrategyRecord hosted : strategies) {
+      for (Site site : Site.values()) {
+        if (site != gone) {
+          covered = Math.min(covered, hosted.covered(site));
+        }
+      }
+    }
+    // A lane with no strategy yet keeps everything, for the first to start from.
+    return strategies.isEmpty() ? 1 : covered + 1;
+  }
+
+  public void apply(Batch batch) {
+    DirectBuffer buffer = batch.buffer();
+    int end = batch.offset() + batch.length();
+    for (int record = batch.offset(); record < end; record += Records.length(buffer, record)) {
+      position = Records.position(buffer, record);
+      int body = Records.body(record);
+      int length = Records.bodyLength(buffer, record);
+      switch (Records.tag(buffer, record)) {
+        case Ticks.TAG -> {
+          ticks += Ticks.count(length);
+          nextFeedSequence = Ticks.nextSequence(buffer, body);
+        }
+        case Report.TAG -> {
+          report.read(buffer, body, length);
+          applyReport();
+        }
+        default -> apply(Records.entry(buffer, record));
+      }
+    }
+    bytes += batch.length();
+    position = batch.lastPosition();
+  }
+
+  private void applyReport() {
+    boolean fromExchange = report.type != Report.Type.CANCELLED_UNSENT;
+    if (fromExchange) {
+      nextReportSequence = report.sequence + 1;
+    }
+    StrategyRecord hosted = find(report.order.strategy);
+    if (hosted == null) {
+      return;
+    }
+    hosted.changes = hosted.changes.withIntent(report.order);
+    if (fromExchange && report.epoch > hosted.right.epoch()) {
+      halt(
+          "history is lost: the exchange knows the epoch "
+              + report.epoch
+              + " and the log does not");
+    } else if (report.epoch == hosted.right.epoch() && report.type == Report.Type.FENCED) {
+      hosted.right = hosted.right.withFence();
+    } else if (report.epoch == hosted.right.epoch() && !fromExchange) {
+      hosted.right = hosted.right.withCancellation();
+      hosted.mishaps = hosted.mishaps.withCancellation(timeNs);
+      listener.onCancelled(hosted, report.order.id);
+    }
+  }
+
+  private void apply(Entry entry) {
+    if (entry instanceof Entry.Clock clock) {
+      tell(clock);
+    } else if (entry instanceof Entry.Lease lease) {
+      listener.onPassing(lease);
+    } else if (entry instanceof Entry.Session news) {
+      session = news;
+      int day = Sequences.day(news.feedSequence());
+      nextReportSequence = Math.max(nextReportSequence, Sequences.first(day));
+      nextFeedSequence = Math.max(nextFeedSequence, news.feedSequence() + 1);
+    } else if (entry instanceof Entry.FeedGap gap) {
+      nextFeedSequence = gap.to();
+      listener.onAlarm("the feed could not supply items " + Sequences.range(gap.from(), gap.to()));
+    } else if (entry instanceof Entry.Sources named) {
+      sources = named;
+    } else if (entry instanceof Entry.HistoryLost order) {
+      halt(order.reason());
+    } else if (entry instanceof Entry.Deploy deploy) {
+      StrategyRecord hosted = new StrategyRecord(deploy, position);
+      hosted.hold = halts.all().stands() ? halts.all() : HaltState.NONE;
+      add(hosted);
+      listener.onDeployed(hosted);
+    } else if (entry instanceof Entry.Halt || entry instanceof Entry.Lift) {
+      haltOrLift(entry);
+    } else if (entry instanceof Entry.Handover drain) {
+      drains.removeIf(old -> old.site() == drain.site() && old.worker() == drain.worker());
+      drains.add(drain);
+    } else if (entry instanceof Entry.DrainWorker order) {
+      retired.remove(order.worker());
+      if (order.retired()) {
+        retired.add(order.worker());
+      }
+    } else if (entry instanceof Entry.SiteGone declared) {
+      gone = declared.site();
+    } else if (entry instanceof Entry.SiteBack back) {
+      gone = back.site() == gone ? null : gone;
+    } else if (entry instanceof Entry.TakeSnapshots) {
+      listener.onPassing(entry);
+    } else {
+      applyToStrategy(entry);
+    }
+  }
+
+  private void haltOrLift(Entry entry) {
+    halts = halts.with(entry, position);
+    for (StrategyRecord hosted : strategies) {
+      HaltState next = hosted.hold.with(entry, hosted.deployment.name(), position);
+      if (!next.equals(hosted.hold)) {
+        hosted.hold = next;
+        listener.onChanged(hosted);
+      }
+    }
+    listener.onPassing(entry);
+  }
+
+  private void applyToStrategy(Entry entry) {
+    if (entry instanceof Entry.Grant grant) {
+      change(grant.strategy(), hosted -> hosted.right = hosted.right.granted(position, grant));
+    } else if (entry instanceof Entry.Recall recall) {
+      changeRight(recall.strategy(), recall.epoch(), GrantState::withRecall);
+    } else if (entry instanceof Entry.Release release) {
+      changeRight(release.strategy(), release.epoch(), GrantState::withRelease);
+    } else if (entry instanceof Entry.SnapshotsHeld held) {
+      change(held.strategy(), hosted -> hosted.hold(held));
+    } else if (entry instanceof Entry.Move move) {
+      change(move.strategy(), hosted -> hosted.move(move.worker(), position));
+    } else if (entry instanceof Entry.Moved moved) {
+      change(moved.strategy(), hosted -> hosted.moved(moved.since()));
+    } else if (entry instanceof Entry.Change order) {
+      change(
+          order.deployment().strategy(),
+          hosted -> hosted.changes = hosted.changes.with(order, position, hosted.current()));
+      listener.onPassing(order);
+    } else if (entry instanceof Entry.Rebuild order) {
+      change(
+          order.strategy(),
+          hosted -> agree(hosted, hosted.agreement.rebuilding(position, "an operator asked")));
+    } else if (entry instanceof Entry.Hashes hashes) {
+      for (Entry.Hash hash : hashes.hashes()) {
+        compare(find(hash.strategy()), hashes, hash);
+      }
+    }
+  }
+
+  private void compare(@Nullable StrategyRecord hosted, Entry.Hashes hashes, Entry.Hash hash) {
+    if (hosted != null && hash.rebuild() == hosted.agreement.rebuild()) {
+      Agreement before = hosted.agreement;
+      var published = new Agreement.Published(hashes.site(), hashes.checkpoint(), hash.hash());
+      agree(hosted, hosted.agreement.with(position, published, gone == hashes.site().other()));
+      if (hosted.agreement.rebuild() != before.rebuild()) {
+        hosted.mishaps = hosted.mishaps.withMismatch(timeNs);
+      }
+      // A hash that only waits for its twin's is no news to a worker.
+      if (!hosted.agreement.sameVerdict(before)) {
+        listener.onChanged(hosted);
+      }
+    }
+  }
+
+  private void agree(StrategyRecord hosted, Agreement agreement) {
+    String reason = agreement.suspended();
+    if (!reason.isEmpty() && !reason.equals(hosted.agreement.suspended())) {
+      listener.onAlarm("strategy " + hosted.deployment.name() + " is suspended: " + reason);
+    }
+    hosted.agreement = agreement;
+  }
+
+  private void changeRight(int strategy, long epoch, UnaryOperator<GrantState> change) {
+    change(
+        strategy,
+        hosted ->
+            hosted.right =
+                hosted.right.epoch() == epoch ? change.apply(hosted.right) : hosted.right);
+  }
+
+  private void change(int strategy, Consumer<StrategyRecord> change) {
+    StrategyRecord hosted = find(strategy);
+    if (hosted != null) {
+      change.accept(hosted);
+      listener.onChanged(hosted);
+    }
+  }
+
+  private void halt(String reason) {
+    if (halt.isEmpty()) {
+      halt = reason;
+      listener.onAlarm("trading is halted: " + reason);
+      strategies.forEach(listener::onChanged);
+    }
+  }
+
+  private void tell(Entry.Clock clock) {
+    timeNs = clock.timeNs();
+    nextFeedSequence = clock.nextFeedSequence();
+    nextReportSequence = clock.nextReportSequence();
+  }
+
+  private void add(StrategyRecord hosted) {
+    byNumber.put(hosted.strategy(), hosted);
+    strategies.add(hosted);
+  }
+}

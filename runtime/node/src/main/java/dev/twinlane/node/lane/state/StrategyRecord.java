@@ -1,0 +1,180 @@
+package dev.twinlane.node.lane.state;
+
+import dev.twinlane.engine.Replica;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.Mishaps;
+import dev.twinlane.node.link.Control;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What a lane's committed log says of one strategy. */
+public final class StrategyRecord {
+  /** As it was first deployed. */
+  public final Deployment deployment;
+
+  public final long deployedAt;
+  public ChangeHistory changes;
+  public GrantState right = GrantState.NONE;
+  public HaltState hold = HaltState.NONE;
+  public Agreement agreement = Agreement.NONE;
+  public Mishaps mishaps = Mishaps.NONE;
+  private Placement hosting;
+  private long memoryBytes;
+  private long sizedAtChange = -1;
+
+  /** The last word of its hosts, and of the workers that it is moving to. */
+  private final List<Entry.SnapshotsHeld> held = new ArrayList<>();
+
+  /** The form kept in a lane's summary. */
+  record Saved(
+      Deployment deployment,
+      long deployedAt,
+      ChangeHistory changes,
+      GrantState right,
+      HaltState hold,
+      Agreement agreement,
+      Mishaps mishaps,
+      Placement hosting,
+      List<Entry.SnapshotsHeld> held) {}
+
+  StrategyRecord(Entry.Deploy deploy, long deployedAt) {
+    deployment = deploy.deployment();
+    changes = ChangeHistory.none(deployedAt, deploy.operator());
+    this.deployedAt = deployedAt;
+    hosting = Placement.at(deployment.worker());
+  }
+
+  StrategyRecord(Saved saved) {
+    deployment = saved.deployment();
+    deployedAt = saved.deployedAt();
+    changes = saved.changes();
+    right = saved.right();
+    hold = saved.hold();
+    agreement = saved.agreement();
+    mishaps = saved.mishaps();
+    hosting = saved.hosting();
+    held.addAll(saved.held());
+  }
+
+  Saved save() {
+    return new Saved(
+        deployment,
+        deployedAt,
+        changes,
+        right,
+        hold,
+        agreement,
+        mishaps,
+        hosting,
+        List.copyOf(held));
+  }
+
+  public Deployment current() {
+    return changes.last().isEmpty() ? deployment : changes.last().get(0).deployment();
+  }
+
+  /** Returns the hashes of the jars and data sets that a replica may be running under. */
+  public Stream<String> files() {
+    return Stream.concat(current().files(), changes.formerFiles().stream());
+  }
+
+  public AdminMessage.Description describe() {
+    return new AdminMessage.Description(
+        current(),
+        changes.count(),
+        changes.position(),
+        changes.operator(),
+        changes.paused(),
+        hold.describe());
+  }
+
+  /** Returns how an operator has stopped it, or empty. */
+  public String stopped() {
+    if (current().retired()) {
+      return "retired";
+    }
+    return hold.stands() ? "halted" : changes.paused() ? "paused" : "";
+  }
+
+  public int strategy() {
+    return deployment.strategy();
+  }
+
+  /** Returns a replica's size. Working it out encodes the deployment, too slow for each status. */
+  public long memoryBytes() {
+    if (sizedAtChange != changes.count()) {
+      sizedAtChange = changes.count();
+      memoryBytes = Replica.memoryBytes(current());
+    }
+    return memoryBytes;
+  }
+
+  /** Returns the worker that hosts it at each site. */
+  public int worker() {
+    return hosting.worker();
+  }
+
+  public Placement hosting() {
+    return hosting;
+  }
+
+  void move(int worker, long position) {
+    rehost(hosting.toward(worker, position));
+  }
+
+  /** Ends the move that was ordered at {@code since}, unless another has taken its place. */
+  void moved(long since) {
+    if (hosting.moving() && hosting.since() == since) {
+      rehost(hosting.moved());
+      right = right.holder() == 0 ? right : right.withRecall();
+    }
+  }
+
+  private void rehost(Placement next) {
+    hosting = next;
+    held.removeIf(snapshots -> hosting.role(snapshots.worker()) == Control.Role.NONE);
+  }
+
+  /** Returns what its host at a site holds. */
+  public Entry.SnapshotsHeld held(Site site) {
+    return held(site, worker());
+  }
+
+  public Entry.SnapshotsHeld held(Site site, int worker) {
+    for (int i = 0; i < held.size(); i++) {
+      if (held.get(i).site() == site && held.get(i).worker() == worker) {
+        return held.get(i);
+      }
+    }
+    return new Entry.SnapshotsHeld(site, worker, strategy(), 0, 0, 0);
+  }
+
+  void hold(Entry.SnapshotsHeld snapshots) {
+    if (hosting.role(snapshots.worker()) != Control.Role.NONE) {
+      held.remove(held(snapshots.site(), snapshots.worker()));
+      held.add(snapshots);
+    }
+  }
+
+  /** Returns whether a worker holds a trusted snapshot that is no older than the move. */
+  public boolean heldForMove(Site site, int worker) {
+    return hosting.moving() && held(site, worker).trusted() >= hosting.since();
+  }
+
+  /** Returns the position up to which a site's replicas can do without the log. */
+  long covered(Site site) {
+    long covered = covered(held(site), deployedAt);
+    return hosting.moving()
+        ? Math.min(covered, covered(held(site, hosting.target()), hosting.since()))
+        : covered;
+  }
+
+  private static long covered(Entry.SnapshotsHeld snapshots, long start) {
+    // Only trusted state may cost log: a rebuild goes back to it.
+    return Math.max(start, Math.min(snapshots.older(), snapshots.trusted()));
+  }
+}

@@ -1,0 +1,247 @@
+package dev.twinlane.node.lane.stream;
+
+import dev.twinlane.io.Link;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.Batch;
+import dev.twinlane.log.LogReader;
+import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.node.link.Streaming;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Records;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Ticks;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one worker the committed records that some of its strategies need, as its credit allows.
+ */
+final class Subscription {
+  private static final int CHECKPOINT_TAG = Entry.CODEC.tagOf(Entry.Checkpoint.class);
+  private static final int CLOCK_TAG = Entry.CODEC.tagOf(Entry.Clock.class);
+  private static final int SESSION_TAG = Entry.CODEC.tagOf(Entry.Session.class);
+  private static final int FEED_GAP_TAG = Entry.CODEC.tagOf(Entry.FeedGap.class);
+  private static final int CHANGE_TAG = Entry.CODEC.tagOf(Entry.Change.class);
+  private static final int HALT_TAG = Entry.CODEC.tagOf(Entry.Halt.class);
+  private static final int LIFT_TAG = Entry.CODEC.tagOf(Entry.Lift.class);
+  private static final int GRANT_TAG = Entry.CODEC.tagOf(Entry.Grant.class);
+
+  /** How much log one poll reads, so that a worker far behind does not hold up the lane. */
+  static final int SLICE_BYTES = 128 << 10;
+
+  private static final long JUDGE_EVERY_NS = 5_000_000;
+
+  final Link link;
+
+  /** When it is next served, if it is a standby. */
+  long turnNs;
+
+  private final Streaming.Subscribe request;
+  private final ReplicatedLog log;
+  private final Symbols symbols = new Symbols();
+  private final IntHashSet strategies = new IntHashSet();
+  private final MutableDirectBuffer chunk = new ExpandableArrayBuffer();
+  private int length = Streaming.CHUNK_HEADER_BYTES;
+  private int[] symbolList = {};
+  private boolean learned;
+  private boolean inPack;
+  private @Nullable LogReader reader;
+  private long creditBytes;
+  private long readThrough;
+  private long judgeAtNs;
+  private boolean emits;
+  private boolean ended;
+
+  Subscription(Link link, Streaming.Subscribe request, ReplicatedLog log) {
+    this.link = link;
+    this.request = request;
+    this.log = log;
+    creditBytes = request.windowBytes();
+    readThrough = request.from() - 1;
+  }
+
+  /** Returns whether one of its strategies lately had the right to emit from here. */
+  boolean emits(LaneState state, Site site, long nowNs) {
+    if (nowNs >= judgeAtNs) {
+      judgeAtNs = nowNs + JUDGE_EVERY_NS;
+      emits = false;
+      for (int i = 0; i < request.strategies().length && !emits; i++) {
+        StrategyRecord hosted = state.find(request.strategies()[i]);
+        emits = hosted != null && hosted.right.holder() != 0 && hosted.right.site() == site;
+      }
+    }
+    return emits;
+  }
+
+  /** Returns whether there may be something to send, and credit for it. */
+  boolean isBehind(LaneState state) {
+    return hasUnsent() || (!inPack && hasRoom() && readThrough < state.position);
+  }
+
+  /** Returns whether it reads for itself, though it is level with the log and could go on. */
+  boolean couldJoinPack(LaneState state) {
+    return learned && !inPack && hasRoom() && readThrough >= state.position;
+  }
+
+  /** Returns whether its credit allows another batch. */
+  boolean hasRoom() {
+    return !ended && length < creditBytes + Streaming.CHUNK_HEADER_BYTES;
+  }
+
+  long readThrough() {
+    return readThrough;
+  }
+
+  /** Leaves the reading to a {@link SharedLogReader}, and returns the symbols that it wants. */
+  int[] joinPack() {
+    closeReader();
+    inPack = true;
+    return symbolList;
+  }
+
+  /** Returns the symbols that it wanted. */
+  int[] leavePack() {
+    inPack = false;
+    return symbolList;
+  }
+
+  /** Notes that all it wants of the log up to a position has been added. */
+  void passed(long position) {
+    readThrough = position;
+  }
+
+  void credit(int bytes) {
+    creditBytes += bytes;
+  }
+
+  void close() {
+    ended = true;
+    closeReader();
+  }
+
+  private void closeReader() {
+    if (reader != null) {
+      reader.close();
+      reader = null;
+    }
+  }
+
+  /** Sends at most one chunk. Returns whether there may be more to send at once. */
+  boolean pump(LaneState state) {
+    boolean more = !inPack && hasRoom() && (learned || learn(state)) && read();
+    if (hasUnsent()) {
+      chunk.putByte(0, (byte) Streaming.CHUNK_TAG);
+      chunk.putInt(1, request.number());
+      chunk.putByte(Records.body(length), (byte) Streaming.PROGRESS_TAG);
+      length = Records.putHeader(chunk, length, readThrough, 1);
+      link.send(chunk, 0, length);
+      link.flush();
+      creditBytes -= length - Streaming.CHUNK_HEADER_BYTES;
+      length = Streaming.CHUNK_HEADER_BYTES;
+    }
+    if (reader != null && reader.trimmed()) {
+      Streaming.CODEC.send(link, new Streaming.Trimmed(request.number(), log.firstPosition()));
+      close();
+    }
+    return more;
+  }
+
+  private boolean hasUnsent() {
+    return !ended && length > Streaming.CHUNK_HEADER_BYTES;
+  }
+
+  /** Reads one slice of the log for itself. Returns whether there may be more. */
+  private boolean read() {
+    if (reader == null) {
+      reader = log.reader(readThrough + 1);
+    }
+    int readBytes = 0;
+    Batch batch;
+    while (readBytes < SLICE_BYTES && hasRoom() && (batch = reader.next()) != null) {
+      addWanted(batch);
+      readBytes += batch.length();
+      readThrough = batch.lastPosition();
+    }
+    return readBytes >= SLICE_BYTES;
+  }
+
+  /** Returns whether this node has come far enough to know what the worker is asking for. */
+  private boolean learn(LaneState state) {
+    if (state.position < Math.max(request.from() - 1, request.furthest())) {
+      return false;
+    }
+    IntStream.Builder wanted = IntStream.builder();
+    for (int strategy : request.strategies()) {
+      StrategyRecord hosted = state.find(strategy);
+      if (hosted == null) {
+        return false;
+      }
+      strategies.add(strategy);
+      // A replica stops at a later change, and subscribes anew.
+      IntStream.of(hosted.current().symbols()).forEach(wanted);
+    }
+    symbolList = wanted.build().toArray();
+    symbols.add(symbolList);
+    learned = true;
+    return true;
+  }
+
+  private void addWanted(Batch batch) {
+    DirectBuffer buffer = batch.buffer();
+    int end = batch.offset() + batch.length();
+    for (int record = batch.offset(); record < end; record += Records.length(buffer, record)) {
+      if (Records.tag(buffer, record) == Ticks.TAG) {
+        int count = Ticks.count(Records.bodyLength(buffer, record));
+        int run = Records.body(record);
+        endRun(
+            buffer,
+            record,
+            symbols.filter(buffer, run, 0, count, chunk, Records.body(length), false));
+      } else {
+        addIfWanted(buffer, record);
+      }
+    }
+  }
+
+  /** Adds a record that holds no ticks, if its strategies need it. */
+  void addIfWanted(DirectBuffer buffer, int record) {
+    if (wanted(Records.tag(buffer, record), buffer, record)) {
+      chunk.putBytes(length, buffer, record, Records.length(buffer, record));
+      length += Records.length(buffer, record);
+    }
+  }
+
+  /** Adds those ticks of a record that were sorted out for it. */
+  void addSorted(DirectBuffer buffer, int record, TickSorter sorter, int taker) {
+    int run = Records.body(record);
+    endRun(buffer, record, sorter.copy(taker, buffer, run, chunk, Records.body(length)));
+  }
+
+  private boolean wanted(int tag, DirectBuffer buffer, int record) {
+    if (tag == Report.TAG) {
+      return strategies.contains(Report.strategy(buffer, Records.body(record)));
+    } else if (tag == GRANT_TAG) {
+      return strategies.contains(((Entry.Grant) Records.entry(buffer, record)).strategy());
+    } else if (tag == HALT_TAG || tag == LIFT_TAG) {
+      return true;
+    } else if (tag == CHANGE_TAG) {
+      return strategies.contains(
+          ((Entry.Change) Records.entry(buffer, record)).deployment().strategy());
+    }
+    return tag == CLOCK_TAG || tag == CHECKPOINT_TAG || tag == SESSION_TAG || tag == FEED_GAP_TAG;
+  }
+
+  private void endRun(DirectBuffer buffer, int record, int kept) {
+    if (kept > 0) {
+      chunk.putBytes(Records.body(length), buffer, Records.body(record), Ticks.HEADER_BYTES);
+      length =
+          Records.putHeader(chunk, length, Records.position(buffer, record), Ticks.at(0, kept));
+    }
+  }
+}

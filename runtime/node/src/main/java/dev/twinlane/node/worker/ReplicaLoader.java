@@ -1,0 +1,212 @@
+package dev.twinlane.node.worker;
+
+import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.Artifacts;
+import dev.twinlane.engine.Replica;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Background;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.link.Control;
+import dev.twinlane.state.Memory;
+import dev.twinlane.state.snapshot.Snapshots;
+import dev.twinlane.wire.Deployment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+
+/**
+ * Builds replicas off the worker's thread: from a snapshot here, else from the twin's, else from
+ * the strategy's start if the log still reaches back that far. A strategy that is moving here comes
+ * from a snapshot no older than the move. One that has left has its snapshots deleted.
+ */
+final class ReplicaLoader implements Agent {
+  private static final long RETRY_NS = 250_000_000L;
+
+  private final Environment environment;
+  private final WorkerSeat seat;
+  private final Snapshots snapshots;
+  private final ArtifactCache library;
+  private final BiConsumer<ReplicaSlot, Replica> loaded;
+  private final Background background;
+  private final List<Build> unsupplied = new ArrayList<>();
+  private final List<ReplicaSlot> waiting = new ArrayList<>();
+  private long retryAtNs;
+  private long logStart;
+
+  ReplicaLoader(
+      Environment environment,
+      WorkerSeat seat,
+      Snapshots snapshots,
+      ArtifactCache library,
+      Background background,
+      BiConsumer<ReplicaSlot, Replica> loaded) {
+    this.environment = environment;
+    this.seat = seat;
+    this.snapshots = snapshots;
+    this.library = library;
+    this.loaded = loaded;
+    this.background = background;
+  }
+
+  /** Queues a slot that has no replica and is not being loaded. */
+  void load(ReplicaSlot slot) {
+    slot.loading = true;
+    waiting.add(slot);
+    retryAtNs = 0;
+  }
+
+  /** Frees a slot's old replica, which can take many milliseconds, and then loads it again. */
+  void replace(ReplicaSlot slot, Replica old) {
+    slot.loading = true;
+    free(old.memory(), () -> load(slot));
+  }
+
+  void free(Memory memory, Runnable done) {
+    background.submit(
+        () -> {
+          memory.free();
+          return done;
+        },
+        Runnable::run);
+  }
+
+  /** Notes that the log no longer holds what comes before {@code position}. */
+  void trimmedTo(long position) {
+    logStart = Math.max(logStart, position);
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    if (!waiting.isEmpty() && nowNs >= retryAtNs) {
+      retryAtNs = nowNs + RETRY_NS;
+      List<ReplicaSlot> slots = List.copyOf(waiting);
+      waiting.clear();
+      slots.forEach(this::begin);
+    }
+    if (!unsupplied.isEmpty()) {
+      unsupplied.removeIf(this::supply);
+    }
+    return waiting.isEmpty() ? Long.MAX_VALUE : retryAtNs;
+  }
+
+  private void begin(ReplicaSlot slot) {
+    if (slot.role() == Control.Role.NONE) {
+      // The news may be old, from a log node that is catching up. Later snapshots may be needed.
+      snapshots.discard(slot.strategy(), slot.standing.position());
+      slot.loading = false;
+      return;
+    }
+
+    Control.Standing standing = slot.standing;
+    trimmedTo(standing.logStart());
+    slot.rebuild = standing.rebuild();
+    if (slot.role() == Control.Role.TARGET) {
+      beginArrival(slot);
+      return;
+    }
+    var wanted =
+        new Snapshots.Wanted(
+            slot.strategy(),
+            Math.max(logStart - 1, slot.deployedAt),
+            slot.distrusted || standing.suspended(),
+            standing.twinHasSnapshot() || !canStart(slot));
+    snapshots.restore(wanted, restored -> build(slot, restored));
+  }
+
+  /** Asks this site's host. If its snapshot turns out to be of no use, the other site's is next. */
+  private void beginArrival(ReplicaSlot slot) {
+    Control.Part part = slot.standing.part();
+    Site site = slot.fetches % 2 == 0 ? seat.site() : seat.site().other();
+    slot.fetches += part.hostHasSnapshot() ? 1 : 0;
+    var wanted =
+        new Snapshots.Wanted(
+            slot.strategy(),
+            Math.max(logStart - 1, part.movingSince()),
+            true,
+            part.hostHasSnapshot());
+    snapshots.restore(
+        wanted,
+        Names.endpoint(Names.worker(site, part.host()), seat.lane()),
+        restored -> {
+          if (restored.isPresent()) {
+            build(slot, restored);
+          } else {
+            waiting.add(slot);
+          }
+        });
+  }
+
+  private boolean canStart(ReplicaSlot slot) {
+    return slot.role() == Control.Role.HOST && slot.deployedAt + 1 >= logStart;
+  }
+
+  private void build(ReplicaSlot slot, Optional<Snapshots.Restored> restored) {
+    if (restored.isEmpty() && !canStart(slot)) {
+      waiting.add(slot);
+      return;
+    }
+    try {
+      Deployment deployment =
+          restored.map(from -> Replica.deploymentIn(from.memory())).orElse(slot.deployment);
+      unsupplied.add(new Build(slot, deployment, restored));
+    } catch (MalformedException e) {
+      background.submit(() -> giveUp(slot, restored, e), Runnable::run);
+    }
+  }
+
+  /**
+   * Starts to make the replica if its jar and data are here, and returns whether it waits no more.
+   */
+  private boolean supply(Build build) {
+    Artifacts materials = library.find(build.deployment);
+    if (materials != null) {
+      background.submit(() -> make(build, materials), Runnable::run);
+      return true;
+    }
+    trimmedTo(build.slot.standing.logStart());
+    if (build.restored.map(Snapshots.Restored::position).orElse(build.slot.deployedAt) + 1
+        >= logStart) {
+      return false;
+    }
+    // The log has moved past this start, so what it waits for may have been deleted.
+    build.restored.ifPresentOrElse(
+        from -> free(from.memory(), () -> load(build.slot)), () -> load(build.slot));
+    return true;
+  }
+
+  private Runnable make(Build build, Artifacts materials) {
+    try {
+      Strategy code = materials.code().get();
+      Replica replica =
+          build
+              .restored
+              .map(
+                  from ->
+                      Replica.resume(
+                          build.deployment, from.position(), code, materials.data(), from.memory()))
+              .orElseGet(
+                  () ->
+                      Replica.start(
+                          build.deployment, build.slot.deployedAt, code, materials.data()));
+      return () -> loaded.accept(build.slot, replica);
+    } catch (BadInputException | MalformedException | OutOfMemoryError e) {
+      return giveUp(build.slot, build.restored, e);
+    }
+  }
+
+  /** One strategy that cannot run here must not stop the worker's others. */
+  private Runnable giveUp(
+      ReplicaSlot slot, Optional<Snapshots.Restored> restored, Throwable cause) {
+    restored.ifPresent(from -> from.memory().free());
+    return () -> environment.alarm(slot.deployment.name() + " cannot run: " + cause.getMessage());
+  }
+
+  private record Build(
+      ReplicaSlot slot, Deployment deployment, Optional<Snapshots.Restored> restored) {}
+}

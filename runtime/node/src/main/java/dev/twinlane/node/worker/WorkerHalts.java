@@ -1,0 +1,85 @@
+package dev.twinlane.node.worker;
+
+import dev.twinlane.io.Event;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.PendingHalts;
+import dev.twinlane.node.venue.Venue;
+import dev.twinlane.wire.Entry.Halt;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Holds a worker's emitters from when it hears of a halt until the log's standings take over. */
+final class WorkerHalts {
+  private final Emitter.Means means;
+  private final Replicas replicas;
+  private final PendingHalts latches;
+
+  WorkerHalts(Emitter.Means means, Replicas replicas) {
+    this.means = means;
+    this.replicas = replicas;
+    latches = new PendingHalts(means.environment());
+  }
+
+  /** An operator asks. Orders stop before this returns; the answer waits for the disk. */
+  void onRequest(Halt halt, Consumer<AdminMessage> answer) {
+    PendingHalts.check(halt);
+    List<ReplicaSlot> named =
+        replicas.slots().stream().filter(slot -> halt.covers(slot.deployment.name())).toList();
+    if (named.isEmpty() && !halt.strategy().equals(Halt.ALL)) {
+      answer.accept(AdminMessage.Latched.UNKNOWN);
+      return;
+    }
+    latch(halt);
+    boolean asked = halt.cancelOrders() && cancelResting(named);
+    latches.save(
+        problem ->
+            answer.accept(new AdminMessage.Latched(true, latches.isLogged(halt), asked, problem)));
+  }
+
+  /** The log node passes one on. It may be long lifted, so nothing that rests is cancelled. */
+  void onRelayed(Halt halt) {
+    if (latch(halt)) {
+      latches.save(problem -> {});
+    }
+  }
+
+  void onLogged(List<Long> ids) {
+    if (latches.onLogged(ids)) {
+      replicas.slots().forEach(this::applyTo);
+      replicas.slots().forEach(replicas::wake);
+    }
+  }
+
+  void applyTo(ReplicaSlot slot) {
+    slot.latch = null;
+    for (Halt halt : latches.pending()) {
+      slot.latch = halt.covers(slot.deployment.name()) ? halt : slot.latch;
+    }
+  }
+
+  void repeatProposals() {
+    for (int i = 0; i < latches.pending().size(); i++) {
+      means.proposer().propose(latches.pending().get(i));
+    }
+  }
+
+  private boolean latch(Halt halt) {
+    if (!latches.add(halt)) {
+      return false;
+    }
+    replicas.slots().forEach(this::applyTo);
+    means.proposer().propose(halt);
+    means
+        .environment()
+        .event(Event.Kind.PAUSE, "latched a halt of " + halt.strategy() + " " + halt.describe());
+    return true;
+  }
+
+  private boolean cancelResting(List<ReplicaSlot> slots) {
+    Venue venue = means.venue();
+    List<ReplicaSlot> halted = slots.stream().filter(ReplicaSlot::halted).toList();
+    halted.forEach(slot -> venue.cancelAll(slot.strategy()));
+    venue.flush();
+    return venue.session() != 0 && !halted.isEmpty();
+  }
+}

@@ -1,2 +1,0 @@
-/** Explains and lists past orders, from a running cluster or from its files. */
-package dev.twinlane.server.audit;

@@ -1,2 +1,0 @@
-/** Chooses workers for strategies. */
-package dev.twinlane.server.placement;

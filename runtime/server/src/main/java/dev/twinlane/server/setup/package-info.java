@@ -1,2 +1,0 @@
-/** Turns {@code cluster.toml} into the files that nodes and the operator need. */
-package dev.twinlane.server.setup;

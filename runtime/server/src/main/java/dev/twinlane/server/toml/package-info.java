@@ -1,2 +1,0 @@
-/** Reads the TOML files that people write, naming the line of any mistake. */
-package dev.twinlane.server.toml;

@@ -1,0 +1,63 @@
+package dev.twinlane.state.snapshot;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** What the agent knows of one strategy's snapshots. */
+final class SnapshotAccount {
+  final int strategy;
+
+  /** Restores that have been asked for. Only the first is under way. */
+  final ArrayDeque<Restore> restores = new ArrayDeque<>(1);
+
+  @Nullable Stateful source;
+
+  /** Up to where the tracked source is known to be right. */
+  long trustedPosition;
+
+  /** Jobs of {@link Trust} that have not ended. */
+  int trustJobs;
+
+  long dueNs;
+  long scanDueNs;
+
+  Held held = Held.UNKNOWN;
+
+  /** What the listener last heard, or nothing if it has yet to hear. */
+  @Nullable Held reported;
+
+  /** Set by a scan that failed. No snapshot is taken until the strategy is tracked anew. */
+  boolean damaged;
+
+  boolean damageReported;
+
+  SnapshotAccount(int strategy) {
+    this.strategy = strategy;
+  }
+
+  /** Returns whether the listener has yet to hear of {@link #held}, and assumes that it will. */
+  boolean takeNewsOfHeld() {
+    boolean known = held.newer() != 0 || !held.needsCheck();
+    boolean heard =
+        reported != null
+            && reported.older() == held.older()
+            && reported.newer() == held.newer()
+            && reported.trusted() == held.trusted();
+    if (source == null || !restores.isEmpty() || trustJobs > 0 || !known || heard) {
+      return false;
+    }
+    reported = held;
+    return true;
+  }
+
+  boolean takeNewsOfDamage() {
+    boolean news = damaged && !damageReported;
+    damageReported = damaged;
+    return news;
+  }
+
+  /** Returns whether snapshots may be taken and checked. */
+  boolean isActive() {
+    return source != null && !damaged && restores.isEmpty() && trustJobs == 0;
+  }
+}

@@ -1,0 +1,61 @@
+package dev.twinlane.state.snapshot;
+
+import dev.twinlane.io.Background;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Job;
+import java.io.IOException;
+
+/** What the parts of one {@link Snapshots} share. It times all their work on the agent's thread. */
+final class SnapshotContext implements Background {
+  final Environment environment;
+  final Snapshots.Config config;
+  final SnapshotStore store;
+
+  long taken;
+  long fetched;
+  long bytesWritten;
+  long longestStallNs;
+
+  /** When there is next something to do; 0 after any event. */
+  long wakeNs;
+
+  private final Background background;
+
+  SnapshotContext(Environment environment, Snapshots.Config config) {
+    this.environment = environment;
+    this.config = config;
+    store = new SnapshotStore(environment.disk(), config.clusterId());
+    background = environment.background("snapshots");
+  }
+
+  long nowNs() {
+    return environment.nowNs();
+  }
+
+  /** Notes the end of a stretch of work on the agent's thread. */
+  void worked(long sinceNs) {
+    longestStallNs = Math.max(longestStallNs, nowNs() - sinceNs);
+    wakeNs = 0;
+  }
+
+  @Override
+  public void submit(Job job) {
+    background.submit(
+        new Job() {
+          @Override
+          @SuppressWarnings("ThreadPriorityCheck") // a hint that no result depends on
+          public void run() throws IOException {
+            // The kernel may have woken this thread on the agent's core, in the agent's place.
+            Thread.yield();
+            job.run();
+          }
+
+          @Override
+          public void done() {
+            long startNs = nowNs();
+            job.done();
+            worked(startNs);
+          }
+        });
+  }
+}

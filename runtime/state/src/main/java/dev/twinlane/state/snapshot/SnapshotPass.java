@@ -1,0 +1,153 @@
+package dev.twinlane.state.snapshot;
+
+import dev.twinlane.io.Job;
+import dev.twinlane.state.Block;
+import dev.twinlane.state.FrozenView;
+import dev.twinlane.state.Memory;
+import dev.twinlane.state.WordHash;
+import java.io.IOException;
+import java.util.Objects;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Freezes a memory, hashes all of it and compares that with the running hash. Unless it only scans,
+ * it writes the changed pages to a slot on the way, and seals the slot if the hashes agree.
+ */
+final class SnapshotPass extends Pass {
+  /**
+   * Once saved lines take more than this and a quarter of the memory, the pace no longer applies.
+   */
+  private static final long SMALLEST_BUDGET_BYTES = 16 << 20;
+
+  private static final int BUDGET_SHARE = 4;
+
+  private final Stateful source;
+  private final Memory memory;
+  private final Block live;
+  private final boolean writes;
+  private @Nullable FrozenView view;
+  private @Nullable SlotWriter writer;
+  private @Nullable Header header;
+  private @Nullable Held held;
+  private long savedBytes;
+  private long offset;
+  private long contentHash;
+  private boolean completed;
+
+  SnapshotPass(
+      SnapshotContext context,
+      SnapshotAccount account,
+      Pace pace,
+      Stateful source,
+      boolean writes) {
+    super(context, account, pace);
+    this.source = source;
+    this.writes = writes;
+    memory = source.memory();
+    live = memory.retain();
+  }
+
+  boolean writes() {
+    return writes;
+  }
+
+  @Override
+  public void run() throws IOException {
+    SlotPair shelf = context.store.shelf(account.strategy);
+    if (view == null || header == null) {
+      writer = writes ? new SlotWriter(shelf.toOverwrite(), memory.bytes()) : null;
+      view = new FrozenView(live, Memory.padded(memory.bytes()));
+      return;
+    }
+    view.makeRoom(savedBytes);
+    copyChunk(view);
+    if (offset == header.imageBytes()) {
+      if (writer != null && contentHash == header.hash()) {
+        writer.seal(header);
+      }
+      held = shelf.held();
+    }
+  }
+
+  private void copyChunk(FrozenView from) throws IOException {
+    int length = Chunk.lengthAt(offset, memory.bytes(), FrozenView.CHUNK_BYTES);
+    UnsafeBuffer content = context.store.chunk().content(length);
+    from.read(offset, content);
+    if (writer == null) {
+      contentHash += WordHash.of(offset, content, 0, length);
+    } else {
+      long before = writer.writtenBytes();
+      contentHash += writer.write(offset, length);
+      writtenBytes = writer.writtenBytes() - before;
+    }
+    scannedBytes = length;
+    offset += length;
+  }
+
+  @Override
+  boolean stepped() {
+    FrozenView frozen = Objects.requireNonNull(view);
+    if (header == null) {
+      return !freeze(frozen);
+    }
+    frozen.passed(offset);
+    savedBytes = frozen.savedBytes();
+    if (held == null) {
+      return false;
+    }
+    completed = true;
+    account.held = held;
+    account.damaged = contentHash != header.hash();
+    if (writes && !account.damaged) {
+      context.taken++;
+    }
+    return true;
+  }
+
+  /** Takes the position, the hash and the content at one instant, so they cannot disagree. */
+  private boolean freeze(FrozenView frozen) {
+    if (!memory.equals(source.memory())) {
+      return false;
+    }
+    header =
+        new Header(
+            context.config.clusterId(),
+            account.strategy,
+            memory.bytes(),
+            source.position(),
+            memory.hash(),
+            false);
+    memory.freeze(frozen);
+    return true;
+  }
+
+  @Override
+  boolean isUrgent() {
+    return savedBytes > Math.max(SMALLEST_BUDGET_BYTES, memory.bytes() / BUDGET_SHARE);
+  }
+
+  @Override
+  void close() {
+    memory.thaw();
+    if (writes && !completed) {
+      // The older slot may be intact, blank or sealed anew.
+      account.held = account.held.withoutOlder();
+    }
+    context.submit(new Release(live, view));
+  }
+
+  /** Unmapping a large block takes milliseconds, so the background thread does it. */
+  record Release(Block live, @Nullable FrozenView view) implements Job {
+    @Override
+    public void run() {
+      if (view != null) {
+        view.close();
+      }
+      live.release();
+    }
+
+    @Override
+    public void done() {}
+  }
+}

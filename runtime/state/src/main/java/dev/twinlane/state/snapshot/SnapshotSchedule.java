@@ -1,0 +1,115 @@
+package dev.twinlane.state.snapshot;
+
+import java.util.Collection;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which strategy to snapshot, scan or check next. One pass runs at a time. */
+final class SnapshotSchedule {
+  /** Its multiples spread evenly over an interval, however many there are. */
+  private static final double GOLDEN_RATIO = 0.6180339887498949;
+
+  private final SnapshotContext context;
+  private final Collection<SnapshotAccount> accounts;
+  private final FetchServer server;
+  private final Pace pace;
+  private final long intervalNs;
+  private double phase;
+  private @Nullable Pass pass;
+
+  SnapshotSchedule(
+      SnapshotContext context, Collection<SnapshotAccount> accounts, FetchServer server) {
+    this.context = context;
+    this.accounts = accounts;
+    this.server = server;
+    pace = new Pace(context.config.bytesPerSecond());
+    intervalNs = context.config.intervalNs();
+    phase = context.environment.random().nextDouble();
+  }
+
+  /** Gives a newly tracked strategy its place in the interval. */
+  void enroll(SnapshotAccount account) {
+    phase = (phase + GOLDEN_RATIO) % 1;
+    account.dueNs = after(context.nowNs(), (long) (phase * intervalNs));
+    account.scanDueNs = account.dueNs;
+  }
+
+  void abandon(SnapshotAccount account) {
+    if (pass != null && pass.account.equals(account)) {
+      pass.abandon();
+    }
+  }
+
+  int pending(long nowNs) {
+    int count = pass instanceof SnapshotPass taking && taking.writes() && !pass.isOver() ? 1 : 0;
+    for (SnapshotAccount account : accounts) {
+      count += account.isActive() && account.dueNs <= nowNs ? 1 : 0;
+    }
+    return count;
+  }
+
+  long poll(long nowNs) {
+    if (pass == null || pass.isOver()) {
+      pass = null;
+      SnapshotAccount next = null;
+      long soonestNs = Long.MAX_VALUE;
+      for (SnapshotAccount account : accounts) {
+        long startNs = startNs(account, nowNs);
+        if (startNs < soonestNs) {
+          next = account;
+          soonestNs = startNs;
+        }
+      }
+      if (next == null || soonestNs > nowNs) {
+        return soonestNs;
+      }
+      pass = start(next, nowNs);
+    }
+    return pass.advance(nowNs);
+  }
+
+  /** Returns when a strategy next needs a pass. Checks give way to what is overdue. */
+  private long startNs(SnapshotAccount account, long nowNs) {
+    if (!account.isActive()) {
+      return Long.MAX_VALUE;
+    }
+    long snapshotNs = Math.max(account.dueNs, overwritableNs(account));
+    long startNs = Math.min(snapshotNs, account.scanDueNs);
+    return account.held.needsCheck() ? Math.min(startNs, nowNs) : startNs;
+  }
+
+  /** Returns from when the older snapshot is needed neither as the last trusted nor by the twin. */
+  private long overwritableNs(SnapshotAccount account) {
+    Held held = account.held;
+    if (held.older() == 0) {
+      return 0;
+    }
+    return held.newer() > held.trusted()
+        ? Long.MAX_VALUE
+        : server.servingUntilNs(account.strategy, held.older());
+  }
+
+  private Pass start(SnapshotAccount account, long nowNs) {
+    Stateful source = Objects.requireNonNull(account.source);
+
+    if (account.held.needsCheck()) {
+      return new CheckPass(context, account, pace);
+    }
+    boolean hasNews = source.position() > account.held.newer();
+    boolean writes = hasNews && overwritableNs(account) <= nowNs;
+    if (writes || !hasNews) {
+      account.dueNs = nextTurnNs(account.dueNs, nowNs);
+    }
+    account.scanDueNs = nextTurnNs(account.dueNs, nowNs);
+    return new SnapshotPass(context, account, pace, source, writes);
+  }
+
+  /** Returns the first time after now that keeps a strategy's place in the interval. */
+  private long nextTurnNs(long turnNs, long nowNs) {
+    return turnNs > nowNs ? turnNs : after(nowNs, intervalNs - (nowNs - turnNs) % intervalNs);
+  }
+
+  private static long after(long timeNs, long delayNs) {
+    return timeNs + Math.min(delayNs, Long.MAX_VALUE - timeNs);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.twinlane.state.snapshot;
+
+import dev.twinlane.io.Disk;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The snapshot files of one directory. One background thread does all the work on them, so nothing
+ * changes under a job. The agent calls only {@link #nextAlarm}.
+ */
+final class SnapshotStore {
+  private final Disk disk;
+  private final int clusterId;
+  private final Chunk chunk = new Chunk();
+  private final Map<Integer, SlotPair> shelves = new HashMap<>();
+  private final Queue<String> alarms = new ConcurrentLinkedQueue<>();
+
+  SnapshotStore(Disk disk, int clusterId) {
+    this.disk = disk;
+    this.clusterId = clusterId;
+  }
+
+  Disk disk() {
+    return disk;
+  }
+
+  int clusterId() {
+    return clusterId;
+  }
+
+  Chunk chunk() {
+    return chunk;
+  }
+
+  SlotPair shelf(int strategy) throws IOException {
+    SlotPair shelf = peek(strategy);
+    shelves.put(strategy, shelf);
+    return shelf;
+  }
+
+  /** Like {@link #shelf}, but a request for a strategy that has no files leaves nothing behind. */
+  SlotPair peek(int strategy) throws IOException {
+    SlotPair shelf = shelves.get(strategy);
+    if (shelf == null) {
+      shelf = new SlotPair(this, strategy);
+      if (!shelf.isEmpty()) {
+        shelves.put(strategy, shelf);
+      }
+    }
+    return shelf;
+  }
+
+  void alarm(String message) {
+    alarms.add(message);
+  }
+
+  @Nullable String nextAlarm() {
+    return alarms.poll();
+  }
+}

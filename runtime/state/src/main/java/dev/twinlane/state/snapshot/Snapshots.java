@@ -1,0 +1,257 @@
+package dev.twinlane.state.snapshot;
+
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Names;
+import dev.twinlane.state.Memory;
+import dev.twinlane.state.Rehearsal;
+import java.lang.invoke.MethodHandles;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * One worker's snapshots for one lane: takes them, restores them, fetches them from the twin and
+ * serves the twin's fetches. It also checks running hashes against memory. Its owner polls it,
+ * between entries.
+ */
+public final class Snapshots implements Agent {
+  /**
+   * Settings.
+   *
+   * @param twin the endpoint of the same worker and lane at the other site
+   */
+  public record Config(int clusterId, String twin, long intervalNs, long bytesPerSecond) {
+    public Config {
+      if (intervalNs <= 0 || bytesPerSecond <= 0) {
+        throw new BadInputException("the snapshot interval and pace must be above zero");
+      }
+    }
+  }
+
+  /**
+   * What to restore: the newest sound snapshot from {@code minPosition} on.
+   *
+   * @param trustedOnly whether to pass over those here that are not trusted, as the twin always
+   *     does
+   * @param askTwin whether to try the twin if this disk has none
+   */
+  public record Wanted(int strategy, long minPosition, boolean trustedOnly, boolean askTwin) {}
+
+  /** A restored snapshot. */
+  public record Restored(Memory memory, long position) {}
+
+  /** What the owner hears, always from inside {@link #poll}. */
+  public interface Listener {
+    /**
+     * The positions of a tracked strategy's durable snapshots changed; 0 stands for none. Nothing
+     * is said when the older one starts to be overwritten, only when that ends.
+     *
+     * @param trusted the newest of them that is durably marked as trusted
+     */
+    void onHeld(int strategy, long older, long newer, long trusted);
+
+    /** A strategy's memory no longer matches its running hash. Its snapshots stop. */
+    void onDamaged(int strategy);
+  }
+
+  static {
+    // Loading a class can take a millisecond, which a snapshot may not cost the agent.
+    for (Class<?> type :
+        List.of(
+            CheckPass.class,
+            Pass.Step.class,
+            SnapshotPass.class,
+            SnapshotPass.Release.class,
+            Trust.Marking.class,
+            Header.class,
+            FetchMessage.class)) {
+      try {
+        MethodHandles.lookup().ensureInitialized(type);
+      } catch (IllegalAccessException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+  }
+
+  private final SnapshotContext context;
+  private final Listener listener;
+  private final Map<Integer, SnapshotAccount> accounts = new TreeMap<>();
+  private final ArrayDeque<Restore> endedRestores = new ArrayDeque<>();
+  private final SnapshotLoader loader;
+  private final Fetcher fetcher;
+  private final FetchServer server;
+  private final SnapshotSchedule schedule;
+
+  public Snapshots(Environment environment, Config config, Listener listener) {
+    Rehearsal.require();
+    this.listener = listener;
+    context = new SnapshotContext(environment, config);
+    fetcher = new Fetcher(context, endedRestores::add);
+    loader = new SnapshotLoader(context, this::onLoaded);
+    server = new FetchServer(context);
+    schedule = new SnapshotSchedule(context, accounts.values(), server);
+    environment.network().listen(FetchMessage.SERVICE, node -> Names.workerOf(node) > 0, server);
+  }
+
+  /**
+   * Restores in the background, and always ends: with nothing if no snapshot fits or the twin does
+   * not answer.
+   */
+  public void restore(Wanted wanted, Consumer<Optional<Restored>> done) {
+    restore(wanted, context.config.twin(), done);
+  }
+
+  /** Restores likewise, with the worker at the endpoint {@code donor} in the twin's place. */
+  public void restore(Wanted wanted, String donor, Consumer<Optional<Restored>> done) {
+    SnapshotAccount account = account(wanted.strategy());
+    Restore restore = new Restore(account, wanted, donor, done);
+    schedule.abandon(account);
+    account.restores.add(restore);
+    if (account.restores.size() == 1) {
+      loader.add(restore);
+    }
+  }
+
+  private void onLoaded(Restore restore) {
+    if (restore.result == null && restore.wanted.askTwin()) {
+      fetcher.add(restore);
+    } else {
+      endedRestores.add(restore);
+    }
+  }
+
+  /**
+   * Starts to take snapshots of {@code source}, and reports those held. Those that are neither
+   * trusted nor of its present state are deleted, as they may hold diverged state.
+   */
+  public void track(Stateful source) {
+    untrack(source.strategy());
+    SnapshotAccount account = account(source.strategy());
+
+    account.source = source;
+    Trust.adopt(context, account, source);
+    schedule.enroll(account);
+  }
+
+  /** Stops, abandoning any snapshot under way. The caller may then free the memory. */
+  public void untrack(int strategy) {
+    SnapshotAccount account = account(strategy);
+    schedule.abandon(account);
+    account.source = null;
+    account.reported = null;
+    account.damaged = false;
+    account.damageReported = false;
+    context.wakeNs = 0;
+  }
+
+  /**
+   * Says that the tracked source itself had an agreed hash at {@code position}, which makes its
+   * snapshots up to there trusted. The older is overwritten only once the newer is trusted.
+   */
+  public void trust(int strategy, long position) {
+    SnapshotAccount account = account(strategy);
+    if (account.held.gainsTrustAt(position)) {
+      context.wakeNs = 0;
+    }
+    account.trustedPosition = position;
+  }
+
+  /**
+   * Deletes the snapshots up to {@code position} of a strategy that is neither tracked nor being
+   * restored.
+   */
+  public void discard(int strategy, long position) {
+    SnapshotAccount account = account(strategy);
+    context.submit(
+        () -> {
+          context.store.shelf(strategy).deleteThrough(position);
+          return Held.UNKNOWN;
+        },
+        held -> account.held = held);
+  }
+
+  /** Makes a snapshot of one tracked strategy due now. */
+  public void take(int strategy) {
+    SnapshotAccount account = account(strategy);
+    account.dueNs = Math.min(account.dueNs, context.nowNs());
+    context.wakeNs = 0;
+  }
+
+  /** Makes a snapshot of every tracked strategy due now. */
+  public void takeAll() {
+    for (SnapshotAccount account : accounts.values()) {
+      take(account.strategy);
+    }
+  }
+
+  /** Returns what has been done since the process started. */
+  public Counts counts() {
+    return new Counts(
+        context.taken,
+        context.fetched,
+        context.bytesWritten,
+        schedule.pending(context.nowNs()),
+        context.longestStallNs);
+  }
+
+  /**
+   * Counters.
+   *
+   * @param pending snapshots that are due or under way
+   * @param longestStallNs the longest that snapshot work has held the agent's thread at one time,
+   *     by the clock, so with any preemption or collection that fell within it
+   */
+  public record Counts(
+      long taken, long fetched, long bytesWritten, int pending, long longestStallNs) {}
+
+  @Override
+  public long poll(long nowNs) {
+    if (nowNs >= context.wakeNs) {
+      long startNs = context.nowNs();
+      long wakeNs = Math.min(fetcher.poll(nowNs), server.poll(nowNs));
+      for (SnapshotAccount account : accounts.values()) {
+        Trust.mark(context, account);
+      }
+      wakeNs = Math.min(wakeNs, schedule.poll(nowNs));
+      context.worked(startNs);
+      context.wakeNs = wakeNs;
+      tellOwner();
+    }
+    return context.wakeNs;
+  }
+
+  /** Comes last in a poll, so the owner may call anything from its callbacks. */
+  private void tellOwner() {
+    for (String alarm; (alarm = context.store.nextAlarm()) != null; ) {
+      context.environment.alarm(alarm);
+    }
+    for (Restore restore; (restore = endedRestores.poll()) != null; ) {
+      ArrayDeque<Restore> waiting = restore.account.restores;
+      waiting.remove();
+      if (!waiting.isEmpty()) {
+        loader.add(waiting.element());
+      }
+      context.wakeNs = 0;
+      restore.done.accept(Optional.ofNullable(restore.result));
+    }
+    for (SnapshotAccount account : new ArrayList<>(accounts.values())) {
+      if (account.takeNewsOfHeld()) {
+        Held held = account.held;
+        listener.onHeld(account.strategy, held.older(), held.newer(), held.trusted());
+      }
+      if (account.takeNewsOfDamage()) {
+        listener.onDamaged(account.strategy);
+      }
+    }
+  }
+
+  private SnapshotAccount account(int strategy) {
+    return accounts.computeIfAbsent(strategy, SnapshotAccount::new);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.twinlane.trail;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Report;
+import java.util.Collection;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One strategy's deployments and grants over time. Entries may come in any order, and repeat. */
+public final class StrategyHistory {
+
+  /**
+   * What a strategy was from a position on.
+   *
+   * @param number the change that made it so, or 0 for the deployment
+   */
+  public record Version(
+      long position, long timeNs, long number, String operator, Deployment deployment) {}
+
+  /** A right to emit. */
+  public record Grant(long epoch, long timeNs, Site site) {}
+
+  private final NavigableMap<Long, Version> versions = new TreeMap<>();
+  private final NavigableMap<Long, Grant> grants = new TreeMap<>();
+
+  /** Returns the strategy in whose register an entry belongs, or -1. */
+  public static int strategyOf(Entry entry) {
+    if (entry instanceof Entry.Deploy deploy) {
+      return deploy.deployment().strategy();
+    } else if (entry instanceof Entry.Change change) {
+      return change.deployment().strategy();
+    }
+    return entry instanceof Entry.Grant grant ? grant.strategy() : -1;
+  }
+
+  public void add(long position, long timeNs, Entry entry) {
+    if (entry instanceof Entry.Grant grant) {
+      grants.put(position, new Grant(position, timeNs, grant.site()));
+    } else if (entry instanceof Entry.Deploy first) {
+      versions.put(
+          position, new Version(position, timeNs, 0, first.operator(), first.deployment()));
+    } else if (entry instanceof Entry.Change next
+        && (next.action() == Entry.Change.Action.REVISE
+            || next.action() == Entry.Change.Action.RESUME)) {
+      versions.put(
+          position,
+          new Version(position, timeNs, next.number(), next.operator(), next.deployment()));
+    }
+  }
+
+  /** Returns the version that decided at a position. A change holds from its own entry on. */
+  public @Nullable Version versionAt(long position) {
+    Map.Entry<Long, Version> found = versions.floorEntry(position);
+    return found == null ? null : found.getValue();
+  }
+
+  /** Returns the versions up to a position, newest first. */
+  public Collection<Version> versionsBackFrom(long position) {
+    return versions.headMap(position, true).descendingMap().values();
+  }
+
+  /** Returns its name, which never changes, or its number if no version is known. */
+  public String name(int strategy) {
+    return versions.isEmpty()
+        ? "strategy " + strategy
+        : versions.firstEntry().getValue().deployment().name();
+  }
+
+  public @Nullable Grant grant(long epoch) {
+    return grants.get(epoch);
+  }
+
+  /** Returns whether a report is a cancellation that a later grant got into the log ahead of. */
+  public boolean isVoid(long position, Report report) {
+    Long later = grants.higherKey(report.epoch);
+    return report.type == Report.Type.CANCELLED_UNSENT && later != null && later < position;
+  }
+}

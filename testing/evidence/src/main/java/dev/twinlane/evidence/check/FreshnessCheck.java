@@ -1,0 +1,81 @@
+package dev.twinlane.evidence.check;
+
+import dev.twinlane.evidence.Arrival;
+import dev.twinlane.evidence.Conditions;
+import dev.twinlane.evidence.Promise;
+import dev.twinlane.evidence.Replayed;
+import dev.twinlane.evidence.TradingDays;
+import dev.twinlane.evidence.Words;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
+import java.util.OptionalLong;
+
+/**
+ * P7: an order that can expire was no older than its limit when it was sent, and no order was
+ * accepted after its trading day.
+ */
+public final class FreshnessCheck extends Check {
+  private final long allowanceNs;
+  private final TradingDays days;
+  private long checked;
+  private long worstOvershootNs = Long.MIN_VALUE;
+
+  public FreshnessCheck(Conditions.RoundTrips links, TradingDays days) {
+    super(Promise.P7);
+    this.days = days;
+    // The sender learns the time one way late, and its order takes the other way to arrive.
+    allowanceNs =
+        Math.max(links.northExchangeNs(), links.southExchangeNs())
+            + links.jitterNs()
+            + Holds.ALLOWANCE_NS;
+  }
+
+  public long allowanceNs() {
+    return allowanceNs;
+  }
+
+  /** Returns the most by which an order passed its limit; negative if all kept within theirs. */
+  public OptionalLong worstOvershootNs() {
+    return checked == 0 ? OptionalLong.empty() : OptionalLong.of(worstOvershootNs);
+  }
+
+  @Override
+  public void onOrder(Arrival.OfOrder order) {
+    Replayed.Intent intent = order.intent();
+    if (intent != null
+        && order.at().result().equals(Words.of(Report.Type.ACCEPTED))
+        && order.at().timeNs() > days.endNs(intent.causeTimeNs())) {
+      breach(order.at(), "had an order accepted after its trading day had ended");
+    }
+    if (intent == null || intent.maxAgeNs() == Order.NEVER_EXPIRES) {
+      return;
+    }
+    checked++;
+    long ageNs = order.sentNs() - intent.causeTimeNs();
+    worstOvershootNs = Math.max(worstOvershootNs, ageNs - intent.maxAgeNs());
+    if (ageNs - intent.maxAgeNs() > allowanceNs) {
+      breach(
+          order.at(),
+          "sent a decision "
+              + Words.millis(ageNs)
+              + " old, past its limit of "
+              + Words.millis(intent.maxAgeNs()));
+    }
+  }
+
+  @Override
+  String conclude() {
+    if (checked == 0) {
+      return "No order that can expire was sent";
+    }
+    return "Of "
+        + Words.count(checked)
+        + " orders that can expire, the closest to its limit was "
+        + (worstOvershootNs <= 0
+            ? Words.millis(-worstOvershootNs) + " inside it"
+            : Words.millis(worstOvershootNs)
+                + " over it, within the "
+                + Words.millis(allowanceNs)
+                + " allowed for transit");
+  }
+}

@@ -1,0 +1,52 @@
+package dev.twinlane.evidence.check;
+
+import dev.twinlane.evidence.Fault;
+import dev.twinlane.evidence.Span;
+import dev.twinlane.io.Names;
+import java.util.ArrayList;
+import java.util.List;
+
+/** How long the recorded faults can have held an order between its sender and the exchange. */
+public final class Holds {
+  /** What the checker allows for scheduling, and for the error in a fault's recorded times. */
+  static final long ALLOWANCE_NS = 100_000_000;
+
+  private final List<Fault> faults;
+
+  public Holds(List<Fault> faults) {
+    this.faults = faults;
+  }
+
+  /**
+   * Returns the most that faults can have added to an order sent at {@code notBeforeNs} or later.
+   */
+  public long heldNs(String sender, long notBeforeNs, long arrivalNs) {
+    List<Span> holds = new ArrayList<>();
+    long heldNs = 0;
+    for (Fault fault : faults) {
+      // What is sent just after a delay ends still waits behind what was sent during it.
+      if (fault.startNs() > arrivalNs || fault.endNs() <= notBeforeNs - fault.addNs()) {
+        continue;
+      }
+      if (fault.delays(sender, Names.EXCHANGE)) {
+        heldNs += fault.addNs();
+      } else if (holds(fault, sender, notBeforeNs)) {
+        holds.add(
+            new Span(Math.max(fault.startNs(), notBeforeNs), Math.min(fault.endNs(), arrivalNs)));
+      }
+    }
+    for (Span hold : Span.union(holds)) {
+      heldNs += hold.toNs() - hold.fromNs();
+    }
+    return Math.max(0, Math.min(heldNs, arrivalNs - notBeforeNs));
+  }
+
+  private static boolean holds(Fault fault, String sender, long notBeforeNs) {
+    if (fault.stops(sender) || (fault.pauses() && fault.hits(Names.EXCHANGE))) {
+      // A stopped sender decides nothing, and a paused exchange causes nothing. So only an order
+      // from before the fault can be waiting on it.
+      return notBeforeNs <= fault.startNs() + ALLOWANCE_NS;
+    }
+    return fault.silences(sender, Names.EXCHANGE) || fault.blocksDisk(Names.EXCHANGE);
+  }
+}

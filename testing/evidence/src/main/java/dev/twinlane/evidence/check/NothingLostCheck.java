@@ -1,0 +1,106 @@
+package dev.twinlane.evidence.check;
+
+import dev.twinlane.evidence.Arrival;
+import dev.twinlane.evidence.Promise;
+import dev.twinlane.evidence.Replayed;
+import dev.twinlane.evidence.Table;
+import dev.twinlane.evidence.Words;
+import dev.twinlane.wire.Order;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** P1: the log's intents and the exchange's orders tell the same story. */
+public final class NothingLostCheck extends Check {
+  private final Replayed log;
+  private final BitSet taken = new BitSet();
+
+  /** By strategy and index, how long each cancelled intent with no age limit had to last. */
+  private final Map<Integer, TreeMap<Integer, Long>> lasting = new HashMap<>();
+
+  public NothingLostCheck(Replayed log) {
+    super(Promise.P1);
+    this.log = log;
+    for (Replayed.Intent intent : log.intents) {
+      if (intent.maxAgeNs() == Order.NEVER_EXPIRES
+          && intent.outcome().equals(Words.CANCELLED_UNSENT)) {
+        lasting
+            .computeIfAbsent(intent.strategy().index(), index -> new TreeMap<>())
+            .put(intent.index(), lastsUntilNs(intent));
+      }
+    }
+  }
+
+  /** An intent with no age limit lasts until its day ends, or a halt catches it. */
+  private long lastsUntilNs(Replayed.Intent intent) {
+    return Math.min(log.halts.catchesNs(intent), log.days.endNs(intent.causeTimeNs()));
+  }
+
+  @Override
+  public void onOrder(Arrival.OfOrder order) {
+    Arrival at = order.at();
+    Replayed.Intent intent = order.intent();
+    if (intent == null) {
+      breach(at, "sent an order that the log never saved");
+      return;
+    }
+    if (intent.terms() != Replayed.terms(at.row())) {
+      breach(at, "sent other terms than the log saved at " + intent.place());
+    } else if (order.taken() && !at.result().equals(intent.outcome())) {
+      breach(
+          at,
+          "had an order "
+              + at.result()
+              + ", but "
+              + intent.place()
+              + " has the outcome "
+              + intent.outcome());
+    }
+    if (order.taken()) {
+      taken.set(intent.index());
+      checkPassedOver(at, intent);
+    }
+  }
+
+  /** Orders go in log order, so one that overtakes an intent shows that it was given up by then. */
+  private void checkPassedOver(Arrival at, Replayed.Intent intent) {
+    TreeMap<Integer, Long> ends = lasting.get(intent.strategy().index());
+    Map.Entry<Integer, Long> passed = ends == null ? null : ends.lowerEntry(intent.index());
+    if (passed != null && passed.getValue() != Long.MAX_VALUE && at.timeNs() < passed.getValue()) {
+      breach(log.intents.get(passed.getKey()), "lasts all day, yet was cancelled unsent within it");
+    }
+  }
+
+  @Override
+  String conclude() {
+    long cancelled = 0;
+    for (Replayed.Intent intent : log.intents) {
+      if (intent.outcome().equals(Words.CANCELLED_UNSENT)) {
+        cancelled++;
+        if (intent.maxAgeNs() == Order.NEVER_EXPIRES && lastsUntilNs(intent) == Long.MAX_VALUE) {
+          breach(
+              intent,
+              "never expires, yet was cancelled unsent with no later halt in " + Table.HALTS.file);
+        }
+      } else if (!taken.get(intent.index())) {
+        breach(
+            intent,
+            intent.outcome().equals(Words.NONE)
+                ? "was neither sent nor cancelled"
+                : "is logged as " + intent.outcome() + ", but the exchange never took it");
+      }
+    }
+    return "Of "
+        + Words.count(log.intents.size())
+        + " saved intents, the exchange took "
+        + Words.count(taken.cardinality())
+        + " with the same terms and outcome, and "
+        + Words.count(cancelled)
+        + " expired unsent";
+  }
+
+  private void breach(Replayed.Intent intent, String what) {
+    breach(intent.place(), "an intent of " + intent.strategy().name() + " " + what);
+  }
+}

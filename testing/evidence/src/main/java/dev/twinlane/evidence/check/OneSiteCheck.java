@@ -1,0 +1,138 @@
+package dev.twinlane.evidence.check;
+
+import dev.twinlane.evidence.Arrival;
+import dev.twinlane.evidence.Promise;
+import dev.twinlane.evidence.Reach;
+import dev.twinlane.evidence.Replayed;
+import dev.twinlane.evidence.Span;
+import dev.twinlane.evidence.Words;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/** P5: a side without a majority stops, a split leaves one site, and emitters never overlap. */
+public final class OneSiteCheck extends Check {
+  private static final long STOP_WITHIN_NS = 3_000_000_000L;
+
+  private final Reach reach;
+  private final Map<String, List<Span>> cutOffByWorker = new HashMap<>();
+  private final Map<Span, Map<Site, Long>> lastSendInSplit = new LinkedHashMap<>();
+  private final long[] lastEpochs;
+  private long moves;
+  private long timeToStopNs;
+
+  public OneSiteCheck(Replayed log, Reach reach) {
+    super(Promise.P5);
+    this.reach = reach;
+    lastEpochs = new long[log.strategies.size()];
+    reach.splitSpans().forEach(span -> lastSendInSplit.put(span, new EnumMap<>(Site.class)));
+    for (Replayed.Deployed strategy : log.strategies) {
+      Stream.of(Site.values())
+          .forEach(site -> cutOffSpans(strategy.workerAt(site), strategy.lane()));
+    }
+  }
+
+  /** Returns the longest that a side went on sending, if any was cut off or lost a tie-break. */
+  public OptionalLong timeToStopNs() {
+    long longestNs = timeToStopNs;
+    for (Map<Site, Long> lastSends : lastSendInSplit.values()) {
+      if (lastSends.size() == Site.values().length) {
+        longestNs = Math.max(longestNs, Collections.min(lastSends.values()));
+      }
+    }
+    boolean none =
+        lastSendInSplit.isEmpty() && cutOffByWorker.values().stream().allMatch(List::isEmpty);
+    return none ? OptionalLong.empty() : OptionalLong.of(longestNs);
+  }
+
+  @Override
+  public void onOrder(Arrival.OfOrder order) {
+    Arrival at = order.at();
+    checkEmitter(order);
+    String worker = at.sender().name();
+    for (Span span : cutOffSpans(worker, at.strategy().lane())) {
+      if (arrivedDuring(span, at)) {
+        long afterNs = order.sentNs() - span.fromNs();
+        timeToStopNs = Math.max(timeToStopNs, afterNs);
+        if (afterNs > STOP_WITHIN_NS) {
+          breach(
+              at,
+              "sent an order " + Words.millis(afterNs) + " after " + worker + " lost the majority");
+        }
+      }
+    }
+    lastSendInSplit.forEach((span, lastSends) -> checkSplit(order, span, lastSends));
+  }
+
+  private void checkEmitter(Arrival.OfOrder order) {
+    Arrival at = order.at();
+    if (!at.sender().equals(at.strategy().grants().get(at.epoch()))) {
+      breach(
+          at,
+          "sent from "
+              + at.site().label()
+              + " under the epoch "
+              + at.epoch()
+              + ", which the log did not grant to that site");
+    }
+    if (order.taken()) {
+      long lastEpoch = lastEpochs[at.strategy().index()];
+      if (at.epoch() < lastEpoch) {
+        breach(
+            at,
+            "traded under the epoch " + at.epoch() + " after its successor " + lastEpoch + " had");
+      }
+      moves += lastEpoch != 0 && at.epoch() > lastEpoch ? 1 : 0;
+      lastEpochs[at.strategy().index()] = Math.max(lastEpoch, at.epoch());
+    }
+  }
+
+  private void checkSplit(Arrival.OfOrder order, Span split, Map<Site, Long> lastSends) {
+    Arrival at = order.at();
+    if (arrivedDuring(split, at) && reach.split(at.strategy().lane(), split.fromNs())) {
+      long afterNs = order.sentNs() - split.fromNs();
+      lastSends.merge(at.site(), afterNs, Math::max);
+      if (afterNs > STOP_WITHIN_NS
+          && lastSends.getOrDefault(at.site().other(), 0L) > STOP_WITHIN_NS) {
+        breach(
+            at,
+            "sent from "
+                + at.site().label()
+                + " "
+                + Words.millis(afterNs)
+                + " into a split in which the other site traded too");
+      }
+    }
+  }
+
+  private static boolean arrivedDuring(Span span, Arrival at) {
+    return span.fromNs() <= at.timeNs() && at.timeNs() < span.toNs() - Holds.ALLOWANCE_NS;
+  }
+
+  private List<Span> cutOffSpans(String worker, int lane) {
+    return cutOffByWorker.computeIfAbsent(
+        Names.endpoint(worker, lane), endpoint -> reach.cutOffSpans(worker, lane));
+  }
+
+  @Override
+  String conclude() {
+    OptionalLong stopNs = timeToStopNs();
+    String stop =
+        stopNs.isEmpty() ? "No side was cut off" : "A side that was cut off sent nothing more";
+    if (stopNs.orElse(0) > 0) {
+      stop =
+          "A side that was cut off sent for at most " + Words.millis(stopNs.getAsLong()) + " more";
+    }
+    return stop
+        + ", and no strategy's orders overlapped across "
+        + Words.count(moves)
+        + " changes of emitter";
+  }
+}

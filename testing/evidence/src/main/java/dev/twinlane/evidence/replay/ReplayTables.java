@@ -1,0 +1,132 @@
+package dev.twinlane.evidence.replay;
+
+import dev.twinlane.engine.Replica;
+import dev.twinlane.evidence.Run;
+import dev.twinlane.evidence.Table;
+import dev.twinlane.evidence.TableWriter;
+import dev.twinlane.evidence.Words;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Sequences;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The files that the fresh replay writes. */
+public final class ReplayTables implements Closeable {
+  final TableWriter lanes;
+  private final TableWriter days;
+  private final TableWriter halts;
+  private final TableWriter grants;
+  private final TableWriter strategies;
+  private final TableWriter intents;
+  private final TableWriter hashes;
+  private final Run run;
+  private final Map<Integer, Deployment> deployments = new TreeMap<>();
+  private final Map<Integer, Long> lastHashPosition = new HashMap<>();
+
+  public ReplayTables(Run run, Path directory) throws IOException {
+    this.run = run;
+    lanes = new TableWriter(directory, Table.LANES);
+    days = new TableWriter(directory, Table.DAYS);
+    halts = new TableWriter(directory, Table.HALTS);
+    grants = new TableWriter(directory, Table.GRANTS);
+    strategies = new TableWriter(directory, Table.STRATEGIES);
+    intents = new TableWriter(directory, Table.INTENTS);
+    hashes = new TableWriter(directory, Table.REPLAY_HASHES);
+  }
+
+  void learn(Deployment deployment) {
+    deployments.putIfAbsent(deployment.strategy(), deployment);
+  }
+
+  public Collection<Deployment> deployments() {
+    return deployments.values();
+  }
+
+  /** Returns a strategy's name, or its number if the log never deployed it. */
+  public String name(int strategy) {
+    Deployment deployment = deployments.get(strategy);
+    return deployment == null ? "#" + strategy : deployment.name();
+  }
+
+  /** Only a holder's leases name its worker. Without one, it is where the strategy was deployed. */
+  void grant(Entry.Grant grant, long epoch, Map<Long, Integer> workerOfHolder) {
+    Deployment deployment = deployments.get(grant.strategy());
+    int worker =
+        workerOfHolder.getOrDefault(grant.holder(), deployment == null ? 0 : deployment.worker());
+    grants.row(name(grant.strategy()), epoch, grant.site().label(), worker);
+  }
+
+  void session(int lane, long position, Entry.Session session) {
+    days.row(
+        lane,
+        Sequences.day(session.feedSequence()),
+        session.open() ? "open" : "close",
+        position,
+        session.timeNs() - run.openNs());
+  }
+
+  void halt(int lane, long position, Entry.Halt halt, long timeNs) {
+    halts.row(lane, halt.strategy(), position, timeNs - run.openNs());
+  }
+
+  /** Writes the intents and hashes that a replica has ready. */
+  void drain(ReplayGroup.Member member, boolean logEnded) {
+    Deployment deployment = member.replica().deployment();
+    member.intents().drain(logEnded, line -> intent(deployment, line));
+    member
+        .hashByPosition()
+        .forEach(
+            (position, hash) -> {
+              if (!position.equals(lastHashPosition.put(deployment.strategy(), position))) {
+                hashes.row(deployment.name(), position, hash);
+              }
+            });
+    member.hashByPosition().clear();
+  }
+
+  private void intent(Deployment deployment, IntentLedger.Line line) {
+    Order order = line.order;
+    intents.row(
+        deployment.name(),
+        OrderIds.text(run.clusterId(), deployment.lane(), deployment.strategy(), order.id),
+        OrderIds.position(order.id),
+        OrderIds.ordinal(order.id),
+        Words.of(order.kind),
+        run.symbol(order.symbol),
+        Words.of(order.side),
+        order.quantity,
+        order.price,
+        Words.of(order.cause),
+        order.causeTimeNs - run.openNs(),
+        line.maxAgeNs() == Order.NEVER_EXPIRES ? "" : (Object) line.maxAgeNs(),
+        line.outcome);
+  }
+
+  void strategy(Replica replica, long finalPosition) {
+    Deployment deployment = replica.deployment();
+    strategies.row(
+        deployment.name(),
+        deployment.lane(),
+        deployment.worker(),
+        replica.memory().bytes(),
+        finalPosition,
+        replica.fault(),
+        replica.contradiction());
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (TableWriter table : List.of(lanes, days, halts, grants, strategies, intents, hashes)) {
+      table.close();
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Replays a finished run's log afresh. */
+package dev.twinlane.evidence.replay;

@@ -1,0 +1,114 @@
+package dev.twinlane.evidence.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.twinlane.evidence.Latencies;
+import dev.twinlane.evidence.Stages;
+import dev.twinlane.evidence.Table;
+import dev.twinlane.evidence.Words;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** Puts the main figures of a report into words. */
+public final class Summary {
+  private static final String STAGE_ROW = "%-32s %8s %8s %8s %8s %11s";
+
+  private Summary() {}
+
+  public static List<String> of(JsonNode report) {
+    List<String> lines = new ArrayList<>(List.of(load(report)));
+    JsonNode waits = report.path("tick_to_order_us");
+    JsonNode floor = report.path("floor_us");
+    if (waits.path("count").asLong() > 0) {
+      lines.add(
+          String.format(
+              "Tick to order: p50 %s, p99 %s, p99.9 %s, max %s.%s",
+              Words.waited(waits.path("p50")),
+              Words.waited(waits.path("p99")),
+              Words.waited(waits.path("p999")),
+              Words.waited(waits.path("max")),
+              floor.asDouble() > 0 ? " The floor is " + Words.waited(floor) + "." : ""));
+    }
+    lines.addAll(stages(report));
+    lines.addAll(faults(report));
+    lines.addAll(warnings(report));
+    lines.add("Plots and more figures are in " + ReportFiles.PAGE + ".");
+    return lines;
+  }
+
+  static String load(JsonNode report) {
+    return String.format(
+        Locale.ROOT,
+        "%,d ticks reached %,d strategies %,d times and led to %,d intents (%,.0f orders/s).",
+        report.path("ticks_sent").asLong(),
+        report.path("strategies").asLong(),
+        report.path("deliveries").asLong(),
+        report.path("intents").asLong(),
+        report.path("orders_per_second").asDouble());
+  }
+
+  /** Returns what went wrong without breaking a promise. */
+  static List<String> warnings(JsonNode report) {
+    List<String> lines = new ArrayList<>();
+    if (report.path("faulted_strategies").asLong() > 0) {
+      lines.add(
+          report.path("faulted_strategies")
+              + " strategies faulted: see "
+              + Table.STRATEGIES.file
+              + ".");
+    }
+    if (report.hasNonNull("stages_problem")) {
+      lines.add("There is no breakdown by stage: " + report.path("stages_problem").asText());
+    }
+    return lines;
+  }
+
+  private static List<String> faults(JsonNode report) {
+    List<String> lines = new ArrayList<>();
+    JsonNode failover = report.path("failover_wait_us");
+    if (failover.isNumber()) {
+      String ofSent = Words.waited(report.path("failover_wait_of_sent_us"));
+      lines.add(
+          failover.asDouble() < Latencies.ENDLESS_US
+              ? "Failover wait: " + ofSent + "."
+              : "Failover wait: some intents were never sent; the rest waited up to "
+                  + ofSent
+                  + ".");
+    }
+    JsonNode during = report.at("/tick_to_order_us/during_faults");
+    if (during.path("count").asLong() > 0) {
+      lines.add(
+          String.format(
+              "From 2 s into a fault until its end: p50 %s, p99 %s.",
+              Words.waited(during.path("p50")), Words.waited(during.path("p99"))));
+    }
+    JsonNode moves = report.path("emitter_moves");
+    if (moves.path("count").asLong() > 0) {
+      lines.add(
+          String.format(
+              "Changes of emitter after the open: %s, of which %s to the other site.",
+              Words.count(moves.path("count").asLong()),
+              Words.count(moves.path("changed_site").asLong())));
+    }
+    return lines;
+  }
+
+  private static List<String> stages(JsonNode report) {
+    List<String> lines = new ArrayList<>();
+    if (report.hasNonNull("stages_us")) {
+      JsonNode whole = report.path("traced_us");
+      String count = Words.count(whole.path("count").asLong());
+      lines.add(stageRow("Stages of " + count + " orders, in us", Stages.HEADINGS));
+      report
+          .path("stages_us")
+          .forEachEntry((name, stage) -> lines.add(stageRow("  " + name, Stages.cells(stage))));
+      lines.add(stageRow("  " + Stages.WHOLE, Stages.cells(whole)));
+    }
+    return lines;
+  }
+
+  private static String stageRow(String name, List<String> cells) {
+    return STAGE_ROW.formatted(Stream.concat(Stream.of(name), cells.stream()).toArray());
+  }
+}

@@ -1,0 +1,79 @@
+package dev.twinlane.sim.check;
+
+import dev.twinlane.engine.Replica;
+import dev.twinlane.sim.Events;
+import dev.twinlane.sim.Plan;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Each change is logged once, and every replica obeys it from exactly its position. */
+public final class ChangeCheck {
+  private final Plan plan;
+  private final Events events;
+  private final Map<Integer, TreeMap<Long, Terms>> histories = new HashMap<>();
+
+  /** How a strategy stands after so many changes. */
+  private record Terms(long count, Deployment deployment, boolean paused) {}
+
+  ChangeCheck(Plan plan, Events events) {
+    this.plan = plan;
+    this.events = events;
+  }
+
+  public Deployment latest(int strategy) {
+    return at(strategy, Long.MAX_VALUE).deployment;
+  }
+
+  public long count(int strategy) {
+    return at(strategy, Long.MAX_VALUE).count;
+  }
+
+  void logged(long position, Entry.Change change) {
+    int strategy = change.deployment().strategy();
+    Terms before = at(strategy, position);
+    if (change.number() != before.count + 1) {
+      throw Events.violation("change", change.number(), "of", strategy, "follows", before.count);
+    }
+    boolean paused =
+        switch (change.action()) {
+          case PAUSE -> true;
+          case RESUME -> false;
+          case REVISE, CANCEL_ORDERS -> before.paused;
+        };
+    histories
+        .computeIfAbsent(strategy, unused -> new TreeMap<>())
+        .put(position, new Terms(change.number(), change.deployment(), paused));
+    events.count(change.deployment().retired() ? "strategy retired" : "change " + change.action());
+  }
+
+  /** A replica is at a checkpoint. Only a fault excuses another deployment than the log's. */
+  void reached(String endpoint, Replica replica) {
+    if (replica.fault().isEmpty()
+        && !replica.deployment().isSameAs(at(replica.strategy(), replica.position()).deployment)) {
+      throw Events.violation(
+          endpoint,
+          "has another deployment of",
+          replica.strategy(),
+          "than the log at",
+          replica.position());
+    }
+  }
+
+  void saved(String endpoint, Order order) {
+    Terms terms = at(order.strategy, OrderIds.position(order.id));
+    if (order.kind != Order.Kind.CANCEL && (terms.paused || terms.deployment.retired())) {
+      throw Events.violation(endpoint, "saves", OrderCheck.describe(order), "though it is stopped");
+    }
+  }
+
+  private Terms at(int strategy, long position) {
+    TreeMap<Long, Terms> history = histories.get(strategy);
+    Map.Entry<Long, Terms> last = history == null ? null : history.floorEntry(position);
+    return last == null ? new Terms(0, plan.deployments().get(strategy), false) : last.getValue();
+  }
+}

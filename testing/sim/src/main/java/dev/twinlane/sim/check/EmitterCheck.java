@@ -1,0 +1,154 @@
+package dev.twinlane.sim.check;
+
+import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import static dev.twinlane.sim.Events.violation;
+
+import dev.twinlane.fakes.FakeNetwork;
+import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.fakes.Observer;
+import dev.twinlane.fakes.World;
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.sim.Events;
+import dev.twinlane.sim.Plan;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Submission;
+import dev.twinlane.wire.VenueMessage;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * At the instant of each send: the order is fresh, its grant stands, and its side is not cut off.
+ */
+public final class EmitterCheck {
+  /** How far two drifting clocks can part during the longest pause. */
+  private static final long DRIFT_SLACK_NS = 5 * MILLISECOND_NS;
+
+  /** The promise is 3 s. A lease should do better, give or take its clock's drift. */
+  private final long cutOffLimitNs;
+
+  private final World world;
+  private final Plan plan;
+  private final Events events;
+  private final LogFacts facts;
+  private final OrderCheck orders;
+  private final Submission submission = new Submission();
+  private final Map<String, Long> cutOffSinceNs = new HashMap<>();
+  private final int echoTag = VenueMessage.CODEC.tagOf(VenueMessage.Echo.class);
+  private final int fenceTag = VenueMessage.CODEC.tagOf(VenueMessage.Fence.class);
+
+  /** The clock of the exchange's life that each emitter is connected to. A restart may jump. */
+  private final Map<String, ExchangeClock> clocks = new HashMap<>();
+
+  private ExchangeClock exchangeClock = new ExchangeClock();
+  private long steadySplitSinceNs = Long.MAX_VALUE;
+  private @Nullable Site splitTrader;
+
+  EmitterCheck(World world, Plan plan, Events events, LogFacts facts, OrderCheck orders) {
+    this.world = world;
+    this.plan = plan;
+    this.events = events;
+    this.facts = facts;
+    this.orders = orders;
+    cutOffLimitNs = Math.min(3 * World.SECOND_NS, plan.topology().settings().leaseNs() * 102 / 100);
+  }
+
+  void onSend(Observer.Route route, DirectBuffer buffer, int offset, int length) {
+    int tag = Codec.tag(buffer, offset);
+    if (!route.service().equals(VenueMessage.SERVICE)) {
+      if (tag == Report.TAG
+          && length >= Report.BYTES
+          && Names.workerOf(Names.nodeOf(route.from())) > 0) {
+        events.reach(Events.Moment.CANCELLATION, route.from(), route.to());
+      }
+      return;
+    }
+    if (tag == echoTag) {
+      var echo = (VenueMessage.Echo) VenueMessage.CODEC.decode(buffer, offset, length);
+      exchangeClock.offsetNs = echo.timeNs() - world.nowNs();
+      clocks.put(route.to(), exchangeClock);
+    } else if (tag == fenceTag) {
+      events.reach(Events.Moment.FENCE, route.from(), route.to());
+    } else if (tag == Submission.TAG) {
+      submission.read(buffer, offset, length);
+      check(route.from(), submission.order);
+      events.reach(Events.Moment.ORDER, route.from(), route.to());
+    }
+  }
+
+  void onStop(FakeNode node) {
+    if (node.name().equals(Names.EXCHANGE)) {
+      exchangeClock = new ExchangeClock();
+    }
+    review();
+  }
+
+  /** Notes who is cut off. To be called whenever a fault starts or ends. */
+  public void review() {
+    for (Site site : Site.values()) {
+      String log = Names.logNode(site);
+      boolean hasMajority = joined(log, Names.WITNESS) || joined(log, Names.logNode(site.other()));
+      mark(log, hasMajority);
+      for (int i = 1; i <= plan.topology().workersPerSite(); i++) {
+        mark(Names.worker(site, i), joined(Names.worker(site, i), log));
+      }
+    }
+    boolean split = !joined(Names.logNode(Site.NORTH), Names.logNode(Site.SOUTH));
+    steadySplitSinceNs = split ? world.nowNs() : Long.MAX_VALUE;
+    splitTrader = null;
+  }
+
+  /** A renewal can cross one gap and then the other, so each is timed by itself. */
+  private void mark(String node, boolean joined) {
+    if (joined) {
+      cutOffSinceNs.remove(node);
+    } else {
+      cutOffSinceNs.putIfAbsent(node, world.nowNs());
+    }
+  }
+
+  private void check(String endpoint, Order order) {
+    long nowNs = world.nowNs();
+    String what = OrderCheck.describe(order);
+    events.trace(endpoint, "sends", what, "epoch", submission.epoch);
+    long maxAgeNs = orders.sending(endpoint, submission.epoch, order);
+    long ageNs = nowNs + Objects.requireNonNull(clocks.get(endpoint)).offsetNs - order.causeTimeNs;
+    if (ageNs - DRIFT_SLACK_NS > maxAgeNs) {
+      throw violation("P7:", endpoint, "sends", what, "at the age of", ageNs, "ns");
+    }
+    if (submission.epoch != facts.epoch(order.strategy)) {
+      throw violation(
+          "P5:", endpoint, "sends", what, "after the grant at", facts.epoch(order.strategy));
+    }
+    Site site = Names.siteOf(endpoint).orElseThrow();
+    long workerSinceNs = cutOffSinceNs.getOrDefault(Names.nodeOf(endpoint), nowNs);
+    long siteSinceNs = cutOffSinceNs.getOrDefault(Names.logNode(site), nowNs);
+    long cutOffNs = nowNs - Math.min(workerSinceNs, siteSinceNs);
+    if (cutOffNs > cutOffLimitNs) {
+      throw violation("P5:", endpoint, "sends", what, "though cut off for", cutOffNs, "ns");
+    }
+    if (nowNs - steadySplitSinceNs > Math.min(3 * World.SECOND_NS, 8 * plan.timeoutNs())) {
+      if (splitTrader == site.other()) {
+        throw violation("P5: both sites trade in a split");
+      }
+      splitTrader = site;
+      events.count("order sent in a lasting split");
+    }
+  }
+
+  private boolean joined(String a, String b) {
+    FakeNetwork network = world.network();
+    return world.node(a).up()
+        && world.node(b).up()
+        && !(network.isCut(a, b) && network.isCut(b, a));
+  }
+
+  private static final class ExchangeClock {
+    long offsetNs;
+  }
+}

@@ -1,0 +1,226 @@
+package dev.twinlane.sim.check;
+
+import static dev.twinlane.sim.Events.violation;
+
+import dev.twinlane.exchange.Observer;
+import dev.twinlane.exchange.Result;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.sim.Events;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Report;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Follows each intent from the replicas that save it to the exchange and back. */
+public final class OrderCheck implements Observer {
+  private final Events events;
+  private final LogFacts facts;
+  private final Map<Integer, Book> books = new TreeMap<>();
+  private long seenEntry = -1;
+  private long dayEndedNs;
+
+  public OrderCheck(Events events, LogFacts facts) {
+    this.events = events;
+    this.facts = facts;
+  }
+
+  /** A replica saved an intent. Whoever gets to a position first has seen all before it. */
+  public void saved(String endpoint, Order order) {
+    TreeMap<Long, Intent> intents = book(order.strategy).intents;
+    Map.Entry<Long, Intent> last = intents.lastEntry();
+    if (last == null || order.id > last.getKey()) {
+      Intent first = order.linked && last != null ? last.getValue().first : null;
+      intents.put(order.id, new Intent(order, first));
+      events.count("intent");
+      facts.halts().saved(order);
+      events.trace(endpoint, "saves", describe(order), order.linked ? "linked" : "");
+    } else if (find(endpoint, order).order.causeTimeNs != order.causeTimeNs) {
+      throw violation("P4:", endpoint, "gives another cause for", describe(order));
+    }
+  }
+
+  /** A replica read an intent's outcome. */
+  public void concluded(String endpoint, Order order, Report.Type outcome) {
+    Intent intent = find(endpoint, order);
+    boolean cancelled = outcome == Report.Type.CANCELLED_UNSENT;
+    boolean early = cancelled && order.causeTimeNs >= dayEndedNs && !facts.halts().mayCancel(order);
+    if (intent.outcome != null && intent.outcome != outcome) {
+      throw violation("P4:", describe(order), "is both", intent.outcome, "and", outcome);
+    } else if (cancelled == intent.taken) {
+      throw violation("P1:", describe(order), "is", outcome, "but taken is", intent.taken);
+    } else if (early && intent.first.taken) {
+      throw violation("a leg is left alone: its partner", describe(order), "was cancelled");
+    } else if (early && intent.first.order.maxAgeNs == Order.NEVER_EXPIRES) {
+      throw violation("P1: the must-send", describe(order), "was cancelled");
+    }
+    if (intent.outcome == null) {
+      intent.outcome = outcome;
+      book(order.strategy).outcomes++;
+      events.count(
+          "must-send cancelled by a halt or as its day ended",
+          cancelled && order.maxAgeNs == Order.NEVER_EXPIRES ? 1 : 0);
+      if (cancelled) {
+        events.log(endpoint, order.linked ? "linked leg cancelled" : "cancelled", describe(order));
+      }
+    }
+  }
+
+  /** An emitter sends an order. Returns how old it may be. */
+  long sending(String endpoint, long epoch, Order order) {
+    Intent intent = find(endpoint, order);
+    if (intent.sentEpoch == epoch || intent.outcome != null) {
+      throw violation("P2:", endpoint, "sends", describe(order), "again or after its outcome");
+    }
+    if (intent.sentEpoch != 0) {
+      events.count("order sent again in a later epoch");
+    }
+    facts.halts().sending(endpoint, order);
+    intent.sentEpoch = epoch;
+    return intent.first == intent ? intent.order.maxAgeNs : Order.NEVER_EXPIRES;
+  }
+
+  @Override
+  public void onFence(long entry, long timeNs, Site site, int strategy, long epoch, Result result) {
+    if (isNew(entry)) {
+      events.log(Names.EXCHANGE, "fence " + result.label(), site, strategy, "epoch", epoch);
+      requireGrant(site, strategy, epoch);
+      book(strategy).epoch = Math.max(epoch, book(strategy).epoch);
+      events.reach(Events.Moment.FENCE, Names.EXCHANGE);
+    }
+  }
+
+  @Override
+  public void onOrder(long entry, long timeNs, Site site, long epoch, Order order, Result result) {
+    if (!isNew(entry)) {
+      return;
+    }
+    events.log(Names.EXCHANGE, "order " + result.label(), describe(order), site, "epoch", epoch);
+    requireGrant(site, order.strategy, epoch);
+    Book book = book(order.strategy);
+    Intent intent = find(Names.EXCHANGE, order);
+    if ((result == Result.STALE_EPOCH) != (epoch < book.epoch) || epoch > book.epoch) {
+      throw violation("P2: an order of epoch", epoch, "is", result, "in epoch", book.epoch);
+    } else if (result == Result.STALE_EPOCH) {
+      return;
+    } else if (intent.taken || result == Result.DUPLICATE) {
+      throw violation("P2:", describe(order), "reached the exchange twice");
+    } else if (order.id < book.lastTakenId) {
+      throw violation("P3:", describe(order), "is out of order");
+    } else if (intent.outcome != null) {
+      throw violation("P1:", describe(order), "was taken after it was", intent.outcome);
+    } else if (intent.first != intent && !intent.first.taken) {
+      throw violation("a leg is left alone:", describe(order), "was taken without its first");
+    } else if (order.causeTimeNs < dayEndedNs) {
+      if (result == Result.ACCEPTED) {
+        throw violation("P7:", describe(order), "was accepted after its day had ended");
+      }
+      events.count("order rejected as its day ended");
+    }
+    intent.taken = true;
+    book.lastTakenId = order.id;
+  }
+
+  @Override
+  public void onOpen(long entry, int day, long timeNs) {
+    if (isNew(entry) && day > 1) {
+      dayEndedNs = timeNs;
+      events.log(Names.EXCHANGE, "later day opened", day);
+      events.reach(Events.Moment.DAY, Names.EXCHANGE);
+    }
+  }
+
+  @Override
+  public void onFill(long entry, Report fill) {
+    if (isNew(entry)) {
+      events.count("fill");
+    }
+  }
+
+  /** Returns an intent that has no outcome yet, or empty. */
+  public String unfinished() {
+    return books.values().stream()
+        .filter(book -> book.outcomes < book.intents.size())
+        .flatMap(book -> book.intents.values().stream())
+        .filter(intent -> intent.outcome == null)
+        .map(intent -> "P1: " + describe(intent.order) + " has no outcome")
+        .findFirst()
+        .orElse("");
+  }
+
+  /** At the end: replicas obeyed exactly those cancellations in the log that were not void. */
+  public void checkCancellations() {
+    for (Book book : books.values()) {
+      for (Intent intent : book.intents.values()) {
+        // A leg that outlives its taken first is cancelled by itself, when its day ends.
+        if (facts.cancels(intent.first.taken ? intent.order : intent.first.order)
+            != (intent.outcome == Report.Type.CANCELLED_UNSENT)) {
+          throw violation(
+              "P1: the log does not bear out that",
+              describe(intent.order),
+              "is",
+              String.valueOf(intent.outcome));
+        }
+      }
+    }
+  }
+
+  public static String describe(Order order) {
+    return "intent "
+        + order.strategy
+        + ":"
+        + OrderIds.position(order.id)
+        + "."
+        + OrderIds.ordinal(order.id);
+  }
+
+  /** A restarted exchange shows its whole journal again. */
+  private boolean isNew(long entry) {
+    boolean fresh = entry > seenEntry;
+    seenEntry = Math.max(entry, seenEntry);
+    return fresh;
+  }
+
+  private void requireGrant(Site site, int strategy, long epoch) {
+    if (facts.grantee(strategy, epoch) != site) {
+      throw violation("P2:", site, "uses epoch", epoch, "of", strategy, "without a grant");
+    }
+  }
+
+  private Intent find(String where, Order order) {
+    Intent intent = book(order.strategy).intents.get(order.id);
+    if (intent == null || !intent.order.sameTerms(order)) {
+      throw violation("P4:", where, "has", describe(order), "unlike the first replica there");
+    }
+    return intent;
+  }
+
+  private Book book(int strategy) {
+    return books.computeIfAbsent(strategy, unused -> new Book());
+  }
+
+  private static final class Book {
+    final TreeMap<Long, Intent> intents = new TreeMap<>();
+    long epoch;
+    long lastTakenId;
+    int outcomes;
+  }
+
+  private static final class Intent {
+    final Order order = new Order();
+
+    /** The head of its linked group, or itself. */
+    final Intent first;
+
+    long sentEpoch;
+    boolean taken;
+    Report.@Nullable Type outcome;
+
+    Intent(Order saved, @Nullable Intent first) {
+      order.copyFrom(saved);
+      this.first = first == null ? this : first;
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package dev.twinlane.sim.check;
+
+import static dev.twinlane.sim.Events.violation;
+
+import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.Artifacts;
+import dev.twinlane.engine.Replica;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.WorkerHooks;
+import dev.twinlane.sim.Events;
+import dev.twinlane.sim.Juggler;
+import dev.twinlane.sim.Strategies;
+import dev.twinlane.state.Memory;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Replicas agree at every checkpoint. It can plant a write in one replica's last word, which no
+ * strategy uses: the word then marks every copy of the spoiled state, snapshots included.
+ */
+public final class ReplicaCheck {
+  private static final long SLOW_CALLBACK_NS = 1_000_000;
+
+  private final Events events;
+  private final OrderCheck orders;
+  private final LogFacts facts;
+  private final Map<List<Long>, Long> hashes = new HashMap<>();
+  private final Map<List<Object>, Long> furthest = new HashMap<>();
+
+  /** By replica, the marks that were planted in it. Its own disk may bring any of them back. */
+  private final Set<List<Object>> marks = new HashSet<>();
+
+  private final Map<Copy, Seen> lastSeen = new HashMap<>();
+
+  /** By strategy and mark, the checkpoint by which a change had dropped the marked word. */
+  private final Map<List<Long>, Long> healedAt = new HashMap<>();
+
+  private final Set<Copy> spoiled = new LinkedHashSet<>();
+  private final List<Plant> plants = new ArrayList<>();
+  private final Map<List<Object>, Integer> slowings = new HashMap<>();
+
+  ReplicaCheck(Events events, OrderCheck orders, LogFacts facts) {
+    this.facts = facts;
+    facts.whenMoved(this::onMoved);
+    this.events = events;
+    this.orders = orders;
+  }
+
+  /** Spoils a replica at its next checkpoint; {@code cured} runs once it is right again. */
+  public void plant(String endpoint, int strategy, Runnable cured) {
+    plants.add(new Plant(endpoint, strategy, cured));
+  }
+
+  /** Makes a replica's callbacks seem slow, until this is undone as often as it was done. */
+  public void slow(Site site, int strategy, boolean slow) {
+    slowings.merge(List.of(site, strategy), slow ? 1 : -1, (a, b) -> a + b == 0 ? null : a + b);
+  }
+
+  /** Returns a replica that is still spoiled, or empty. */
+  public String diverged() {
+    return Stream.concat(
+            plants.stream().map(plant -> plant.endpoint),
+            spoiled.stream().filter(this::hosted).map(Copy::toString))
+        .map(replica -> "P4: " + replica + " was never rebuilt")
+        .findFirst()
+        .orElse("");
+  }
+
+  public WorkerHooks hooks(String endpoint) {
+    Site site = Names.siteOf(endpoint).orElseThrow();
+    return new WorkerHooks() {
+      @Override
+      public void warm(Deployment deployment, Artifacts materials) {}
+
+      @Override
+      public Function<String, Strategy> load(byte[] jar) {
+        return Strategies::create;
+      }
+
+      @Override
+      public long callbackNs(Replica replica, long measuredNs) {
+        return slowings.containsKey(List.of(site, replica.strategy())) ? SLOW_CALLBACK_NS : 0;
+      }
+
+      @Override
+      public void onCheckpoint(Replica replica) {
+        compare(endpoint, replica);
+      }
+
+      @Override
+      public void onIntent(Replica replica, Order order) {
+        orders.saved(endpoint, order);
+        facts.limits().saved(order, replica.timeNs());
+        facts.changes().saved(endpoint, order);
+      }
+
+      @Override
+      public void onOutcome(Replica replica, Order order, Report.Type outcome) {
+        orders.concluded(endpoint, order, outcome);
+      }
+    };
+  }
+
+  private void compare(String endpoint, Replica replica) {
+    long position = replica.position();
+    int strategy = replica.strategy();
+    boolean planted = replica.fault().endsWith(Juggler.BUG_MESSAGE);
+    events.count("checkpoint of a faulted replica", planted ? 1 : 0);
+    facts.changes().reached(endpoint, replica);
+    String problem = replica.contradiction() + (planted ? "" : replica.fault());
+    if (!problem.isEmpty()) {
+      throw violation(endpoint, "strategy", strategy, "gave up:", problem);
+    }
+    Plant plant =
+        plants.stream()
+            .filter(p -> p.endpoint.equals(endpoint) && p.strategy == strategy)
+            .findAny()
+            .orElse(null);
+    Memory memory = replica.memory();
+    long lastWord = memory.bytes() - Long.BYTES;
+    boolean hasSpareWord = !replica.deployment().retired();
+    List<Object> who = List.of(endpoint, strategy);
+    boolean isNew = position > furthest.getOrDefault(who, 0L);
+    furthest.merge(who, position, Math::max);
+    if (plant != null && plant.position == 0) {
+      marks.add(List.of(who, position));
+      plant.position = position;
+      if (hasSpareWord) {
+        memory.putLong(lastWord, position);
+      }
+      events.log(endpoint, "replica spoiled", "strategy", strategy, "at", position);
+    }
+    long mark = hasSpareWord ? memory.getLong(lastWord) : 0;
+    Copy name = new Copy(endpoint, strategy);
+    noteHealing(name, new Seen(position, replica.deployment(), mark));
+    if (mark != 0) {
+      spoiled.add(name);
+      events.count("spoiled snapshot came back", plant == null ? 1 : 0);
+      boolean heals = position < healedAt.getOrDefault(List.of((long) strategy, mark), 0L);
+      if (!marks.contains(List.of(who, mark)) && !heals) {
+        throw violation("P4:", endpoint, "has taken up spoiled state of strategy", strategy);
+      }
+      return;
+    }
+    spoiled.remove(name);
+    Long other = hashes.putIfAbsent(List.of((long) strategy, position), replica.hash());
+    if (other != null && other != replica.hash()) {
+      throw violation("P4:", endpoint, "has another hash for strategy", strategy, "at", position);
+    }
+    events.count("hashes compared", other == null ? 0 : 1);
+    if (plant != null && plant.position != 0 && isNew) {
+      events.log(endpoint, "spoiled replica cured", "strategy", strategy, "at", position);
+      plants.remove(plant);
+      plant.cured.run();
+    }
+  }
+
+  /**
+   * State that went on to heal by itself is trusted, since whoever replays from it heals at the
+   * same place. From there on the mark is a breach again.
+   */
+  private void noteHealing(Copy copy, Seen now) {
+    Seen last = lastSeen.put(copy, now);
+    if (last != null
+        && last.mark != 0
+        && now.mark == 0
+        && now.position > last.position
+        && !now.deployment.isSameAs(last.deployment)) {
+      healedAt.merge(List.of((long) copy.strategy, last.mark), now.position, Math::min);
+    }
+  }
+
+  private boolean hosted(Copy copy) {
+    return facts.host(copy.strategy) == Names.workerOf(Names.nodeOf(copy.endpoint));
+  }
+
+  /** A spoiled replica that the strategy leaves behind needs no cure. */
+  private void onMoved(int strategy) {
+    List<Plant> left = plants.stream().filter(plant -> plant.strategy == strategy).toList();
+    plants.removeAll(left);
+    left.forEach(plant -> plant.cured.run());
+  }
+
+  private record Copy(String endpoint, int strategy) {}
+
+  private record Seen(long position, Deployment deployment, long mark) {}
+
+  private static final class Plant {
+    final String endpoint;
+    final int strategy;
+    final Runnable cured;
+    long position;
+
+    Plant(String endpoint, int strategy, Runnable cured) {
+      this.endpoint = endpoint;
+      this.strategy = strategy;
+      this.cured = cured;
+    }
+  }
+}
