@@ -32,6 +32,7 @@ public final class Backtest {
   private final Transit orders = new Transit();
   private final Transit reports = new Transit();
   private long nowNs;
+  private int lapses;
 
   private Backtest(RecordedMarket market, Replica replica, long latencyNs, Blotter blotter) {
     this.market = market;
@@ -82,6 +83,9 @@ public final class Backtest {
       long timerNs = lane.nextTimerNs(limitNs);
       nowNs = Math.min(limitNs, timerNs);
       lane.advanceTo(nowNs);
+      for (; market.lapseTimeNs(lapses) <= nowNs; lapses++) {
+        exchange.forgetQuotes();
+      }
       if (nowNs == arrivalNs) {
         exchange.onOrder(nowNs, orders.remove().order);
         deliverReports();

@@ -10,6 +10,7 @@ import dev.twinlane.wire.Report;
 import java.io.Closeable;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.nio.CharBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,12 +112,18 @@ final class Blotter implements Closeable {
         line("Fills", "%,d; quantity %s", fills, plain(quantity(traded))),
         line(
             "P&L",
-            "%,.2f; realized %,.2f, unrealized %,.2f, deepest drawdown %,.2f",
-            total,
-            realized,
-            total.subtract(realized),
-            equity.deepestDrawdown() * moneyUnit),
+            "%s; realized %s, unrealized %s, deepest drawdown %s",
+            amount(total),
+            amount(realized),
+            amount(total.subtract(realized)),
+            amount(BigDecimal.valueOf(equity.deepestDrawdown() * moneyUnit))),
         line("Hash", "%d", replica.hash()));
+  }
+
+  /** Gives two decimals, or as many more as three significant digits need. */
+  private static String amount(BigDecimal money) {
+    int decimals = Math.max(2, money.round(new MathContext(3)).stripTrailingZeros().scale());
+    return String.format(Locale.ROOT, "%,." + decimals + "f", money);
   }
 
   private static String line(String label, String format, Object... values) {

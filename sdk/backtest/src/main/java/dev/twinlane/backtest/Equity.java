@@ -5,13 +5,19 @@ import dev.twinlane.wire.Ticks;
 
 /**
  * Values the positions at every tick, in units of price times quantity. A symbol's mark is the
- * middle of its quotes while it has both, and otherwise its last price of any kind.
+ * middle of its quotes while they are close together. A missing side or a far-off quote says little
+ * of the price, so the mark then stays, or follows trades, within the quotes that there are.
  */
 final class Equity {
   // A symbol's row starts with its bid and ask.
   private static final int MARK = 2;
   private static final int POSITION = 3;
-  private static final int WIDTH = 4;
+  private static final int SIDES_SEEN = 4;
+  private static final int WIDTH = 5;
+  private static final int BOTH_SIDES = 3;
+
+  /** Quotes are close if their spread is at most the ask divided by this. */
+  private static final int CLOSE_SPREAD = 5;
 
   private final long[] rows;
   private long value;
@@ -28,9 +34,22 @@ final class Equity {
     TickKind kind = Ticks.kind(firstWord);
     long price = size == 0 ? 0 : Ticks.price(firstWord);
     if (kind != TickKind.TRADE) {
-      rows[row + (kind == TickKind.BID ? 0 : 1)] = price;
+      int side = kind == TickKind.BID ? 0 : 1;
+      rows[row + side] = price;
+      rows[row + SIDES_SEEN] |= price == 0 ? 0 : 1 << side;
     }
-    long mark = rows[row] > 0 && rows[row + 1] > 0 ? (rows[row] + rows[row + 1]) / 2 : price;
+    boolean telling = kind == TickKind.TRADE || rows[row + SIDES_SEEN] != BOTH_SIDES;
+    return remark(row, telling ? price : rows[row + MARK]);
+  }
+
+  /**
+   * Sets the mark to the middle if the quotes are close, and else as near to a price as they allow.
+   */
+  private boolean remark(int row, long price) {
+    long bid = rows[row];
+    long ask = rows[row + 1];
+    boolean close = bid > 0 && ask > 0 && ask - bid <= ask / CLOSE_SPREAD;
+    long mark = close ? (bid + ask) / 2 : Math.max(bid, ask > 0 ? Math.min(ask, price) : price);
     if (mark == 0) {
       return false;
     }
@@ -42,6 +61,7 @@ final class Equity {
 
   /** Books a purchase, or a sale if the quantity is negative, and returns the position. */
   long onFill(int symbol, long quantity, long price) {
+    remark(WIDTH * symbol, price);
     add(quantity * (mark(symbol) - price));
     rows[WIDTH * symbol + POSITION] += quantity;
     return rows[WIDTH * symbol + POSITION];

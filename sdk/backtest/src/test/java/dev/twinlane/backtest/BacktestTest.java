@@ -126,6 +126,37 @@ class BacktestTest {
                 + " cancelled 100, cancelled 100, timer 105, accepted 108, cancelled 108");
   }
 
+  @Test
+  void aQuoteThatNobodyWouldTradeOnDoesNotSetTheMark() throws IOException {
+    String quotes = "time,bid,ask\n9:30:00,9.99,10\n9:30:01,0.01,10\n9:30:02,0,10\n9:30:03,9.99,10";
+
+    assertThat(run(buyer(1), quotes, MS))
+        .contains("P&L     -0.005; realized 0.00, unrealized -0.005, deepest drawdown 0.005");
+  }
+
+  @Test
+  void noOrderFillsAtNightButOneDoesOnTheMorningsUnchangedQuote() throws IOException {
+    String quotes = "time,bid,ask\n1:00,9,10\n9:00,9,10\n9:30,9,10";
+
+    assertThat(run(buyer(4 * 3_600_000), quotes, MS)).contains("Fills   0; quantity 0");
+    assertThat(run(buyer(8 * 3_600_000 + 1), quotes, MS)).contains("Fills   1; quantity 1");
+  }
+
+  /** Buys 1 at the market, some time after the open. */
+  private static Strategy buyer(long afterMs) {
+    return new Strategy() {
+      @Override
+      public void onOpen(Context context) {
+        context.setTimer(0, context.timeNs() + afterMs * MS);
+      }
+
+      @Override
+      public void onTimer(Context context, int timer) {
+        context.marketOrder(Side.BUY, 0, 1).send();
+      }
+    };
+  }
+
   private List<String> run(Strategy strategy, String data, long latencyNs) throws IOException {
     RecordedMarket market =
         MarketFile.read(Files.writeString(directory.resolve("X.csv"), data), FileOptions.NONE);

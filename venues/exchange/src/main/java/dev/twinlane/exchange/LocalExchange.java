@@ -41,6 +41,11 @@ public final class LocalExchange {
     matcher.onTicks(run, Ticks.putSingle(run, 0, timeNs, firstWord, size));
   }
 
+  /** No order fills on the quotes so far. */
+  public void forgetQuotes() {
+    matcher.forgetQuotes();
+  }
+
   /** Cancels all that rests. Later orders get what they can at once. */
   public void close(long timeNs) {
     nowNs = timeNs;

@@ -122,6 +122,10 @@ final class Matcher {
   void open(long lastEndedNs) {
     closed = false;
     dayEndedNs = lastEndedNs;
+    forgetQuotes();
+  }
+
+  void forgetQuotes() {
     Arrays.fill(quoteSizes, 0);
   }
 

@@ -80,14 +80,23 @@ public final class BacktestCommand implements Callable<Integer> {
       paramLabel = "ROLE=HEADING",
       description =
           "A CSV column by heading or number, or nothing to ignore it. The roles: time, date,"
-              + " symbol, kind, bid, bid_size, ask, ask_size, price, size.")
+              + " symbol, kind, side, bid, bid_size, ask, ask_size, price, size.")
   Map<String, String> columns = new TreeMap<>();
 
   @Option(
       names = "--time-format",
       paramLabel = "FORMAT",
-      description = "The unit of a count (s, ms, us, ns, excel), or a date's order (dmy, mdy).")
+      description =
+          "The unit of a count (s, ms, us, ns, excel), what its digits spell (hms, ymdhms), or a"
+              + " date's order (dmy, mdy).")
   String timeFormat = "";
+
+  @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description =
+          "The zone of dated times with no offset, such as America/New_York (default: UTC).")
+  String timeZone = "";
 
   @Option(names = "--decimal-mark", paramLabel = "MARK", description = "A point or a comma.")
   String decimalMark = "";
@@ -125,7 +134,8 @@ public final class BacktestCommand implements Callable<Integer> {
     RecordedMarket market =
         MarketFile.read(
             dataFile,
-            new FileOptions(columns, timeFormat, decimalMark, priceScale, sizeScale, symbols));
+            new FileOptions(
+                columns, timeFormat, timeZone, decimalMark, priceScale, sizeScale, symbols));
     long readNs = System.nanoTime();
     market.notes().forEach(out::println);
     Deployment deployment =

@@ -155,7 +155,7 @@ final class ScenarioReader {
 
   private static MarketConfig recorded(Section market) {
     market.allow(
-        "file,speed,orders_per_second,columns,time_format,decimal_mark,price_scale,size_scale,only"
+        "file,speed,orders_per_second,columns,time_format,time_zone,decimal_mark,price_scale,size_scale,only"
             .split(","));
     Section table = market.table("columns");
     Map<String, String> columns =
@@ -164,6 +164,7 @@ final class ScenarioReader {
         market.has("time_format") ? market.choice("time_format", FileOptions.TIME_FORMATS) : "";
     String mark =
         market.has("decimal_mark") ? market.choice("decimal_mark", List.of(".", ",")) : "";
+    String zone = market.has("time_zone") ? market.scalar("time_zone") : "";
     double priceScale = market.number("price_scale", 1e-12, 1e12, 0);
     double sizeScale = market.number("size_scale", 1e-12, 1e12, 0);
     List<String> only = market.texts("only");
@@ -172,7 +173,7 @@ final class ScenarioReader {
         market.number("speed", 0.001, 1e9, 1),
         market.at(
             "columns",
-            () -> new FileOptions(columns, timeFormat, mark, priceScale, sizeScale, only)));
+            () -> new FileOptions(columns, timeFormat, zone, mark, priceScale, sizeScale, only)));
   }
 
   private static MarketConfig generated(Section market) {

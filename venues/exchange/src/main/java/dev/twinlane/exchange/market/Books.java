@@ -13,7 +13,11 @@ import java.util.Map;
  */
 final class Books {
   /** One symbol's two sides. */
-  record Book(int symbol, Ladder bids, Ladder asks) {
+  record Book(TopOfBook top, Ladder bids, Ladder asks) {
+    int symbol() {
+      return top.symbol;
+    }
+
     Ladder ladder(Side side) {
       return side == Side.BUY ? bids : asks;
     }
@@ -22,6 +26,10 @@ final class Books {
   private final TickSink sink;
   private final Map<String, Book> books = new HashMap<>();
   private final List<Ladder> ladders = new ArrayList<>();
+
+  /** By the ladders' numbers. */
+  private final List<TopOfBook> tops = new ArrayList<>();
+
   private final LiveOrders orders = new LiveOrders();
   private long timeNs;
 
@@ -44,11 +52,13 @@ final class Books {
   }
 
   private Book newBook(int symbol) {
-    return new Book(symbol, newLadder(symbol, TickKind.BID), newLadder(symbol, TickKind.ASK));
+    TopOfBook top = new TopOfBook(symbol, sink);
+    return new Book(top, newLadder(top, TickKind.BID), newLadder(top, TickKind.ASK));
   }
 
-  private Ladder newLadder(int symbol, TickKind kind) {
-    Ladder ladder = new Ladder(symbol, kind, ladders.size());
+  private Ladder newLadder(TopOfBook top, TickKind kind) {
+    Ladder ladder = new Ladder(top.symbol, kind, ladders.size());
+    tops.add(top);
     ladders.add(ladder);
     return ladder;
   }
@@ -102,14 +112,19 @@ final class Books {
     sink.onTick(timeNs, symbol, TickKind.TRADE, price, (double) size);
   }
 
-  /** Forgets the orders better than {@code price}, and those at it too if {@code inclusive}. */
-  void dropThrough(Ladder ladder, long price, boolean inclusive) {
-    while (ladder.reaches(price, inclusive)) {
+  /**
+   * Forgets the orders better than {@code price}, and those at it too if {@code inclusive}. Returns
+   * how many levels they made.
+   */
+  int dropThrough(Ladder ladder, long price, boolean inclusive) {
+    int levels = 0;
+    for (; ladder.reaches(price, inclusive); levels++) {
       long best = ladder.bestPrice();
       orders.removeAll(ladder.number, best);
       ladder.change(best, -ladder.bestSize());
     }
     publish(ladder);
+    return levels;
   }
 
   int liveOrders() {
@@ -130,12 +145,7 @@ final class Books {
   }
 
   private void publish(Ladder ladder) {
-    long price = ladder.bestPrice();
-    long size = ladder.bestSize();
-    if (price != ladder.shownPrice || size != ladder.shownSize) {
-      ladder.shownPrice = price;
-      ladder.shownSize = size;
-      sink.onTick(timeNs, ladder.symbol, ladder.kind, price, (double) size);
-    }
+    tops.get(ladder.number)
+        .set(timeNs, ladder.kind, ladder.bestPrice(), (double) ladder.bestSize());
   }
 }

@@ -16,6 +16,7 @@ enum Column {
   DATE("date|day|tradedate"),
   SYMBOL("symbol|ticker|sym|symroot|ric|instrument|pair|security", "(instrument|product|symbol)id"),
   KIND("kind|type|eventtype|ticktype|event|action"),
+  SIDE("side|bookside"),
   BID("(best)?bid(price|px)?(0|00|1)?|bids0price"),
   BID_SIZE("(best)?bid(size|siz|sz|amount|qty|quantity|volume|vol)(0|00|1)?|bids0amount"),
   ASK("(best)?(ask|offer|ofr)(price|px)?(0|00|1)?|asks0price"),

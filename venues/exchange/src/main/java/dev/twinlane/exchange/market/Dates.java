@@ -3,14 +3,17 @@ package dev.twinlane.exchange.market;
 import dev.twinlane.io.MalformedException;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Reads a date, a time of day or both, as people and vendors spell them. With no offset, UTC. */
+/** Reads a date, a time of day or both, as people and vendors spell them. */
 final class Dates {
   private static final String DATE =
       "(?:(?<year>\\d{4})[-/.]?(?<month>\\d\\d?)[-/.]?(?<day>\\d\\d?)"
@@ -23,14 +26,48 @@ final class Dates {
               + "(?:[TD-]| +|$))?"
               + "(?:(?<hour>\\d\\d?):(?<minute>\\d\\d)(?::\\d\\d(?:[.,]\\d+)?)?\\h?(?<half>[AP]M)?"
               + " ?(?:Z|UTC|GMT)?(?<offset>[-+]\\d\\d(?::?\\d\\d)?)?)?");
+  private static final Pattern ZONED =
+      Pattern.compile("(?i).*:\\d\\d.*(Z|UTC|GMT|[-+]\\d\\d(:?\\d\\d)?)");
   private static final List<String> MONTHS =
       List.of("jan feb mar apr may jun jul aug sep oct nov dec".split(" "));
 
   /** "dmy" or "mdy" once it is known. */
   private String order;
 
-  Dates(String format) {
-    order = format;
+  private final ZoneRules zone;
+
+  // The last local minute that was looked up, and its offsets. It has two if clocks were put back.
+  private long localMinute = -1;
+  private List<ZoneOffset> offsets = List.of();
+
+  private long lastNs;
+
+  Dates(FileOptions options) {
+    order = options.timeFormat();
+    zone = ZoneId.of(options.timeZone().isEmpty() ? "UTC" : options.timeZone()).getRules();
+  }
+
+  static boolean hasOffset(String text) {
+    return ZONED.matcher(text).matches();
+  }
+
+  /**
+   * Turns each row's local date and time into UTC. In an hour that came twice, a time is of the
+   * first unless it would then go backwards.
+   */
+  long fromLocal(long localNs, Row row, int cell) {
+    long minute = localNs / (60 * Times.SECOND_NS);
+    if (minute != localMinute) {
+      localMinute = minute;
+      offsets = zone.getValidOffsets(LocalDateTime.ofEpochSecond(60 * minute, 0, ZoneOffset.UTC));
+    }
+    if (offsets.isEmpty()) {
+      throw row.refusal(cell, "time", "in that time zone the clocks skipped it");
+    }
+    long firstNs = localNs - offsets.get(0).getTotalSeconds() * Times.SECOND_NS;
+    long secondNs = localNs - offsets.get(offsets.size() - 1).getTotalSeconds() * Times.SECOND_NS;
+    lastNs = firstNs < lastNs ? secondNs : firstNs;
+    return lastNs;
   }
 
   static boolean hasDate(String text) {

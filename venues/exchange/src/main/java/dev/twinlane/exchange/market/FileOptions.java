@@ -1,6 +1,7 @@
 package dev.twinlane.exchange.market;
 
 import dev.twinlane.io.BadInputException;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 
@@ -10,6 +11,7 @@ import java.util.Map;
  *
  * @param columns for a CSV file's column, its heading, its number from 1, or nothing to ignore it
  * @param timeFormat one of {@link #TIME_FORMATS}
+ * @param timeZone that of the dated times that name no offset, such as America/New_York
  * @param decimalMark a point or a comma
  * @param priceScale multiplies a CSV file's prices, which are then rounded to four decimals
  * @param sizeScale multiplies sizes, which are then rounded up to whole numbers
@@ -18,13 +20,14 @@ import java.util.Map;
 public record FileOptions(
     Map<String, String> columns,
     String timeFormat,
+    String timeZone,
     String decimalMark,
     double priceScale,
     double sizeScale,
     List<String> symbols) {
   public static final List<String> TIME_FORMATS =
-      List.of("s", "ms", "us", "ns", "excel", "dmy", "mdy");
-  public static final FileOptions NONE = new FileOptions(Map.of(), "", "", 0, 0, List.of());
+      List.of("s", "ms", "us", "ns", "excel", "hms", "ymdhms", "dmy", "mdy");
+  public static final FileOptions NONE = new FileOptions(Map.of(), "", "", "", 0, 0, List.of());
 
   public FileOptions {
     columns = Map.copyOf(columns);
@@ -33,6 +36,9 @@ public record FileOptions(
     require(
         timeFormat.isEmpty() || TIME_FORMATS.contains(timeFormat),
         "the time format must be one of " + String.join(", ", TIME_FORMATS));
+    require(
+        timeZone.isEmpty() || ZoneId.getAvailableZoneIds().contains(timeZone),
+        "the time zone must be a name such as America/New_York, not " + Row.quote(timeZone));
     require(decimalMark.matches("[.,]?"), "the decimal mark must be '.' or ','");
     require(
         priceScale >= 0 && sizeScale >= 0 && Double.isFinite(priceScale + sizeScale),

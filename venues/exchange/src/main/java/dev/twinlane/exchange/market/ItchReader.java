@@ -87,15 +87,21 @@ final class ItchReader {
       case 'D' -> books.delete(id);
       case 'U' -> books.replace(id, buffer.getLong(message + 19), number(31), number(27));
       case 'P' -> books.trade(book(24).symbol(), number(32), number(20));
+      case 'H' -> onTradingAction(timeNs);
+      case 'h' -> onOperationalHalt(timeNs);
       default -> onCross();
     }
   }
 
-  /** Returns the length of a message that moves the book or trades, or 0 for any other type. */
+  /**
+   * Returns the length of a message that moves the book, trades or halts, or 0 for any other type.
+   */
   private static int lengthOf(int type) {
     return switch (type) {
       case 'D' -> 19;
+      case 'h' -> 21;
       case 'X' -> 23;
+      case 'H' -> 25;
       case 'E' -> 31;
       case 'U' -> 35;
       case 'A', 'C' -> 36;
@@ -114,6 +120,22 @@ final class ItchReader {
     } else {
       // Not printable: these shares appear again in a cross, and would count twice.
       books.cancel(id, number(19));
+    }
+  }
+
+  /** Halted, paused and quotation only all mean that nothing trades. */
+  private void onTradingAction(long timeNs) {
+    byte state = buffer.get(message + 19);
+    MalformedException.check("HPQT".indexOf(state) >= 0, "the trading state is not H, P, Q or T");
+    book(11).top().setHalted(timeNs, TopOfBook.Halt.REGULATORY, state != 'T');
+  }
+
+  /** It names one of three markets, of which Q is Nasdaq itself. */
+  private void onOperationalHalt(long timeNs) {
+    byte action = buffer.get(message + 20);
+    MalformedException.check(action == 'H' || action == 'T', "the halt action is neither H nor T");
+    if (buffer.get(message + 19) == 'Q') {
+      book(11).top().setHalted(timeNs, TopOfBook.Halt.OPERATIONAL, action == 'H');
     }
   }
 

@@ -14,8 +14,6 @@ final class Ladder {
   final int symbol;
   final TickKind kind;
   final int number;
-  long shownPrice;
-  long shownSize;
 
   private final int sign;
 

@@ -5,15 +5,22 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Where each {@link Column} stands in a quote or trade file. */
 final class Layout {
   static final int ABSENT = -1;
+  static final String BOOK_CHANGES =
+      "these are changes to an order book; use a file of quotes or trades";
+
+  /** Headings that only a file of changes to an order book has. */
+  private static final Pattern OF_DEPTH =
+      Pattern.compile("updatetype|(first|last|final)updateid|(book|price)?level|operation");
 
   private final int[] places = new int[Column.values().length];
   private final int width;
+  private final int action;
 
   /**
    * Throws {@link MalformedException} if a column is missing or in doubt.
@@ -22,6 +29,7 @@ final class Layout {
    */
   Layout(List<String> headings, FileOptions options) {
     width = headings.size();
+    action = headings.stream().map(Column::plain).toList().indexOf("action");
     Map<Column, String> chosen = chosen(options);
     Arrays.fill(places, ABSENT);
     chosen.forEach((column, name) -> places[column.ordinal()] = named(column, name, headings));
@@ -58,6 +66,15 @@ final class Layout {
 
   boolean has(Column column) {
     return of(column) != ABSENT;
+  }
+
+  /** Returns the column headed "action" even if it is to be ignored, or {@link #ABSENT}. */
+  int action() {
+    return action;
+  }
+
+  boolean hasQuotes() {
+    return has(Column.BID) || has(Column.ASK);
   }
 
   int width() {
@@ -119,10 +136,13 @@ final class Layout {
 
   private void checkComplete(List<String> headings, Map<Column, String> chosen) {
     MalformedException.check(
-        headings.stream().map(Column::plain).noneMatch("issnapshot"::equals),
-        "these are changes to an order book; use a file of quotes or trades");
+        headings.stream()
+            .map(Column::plain)
+            .noneMatch(
+                h -> h.equals("issnapshot") || (!hasQuotes() && OF_DEPTH.matcher(h).matches())),
+        BOOK_CHANGES);
     require(Column.TIME, true);
-    require(Column.PRICE, Stream.of(Column.BID, Column.ASK).noneMatch(this::has));
+    require(Column.PRICE, !hasQuotes());
     require(Column.BID, has(Column.ASK) && !chosen.containsKey(Column.BID));
     require(Column.ASK, has(Column.BID) && !chosen.containsKey(Column.ASK));
   }

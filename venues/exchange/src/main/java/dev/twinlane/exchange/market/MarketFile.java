@@ -1,5 +1,6 @@
 package dev.twinlane.exchange.market;
 
+import de.siegmar.fastcsv.reader.CsvParseException;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
 import java.io.BufferedInputStream;
@@ -8,16 +9,20 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import java.util.zip.ZipException;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Opens a market data file, tells its format from its first bytes, and reads it. */
 public final class MarketFile {
@@ -57,20 +62,48 @@ public final class MarketFile {
 
   static void replay(Path file, FileOptions options, Books books, Consumer<String> notes)
       throws IOException {
-    // The stream of Files.newInputStream seeks, which a pipe refuses.
-    try (InputStream raw =
-            new BufferedInputStream(new FileInputStream(file.toFile()), BUFFER_BYTES);
-        InputStream in =
-            peek(raw) == GZIP_FIRST_BYTE
-                ? new BufferedInputStream(gunzip(raw), BUFFER_BYTES)
-                : raw) {
+    String name = String.valueOf(file.getFileName());
+    try (InputStream in = open(file)) {
       // Every ITCH message is shorter than 256 bytes, so its length starts with a zero.
       if (peek(in) == 0) {
         new ItchReader(books).read(in);
-      } else {
-        refuseOtherFormats(in);
-        new TextFile(text(in), options).read(symbolOf(file), books, notes);
+        return;
       }
+      TextFile table = new TextFile(text(in), options);
+      Path orderBook = orderBookBeside(file, name);
+      if (orderBook == null) {
+        table.read(name, null, books, notes);
+        return;
+      }
+      try (InputStream beside = open(orderBook)) {
+        Iterator<Row> rows = new TextFile(text(beside), options).dataRows();
+        table.read(name, new LobsterQuotes("" + orderBook.getFileName(), rows), books, notes);
+      } catch (CsvParseException | UncheckedIOException e) {
+        throw new IOException(orderBook + " is damaged: " + e.getMessage(), e);
+      }
+    }
+  }
+
+  /** Either of LOBSTER's two files may be gzipped without the other. */
+  private static @Nullable Path orderBookBeside(Path file, String name) {
+    String plain = name.replace("_message_", "_orderbook_").replaceFirst("\\.gz$", "");
+    return Stream.of(plain, plain + ".gz")
+        .map(file::resolveSibling)
+        .filter(path -> name.contains("_message_") && Files.exists(path))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static InputStream open(Path file) throws IOException {
+    // The stream of Files.newInputStream seeks, which a pipe refuses.
+    InputStream raw = new BufferedInputStream(new FileInputStream(file.toFile()), BUFFER_BYTES);
+    try {
+      return peek(raw) == GZIP_FIRST_BYTE
+          ? new BufferedInputStream(gunzip(raw), BUFFER_BYTES)
+          : raw;
+    } catch (IOException e) {
+      raw.close();
+      throw e;
     }
   }
 
@@ -101,17 +134,13 @@ public final class MarketFile {
   }
 
   private static Reader text(InputStream in) throws IOException {
+    refuseOtherFormats(in);
     BOMInputStream text =
         BOMInputStream.builder()
             .setInputStream(in)
             .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
             .get();
     return new InputStreamReader(text, text.hasBOM() ? text.getBOMCharsetName() : "UTF-8");
-  }
-
-  /** For a file that names no symbol, it is its own name up to the first underscore. */
-  private static String symbolOf(Path file) {
-    return String.valueOf(file.getFileName()).replaceFirst("(?<=.)(_.*|\\.csv.*|\\.txt.*)", "");
   }
 
   private static int peek(InputStream in) throws IOException {

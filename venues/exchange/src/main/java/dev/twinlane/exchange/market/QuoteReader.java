@@ -1,19 +1,34 @@
 package dev.twinlane.exchange.market;
 
-import dev.twinlane.api.Prices;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.io.MalformedException;
-import dev.twinlane.wire.Ticks;
 import java.text.Normalizer;
 import java.text.Normalizer.Form;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** Turns the rows of a file of quotes, trades or both into ticks. */
-final class QuoteReader implements Consumer<Row> {
+final class QuoteReader implements TextFile.Table {
   private static final int MAX_SYMBOL_CHARS = 64;
+
+  /** After so long without a row, the market counts as closed. */
+  private static final long LAPSE_NS = 3600 * Times.SECOND_NS;
+
+  private static final double NO_NEWS = -1;
+  private static final Pattern NO_NUMBER = Pattern.compile("[0.,]*");
+
+  /** The kinds of row that change an order book without trading. */
+  private static final Set<String> BOOK_ACTIONS =
+      Set.of("a", "c", "m", "r", "f", "n", "add", "cancel", "modify", "clear", "delete", "update");
+
+  /** A trade's side is the buyer's or the seller's, so these mark a level of a book. */
+  private static final Set<String> BOOK_SIDES = Set.of("a", "ask", "asks", "offer", "bid", "bids");
 
   /** What a row's {@code price} is, by the word in its {@code kind} column. */
   private enum Meaning {
@@ -27,17 +42,20 @@ final class QuoteReader implements Consumer<Row> {
   private final int neededWidth;
   private final Numbers numbers;
   private final Times times;
-  private final double priceScale;
+  private final PriceScale prices;
+  private final boolean oneSideARow;
   private final TickSink sink;
   private final Consumer<String> notes;
   private final Map<String, Top> tops = new HashMap<>();
   private final Map<String, String> byBareName = new HashMap<>();
   private Top top;
   private long timeNs;
+  private boolean hasQuoted;
 
   QuoteReader(
       Layout layout,
       Numbers numbers,
+      List<List<String>> firstRows,
       FileOptions options,
       String fileSymbol,
       TickSink sink,
@@ -47,8 +65,12 @@ final class QuoteReader implements Consumer<Row> {
     this.sink = sink;
     this.notes = notes;
     neededWidth = layout.neededWidth();
-    times = new Times(layout, options.timeFormat());
-    priceScale = options.priceScale();
+    times = new Times(layout, options);
+    prices = new PriceScale(options.priceScale());
+    oneSideARow = hasOneSideARow(firstRows);
+    if (oneSideARow) {
+      notes.accept("The rows give one side each, so zeros for the other side are no news.");
+    }
     // No cell holds a line break at its start, so the first row will look its symbol up.
     top = layout.has(Column.SYMBOL) ? new Top("\n", -1) : new Top("", sink.number(fileSymbol));
     if (!layout.has(Column.SYMBOL)) {
@@ -57,6 +79,29 @@ final class QuoteReader implements Consumer<Row> {
     noteIfUnsized(Column.BID, Column.BID_SIZE);
     noteIfUnsized(Column.ASK, Column.ASK_SIZE);
     noteIfUnsized(Column.PRICE, Column.SIZE);
+  }
+
+  /** Returns whether a symbol more often turns from one side alone to the other than has both. */
+  private boolean hasOneSideARow(List<List<String>> rows) {
+    Map<String, Boolean> lastWasBid = new HashMap<>();
+    int balance = 0;
+    for (List<String> row : rows) {
+      boolean bid = !NO_NUMBER.matcher(cell(row, Column.BID)).matches();
+      boolean ask = !NO_NUMBER.matcher(cell(row, Column.ASK)).matches();
+      boolean zeroed =
+          !cell(row, bid ? Column.ASK : Column.BID).isEmpty()
+              || !cell(row, bid ? Column.ASK_SIZE : Column.BID_SIZE).isEmpty();
+      if (bid && ask) {
+        balance--;
+      } else if ((bid || ask) && zeroed) {
+        balance += Objects.equals(lastWasBid.put(cell(row, Column.SYMBOL), bid), ask) ? 1 : 0;
+      }
+    }
+    return balance > 0;
+  }
+
+  private String cell(List<String> row, Column column) {
+    return layout.has(column) && layout.of(column) < row.size() ? row.get(layout.of(column)) : "";
   }
 
   private void noteIfUnsized(Column price, Column size) {
@@ -72,10 +117,21 @@ final class QuoteReader implements Consumer<Row> {
           "the row has " + row.size() + " cells, but the table has " + layout.width() + " columns");
     }
     long rowNs = times.read(row);
-    MalformedException.check(rowNs >= timeNs, "the time goes backwards; sort the rows by time");
+    if (rowNs < timeNs) {
+      throw new MalformedException(
+          "the time goes backwards. If the clocks were put back here, give "
+              + FileOptions.advice("time-zone", "America/New_York")
+              + " or the like; if the rows are out of order, sort them by time");
+    }
+    if (hasQuoted && rowNs - timeNs > LAPSE_NS) {
+      lapse();
+    }
     timeNs = rowNs;
     if (layout.has(Column.SYMBOL)) {
       findSymbol(row, layout.of(Column.SYMBOL));
+    }
+    if (!sink.wants(top.book.symbol)) {
+      return;
     }
     if (isFilled(row, Column.PRICE)) {
       readPrice(row);
@@ -85,24 +141,52 @@ final class QuoteReader implements Consumer<Row> {
     readQuotes(row);
   }
 
+  @Override
+  public void finish(Consumer<String> lastNotes) {
+    prices.settle(lastNotes);
+  }
+
+  private void lapse() {
+    notes.accept("After an hour without a row, as at night, no order fills on the earlier quotes.");
+    sink.onQuotesLapsed(timeNs + LAPSE_NS);
+    top.book.lapse();
+    tops.values().forEach(other -> other.book.lapse());
+    hasQuoted = false;
+  }
+
   private void readQuotes(Row row) {
-    // Whichever side moves away goes first, so that the quotes are not crossed in between.
-    boolean hasAsk = isFilled(row, Column.ASK);
-    long ask = hasAsk ? price(row, Column.ASK) : 0;
-    boolean askFirst = hasAsk && ask > top.ask.price;
-    if (askFirst) {
-      quote(top.ask, ask, size(row, Column.ASK_SIZE));
+    double bidSize = quoteSize(row, Column.BID, Column.BID_SIZE);
+    double askSize = quoteSize(row, Column.ASK, Column.ASK_SIZE);
+    long bid = bidSize > 0 ? price(row, Column.BID) : 0;
+    long ask = askSize > 0 ? price(row, Column.ASK) : 0;
+    boolean hasBid = bidSize != NO_NEWS && !(oneSideARow && bid == 0 && ask > 0);
+    boolean hasAsk = askSize != NO_NEWS && !(oneSideARow && ask == 0 && bid > 0);
+    if (oneSideARow && hasBid && hasAsk && bid == 0 && ask == 0) {
+      // A price with no size says which side has emptied.
+      hasBid = isPriced(row, Column.BID) || !isPriced(row, Column.ASK);
+      hasAsk = isPriced(row, Column.ASK) || !isPriced(row, Column.BID);
     }
-    if (isFilled(row, Column.BID)) {
-      quote(top.bid, price(row, Column.BID), size(row, Column.BID_SIZE));
-    } else {
-      checkUnsized(row, Column.BID, Column.BID_SIZE);
+    hasQuoted |= hasBid || hasAsk;
+    if (hasBid && hasAsk) {
+      top.book.set(timeNs, bid, bidSize, ask, askSize);
+    } else if (hasBid) {
+      top.book.set(timeNs, TickKind.BID, bid, bidSize);
+    } else if (hasAsk) {
+      top.book.set(timeNs, TickKind.ASK, ask, askSize);
     }
-    if (!hasAsk) {
-      checkUnsized(row, Column.ASK, Column.ASK_SIZE);
-    } else if (!askFirst) {
-      quote(top.ask, ask, size(row, Column.ASK_SIZE));
+  }
+
+  /** A size of 0 empties a side, whatever stands for its price. */
+  private double quoteSize(Row row, Column price, Column size) {
+    if (isFilled(row, price)) {
+      return size(row, size);
     }
+    checkUnsized(row, price, size);
+    return layout.has(price) && isFilled(row, size) ? 0 : NO_NEWS;
+  }
+
+  private boolean isPriced(Row row, Column column) {
+    return !NO_NUMBER.matcher(row.text(layout.of(column))).matches();
   }
 
   private void findSymbol(Row row, int cell) {
@@ -130,26 +214,35 @@ final class QuoteReader implements Consumer<Row> {
   }
 
   private void readPrice(Row row) {
-    Meaning given = layout.has(Column.KIND) ? meaning(row) : Meaning.TRADE;
+    Meaning given = layout.has(Column.KIND) ? meaning(row) : trade(row);
     if (given == Meaning.NOTHING) {
       return;
     }
     long price = price(row, Column.PRICE);
     double size = size(row, Column.SIZE);
     if (given != Meaning.TRADE) {
-      quote(given == Meaning.BID ? top.bid : top.ask, price, size);
+      hasQuoted = true;
+      top.book.set(timeNs, given == Meaning.BID ? TickKind.BID : TickKind.ASK, price, size);
     } else if (size == 0) {
       notes.accept("Trades of size 0 are left out.");
     } else if (price == 0) {
       throw row.refusal(layout.of(Column.PRICE), "price", "a trade needs one of 0.0001 or more");
     } else {
-      sink.onTick(timeNs, top.symbol, TickKind.TRADE, price, size);
+      sink.onTick(timeNs, top.book.symbol, TickKind.TRADE, price, size);
     }
   }
 
   private Meaning meaning(Row row) {
     int cell = layout.of(Column.KIND);
-    return switch (row.text(cell).toLowerCase(Locale.ROOT)) {
+    String kind = word(row, cell);
+    if (BOOK_ACTIONS.contains(kind)) {
+      // With the best bid and ask in each row, the change itself is not needed.
+      if (!layout.hasQuotes()) {
+        throw row.refusal(cell, "kind", Layout.BOOK_CHANGES);
+      }
+      return Meaning.NOTHING;
+    }
+    return switch (kind) {
       case "bid", "best_bid" -> Meaning.BID;
       case "ask", "best_ask", "offer" -> Meaning.ASK;
       case "t", "trade", "last", "buy", "sell" -> Meaning.TRADE;
@@ -158,18 +251,33 @@ final class QuoteReader implements Consumer<Row> {
           throw row.refusal(
               cell,
               "kind",
-              "it must be trade, quote, bid or ask, or else ignore that column with "
+              "it must be trade, quote, bid or ask. If every price is a trade's, ignore that column with "
                   + Layout.advice(Column.KIND, ""));
     };
   }
 
-  private void quote(Quote quote, long price, double size) {
-    boolean gone = price == 0 || size == 0;
-    if (quote.price != (gone ? 0 : price) || quote.size != (gone ? 0 : size)) {
-      quote.price = gone ? 0 : price;
-      quote.size = gone ? 0 : size;
-      sink.onTick(timeNs, top.symbol, quote.kind, quote.price, quote.size);
+  /** With no kind, a price is a trade's, unless another column shows that it is not. */
+  private Meaning trade(Row row) {
+    int action = layout.action();
+    if (action != Layout.ABSENT
+        && action < row.size()
+        && BOOK_ACTIONS.contains(word(row, action))) {
+      throw row.refusal(action, "action", "that is no trade, so the column cannot be ignored");
     }
+    int side = layout.of(Column.SIDE);
+    if (side != Layout.ABSENT && !layout.hasQuotes() && BOOK_SIDES.contains(word(row, side))) {
+      throw row.refusal(
+          side,
+          "side",
+          Layout.BOOK_CHANGES
+              + ". If every row is a trade, ignore that column with "
+              + Layout.advice(Column.SIDE, ""));
+    }
+    return Meaning.TRADE;
+  }
+
+  private static String word(Row row, int cell) {
+    return row.text(cell).toLowerCase(Locale.ROOT);
   }
 
   private boolean isFilled(Row row, Column column) {
@@ -185,23 +293,7 @@ final class QuoteReader implements Consumer<Row> {
 
   private long price(Row row, Column column) {
     int cell = layout.of(column);
-    double scale = priceScale == 0 ? Prices.UNIT : priceScale * Prices.UNIT;
-    double price = numbers.read(row, cell, column.key()) * scale;
-    if (price > (double) Ticks.MAX_PRICE) {
-      throw row.refusal(
-          cell,
-          column.key(),
-          "prices end near 100,000,000, so scale them, as with "
-              + FileOptions.advice("price-scale", "1e-9"));
-    }
-    if (priceScale == 0 && !Numbers.isWhole(price)) {
-      throw row.refusal(
-          cell,
-          column.key(),
-          "prices have 4 decimals, so multiply them, or by 1 to round them, with "
-              + FileOptions.advice("price-scale", "10"));
-    }
-    return Math.round(price);
+    return prices.apply(numbers.read(row, cell, column.key()), row, cell, column.key());
   }
 
   private double size(Row row, Column column) {
@@ -210,26 +302,14 @@ final class QuoteReader implements Consumer<Row> {
         : TickSink.UNLIMITED;
   }
 
-  /** A symbol's last quotes. */
-  private static final class Top {
-    final int symbol;
+  /** A symbol as the file spells it, and its last quotes. */
+  private final class Top {
     final char[] spelling;
-    final Quote bid = new Quote(TickKind.BID);
-    final Quote ask = new Quote(TickKind.ASK);
+    final TopOfBook book;
 
     Top(String name, int symbol) {
-      this.symbol = symbol;
       spelling = name.toCharArray();
-    }
-  }
-
-  private static final class Quote {
-    final TickKind kind;
-    long price;
-    double size;
-
-    Quote(TickKind kind) {
-      this.kind = kind;
+      book = new TopOfBook(symbol, sink);
     }
   }
 }

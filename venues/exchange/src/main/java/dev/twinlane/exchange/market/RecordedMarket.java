@@ -39,6 +39,14 @@ public final class RecordedMarket implements Market {
     return count;
   }
 
+  /**
+   * Returns when, in the file's time, all quotes lapse for the {@code n}th time, counted from 0.
+   * Past the last, it returns {@link Long#MAX_VALUE}.
+   */
+  public long lapseTimeNs(int n) {
+    return n < recording.lapsesNs.size() ? recording.lapsesNs.getLong(n) : Long.MAX_VALUE;
+  }
+
   /** Returns what a size of 1 is in the file's terms. */
   public BigDecimal sizeUnit() {
     return recording.sizes.unit();

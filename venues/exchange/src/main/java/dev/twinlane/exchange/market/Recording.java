@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.agrona.collections.LongArrayList;
 
 /** Collects those ticks of a file that a run will play, with time counted from the first. */
 final class Recording implements TickSink {
@@ -19,6 +20,7 @@ final class Recording implements TickSink {
   final Spool spool = new Spool();
   final SizeScale sizes;
   final Set<String> notes = new LinkedHashSet<>();
+  final LongArrayList lapsesNs = new LongArrayList();
   long firstTimeNs;
 
   private final double speed;
@@ -46,6 +48,17 @@ final class Recording implements TickSink {
       tickCounts = Arrays.copyOf(tickCounts, 2 * number);
     }
     return number;
+  }
+
+  @Override
+  public boolean wants(int symbol) {
+    hasTicks |= unwanted.get(symbol);
+    return !unwanted.get(symbol);
+  }
+
+  @Override
+  public void onQuotesLapsed(long timeNs) {
+    lapsesNs.addLong(timeNs);
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -27,8 +28,11 @@ final class Row extends CsvCallbackHandler<Row> {
 
   private int size;
   private long line;
+  private final long linesBefore;
 
-  private Row() {}
+  private Row(long linesBefore) {
+    this.linesBefore = linesBefore;
+  }
 
   /**
    * Hands over each row that is not blank, and puts its line in front of any {@link
@@ -36,7 +40,7 @@ final class Row extends CsvCallbackHandler<Row> {
    */
   static void forEach(Reader text, char separator, long linesBefore, Consumer<Row> action)
       throws IOException {
-    Row row = new Row();
+    Row row = new Row(linesBefore);
     try {
       for (Row unused : parser(separator).build(row, text)) {
         if (row.bounds[row.size] > 0) {
@@ -44,18 +48,25 @@ final class Row extends CsvCallbackHandler<Row> {
         }
       }
     } catch (MalformedException e) {
-      throw onLine(linesBefore + row.line, String.valueOf(e.getMessage()));
+      throw onLine(row.line, String.valueOf(e.getMessage()));
     } catch (CsvParseException e) {
-      throw onLine(linesBefore + row.line, "a stray quote, or a row of over a million characters");
+      throw onLine(row.line, "a stray quote, or a row of over a million characters");
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
   }
 
+  /** Returns the rows that are not blank, for a file that is read in step with another. */
+  static Iterator<Row> iterator(Reader text, char separator) {
+    return parser(separator).build(new Row(0), text).stream()
+        .filter(row -> !row.isEmptyFrom(0))
+        .iterator();
+  }
+
   /** Returns the cells of one line, or none if it is not CSV. */
   static List<String> split(String line, char separator) {
     try {
-      Row row = parser(separator).ofSingleCsvRecord(new Row(), line);
+      Row row = parser(separator).ofSingleCsvRecord(new Row(0), line);
       return IntStream.range(0, row.size).mapToObj(row::text).toList();
     } catch (CsvParseException e) {
       return List.of();
@@ -77,7 +88,15 @@ final class Row extends CsvCallbackHandler<Row> {
   /** Makes a file's text safe to show in a message. */
   static String quote(String text) {
     String start = text.substring(0, Math.min(text.length(), MAX_SHOWN_CHARS));
-    return "'" + start.replaceAll("[^ -~]", "?") + "'";
+    return "'" + printable(start) + "'";
+  }
+
+  static String printable(String text) {
+    return text.replaceAll("[^ -~]", "?");
+  }
+
+  long line() {
+    return line;
   }
 
   int size() {
@@ -119,7 +138,7 @@ final class Row extends CsvCallbackHandler<Row> {
 
   @Override
   protected void beginRecord(long startingLine) {
-    line = startingLine;
+    line = linesBefore + startingLine;
     size = 0;
   }
 

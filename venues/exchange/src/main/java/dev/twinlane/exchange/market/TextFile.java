@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.io.Reader;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells from a text file's first lines where its table starts, what parts its cells, and whether it
@@ -26,6 +28,12 @@ final class TextFile {
 
   private static final Pattern BLANK = Pattern.compile("[\\s\"" + SEPARATORS + "]*");
   private static final Pattern NUMBER = Pattern.compile("[-+]?\\d[\\d.,]*");
+
+  /** Reads the rows of one kind of table. */
+  interface Table extends Consumer<Row> {
+    /** Follows the last row. It may still refuse the file. */
+    void finish(Consumer<String> notes);
+  }
 
   /** One of the first lines, split at the separator that gives most cells. */
   private record Line(int index, char separator, List<String> cells) {
@@ -49,14 +57,19 @@ final class TextFile {
     preview = length < PREVIEW_CHARS ? lines : lines.subList(0, Math.max(1, lines.size() - 1));
   }
 
-  /** Reads to the end, or throws {@link MalformedException} naming the line. */
-  void read(String symbol, Books books, Consumer<String> notes) throws IOException {
-    List<Line> top =
-        IntStream.range(0, preview.size())
-            .filter(index -> !BLANK.matcher(preview.get(index)).matches())
-            .limit(MAX_TITLE_LINES)
-            .mapToObj(this::line)
-            .toList();
+  /** For a file that names no symbol, it is its own name up to the first underscore. */
+  static String symbolOf(String fileName) {
+    return fileName.replaceFirst("(?<=.)(_.*|\\.csv.*|\\.txt.*)", "");
+  }
+
+  /**
+   * Reads to the end, or throws {@link MalformedException} naming the line.
+   *
+   * @param quotes the LOBSTER order book file that lies beside this one, if any
+   */
+  void read(String fileName, @Nullable LobsterQuotes quotes, Books books, Consumer<String> notes)
+      throws IOException {
+    List<Line> top = top();
     if (top.isEmpty()) {
       return;
     }
@@ -66,20 +79,48 @@ final class TextFile {
             .max(Comparator.comparingLong(this::recognized));
     Line first = header.or(() -> top.stream().filter(Line::isData).findFirst()).orElse(top.get(0));
     int skipped = first.index + (header.isPresent() ? 1 : 0);
-    Consumer<Row> reader;
+    Table reader;
     if (options.columns().isEmpty() && LobsterReader.begins(first.cells)) {
-      reader = new LobsterReader(books, symbol);
+      reader = new LobsterReader(books, fileName, quotes);
+    } else if (header.isEmpty()
+        && options.columns().isEmpty()
+        && fileName.contains("_orderbook_")) {
+      throw new MalformedException(
+          "a LOBSTER order book file has no times; give the _message_ file, and keep this beside it");
     } else if (header.isEmpty() && options.columns().isEmpty()) {
       throw Row.onLine(top.get(0).index + 1, unknown(preview.get(top.get(0).index)));
     } else {
       Layout layout = layout(first, header.isPresent());
-      Numbers numbers = new Numbers(options, first.separator, layout, rows(skipped, first));
-      reader = new QuoteReader(layout, numbers, options, symbol, books.sink(), notes);
+      List<List<String>> rows = rows(skipped, first);
+      Numbers numbers = new Numbers(options, first.separator, layout, rows);
+      reader =
+          new QuoteReader(layout, numbers, rows, options, symbolOf(fileName), books.sink(), notes);
     }
-    for (int i = 0; i < skipped; i++) {
+    skip(skipped);
+    Row.forEach(text, first.separator, skipped, reader);
+    reader.finish(notes);
+  }
+
+  /** Returns the rows from the first that holds numbers. */
+  Iterator<Row> dataRows() throws IOException {
+    Line first =
+        top().stream().filter(Line::isData).findFirst().orElse(new Line(0, ',', List.of()));
+    skip(first.index);
+    return Row.iterator(text, first.separator);
+  }
+
+  private List<Line> top() {
+    return IntStream.range(0, preview.size())
+        .filter(index -> !BLANK.matcher(preview.get(index)).matches())
+        .limit(MAX_TITLE_LINES)
+        .mapToObj(this::line)
+        .toList();
+  }
+
+  private void skip(int lines) throws IOException {
+    for (int i = 0; i < lines; i++) {
       text.readLine();
     }
-    Row.forEach(text, first.separator, skipped, reader);
   }
 
   private Line line(int index) {

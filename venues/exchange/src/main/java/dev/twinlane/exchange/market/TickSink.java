@@ -10,6 +10,14 @@ interface TickSink {
   /** Takes a symbol that the file names for the first time, and returns its number. */
   int number(String symbol);
 
+  /** Returns whether a symbol's ticks are kept. */
+  default boolean wants(int symbol) {
+    return true;
+  }
+
+  /** Notes that from {@code timeNs} on, nobody stands behind the quotes given so far. */
+  default void onQuotesLapsed(long timeNs) {}
+
   /**
    * Takes one tick.
    *

@@ -55,6 +55,16 @@ final class ItchWriter {
     return end();
   }
 
+  ItchWriter tradingAction(String symbol, char state) {
+    start('H').put(pad(symbol)).put((byte) state).put((byte) ' ').putInt(0x54312020);
+    return end();
+  }
+
+  ItchWriter operationalHalt(String symbol, char market, char action) {
+    start('h').put(pad(symbol)).put((byte) market).put((byte) action);
+    return end();
+  }
+
   ItchWriter other(char type, int length) {
     start(type).put(new byte[length - message.position()]);
     return end();

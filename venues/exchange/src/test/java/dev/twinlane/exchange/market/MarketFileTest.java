@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +28,7 @@ class MarketFileTest {
       34201,2,11,30,5000,1
       34201.25,4,12,50,5100,-1
       34202.123456789012,5,0,7,5050,1
-      34203,7,0,0,-1,-1
+      34203,7,0,0,1,-1
       34204,3,999,10,4000,1
       34205,6,-1,900,5010,-1
       """;
@@ -85,6 +86,84 @@ class MarketFileTest {
             "0 BUSY BID 5 400",
             "0 BUSY TRADE 9 470",
             "0 BUSY TRADE 700 480");
+  }
+
+  @Test
+  void aHaltedSymbolHasNoQuotesUntilEveryHaltIsLifted() throws IOException {
+    ItchWriter itch =
+        new ItchWriter()
+            .tradingAction("X", 'T')
+            .add(1, 'B', 10, "X", 500)
+            .operationalHalt("X", 'B', 'H')
+            .add(2, 'S', 10, "X", 600)
+            .tradingAction("X", 'H')
+            .tradingAction("X", 'Q')
+            .add(3, 'S', 5, "X", 550)
+            .operationalHalt("X", 'Q', 'H')
+            .tradingAction("X", 'T')
+            .delete(1)
+            .operationalHalt("X", 'Q', 'T');
+    String lobster = "1,1,1,10,500,1\n1,7,0,0,-1,-1\n1,7,0,0,0,-1\n1,1,2,5,510,1\n1,7,0,0,1,-1";
+
+    assertThat(ticks(load(itch.bytes(), 1, 1)))
+        .containsExactly(
+            "0 X BID 10 500", "0 X ASK 10 600", "0 X BID 0 0", "0 X ASK 0 0", "0 X ASK 5 550");
+    assertThat(ticks(load(utf8(lobster), 1, 1)))
+        .containsExactly("0 XYZ BID 10 500", "0 XYZ BID 0 0", "0 XYZ BID 5 510");
+  }
+
+  @Test
+  void lobsterQuotesComeFromTheOrderBookFileBesideTheMessages() throws IOException {
+    Path messages =
+        Files.writeString(
+            directory.resolve("XYZ_2012-06-21_message_1.csv"),
+            "1,1,1,10,500,1\n1,4,9,7,600,-1\n1,3,8,3,610,-1\n");
+    Path book = directory.resolve("XYZ_2012-06-21_orderbook_1.csv");
+    String rows = "600,7,500,10\n610,3,500,10\n9999999999,0,500,10\n";
+    assertThatThrownBy(() -> MarketFile.read(messages, FileOptions.NONE))
+        .hasMessageContaining("too shallow");
+
+    for (String form : List.of(rows, "ask;size;bid;size\r\n" + rows.replace(',', ';'))) {
+      Files.writeString(book, form);
+      assertThat(ticks(MarketFile.read(messages, FileOptions.NONE)))
+          .containsExactly(
+              "0 XYZ ASK 7 600",
+              "0 XYZ BID 10 500",
+              "0 XYZ TRADE 7 600",
+              "0 XYZ ASK 3 610",
+              "0 XYZ ASK 0 0");
+    }
+    Files.writeString(book, rows);
+    assertThatThrownBy(() -> MarketFile.read(book, FileOptions.NONE))
+        .hasMessageContaining("give the _message_ file");
+    for (var misfit :
+        Map.of(
+                rows + "1,1,1,1",
+                "more rows",
+                "600,7,500,10",
+                "line 2: in the order book file",
+                "600,7,490,10",
+                "do not belong together",
+                "600,7,5.1,10",
+                "the bid price is '5.1'",
+                rows + "\"1\"x,1",
+                "is damaged")
+            .entrySet()) {
+      Files.writeString(book, misfit.getKey());
+      assertThatThrownBy(() -> MarketFile.read(messages, FileOptions.NONE))
+          .isInstanceOf(BadInputException.class)
+          .hasMessageContaining(misfit.getValue());
+    }
+  }
+
+  @Test
+  void aLobsterFileWhoseLevelsOftenVanishIsRefusedWhateverItsName() {
+    StringBuilder rows = new StringBuilder();
+    for (int id = 1; id <= 20; id++) {
+      rows.append("1,1,%d,10,500,%d\n".formatted(id, id % 2 == 0 ? 1 : -1));
+    }
+
+    assertRefused(utf8(rows.toString()), "19 of its best levels were deleted out of sight");
   }
 
   @Test

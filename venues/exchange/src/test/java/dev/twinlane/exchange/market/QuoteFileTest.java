@@ -102,11 +102,17 @@ class QuoteFileTest {
           date      | 2024-01-31                          | ''    | 2024-01-31T00:00:00Z
           date,time | 2024.01.31,14:30:00.123             | ''    | 2024-01-31T14:30:00.123Z
           date,time | 2024-01-31,2024-01-31T14:30:00Z     | ''    | 2024-01-31T14:30:00Z
+          time      | 095959500000000                     | ''    | 1970-01-01T09:59:59.5Z
+          time      | 20240304 093000065                  | ''    | 2024-03-04T09:30:00.065Z
+          time      | 20240304093000065                   | ymdhms | 2024-03-04T09:30:00.065Z
+          date,time | 20240304,93000                      | hms   | 2024-03-04T09:30:00Z
+          date,time | 20240304,93000065                   | hms   | 2024-03-04T09:30:00.065Z
+          date,time | 20240304,93000.5                    | hms   | 2024-03-04T09:30:00.5Z
           date,time | 20240131,34200000                   | ms    | 2024-01-31T09:30:00Z
           """)
   void timesAreReadAsVendorsSpellThem(String heading, String time, String format, Instant expected)
       throws IOException {
-    FileOptions options = new FileOptions(Map.of(), format, "", 0, 0, List.of());
+    FileOptions options = new FileOptions(Map.of(), format, "", "", 0, 0, List.of());
     RecordedMarket market = read(utf8(heading + ",price,size\n" + time + ",1,1\n"), options);
 
     assertThat(Instant.EPOCH.plusNanos(market.openTimeNs())).isEqualTo(expected);
@@ -115,9 +121,9 @@ class QuoteFileTest {
   @Test
   void optionsNameColumnsScaleNumbersAndChooseSymbols() throws IOException {
     Map<String, String> numbered = Map.of("time", "3", "symbol", "1", "price", "2", "size", "4");
-    FileOptions headless = new FileOptions(numbered, "ms", ",", 10, 1, List.of("B"));
+    FileOptions headless = new FileOptions(numbered, "ms", "", ",", 10, 1, List.of("B"));
     FileOptions named =
-        new FileOptions(Map.of("price", "CLOSE", "kind", ""), "", "", 0, 0, List.of());
+        new FileOptions(Map.of("price", "CLOSE", "kind", ""), "", "", "", 0, 0, List.of());
 
     assertThat(MarketFileTest.ticks(read(utf8("A;1;5;1\nB;1,00005;6;1,5\nB;1.000;7;2"), headless)))
         .containsExactly("0 B TRADE 2 100005", "1000000 B TRADE 2 100000000");
@@ -159,6 +165,10 @@ class QuoteFileTest {
           time,bid,bid_size~9:30,1,1             | line 1: no column is known to hold the ask
           time,price,last~9:30,1,1               | line 1: both 'price' and 'last' could be the price
           time,is_snapshot,price~9:30,true,1     | line 1: these are changes to an order book
+          time,update_type,price~9:30,set,1      | line 1: these are changes to an order book
+          time,side,price~9:30,b,1~9:30,a,2      | line 3: the side is 'a'; these are changes to an order book
+          time,action,price~9:30,T,1~9:30,A,1    | line 3: the kind is 'A'; these are changes to an order book
+          time,price~20240304 256000,1           | line 2: the time is '20240304 256000'; its digits are not
           time,price~9:30,1~~9:29,1              | line 4: the time goes backwards
           time,price~01/02/2024 9:30,1           | line 2: the time is '01/02/2024 9:30'; the day or the month
           time,price~45322.5,1                   | line 2: the time is '45322.5'; its unit is in doubt

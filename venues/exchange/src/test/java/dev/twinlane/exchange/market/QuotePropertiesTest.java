@@ -27,6 +27,7 @@ class QuotePropertiesTest {
           ns -> "" + ns,
           ns -> BigDecimal.valueOf(ns, 9).toPlainString(),
           ns -> BigDecimal.valueOf(ns, 6).toPlainString(),
+          ns -> format(ns, "yyyyMMdd HHmmssSSSSSSSSS", 0),
           ns -> Instant.EPOCH.plusNanos(ns).toString(),
           ns -> format(ns, "yyyy-MM-dd HH:mm:ss.SSSSSSSSSxxx", -5),
           ns -> format(ns, "dd.MM.yyyy H:mm:ss.SSSSSSSSS", 0));
@@ -120,7 +121,8 @@ class QuotePropertiesTest {
         new NamingSink(
             (timeNs, symbol, kind, price, size) ->
                 ticks.add(timeNs + " " + symbol + " " + price + " " + size));
-    new TextFile(new StringReader(text), FileOptions.NONE).read("X", new Books(sink), note -> {});
+    new TextFile(new StringReader(text), FileOptions.NONE)
+        .read("X", null, new Books(sink), note -> {});
     return ticks;
   }
 }

@@ -73,7 +73,7 @@ class ReaderPropertiesTest {
   private static List<String> readLobster(byte[] bytes) throws IOException {
     List<String> ticks = new ArrayList<>();
     new TextFile(new StringReader(new String(bytes, StandardCharsets.UTF_8)), FileOptions.NONE)
-        .read("X", collecting(ticks), note -> {});
+        .read("X", null, collecting(ticks), note -> {});
     return ticks;
   }
 
