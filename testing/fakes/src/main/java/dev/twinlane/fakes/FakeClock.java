@@ -40,6 +40,11 @@ final class FakeClock {
     skippedToWorldNs = Math.max(skippedToWorldNs, worldNs);
   }
 
+  /** Loses time, so that it now shows {@code shownNs}. */
+  void setBackTo(long shownNs) {
+    baseNs -= nowNs() - shownNs;
+  }
+
   long worldNs() {
     return Math.max(world.nowNs(), skippedToWorldNs);
   }

@@ -151,6 +151,13 @@ public final class FakeNode {
     }
   }
 
+  /** Pauses the whole machine for a time, which its monotonic clock does not count. */
+  public void suspendFor(long durationNs) {
+    long shownNs = clock.nowNs();
+    pauseFor(durationNs);
+    clock.setBackTo(shownNs);
+  }
+
   public void resume() {
     paused = false;
     endpoints.forEach(FakeEndpoint::resume);

@@ -3,6 +3,7 @@ package dev.twinlane.sim;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
+import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.sim.check.ReplicaCheck;
 import dev.twinlane.wire.Deployment;
@@ -32,6 +33,7 @@ final class ProcessFaults {
         new Fault("blackout", (node, ns) -> stop(stage.cluster.nodes(), ns, FakeNode::powerLoss)),
         new Fault("pause", (node, ns) -> pause(List.of(node), ns)),
         new Fault("site pause", (node, ns) -> pause(stage.cluster.site(stage.siteNear(node)), ns)),
+        new Fault("standing clock", this::suspend),
         new Fault("slow agent", this::slow),
         new Fault("slow strategy", this::slowStrategy),
         new Fault("clock drift", this::drift),
@@ -73,6 +75,15 @@ final class ProcessFaults {
   private boolean pause(List<FakeNode> nodes, long durationNs) {
     nodes.forEach(node -> node.pauseFor(durationNs));
     return stage.mendAfter(durationNs, "pause", () -> {});
+  }
+
+  /** The exchange is spared, since its clock defines the time. */
+  private boolean suspend(FakeNode node, long durationNs) {
+    if (node.name().equals(Names.EXCHANGE)) {
+      return false;
+    }
+    node.suspendFor(durationNs);
+    return stage.mendAfter(durationNs, "standing clock", () -> {});
   }
 
   private boolean slow(FakeNode node, long durationNs) {

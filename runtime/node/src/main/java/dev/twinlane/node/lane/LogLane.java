@@ -145,6 +145,7 @@ public final class LogLane implements Agent {
     deadlineNs = Math.min(deadlineNs, lead(nowNs));
     if (log.serving()) {
       controls.brief(state, halts);
+      controls.tellTime(state.timeNs);
       deadlineNs = Math.min(deadlineNs, streams.pump(state, nowNs));
       trimmer.poll(state, nowNs);
       deadlineNs = Math.min(deadlineNs, trail.poll(log, state.position, nowNs));

@@ -19,6 +19,8 @@ import org.agrona.collections.Object2IntHashMap;
 
 /** The log node's end of its workers' {@link Control} links. */
 final class WorkerControls implements LinkHandler {
+  private static final long SILENT_NS = 20_000_000;
+
   /** Takes a worker's proposal. */
   interface Proposer {
     void propose(int worker, DirectBuffer buffer, int offset, int length);
@@ -36,6 +38,17 @@ final class WorkerControls implements LinkHandler {
 
   /** By strategy, what its workers were last told. */
   private final Int2ObjectHashMap<Told> told = new Int2ObjectHashMap<>();
+
+  /** By worker, for how long it has sent nothing. */
+  private final Int2ObjectHashMap<Silence> silences = new Int2ObjectHashMap<>();
+
+  private long logTimeNs;
+
+  /** In log time. */
+  private static final class Silence {
+    long sinceNs;
+    long tellAfterNs;
+  }
 
   private record Told(Placement hosting, GrantState right, HaltState hold) {}
 
@@ -58,6 +71,25 @@ final class WorkerControls implements LinkHandler {
       }
       halts.briefing().forEach(message -> Control.CODEC.send(link, message));
     }
+  }
+
+  /** Tells the log's time to each silent worker, whenever its silence has doubled. */
+  void tellTime(long timeNs) {
+    if (timeNs == logTimeNs) {
+      return;
+    }
+    logTimeNs = timeNs;
+    for (int i = 0; i < briefed.size(); i++) {
+      Silence silence = silence(briefed.get(i));
+      if (timeNs - silence.sinceNs > silence.tellAfterNs) {
+        silence.tellAfterNs = 2 * (timeNs - silence.sinceNs);
+        Control.CODEC.send(briefed.get(i), new Control.LogTime(timeNs));
+      }
+    }
+  }
+
+  private Silence silence(Link link) {
+    return silences.computeIfAbsent(workers.getValue(link), worker -> new Silence());
   }
 
   /** The state has jumped over entries, so every worker needs all of it again. */
@@ -134,6 +166,9 @@ final class WorkerControls implements LinkHandler {
 
   @Override
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+    Silence silence = silence(link);
+    silence.sinceNs = logTimeNs;
+    silence.tellAfterNs = SILENT_NS;
     proposer.propose(workers.getValue(link), buffer, offset, length);
   }
 

@@ -24,7 +24,8 @@ public sealed interface Control {
               SnapshotsDue.class,
               Latch.class,
               HaltsLogged.class,
-              Cancelled.class));
+              Cancelled.class,
+              LogTime.class));
 
   /** A strategy that was deployed at {@code position}. Its {@link Standing} follows. */
   record Assigned(Deployment deployment, long position) implements Control {}
@@ -80,6 +81,9 @@ public sealed interface Control {
 
   /** The renewal that {@code holder} asked for at {@code askedNs} is committed. */
   record Renewed(long holder, long askedNs) implements Control {}
+
+  /** Tells a worker that has gone quiet what time it is, in case its own clock stands still. */
+  record LogTime(long timeNs) implements Control {}
 
   /** The cancellation of an intent is committed, and counts. Only the holder hears of it. */
   record Cancelled(int strategy, long epoch, long id) implements Control {}

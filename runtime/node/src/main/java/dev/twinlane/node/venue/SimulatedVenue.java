@@ -21,10 +21,10 @@ public final class SimulatedVenue implements Venue, LinkHandler {
   private final VenueMessage.Login login;
   private final Settings settings;
   private final Dialer dialer;
+  private final VenueClock clock;
   private final UnsafeBuffer frame = new UnsafeBuffer(new byte[Submission.BYTES]);
   private long session;
   private long echoNs;
-  private long clockOffsetNs;
   private long dayEndedNs;
   private long pingAtNs;
   private int unansweredPings;
@@ -33,6 +33,7 @@ public final class SimulatedVenue implements Venue, LinkHandler {
     this.environment = environment;
     this.login = new VenueMessage.Login(topology.clusterId(), lane);
     this.settings = topology.settings();
+    this.clock = new VenueClock(environment);
     this.dialer = new Dialer(environment, Names.EXCHANGE, VenueMessage.SERVICE, this);
   }
 
@@ -46,13 +47,9 @@ public final class SimulatedVenue implements Venue, LinkHandler {
     return echoNs;
   }
 
-  /**
-   * The last ping's arrival, plus the time since it was sent. A late echo or a pause here cannot
-   * make this too early, and drift cannot add up, because each echo starts afresh.
-   */
   @Override
-  public long arrivalTimeNs(long nowNs) {
-    return nowNs + clockOffsetNs;
+  public VenueClock clock() {
+    return clock;
   }
 
   @Override
@@ -116,7 +113,7 @@ public final class SimulatedVenue implements Venue, LinkHandler {
     }
     unansweredPings = 0;
     echoNs = environment.nowNs() - echo.sentNs();
-    clockOffsetNs = echo.timeNs() - echo.sentNs();
+    clock.onEcho(echo.sentNs(), echo.timeNs());
     dayEndedNs = echo.dayEndedNs();
     if (session == 0) {
       session = environment.random().nextLong() | 1;
@@ -126,5 +123,6 @@ public final class SimulatedVenue implements Venue, LinkHandler {
   @Override
   public void onClose(Link link) {
     session = 0;
+    clock.reset();
   }
 }

@@ -14,8 +14,13 @@ public interface Venue extends Agent {
   /** Returns how long the connection last took to echo. */
   long echoNs();
 
-  /** Returns the latest time on the venue's clock at which an order sent now should arrive. */
-  long arrivalTimeNs(long nowNs);
+  /** Returns what is known here of the venue's clock. */
+  VenueClock clock();
+
+  /** See {@link VenueClock#arrivalTimeNs}. */
+  default long arrivalTimeNs(long nowNs) {
+    return clock().arrivalTimeNs(nowNs);
+  }
 
   /** Returns when the last trading day ended, on its clock, as far as is known here; or 0. */
   long dayEndedNs();

@@ -39,6 +39,9 @@ final class Lease {
 
   /** Reads the clock afresh, since the process may have been paused a moment ago. */
   boolean valid() {
-    return holder != 0 && holder == venue.session() && environment.nowNs() < expiresNs;
+    return holder != 0
+        && holder == venue.session()
+        && venue.clock().soundSince(askedNs())
+        && environment.nowNs() < expiresNs;
   }
 }

@@ -156,6 +156,8 @@ public final class WorkerLane implements Agent {
         if (slot != null) {
           slot.onCancelled(news);
         }
+      } else if (message instanceof Control.LogTime present) {
+        venue.clock().onReported(present.timeNs());
       } else if (message instanceof Control.Assigned next) {
         assigned = next;
       } else if (message instanceof Control.Latch latch) {

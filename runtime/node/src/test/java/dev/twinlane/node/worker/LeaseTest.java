@@ -6,10 +6,12 @@ import dev.twinlane.fakes.World;
 import dev.twinlane.io.Environment;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.node.venue.Venue;
+import dev.twinlane.node.venue.VenueClock;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Submission;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LeaseTest {
@@ -18,7 +20,43 @@ class LeaseTest {
   private final World world = new World(1);
   private final Connection venue = new Connection();
   private final Environment environment = environment();
+  private final VenueClock clock = new VenueClock(environment);
   private final Lease lease = new Lease(environment, venue, Settings.DEFAULTS);
+
+  @BeforeEach
+  void echo() {
+    clock.onEcho(environment.nowNs(), world.nowNs());
+  }
+
+  @Test
+  void endsWhenTheWallClockShowsThatTheMonotonicOneStoodStill() {
+    lease.confirm(1, environment.nowNs());
+    suspend();
+    assertThat(lease.valid()).as("valid after the suspension").isFalse();
+  }
+
+  @Test
+  void endsWhenTheLogShowsThatBothClocksStoodStill() {
+    long askedNs = environment.nowNs();
+    long pingArrivedNs = world.nowNs();
+    suspend();
+    world.node("north.worker1").jumpWallClock(-3_000);
+    clock.onReported(world.nowNs());
+    clock.onEcho(askedNs, pingArrivedNs);
+    lease.confirm(1, askedNs);
+    assertThat(lease.valid()).as("valid on answers from before the suspension").isFalse();
+
+    world.runFor(World.MILLISECOND_NS);
+    echo();
+    assertThat(lease.valid()).as("valid on a renewal from before the suspension").isFalse();
+    lease.confirm(1, environment.nowNs());
+    assertThat(lease.valid()).isTrue();
+  }
+
+  private void suspend() {
+    world.node("north.worker1").suspendFor(3 * World.SECOND_NS);
+    world.runFor(3 * World.SECOND_NS);
+  }
 
   @Test
   void runsFromWhenItWasAskedForAndEndsBeforeTheLeaderStopsWaiting() {
@@ -62,7 +100,7 @@ class LeaseTest {
     return made.get(0);
   }
 
-  private static final class Connection implements Venue {
+  private final class Connection implements Venue {
     @Override
     public long dayEndedNs() {
       return 0;
@@ -81,8 +119,8 @@ class LeaseTest {
     }
 
     @Override
-    public long arrivalTimeNs(long nowNs) {
-      return nowNs;
+    public VenueClock clock() {
+      return clock;
     }
 
     @Override

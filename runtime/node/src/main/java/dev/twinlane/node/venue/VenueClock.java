@@ -1,0 +1,88 @@
+package dev.twinlane.node.venue;
+
+import dev.twinlane.io.Environment;
+
+/**
+ * Estimates the venue's time from this machine's monotonic clock, and notices when that clock has
+ * stood still, as it does while a virtual machine is suspended.
+ *
+ * <p>A worker is suspended for 3 s, wakes, and reads the ticks that came meanwhile. By its own
+ * clock no time has passed, so they look fresh and its lease looks valid. Two things can give that
+ * away: the wall clock has moved further, or somebody reports a later time than the estimate
+ * allows. Either voids all that was timed before. Neither is believed beyond that, so a wall clock
+ * that jumps only makes orders wait for the next echo.
+ */
+public final class VenueClock {
+  /** Covers the wall clock's whole milliseconds, and drift between two echoes. */
+  private static final long TOLERANCE_NS = 2_000_000;
+
+  private final Environment environment;
+  private long wallMs;
+  private long wallReadNs;
+  private long offsetNs;
+  private boolean measured;
+  private long doubtedNs;
+  private long newestReportedNs;
+  private boolean reportUnchecked;
+
+  public VenueClock(Environment environment) {
+    this.environment = environment;
+    wallMs = environment.wallClockMs();
+    wallReadNs = environment.nowNs();
+  }
+
+  /**
+   * Returns the latest time on the venue's clock at which an order sent now should arrive: the last
+   * ping's arrival, plus the time since it was sent. A late echo cannot make this too early, and
+   * drift cannot add up, because each echo starts afresh.
+   */
+  public long arrivalTimeNs(long nowNs) {
+    return nowNs + offsetNs;
+  }
+
+  /** A ping that left at {@code sentNs} on this clock arrived at {@code timeNs} on the venue's. */
+  public void onEcho(long sentNs, long timeNs) {
+    onReported(timeNs);
+    check();
+    if (sentNs > doubtedNs) {
+      offsetNs = timeNs - sentNs;
+      measured = true;
+    }
+  }
+
+  /** The venue's clock is known to have reached a time. */
+  public void onReported(long timeNs) {
+    if (timeNs > newestReportedNs) {
+      newestReportedNs = timeNs;
+      reportUnchecked = true;
+    }
+  }
+
+  /** Forgets the venue's clock, which may have started anew. */
+  public void reset() {
+    measured = false;
+    newestReportedNs = 0;
+  }
+
+  /** Returns whether the estimate holds, and the clock has run without a stop since a reading. */
+  public boolean soundSince(long readingNs) {
+    check();
+    return measured && readingNs > doubtedNs;
+  }
+
+  private void check() {
+    long newWallMs = environment.wallClockMs();
+    long nowNs = environment.nowNs();
+    boolean stood = newWallMs - wallMs > (nowNs - wallReadNs + TOLERANCE_NS) / 1_000_000;
+    wallMs = newWallMs;
+    wallReadNs = nowNs;
+    if (measured && reportUnchecked) {
+      reportUnchecked = false;
+      stood |= newestReportedNs > arrivalTimeNs(nowNs) + TOLERANCE_NS;
+    }
+    if (stood) {
+      doubtedNs = nowNs;
+      measured = false;
+    }
+  }
+}

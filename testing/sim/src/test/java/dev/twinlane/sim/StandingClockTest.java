@@ -1,0 +1,58 @@
+package dev.twinlane.sim;
+
+import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import static dev.twinlane.sim.Script.NORTH_WORKER;
+import static dev.twinlane.sim.Script.SOUTH_WORKER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Report;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A worker's machine is suspended, and its monotonic clock does not count that time. */
+class StandingClockTest {
+  private static final long SUSPENDED_MS = 3_000;
+
+  private final Script script = new Script(Setting.northTrades(1));
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void loneWorkerCancelsWhatGrewStaleMeanwhile(boolean wallClockStandsToo) {
+    script.powerOff(SUSPENDED_MS + 500, SOUTH_WORKER);
+    script.runMs(200);
+    suspend(wallClockStandsToo);
+    script.runMs(SUSPENDED_MS + 300);
+
+    assertThat(script.tap.reports(Report.Type.CANCELLED_UNSENT)).isNotEmpty();
+    script.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaseDoesNotOutlastTheTakeover(boolean wallClockStandsToo) {
+    long suspendedNs = script.nowNs();
+    suspend(wallClockStandsToo);
+    script.runMs(SUSPENDED_MS + 20);
+
+    assertThat(script.tap.sentSince(suspendedNs + 1))
+        .isNotEmpty()
+        .allMatch(seen -> seen.site() == Site.SOUTH);
+    script.finish();
+  }
+
+  @Test
+  void wallClockThatJumpsCostsNoIntent() {
+    script.node(NORTH_WORKER).jumpWallClock(3_600_000);
+    script.runMs(1_000);
+
+    assertThat(script.tap.reports(Report.Type.CANCELLED_UNSENT)).isEmpty();
+    assertThat(script.tap.sent).allMatch(seen -> seen.site() == Site.NORTH);
+  }
+
+  private void suspend(boolean wallClockStandsToo) {
+    script.node(NORTH_WORKER).suspendFor(SUSPENDED_MS * MILLISECOND_NS);
+    script.node(NORTH_WORKER).jumpWallClock(wallClockStandsToo ? -SUSPENDED_MS : 0);
+  }
+}
