@@ -18,9 +18,12 @@ import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.Set;
@@ -62,6 +65,15 @@ public final class Identity {
     try {
       own.verify(authority.getPublicKey());
       own.checkValidity();
+    } catch (CertificateExpiredException | CertificateNotYetValidException e) {
+      // After a power cut the clock may be wrong for a while, so this is no mistake of the user's.
+      throw new UncheckedIOException(
+          new IOException(
+              certificateFile
+                  + ": it is not valid at this machine's time, "
+                  + Instant.now()
+                  + ": "
+                  + e.getMessage()));
     } catch (GeneralSecurityException e) {
       throw new BadInputException(
           certificateFile + ": it is not valid under " + authorityFile + ": " + e.getMessage());

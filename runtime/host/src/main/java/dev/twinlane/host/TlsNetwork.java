@@ -1,7 +1,6 @@
 package dev.twinlane.host;
 
 import dev.twinlane.io.Background;
-import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
@@ -96,7 +95,7 @@ final class TlsNetwork implements Network {
   void bind(Address address) throws IOException {
     InetSocketAddress local = resolve(address);
     if (local.isUnresolved()) {
-      throw new BadInputException("cannot listen at " + address + ": the host name is unknown");
+      throw new IOException("cannot listen at " + address + ": the host name is unknown");
     }
     Channel channel = sockets.newListener();
     listener = channel;

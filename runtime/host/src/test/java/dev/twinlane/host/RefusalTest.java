@@ -29,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
@@ -190,6 +191,26 @@ class RefusalTest extends TwoPeers {
         other.resolve("north.log.crt"), "witness.crt", "it names north.log, not witness");
     assertBadAfterCopying(
         other.resolve("north.log.key"), "ca.crt", "ca.crt: it is not a valid certificate");
+  }
+
+  @Test
+  void hostNameThatDoesNotResolveYetIsNoMistakeOfTheUsers() throws Exception {
+    CompletableFuture<Throwable> stopped = new CompletableFuture<>();
+    // The JDK refuses this name itself, so no name server is asked.
+    Address nowhere = new Address("[not an address]", 7000);
+    HostConfig config =
+        new HostConfig(
+            "witness",
+            new Identity(certificates, CLUSTER, "witness"),
+            nowhere,
+            name -> null,
+            false,
+            alarm -> {},
+            stopped::complete);
+    try (Host unused = Host.start(config, host -> nowNs -> Long.MAX_VALUE)) {
+      assertThat(stopped.get()).hasMessageContaining("the host name is unknown");
+      assertThat(Failures.exitCode(stopped.get())).isEqualTo(1);
+    }
   }
 
   private void assertBadAfterCopying(Path from, String to, String message) throws IOException {

@@ -78,6 +78,16 @@ public record ExchangeConfig(
         journalKeptNs);
   }
 
+  /** Returns whether both give the same ticks and answers, whatever their pace and retention. */
+  public boolean hasSameMarket(ExchangeConfig other) {
+    return marketParts().equals(other.marketParts());
+  }
+
+  private List<?> marketParts() {
+    return List.of(
+        seed, market, durationNs, reportDelayNs, rejectRatio, cancelRatio, days, nightNs);
+  }
+
   /** Returns a configuration of one day, with the default cancel ratio and feed history. */
   public static ExchangeConfig of(
       long seed,

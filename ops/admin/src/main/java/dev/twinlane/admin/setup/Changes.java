@@ -8,6 +8,7 @@ import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.util.List;
+import java.util.Objects;
 
 /** How an edited {@code cluster.toml} differs from the cluster that was made from it. */
 final class Changes {
@@ -26,7 +27,8 @@ final class Changes {
     file.top
         .table("exchange")
         .require(
-            before.exchange() == null || before.exchange().equals(after.exchange()),
+            before.exchange() == null
+                || (after.exchange() != null && before.exchange().hasSameMarket(after.exchange())),
             "market",
             "the market" + FIXED);
     ClusterConfig.nodeNames(before.topology()).forEach(this::checkNode);
@@ -40,17 +42,19 @@ final class Changes {
 
   /** Returns the nodes that keep their host, and take a change only when they are restarted. */
   List<String> toRestart() {
-    boolean all = !before.topology().settings().equals(after.topology().settings());
-    return before.processes().stream()
-        .filter(node -> !moved(node))
-        .filter(
-            node ->
-                Names.isDesk(node)
-                    ? !before.desk(node).equals(after.desk(node))
-                    : (all && !node.equals(Names.EXCHANGE))
-                        || !before.node(node).equals(after.node(node))
-                        || !first(before, node).equals(first(after, node)))
-        .toList();
+    return before.processes().stream().filter(node -> !moved(node) && hasNews(node)).toList();
+  }
+
+  private boolean hasNews(String node) {
+    boolean settingsDiffer = !before.topology().settings().equals(after.topology().settings());
+    if (Names.isDesk(node)) {
+      return settingsDiffer || !before.desk(node).equals(after.desk(node));
+    }
+    return (node.equals(Names.EXCHANGE)
+            ? !Objects.equals(before.exchange(), after.exchange())
+            : settingsDiffer)
+        || !before.node(node).equals(after.node(node))
+        || !first(before, node).equals(first(after, node));
   }
 
   private void checkShape(Topology was, Topology is) {

@@ -11,6 +11,7 @@ import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.DeskConfig;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
+import io.netty.util.NetUtil;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -26,9 +27,11 @@ public final class ClusterToml {
   private static final int MAX_PORT = 65_535;
   private static final int BASE_PORT = 7400;
   private static final String LABEL = "[A-Za-z0-9_]([A-Za-z0-9_-]{0,62})";
-  private static final Pattern HOST =
-      Pattern.compile(
-          LABEL + "(\\." + LABEL + "){0,20}\\.?|([0-9A-Fa-f.]{0,15}:){2,8}[0-9A-Fa-f.]{0,15}");
+  private static final long MEGABYTE = 1 << 20;
+
+  /** The last label of a name is never a number, so that a mistyped address is no name. */
+  private static final Pattern HOST_NAME =
+      Pattern.compile("(" + LABEL + "\\.){0,20}(?!\\d+\\.?$)" + LABEL + "\\.?");
 
   /** Makes the simulated exchange from a scenario's market. */
   public interface Markets {
@@ -60,6 +63,7 @@ public final class ClusterToml {
     Path archive = directory(top, "archive");
     basePort = top.count("base_port", 1, MAX_PORT, BASE_PORT);
     ClusterTable table = ClusterTable.read(top.table("cluster"), Settings.DEFAULTS);
+    checkWorkable(top.table("cluster"), table);
     top.table("witness").allow("host");
     top.table("exchange").allow("host", "market", "closes");
     topology =
@@ -103,6 +107,30 @@ public final class ClusterToml {
   /** Returns a node's own table, which is empty if it has none. */
   Section own(String node) {
     return top.table("nodes").table(node);
+  }
+
+  /** Refuses values that a scenario may use for a few seconds, but on which no cluster can live. */
+  private static void checkWorkable(Section cluster, ClusterTable table) {
+    Settings settings = table.settings();
+    if (cluster.has("witness_quota")) {
+      long least =
+          Math.max(
+              table.lanes() * MEGABYTE, cluster.has("segment_size") ? settings.segmentBytes() : 0);
+      cluster.require(
+          settings.witnessQuotaBytes() >= least,
+          "witness_quota",
+          "witness_quota must hold a segment, and 1MB for each lane: at least "
+              + Section.Units.BYTES.show(least));
+    }
+    // Snapshots are trusted at checkpoints, which come twice a second.
+    cluster.require(
+        settings.snapshotIntervalMs() >= 500,
+        "snapshot_interval",
+        "snapshot_interval must be at least 500ms");
+    cluster.require(
+        settings.archiveRetentionMs() >= 1000,
+        "archive_retention",
+        "archive_retention must be at least 1s");
   }
 
   private Section hostTable(String node) {
@@ -214,7 +242,9 @@ public final class ClusterToml {
 
   private static String host(Section table, String key, String host) {
     table.require(
-        HOST.matcher(host).matches(),
+        HOST_NAME.matcher(host).matches()
+            || NetUtil.isValidIpV4Address(host)
+            || (!host.startsWith("[") && NetUtil.isValidIpV6Address(host)),
         key,
         Section.quote(host) + " is not a host name or an IP address");
     return host;

@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Writes the operator's directory, and below it one for each node. Only the operator's holds the
@@ -22,6 +24,7 @@ import java.util.TreeSet;
  */
 public final class Setup {
   private static final String NODES = "nodes";
+  private static final String MOUNTS_FILE = "mounts.conf";
 
   /**
    * What a run did.
@@ -111,9 +114,22 @@ public final class Setup {
             "rw-r--r--");
       }
       ClusterFiles.writeConfig(home, config);
+      WholeFiles.replace(home.resolve(MOUNTS_FILE), mounts(config, node), "rw-r--r--");
     }
     writeUsers(Users.read(directory));
     return issued;
+  }
+
+  /** Returns the systemd drop-in that keeps a node from starting on a bare mount point. */
+  private static String mounts(ClusterConfig config, String node) {
+    Stream<Path> directories =
+        Names.isDesk(node)
+            ? Stream.of(config.desk(node).data())
+            : Stream.of(config.node(node).data(), config.node(node).archive());
+    return directories
+        .map(path -> path.toString().replaceAll("[\\\\\"]", "\\\\$0").replace("%", "%%"))
+        .map(path -> "RequiresMountsFor=\"" + path + "\"\n")
+        .collect(Collectors.joining("", "[Unit]\n", ""));
   }
 
   /** Replaces the operator's list of users, and the copy in each desk's directory. */

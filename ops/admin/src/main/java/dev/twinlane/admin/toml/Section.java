@@ -37,12 +37,21 @@ public final class Section {
   /** The units of one kind of quantity, the smallest first. */
   public record Units(String example, List<String> names, List<Long> sizes) {
     public static final Units TIME =
-        new Units("250ms", List.of("us", "ms", "s"), List.of(1_000L, 1_000_000L, SECOND_NS));
+        new Units(
+            "250ms",
+            List.of("us", "ms", "s", "m", "h", "d"),
+            List.of(
+                1_000L,
+                1_000_000L,
+                SECOND_NS,
+                60 * SECOND_NS,
+                3_600 * SECOND_NS,
+                86_400 * SECOND_NS));
     public static final Units BYTES =
         new Units("8MB", List.of("B", "KB", "MB", "GB"), List.of(1L, 1L << 10, 1L << 20, 1L << 30));
 
     public String show(long value) {
-      int unit = sizes.size() - 1;
+      int unit = value == 0 && names.contains("s") ? names.indexOf("s") : sizes.size() - 1;
       while (unit > 0 && value % sizes.get(unit) != 0) {
         unit--;
       }

@@ -207,6 +207,49 @@ class SetupTest {
     assertThat(refused).isBetween(500, 999);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "archive_retention = \"30d\", true",
+    "snapshot_interval = \"2h\", false",
+    "witness_quota = \"1GB\", false",
+    "log_memory = \"8MB\", false",
+    "snapshot_rate = \"8MB\", false"
+  })
+  void changedSettingIsTakenAndNamesEveryProcessThatReadsIt(String line, boolean exchangeToo)
+      throws IOException {
+    ClusterConfig first = apply(TOML).config();
+    Setup.Result result = apply(TOML.replace("lanes = 4", "lanes = 4\n" + line));
+    assertThat(result.config().topology().settings()).isNotEqualTo(first.topology().settings());
+    assertThat(result.toRestart())
+        .contains("witness", "north.log", "south.worker1", "north.desk", "south.desk");
+    assertThat(result.toRestart().contains("exchange")).isEqualTo(exchangeToo);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      lanes = 4 | lanes = 4;witness_quota = "2MB" | at least 4MB
+      lanes = 4 | lanes = 4;witness_quota = "8MB";segment_size = "1GB" | at least 1GB
+      lanes = 4 | lanes = 4;snapshot_interval = "1ms" | at least 500ms
+      lanes = 4 | lanes = 4;archive_retention = "1ms" | at least 1s
+      host = "w" | host = "999.1.1.1" | not a host name
+      """)
+  void valueOnWhichNoClusterCanLiveIsRefused(String was, String is, String cause) {
+    assertThatThrownBy(() -> read(TOML.replace(was, is.replace(';', '\n'))))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageMatching(".*cluster\\.toml:\\d+: .*" + cause + ".*");
+  }
+
+  @Test
+  void eachNodeWaitsForTheMountsOfItsDataAndArchive() throws IOException {
+    apply(TOML);
+    assertThat(Setup.nodeDirectory(cluster(), "north.log2").resolve("mounts.conf"))
+        .hasContent(
+            "[Unit]\nRequiresMountsFor=\"/fast/north.log2\"\nRequiresMountsFor=\"/srv/archive/north.log2\"\n");
+  }
+
   private ClusterConfig read(String text) throws IOException {
     return new ClusterToml(save(text), 1, MARKETS).config();
   }

@@ -11,6 +11,7 @@ import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -65,7 +66,7 @@ public final class DoctorCommand implements Callable<Integer> {
         LinkCheck.peers(config, name)
             .forEach(peer -> report(LinkCheck.of(config, name, peer, echo)));
       }
-    } catch (BadInputException e) {
+    } catch (BadInputException | UncheckedIOException e) {
       report(Finding.fail(CertificateCheck.SUBJECT, Failures.reason(e)));
     }
     long failures = count(Finding.Verdict.FAIL);
