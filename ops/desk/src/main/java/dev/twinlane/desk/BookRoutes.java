@@ -2,6 +2,7 @@ package dev.twinlane.desk;
 
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.health.Health.StrategyHealth;
+import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.desk.Stocktaking.Stock;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
@@ -47,7 +48,7 @@ final class BookRoutes {
       Valuation value = inventory == null ? null : inventory.valuation();
       listing.add(
           one.name(),
-          !one.stopped().isEmpty() ? one.stopped() : one.trading() ? "trading" : "waiting",
+          one.state().label(),
           one.lane(),
           one.worker(),
           one.home(),
@@ -61,7 +62,7 @@ final class BookRoutes {
           value == null ? null : Listing.money(value.realizedPnl() + value.unrealizedPnl()),
           one.risk().denials(),
           one.cancelledUnsent(),
-          one.risk().halt().isEmpty() ? one.waiting() : "halted " + one.risk().halt());
+          one.state() == StrategyState.HALTED ? "halted " + one.detail() : one.detail());
     }
     return listing.reply("strategies");
   }

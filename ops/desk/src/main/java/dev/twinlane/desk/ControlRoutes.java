@@ -1,6 +1,7 @@
 package dev.twinlane.desk;
 
 import dev.twinlane.admin.health.Health;
+import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.wire.Entry;
@@ -52,8 +53,12 @@ public record ControlRoutes(Desk desk) {
     String other = workers.site().other().label();
     long left =
         view.health().strategies().stream()
-            .filter(s -> workers.host(s) && !s.waiting().startsWith(Health.SUSPENDED))
-            .filter(s -> !s.trading() || !s.emitter().equals(other))
+            .filter(
+                s ->
+                    workers.host(s)
+                        && s.state() != StrategyState.RETIRED
+                        && !s.waiting().startsWith(Health.SUSPENDED))
+            .filter(s -> !s.canSend() || !s.emitter().equals(other))
             .count();
     return left == 0 ? "" : left + " strategies do not trade from " + other + " yet";
   }

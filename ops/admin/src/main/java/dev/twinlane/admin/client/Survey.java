@@ -1,12 +1,15 @@
 package dev.twinlane.admin.client;
 
+import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
+import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,5 +43,25 @@ public record Survey(
   public boolean hasLeader(int lane) {
     return lanes.values().stream()
         .anyMatch(view -> view.member().lane() == lane && view.member().role().equals("leader"));
+  }
+
+  /** Returns whether a lane has no leader here, but may have one that does not answer. */
+  public boolean mayBeLedUnseen(Topology topology, int lane) {
+    return !hasLeader(lane)
+        && Stream.of(Site.values())
+            .anyMatch(site -> !lanes.containsKey(topology.logNodes().endpoint(site, lane)));
+  }
+
+  /** Returns why what the nodes in reach hold of a lane may not be all that the exchange has. */
+  public Optional<String> doubt(int lane) {
+    String halt = lane(lane).map(LaneStatus::halt).orElse("");
+    if (!halt.isEmpty()) {
+      return Optional.of(
+          "lane " + lane + " is halted, so only the venue knows its orders and fills: " + halt);
+    }
+    return hasLeader(lane)
+        ? Optional.empty()
+        : Optional.of(
+            "lane " + lane + " has no leader in reach, so its part may be old or missing");
   }
 }

@@ -3,18 +3,15 @@ package dev.twinlane.admin.health;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.io.Names;
-import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
-import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -24,7 +21,8 @@ import java.util.function.IntPredicate;
 /**
  * What a {@link Survey} means.
  *
- * @param ready whether there are strategies, and each is trading and has a ready standby
+ * @param ready whether there are strategies, and each that is not retired has a ready standby and
+ *     trades, or waits only for the market to open
  * @param tradingDay the last day whose open a lane has logged, or 0
  * @param waiting why the cluster or any of its members waits
  * @param alerts what needs an operator's attention, as far as one look can tell
@@ -47,13 +45,21 @@ public record Health(
   public static final String SUSPENDED = "suspended: ";
 
   /**
-   * One strategy. {@code waiting} is empty if it trades and has a ready standby. {@code stopped} is
-   * "halted", "runaway", "paused", "retired" or empty. {@code standbyLagNs} is -1 if it has no
-   * standby. {@code hashes} is "agree", "differ" or "unchecked".
+   * One strategy.
+   *
+   * @param detail why it is in its state, or empty
+   * @param trading whether its state is {@link StrategyState#TRADING}
+   * @param canSend whether a site could send its orders now, if it made any
+   * @param standbyLagNs -1 if it has no standby
+   * @param hashes "agree", "differ" or "unchecked"
+   * @param stopped "halted", "runaway", "paused", "retired" or empty
+   * @param waiting why no site can send its orders or it has no ready standby, or empty
    */
   public record StrategyHealth(
       int number,
       String name,
+      StrategyState state,
+      String detail,
       int lane,
       int worker,
       int movingTo,
@@ -61,6 +67,7 @@ public record Health(
       String emitter,
       long epoch,
       boolean trading,
+      boolean canSend,
       boolean standbyReady,
       long standbyLagNs,
       String hashes,
@@ -85,7 +92,7 @@ public record Health(
     List<StrategyHealth> strategies = new ArrayList<>();
     Set<String> drained = new TreeSet<>();
     Set<Integer> retired = new TreeSet<>();
-    RiskHealth.Index risks = new RiskHealth.Index(survey);
+    StrategyDiagnosis diagnosis = new StrategyDiagnosis(topology, survey);
     boolean allLanesKnown = true;
     for (int lane = 0; lane < topology.lanes(); lane++) {
       LaneStatus view = survey.lane(lane).orElse(null);
@@ -97,13 +104,13 @@ public record Health(
         if (!survey.hasLeader(lane)) {
           waiting.add("lane " + lane + ": no leader; two of the three members must serve");
         }
-        view.strategies()
-            .forEach(status -> strategies.add(strategy(topology, survey, view, status, risks)));
+        view.strategies().forEach(status -> strategies.add(diagnosis.of(view, status)));
       }
       allLanesKnown &= survey.hasLeader(lane);
     }
     strategies.sort(Comparator.comparingInt(StrategyHealth::number));
-    if (strategies.isEmpty() && allLanesKnown) {
+    List<StrategyHealth> live = live(strategies);
+    if (live.isEmpty() && allLanesKnown) {
       waiting.add("no strategy is deployed");
     }
     Map<String, List<MemberStatus>> members = members(survey);
@@ -134,8 +141,8 @@ public record Health(
     survey.workers().forEach((endpoint, worker) -> workers.put(endpoint, worker(worker)));
     boolean ready =
         allLanesKnown
-            && !strategies.isEmpty()
-            && strategies.stream().allMatch(s -> s.waiting.isEmpty());
+            && !live.isEmpty()
+            && live.stream().allMatch(s -> s.state.sound() && s.standbyReady);
     return new Health(
         ready,
         tradingDay(survey),
@@ -147,6 +154,10 @@ public record Health(
         members,
         workers,
         survey.unreachable());
+  }
+
+  static List<StrategyHealth> live(List<StrategyHealth> strategies) {
+    return strategies.stream().filter(s -> s.state != StrategyState.RETIRED).toList();
   }
 
   private static int tradingDay(Survey survey) {
@@ -179,70 +190,5 @@ public record Health(
     }
     return new WorkerHealth(
         worker.position(), worker.lagNs(), worker.replicas().size(), worker.loading(), emitting);
-  }
-
-  private static StrategyHealth strategy(
-      Topology topology,
-      Survey survey,
-      LaneStatus view,
-      StrategyStatus status,
-      RiskHealth.Index risks) {
-    Site emitter =
-        status.emitter().equals(status.home().other().label())
-            ? status.home().other()
-            : status.home();
-    int lane = view.member().lane();
-    String waiting = "";
-    if (!status.suspended().isEmpty()) {
-      waiting = SUSPENDED + status.suspended();
-    } else if (!status.trading()) {
-      waiting = "not trading: " + obstacle(topology, survey, emitter, status, lane);
-    } else if (!status.standbyReady()) {
-      waiting = "no standby: " + obstacle(topology, survey, emitter.other(), status, lane);
-    }
-    RiskHealth risk = risks.of(status);
-    return new StrategyHealth(
-        status.strategy(),
-        status.name(),
-        lane,
-        status.worker(),
-        status.movingTo(),
-        status.home().label(),
-        status.emitter(),
-        status.epoch(),
-        status.trading(),
-        status.standbyReady(),
-        status.twins().standbyLagNs(),
-        status.twins().hashes().name().toLowerCase(Locale.ROOT),
-        status.twins().agreedPosition(),
-        status.cancelledUnsent(),
-        risks.stopped(status, risk),
-        waiting,
-        risk);
-  }
-
-  /** Returns the first thing amiss on the way from the log to one site's replica. */
-  private static String obstacle(
-      Topology topology, Survey survey, Site site, StrategyStatus status, int lane) {
-    String logEndpoint = topology.logNodes().endpoint(site, lane);
-    String endpoint = Names.endpoint(Names.worker(site, status.worker()), lane);
-    LaneStatus log = survey.lanes().get(logEndpoint);
-    WorkerStatus worker = survey.workers().get(endpoint);
-    if (!survey.hasLeader(lane)) {
-      return "lane " + lane + " has no leader";
-    } else if (log == null) {
-      return logEndpoint + " is unreachable";
-    } else if (!log.member().waiting().isEmpty()) {
-      return logEndpoint + " is not serving";
-    } else if (worker == null) {
-      return endpoint + " is unreachable";
-    } else if (worker.replicas().stream()
-        .anyMatch(r -> r.strategy() == status.strategy() && r.apart())) {
-      return "its code is slow, and " + endpoint + " may be behind with it";
-    } else if (worker.loading() > 0) {
-      return endpoint + " is loading or catching up";
-    }
-    return endpoint
-        + " has no fresh lease and grant: it is starting, behind, or cannot reach the exchange";
   }
 }

@@ -27,17 +27,17 @@ public final class StatusText {
   public static List<String> lines(Health health) {
     List<String> lines = new ArrayList<>();
     List<StrategyHealth> strategies = health.strategies();
-    long halted = count(strategies, s -> s.stopped().equals("halted"));
+    List<StrategyHealth> live = Health.live(strategies);
     lines.add(
         format(
             "%s: %d of %d known strategies trading (%d from north, %d from south), %d with a ready standby%s",
             health.ready() ? "READY" : "NOT READY",
             count(strategies, StrategyHealth::trading),
-            strategies.size(),
+            live.size(),
             count(strategies, s -> s.trading() && s.emitter().equals(Site.NORTH.label())),
             count(strategies, s -> s.trading() && s.emitter().equals(Site.SOUTH.label())),
-            count(strategies, StrategyHealth::standbyReady),
-            halted == 0 ? "" : "; " + halted + " HALTED"));
+            count(live, StrategyHealth::standbyReady),
+            idle(live)));
     health.alerts().forEach(alert -> lines.add("ALERT    " + alert.line()));
     health.waiting().forEach(reason -> lines.add("waiting  " + reason));
     health.drained().forEach(worker -> lines.add("drained  " + worker));
@@ -50,6 +50,8 @@ public final class StatusText {
         .filter(s -> !s.stopped().isEmpty())
         .collect(Collectors.groupingBy(StrategyHealth::stopped, TreeMap::new, Collectors.toList()))
         .forEach((how, group) -> lines.add(format("%-8s %s", how, names(group))));
+    addGroups(
+        lines, strategies, "faulted", s -> s.state() == StrategyState.FAULTED ? s.detail() : "");
     addGroups(lines, strategies, "halt", s -> s.risk().halt());
     addGroups(lines, strategies, "denied", s -> s.risk().lastDenial());
     addGroups(lines, strategies, "waiting", StrategyHealth::waiting);
@@ -63,6 +65,19 @@ public final class StatusText {
     addMembers(health, lines);
     addWorkers(health, lines);
     return lines;
+  }
+
+  /** Counts the strategies in each state but trading. */
+  private static String idle(List<StrategyHealth> live) {
+    StringBuilder text = new StringBuilder();
+    for (StrategyState state : StrategyState.values()) {
+      long count = count(live, s -> s.state() == state);
+      if (count > 0 && state != StrategyState.TRADING) {
+        text.append("; ").append(count).append(' ');
+        text.append(state == StrategyState.CLOSED ? "ready for the market to open" : state.name());
+      }
+    }
+    return text.toString();
   }
 
   /** Adds a line for each remark, with the strategies that share it. */

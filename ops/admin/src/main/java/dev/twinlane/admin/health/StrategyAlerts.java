@@ -52,7 +52,7 @@ final class StrategyAlerts {
   private void checkLane(LaneStatus view, boolean led) {
     for (StrategyStatus status : view.strategies()) {
       StrategyHealth strategy = byNumber.get(status.strategy());
-      if (strategy != null && !strategy.stopped().equals("retired")) {
+      if (strategy != null && strategy.state() != StrategyState.RETIRED) {
         // A lane that is halted or has no leader says it once for all its strategies.
         if (led && view.halt().isEmpty()) {
           checkReadiness(strategy, status);
@@ -66,7 +66,7 @@ final class StrategyAlerts {
   private void checkReadiness(StrategyHealth strategy, StrategyStatus status) {
     if (!status.suspended().isEmpty()) {
       add(AlertKind.STRATEGY_SUSPENDED, strategy, status.suspended());
-    } else if (!strategy.trading()) {
+    } else if (!strategy.canSend()) {
       share(AlertKind.STRATEGY_NOT_TRADING, "worker " + strategy.worker(), strategy);
     } else if (!strategy.standbyReady()) {
       Site site = strategy.emitter().equals(Site.NORTH.label()) ? Site.SOUTH : Site.NORTH;
@@ -103,7 +103,8 @@ final class StrategyAlerts {
 
   private void checkReplica(ReplicaStatus replica) {
     StrategyHealth strategy = byNumber.get(replica.strategy());
-    if (!replica.problem().isEmpty()) {
+    boolean retired = strategy != null && strategy.state() == StrategyState.RETIRED;
+    if (!replica.problem().isEmpty() && !retired) {
       String name = strategy == null ? "strategy " + replica.strategy() : strategy.name();
       alerts.add(Alert.of(AlertKind.STRATEGY_FAULTED, name, replica.problem()));
     }

@@ -104,7 +104,20 @@ class AlertsTest {
       lanes.put(
           node + "/0",
           new LaneStatus(
-              members.get(node), true, 9, logTimeNs, 0, 0, 0, 0, "", "", drained, List.of(), all));
+              members.get(node),
+              true,
+              true,
+              9,
+              logTimeNs,
+              0,
+              0,
+              0,
+              0,
+              "",
+              "",
+              drained,
+              List.of(),
+              all));
     }
     MemberStatus witness = members.get("witness");
     return Health.of(

@@ -3,14 +3,17 @@ package dev.twinlane.admin.health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.Trouble;
 import dev.twinlane.node.admin.AdminMessage.Hashes;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.node.admin.AdminMessage.Twins;
 import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
+import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
 import dev.twinlane.node.admin.Mishaps;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
@@ -25,6 +28,7 @@ class HealthTest {
       new Topology(1, 1, Topology.crossedLanes(1), Settings.DEFAULTS);
 
   private final Map<String, LaneStatus> lanes = new TreeMap<>();
+  private boolean marketOpen = true;
 
   @Test
   void readyWhenAllTradeWithStandbysThoughTheWitnessIsDown() throws IOException {
@@ -89,6 +93,7 @@ class HealthTest {
         new LaneStatus(
             leader,
             true,
+            true,
             9,
             0,
             0,
@@ -108,6 +113,60 @@ class HealthTest {
     assertThat(StatusText.lines(health)).contains("drained  north.worker1");
   }
 
+  @Test
+  void aStoppedStrategyDoesNotCountAsTrading() {
+    for (StrategyState state : List.of(StrategyState.HALTED, StrategyState.PAUSED)) {
+      lanes.put("south.log/0", lane("leader", 9, "", strategy(0, true, true, state.label(), "")));
+      assertOnly(state, Map.of());
+    }
+  }
+
+  @Test
+  void aFaultedStrategyDoesNotCountAsTradingThoughItHoldsAGrant() {
+    lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
+    var replica =
+        new ReplicaStatus(0, 9, 0, 0, 0, true, false, 0, "it threw", Map.of(), Denials.NONE, "");
+    var worker = new WorkerStatus(9, 0, 0, 0, 0, 0, null, List.of(replica));
+
+    assertOnly(StrategyState.FAULTED, Map.of("north.worker1/0", worker));
+  }
+
+  @Test
+  void withoutALeaderNothingIsKnownUnlessBothLogNodesSaySo() {
+    lanes.put("south.log/0", lane("follower", 9, "", strategy(true, true, "")));
+    assertOnly(StrategyState.UNKNOWN, Map.of());
+
+    lanes.put("north.log/0", lane("follower", 9, "", strategy(true, true, "")));
+    assertOnly(StrategyState.WAITING, Map.of());
+  }
+
+  @Test
+  void aClosedMarketIsReadyButNotTradingAndARetiredStrategyIsNotCounted() {
+    marketOpen = false;
+    lanes.put(
+        "south.log/0",
+        lane("leader", 9, "", strategy(true, true, ""), strategy(1, false, false, "retired", "")));
+    Health health = Health.of(ONE_LANE, new Survey(lanes, Map.of(), null, Map.of()));
+
+    assertThat(health.strategies())
+        .map(Health.StrategyHealth::state)
+        .containsExactly(StrategyState.CLOSED, StrategyState.RETIRED);
+    assertThat(StatusText.lines(health).get(0))
+        .startsWith("READY: 0 of 1 known")
+        .endsWith("1 ready for the market to open");
+  }
+
+  private void assertOnly(StrategyState state, Map<String, WorkerStatus> workers) {
+    Health health = Health.of(ONE_LANE, new Survey(lanes, workers, null, Map.of()));
+    assertThat(health.strategies())
+        .singleElement()
+        .extracting("state", "trading")
+        .containsExactly(state, false);
+    assertThat(StatusText.lines(health).get(0))
+        .startsWith("NOT READY: 0 of 1 known")
+        .endsWith("; 1 " + state);
+  }
+
   private void assertNotReady(String line) {
     Health health = Health.of(ONE_LANE, new Survey(lanes, Map.of(), null, Map.of()));
     assertThat(health.ready()).isFalse();
@@ -115,9 +174,14 @@ class HealthTest {
   }
 
   private static StrategyStatus strategy(boolean trading, boolean standbyReady, String suspended) {
+    return strategy(0, trading, standbyReady, "", suspended);
+  }
+
+  private static StrategyStatus strategy(
+      int number, boolean trading, boolean standbyReady, String stopped, String suspended) {
     Twins twins = new Twins(standbyReady ? 0 : -1, Hashes.UNCHECKED, 0);
     return new StrategyStatus(
-        0,
+        number,
         "maker",
         Site.NORTH,
         1,
@@ -130,16 +194,17 @@ class HealthTest {
         twins,
         Mishaps.NONE,
         0,
-        "",
+        stopped,
         suspended,
         "");
   }
 
-  private static LaneStatus lane(
+  private LaneStatus lane(
       String role, long position, String waiting, StrategyStatus... strategies) {
     return new LaneStatus(
         member(role, waiting, List.of()),
         true,
+        marketOpen,
         position,
         0,
         0,

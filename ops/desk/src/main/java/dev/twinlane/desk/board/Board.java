@@ -7,14 +7,11 @@ import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
-import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
-import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Topology;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,31 +66,15 @@ public record Board(
       Map<Integer, Valuation> valuations) {
     List<Lane> lanes =
         IntStream.range(0, topology.lanes()).mapToObj(i -> lane(topology, survey, i)).toList();
-    Map<Integer, String> problems =
-        survey.workers().values().stream()
-            .flatMap(worker -> worker.replicas().stream())
-            .filter(replica -> !replica.problem().isEmpty())
-            .collect(
-                Collectors.toMap(
-                    ReplicaStatus::strategy, ReplicaStatus::problem, (first, twin) -> first));
     return new Board(
-        survey.lanes().values().stream()
-            .mapToInt(lane -> Sequences.day(lane.nextFeedSequence()))
-            .max()
-            .orElse(0),
+        health.tradingDay(),
         Arrays.stream(Site.values()).map(s -> place(topology, s, nodes, survey, health)).toList(),
         Node.of(Names.WITNESS, topology.settings(), health),
         Link.all(topology, survey),
         lanes,
         Row.COLUMNS,
         health.strategies().stream()
-            .map(
-                strategy ->
-                    Row.of(
-                        strategy,
-                        lanes.get(strategy.lane()).cutOff,
-                        problems.getOrDefault(strategy.number(), ""),
-                        valuations.get(strategy.number())))
+            .map(strategy -> Row.of(strategy, valuations.get(strategy.number())))
             .toList());
   }
 
@@ -116,10 +97,10 @@ public record Board(
   private static Lane lane(Topology topology, Survey survey, int lane) {
     String leader = "";
     long leaderTerm = -1;
-    boolean silence = false;
+
     for (Site site : Site.values()) {
       LaneStatus own = survey.lanes().get(topology.logNodes().endpoint(site, lane));
-      silence |= own == null;
+
       if (own != null && own.member().role().equals("leader") && own.member().term() > leaderTerm) {
         leader = site.label();
         leaderTerm = own.member().term();
@@ -131,7 +112,7 @@ public record Board(
         : new Lane(
             lane,
             leader,
-            leader.isEmpty() && silence,
+            survey.mayBeLedUnseen(topology, lane),
             view.member().term(),
             view.position(),
             view.strategies().size(),

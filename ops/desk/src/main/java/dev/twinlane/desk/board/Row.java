@@ -1,8 +1,8 @@
 package dev.twinlane.desk.board;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
-import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.Health.StrategyHealth;
+import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.api.Prices;
 import dev.twinlane.engine.orders.Valuation;
 import java.lang.reflect.RecordComponent;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record Row(
     int number,
     String name,
-    String state,
+    StrategyState state,
     String detail,
     int lane,
     int worker,
@@ -41,21 +41,12 @@ public record Row(
   static final List<String> COLUMNS =
       Arrays.stream(Row.class.getRecordComponents()).map(RecordComponent::getName).toList();
 
-  private record State(String word, String detail) {}
-
-  /**
-   * Describes a strategy.
-   *
-   * @param cutOff whether its lane may have a leader that the desk cannot reach
-   * @param problem its replica's fault or contradiction, or empty
-   */
-  static Row of(StrategyHealth health, boolean cutOff, String problem, @Nullable Valuation value) {
-    State state = state(health, cutOff, problem);
+  static Row of(StrategyHealth health, @Nullable Valuation value) {
     return new Row(
         health.number(),
         health.name(),
-        state.word,
-        state.detail,
+        health.state(),
+        health.detail(),
         health.lane(),
         health.worker(),
         health.home(),
@@ -72,20 +63,5 @@ public record Row(
         value == null ? null : Prices.toDouble(value.dayPnl()),
         value == null ? null : Prices.toDouble(value.realizedPnl() + value.unrealizedPnl()),
         value == null ? 0 : value.unpriced());
-  }
-
-  private static State state(StrategyHealth health, boolean cutOff, String problem) {
-    String halt = health.risk().halt();
-    if (cutOff && !health.stopped().equals("retired")) {
-      return new State("unknown", halt.isEmpty() ? "its lane has no leader in reach" : halt);
-    } else if (!health.stopped().isEmpty()) {
-      return new State(health.stopped(), halt);
-    } else if (health.waiting().startsWith(Health.SUSPENDED)) {
-      return new State("suspended", health.waiting().substring(Health.SUSPENDED.length()));
-    } else if (!problem.isEmpty()) {
-      return new State("faulted", problem);
-    }
-    return new State(
-        health.trading() ? "trading" : "waiting", halt.isEmpty() ? health.waiting() : halt);
   }
 }

@@ -54,7 +54,7 @@ public final class Metrics {
         alert -> alert.sinceMs() / 1e3);
     out.gauge(
         "ready",
-        "Whether every strategy trades and has a ready standby.",
+        "Whether every strategy has a ready standby, and trades or waits for the open.",
         Map.of(Labels.EMPTY, health),
         all -> bit(all.ready()));
     out.gauge(
@@ -169,7 +169,7 @@ public final class Metrics {
             one -> strategy(one.name()));
     out.counter(
         "strategy_cancelled_unsent",
-        "Cancellations of stale intents in the log.",
+        "Intents that were cancelled unsent.",
         logged,
         StrategyStatus::cancelledUnsent);
     out.counter(
@@ -179,10 +179,12 @@ public final class Metrics {
         s -> s.mishaps().mismatches());
     var strategies = by(health.strategies(), one -> strategy(one.name()));
     out.gauge(
-        "strategy_trading",
-        "Whether a site may send its orders, and nobody has stopped it.",
-        strategies,
-        s -> bit(s.trading() && s.stopped().isEmpty()));
+        "strategy_trading", "Whether its state is trading.", strategies, s -> bit(s.trading()));
+    out.gauge(
+        "strategy_state",
+        "Is 1, with the strategy's state as a label.",
+        by(health.strategies(), one -> strategy(one.name()).add("state", one.state().label())),
+        any -> 1);
     out.gauge(
         "strategy_at_home",
         "Whether its home site holds the right to emit.",
@@ -194,7 +196,7 @@ public final class Metrics {
         strategies,
         s -> s.standbyLagNs() < 0 ? Double.NaN : s.standbyLagNs() / NS);
     // With no replica in reach the count reads 0, which would look like a restart of the counter.
-    strategies.values().removeIf(s -> !s.trading() && !s.standbyReady());
+    strategies.values().removeIf(s -> !s.canSend() && !s.standbyReady());
     out.counter(
         "strategy_denials",
         "Requests that its limits denied.",

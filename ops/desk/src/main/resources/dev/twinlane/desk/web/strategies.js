@@ -16,6 +16,7 @@ const STATE_TONES = {
   unknown: "unknown",
   halted: "stopped",
   paused: "stopped",
+  closed: "info",
   trading: "good",
   retired: "info",
 };
@@ -23,7 +24,8 @@ const STATES = Object.keys(STATE_TONES);
 const ACTIONS = { halted: [lift, "Lift…"], runaway: [resume, "Reset…"] };
 const HASH_TONES = { differ: "bad", unchecked: "unknown", agree: "good" };
 
-const needsAttention = (s) => s.state !== "retired" && (s.state !== "trading" || !s.standbyReady);
+const sound = (s) => (s.state === "trading" || s.state === "closed") && s.standbyReady;
+const needsAttention = (s) => s.state !== "retired" && !sound(s);
 const FILTERS = {
   "All strategies": () => true,
   "Need attention": needsAttention,

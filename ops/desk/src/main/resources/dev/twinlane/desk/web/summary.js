@@ -32,6 +32,8 @@ function trading(board, stale) {
   const exposed = active.filter((strategy) => !strategy.standbyReady).length;
   let tone = idle.length || exposed ? "warning" : "good";
   if (active.length === 0) tone = "bad";
+  const closed = live.length > 0 && live.every((strategy) => strategy.state === "closed");
+  if (closed) tone = "info";
   if (stale || unseen) tone = "unknown";
   const segments = [...shares, ["idle", live.length - active.length]].filter(
     ([, count]) => count > 0,
@@ -53,7 +55,7 @@ function trading(board, stale) {
     ),
     unseen > 0
       ? note("No leader is in reach. The nodes out of reach may be trading. ", otherDesks(board))
-      : note(words.join(" · ")),
+      : note(closed ? "The market is closed." : words.join(" · ")),
   );
 }
 

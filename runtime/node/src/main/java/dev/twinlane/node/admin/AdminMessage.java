@@ -190,6 +190,7 @@ public sealed interface AdminMessage {
   record LaneStatus(
       MemberStatus member,
       boolean hasInputs,
+      boolean marketOpen,
       long position,
       long timeNs,
       long nextFeedSequence,
@@ -206,6 +207,7 @@ public sealed interface AdminMessage {
       return new LaneStatus(
           member,
           hasInputs,
+          marketOpen,
           position,
           timeNs,
           nextFeedSequence,
@@ -228,7 +230,7 @@ public sealed interface AdminMessage {
    * @param trading whether that site's grant is fenced, its lease fresh and its replica caught up
    * @param standbyReady whether the other site's replica could take over now
    * @param twins how its two replicas compare
-   * @param cancelledUnsent how many cancellation records the log holds, repeats included
+   * @param cancelledUnsent how many of its intents the log has cancelled unsent
    * @param stopped "halted", "paused" or "retired" if an operator has stopped it, or empty
    * @param suspended why it may not trade, or empty
    * @param halt who halted it and why, or empty

@@ -34,6 +34,7 @@ final class LaneReport {
         new AdminMessage.LaneStatus(
             log.status().inMaintenance(aside),
             hasInputs,
+            state.session != null && state.session.open(),
             state.position,
             state.timeNs,
             state.nextFeedSequence,

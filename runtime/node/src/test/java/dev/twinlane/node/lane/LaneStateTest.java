@@ -37,6 +37,14 @@ class LaneStateTest {
   }
 
   @Test
+  void eachLegOfACancelledGroupCounts() {
+    log.commitCancellation(0, epoch, 1);
+    log.commitCancellation(0, epoch, 0);
+
+    assertThat(log.hosted(0).right.cancellations()).isEqualTo(3);
+  }
+
+  @Test
   void reportOfAnUnknownEpochHaltsEveryStrategy() {
     log.commit(SoloLog.deploy(1));
     log.commitReport(Report.Type.ACCEPTED, 0, epoch + 100);

@@ -83,6 +83,14 @@ final class SoloLog implements ReplicatedLog {
     commit();
   }
 
+  /** Commits the cancellation of an intent and of those linked behind it. */
+  void commitCancellation(int strategy, long epoch, int legs) {
+    UnsafeBuffer group = new UnsafeBuffer(new byte[Report.legAt(legs)]);
+    group.putBytes(0, report(Report.Type.CANCELLED_UNSENT, strategy, epoch, 0), 0, Report.BYTES);
+    appender.add(group, 0, group.capacity());
+    commit();
+  }
+
   /** Commits, and returns the log's entries of one type. */
   <T extends Entry> List<T> entries(Class<T> type) {
     commit();

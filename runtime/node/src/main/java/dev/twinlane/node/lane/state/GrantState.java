@@ -8,7 +8,7 @@ import dev.twinlane.wire.Entry;
  *
  * @param holder who was granted it, or 0 if it is released or was never granted
  * @param fenced whether the exchange's answer to its fence is in the log
- * @param cancellations how many cancellation records have counted, under any grant
+ * @param cancellations how many intents were cancelled unsent, under any grant
  */
 public record GrantState(
     long epoch, Site site, long holder, boolean fenced, boolean recalled, long cancellations) {
@@ -30,7 +30,7 @@ public record GrantState(
     return new GrantState(epoch, site, 0, fenced, false, cancellations);
   }
 
-  GrantState withCancellation() {
-    return new GrantState(epoch, site, holder, fenced, recalled, cancellations + 1);
+  GrantState withCancelled(int intents) {
+    return new GrantState(epoch, site, holder, fenced, recalled, cancellations + intents);
   }
 }

@@ -171,7 +171,7 @@ public final class LaneState {
         }
         case Report.TAG -> {
           report.read(buffer, body, length);
-          applyReport();
+          applyReport(1 + Report.legs(length));
         }
         default -> apply(Records.entry(buffer, record));
       }
@@ -180,7 +180,8 @@ public final class LaneState {
     position = batch.lastPosition();
   }
 
-  private void applyReport() {
+  /** {@code intents} is more than 1 for the cancellation of a linked group. */
+  private void applyReport(int intents) {
     boolean fromExchange = report.type != Report.Type.CANCELLED_UNSENT;
     if (fromExchange) {
       nextReportSequence = report.sequence + 1;
@@ -198,7 +199,7 @@ public final class LaneState {
     } else if (report.epoch == hosted.right.epoch() && report.type == Report.Type.FENCED) {
       hosted.right = hosted.right.withFence();
     } else if (report.epoch == hosted.right.epoch() && !fromExchange) {
-      hosted.right = hosted.right.withCancellation();
+      hosted.right = hosted.right.withCancelled(intents);
       hosted.mishaps = hosted.mishaps.withCancellation(timeNs);
       listener.onCancelled(hosted, report.order.id);
     }

@@ -1,0 +1,121 @@
+package dev.twinlane.admin.health;
+
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.health.Health.StrategyHealth;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
+import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
+import dev.twinlane.wire.Topology;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * Works out each strategy's state, and what it waits for, from what the log and its replicas say.
+ */
+final class StrategyDiagnosis {
+  private final Topology topology;
+  private final Survey survey;
+  private final RiskHealth.Index risks;
+  private final Map<Integer, String> problems = new HashMap<>();
+
+  private record Verdict(StrategyState state, String detail) {}
+
+  StrategyDiagnosis(Topology topology, Survey survey) {
+    this.topology = topology;
+    this.survey = survey;
+    risks = new RiskHealth.Index(survey);
+    survey.workers().values().stream()
+        .flatMap(worker -> worker.replicas().stream())
+        .filter(replica -> !replica.problem().isEmpty())
+        .forEach(replica -> problems.putIfAbsent(replica.strategy(), replica.problem()));
+  }
+
+  StrategyHealth of(LaneStatus view, StrategyStatus status) {
+    int lane = view.member().lane();
+    RiskHealth risk = risks.of(status);
+    String stopped = risks.stopped(status, risk);
+    String waiting = stopped.equals("retired") ? "" : waiting(status, lane);
+    Verdict verdict = judge(view, status, stopped, risk, waiting);
+    return new StrategyHealth(
+        status.strategy(),
+        status.name(),
+        verdict.state,
+        verdict.detail,
+        lane,
+        status.worker(),
+        status.movingTo(),
+        status.home().label(),
+        status.emitter(),
+        status.epoch(),
+        verdict.state == StrategyState.TRADING,
+        status.trading(),
+        status.standbyReady(),
+        status.twins().standbyLagNs(),
+        status.twins().hashes().name().toLowerCase(Locale.ROOT),
+        status.twins().agreedPosition(),
+        status.cancelledUnsent(),
+        stopped,
+        waiting,
+        risk);
+  }
+
+  private Verdict judge(
+      LaneStatus view, StrategyStatus status, String stopped, RiskHealth risk, String waiting) {
+    int lane = view.member().lane();
+    String problem = problems.getOrDefault(status.strategy(), "");
+    if (!stopped.equals("retired") && survey.mayBeLedUnseen(topology, lane)) {
+      String unseen = "lane " + lane + " has no leader in reach";
+      return new Verdict(StrategyState.UNKNOWN, risk.halt().isEmpty() ? unseen : risk.halt());
+    } else if (!stopped.isEmpty()) {
+      StrategyState state = StrategyState.valueOf(stopped.toUpperCase(Locale.ROOT));
+      return new Verdict(state, state == StrategyState.RUNAWAY ? risk.lastDenial() : risk.halt());
+    } else if (!status.suspended().isEmpty()) {
+      return new Verdict(StrategyState.SUSPENDED, status.suspended());
+    } else if (!problem.isEmpty()) {
+      return new Verdict(StrategyState.FAULTED, problem);
+    }
+    String detail = risk.halt().isEmpty() ? waiting : "a halt is on its way " + risk.halt();
+    if (!status.trading() || !survey.hasLeader(lane)) {
+      return new Verdict(StrategyState.WAITING, detail);
+    }
+    return new Verdict(view.marketOpen() ? StrategyState.TRADING : StrategyState.CLOSED, detail);
+  }
+
+  private String waiting(StrategyStatus status, int lane) {
+    Site away = status.home().other();
+    Site emitter = status.emitter().equals(away.label()) ? away : status.home();
+    if (!status.suspended().isEmpty()) {
+      return Health.SUSPENDED + status.suspended();
+    } else if (!status.trading() || !survey.hasLeader(lane)) {
+      return "not trading: " + obstacle(emitter, status, lane);
+    }
+    return status.standbyReady() ? "" : "no standby: " + obstacle(emitter.other(), status, lane);
+  }
+
+  /** Returns the first thing amiss on the way from the log to one site's replica. */
+  private String obstacle(Site site, StrategyStatus status, int lane) {
+    String logEndpoint = topology.logNodes().endpoint(site, lane);
+    String endpoint = Names.endpoint(Names.worker(site, status.worker()), lane);
+    LaneStatus log = survey.lanes().get(logEndpoint);
+    WorkerStatus worker = survey.workers().get(endpoint);
+    if (!survey.hasLeader(lane)) {
+      return "lane " + lane + " has no leader";
+    } else if (log == null) {
+      return logEndpoint + " is unreachable";
+    } else if (!log.member().waiting().isEmpty()) {
+      return logEndpoint + " is not serving";
+    } else if (worker == null) {
+      return endpoint + " is unreachable";
+    } else if (worker.replicas().stream()
+        .anyMatch(r -> r.strategy() == status.strategy() && r.apart())) {
+      return "its code is slow, and " + endpoint + " may be behind with it";
+    } else if (worker.loading() > 0) {
+      return endpoint + " is loading or catching up";
+    }
+    return endpoint
+        + " has no fresh lease and grant: it is starting, behind, or cannot reach the exchange";
+  }
+}
