@@ -26,7 +26,7 @@ final class ControlCommands {
 
     @Override
     protected int run(Operator operator, StrategyClient client) throws IOException {
-      client.commit(new Entry.Rebuild(client.describe().deployment().strategy()));
+      client.rebuild();
       out.println(name + " is being rebuilt, and trades again once its replicas agree.");
       return 0;
     }

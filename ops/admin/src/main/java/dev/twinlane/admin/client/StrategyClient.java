@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 
@@ -183,6 +184,43 @@ public final class StrategyClient {
       throw new IOException("the change is committed, but the log node that knows where has gone");
     }
     return after;
+  }
+
+  /**
+   * Has both replicas rebuilt. Trading stops until they agree, so a strategy that is not suspended
+   * yet is left alone while either of them could not take part.
+   */
+  public void rebuild() throws IOException {
+    Optional<AdminMessage.LaneStatus> view = survey.lane(lane);
+    String gone = view.map(AdminMessage.LaneStatus::goneSite).orElse("");
+    boolean suspended =
+        view.stream()
+            .flatMap(known -> known.strategies().stream())
+            .anyMatch(status -> status.strategy() == strategy && !status.suspended().isEmpty());
+    for (Site site : Site.values()) {
+      if (!suspended && !gone.equals(site.label())) {
+        requireReplica(site);
+      }
+    }
+    commit(new Entry.Rebuild(strategy));
+  }
+
+  private void requireReplica(Site site) throws IOException {
+    try {
+      operator.insist(
+          List.of(Names.endpoint(Names.worker(site, worker), lane)),
+          new AdminMessage.Describe(strategy),
+          AdminMessage.Books.class,
+          ATTEMPT,
+          Duration.ZERO);
+    } catch (IOException e) {
+      throw new IOException(
+          "nothing was done, since a rebuild would stop trading until the replica at "
+              + site.label()
+              + " runs: "
+              + e.getMessage(),
+          e);
+    }
   }
 
   /** Ends a pause, a fault or the latch on a runaway, and returns what the log then says. */

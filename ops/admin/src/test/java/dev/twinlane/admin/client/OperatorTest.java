@@ -132,6 +132,17 @@ class OperatorTest {
     assertThat(client.describeLatest().changes()).isEqualTo(5);
   }
 
+  @Test
+  void aRebuildIsNotOrderedWhileAReplicaCannotRun() throws Exception {
+    serve("north.log/1", request -> Answer.DONE);
+    serve("north.worker1/1", request -> new Answer("a cannot run: no memory", true));
+    Survey none = new Survey(Map.of(), Map.of(), null, Map.of());
+
+    assertThatThrownBy(new StrategyClient(operator, none, 0, 1, 1, PATIENCE)::rebuild)
+        .hasMessageContainingAll("nothing was done", "no memory");
+    assertThat(heard).doesNotContain("north.log/1 Command");
+  }
+
   private static UnaryOperator<AdminMessage> describing(long changes, Answer toCommands) {
     return request ->
         request instanceof AdminMessage.Describe

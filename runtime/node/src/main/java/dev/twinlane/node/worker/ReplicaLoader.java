@@ -85,8 +85,9 @@ final class ReplicaLoader implements Agent {
   public long poll(long nowNs) {
     if (!waiting.isEmpty() && nowNs >= retryAtNs) {
       retryAtNs = nowNs + RETRY_NS;
-      List<ReplicaSlot> slots = List.copyOf(waiting);
-      waiting.clear();
+      List<ReplicaSlot> slots =
+          waiting.stream().filter(s -> s.setback.allowsAttempt(nowNs)).toList();
+      waiting.removeAll(slots);
       slots.forEach(this::begin);
     }
     if (!unsupplied.isEmpty()) {
@@ -204,7 +205,10 @@ final class ReplicaLoader implements Agent {
   private Runnable giveUp(
       ReplicaSlot slot, Optional<Snapshots.Restored> restored, Throwable cause) {
     restored.ifPresent(from -> from.memory().free());
-    return () -> environment.alarm(slot.deployment.name() + " cannot run: " + cause.getMessage());
+    return () -> {
+      slot.setback.note(environment, slot.deployment.name() + " cannot run: " + cause.getMessage());
+      waiting.add(slot);
+    };
   }
 
   private record Build(

@@ -74,6 +74,7 @@ final class ReplicaSlot {
   /** A halt that holds here and is not in the log yet. */
   Entry.@Nullable Halt latch;
 
+  final Setback setback = new Setback();
   final DenialNotes denialNotes = new DenialNotes();
 
   private Entry.@Nullable SnapshotsHeld held;

@@ -215,6 +215,7 @@ final class Replicas implements Agent {
   }
 
   private void replay(ReplicaSlot slot, Replica replica) {
+    slot.setback.clear();
     slot.gauge = new CallbackTimer(environment, hooks, replica, () -> cohorts.onSlow(slot));
     cohorts.add(slot);
     events.onStanding(replica);

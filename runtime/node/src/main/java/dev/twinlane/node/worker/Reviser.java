@@ -82,7 +82,7 @@ final class Reviser {
   }
 
   private boolean revise(ReplicaSlot slot, Replica replica) {
-    if (slot.busy()) {
+    if (slot.busy() || !slot.setback.allowsAttempt(environment.nowNs())) {
       return false;
     }
     Entry.Change change = replica.equals(slot.replica) ? replica.stoppedBy().orElse(null) : null;
@@ -96,7 +96,10 @@ final class Reviser {
           slot,
           () -> replica.revise(materials),
           next -> returned.accept(slot, next),
-          problem -> environment.alarm(slot.deployment.name() + " cannot change: " + problem));
+          problem -> {
+            slot.setback.note(environment, slot.deployment.name() + " cannot change: " + problem);
+            onStopped(slot, replica);
+          });
     }
     return materials != null;
   }

@@ -103,7 +103,9 @@ final class WorkerReport {
   /** Answers with a replica's books, as soon as it is still. */
   static void books(@Nullable ReplicaSlot slot, Consumer<AdminMessage> done) {
     Replica replica = slot == null || slot.lent() ? null : slot.replica;
-    if (slot == null || replica == null) {
+    if (slot != null && !slot.setback.reason().isEmpty()) {
+      done.accept(new AdminMessage.Answer(slot.setback.reason(), true));
+    } else if (slot == null || replica == null) {
       done.accept(new AdminMessage.Answer("it has no replica at hand", true));
     } else if (slot.busy()) {
       slot.whenStill(() -> books(slot, done));

@@ -108,9 +108,17 @@ final class Download {
     @Override
     public void run() throws IOException {
       SlotPair shelf = context.store.shelf(header.strategy());
+      if (offset == 0) {
+        try {
+          memory = Memory.toLoad(header.bytes());
+          writer = new SlotWriter(shelf.toOverwrite(), header.bytes());
+        } catch (OutOfMemoryError e) {
+          held = shelf.held(); // The worker's other strategies go on, and this download ends empty.
+        }
+      }
+      writtenBytes = 0;
       if (writer == null || memory == null) {
-        writer = new SlotWriter(shelf.toOverwrite(), header.bytes());
-        memory = Memory.toLoad(header.bytes());
+        return;
       }
       context.store.chunk().content(length).putBytes(0, content, 0, length);
       long before = writer.writtenBytes();

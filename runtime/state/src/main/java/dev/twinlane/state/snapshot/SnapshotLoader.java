@@ -60,7 +60,11 @@ final class SnapshotLoader {
           return true;
         }
         reader = new SlotReader(slot);
-        memory = Memory.toLoad(reader.header().bytes());
+        try {
+          memory = Memory.toLoad(reader.header().bytes());
+        } catch (OutOfMemoryError e) {
+          return true; // The worker's other strategies go on, and the restore is asked for again.
+        }
       }
       reader.step(memory);
       if (reader.isSound()) {

@@ -50,6 +50,8 @@ public final class ReplicaCheck {
   private final List<Plant> plants = new ArrayList<>();
   private final Map<List<Object>, Integer> slowings = new HashMap<>();
 
+  private final Map<Site, Boolean> starved = new HashMap<>();
+
   ReplicaCheck(Events events, OrderCheck orders, LogFacts facts) {
     this.facts = facts;
     facts.whenMoved(this::onMoved);
@@ -65,6 +67,11 @@ public final class ReplicaCheck {
   /** Makes a replica's callbacks seem slow, until this is undone as often as it was done. */
   public void slow(Site site, int strategy, boolean slow) {
     slowings.merge(List.of(site, strategy), slow ? 1 : -1, (a, b) -> a + b == 0 ? null : a + b);
+  }
+
+  /** Has a site's workers lack the memory to load or change a replica, or have it again. */
+  public void starve(Site site, boolean starving) {
+    starved.put(site, starving);
   }
 
   /** Returns a replica that is still spoiled, or empty. */
@@ -85,7 +92,13 @@ public final class ReplicaCheck {
 
       @Override
       public Function<String, Strategy> load(byte[] jar) {
-        return Strategies::create;
+        return className -> {
+          if (starved.getOrDefault(site, false)) {
+            events.count("no memory for a replica", 1);
+            throw new OutOfMemoryError("the machine has no memory left");
+          }
+          return Strategies.create(className);
+        };
       }
 
       @Override

@@ -1,0 +1,40 @@
+package dev.twinlane.node.worker;
+
+import dev.twinlane.io.Environment;
+
+/** Why a replica could not be loaded or changed, and when to try again. */
+final class Setback {
+  private static final long FIRST_PAUSE_NS = 250_000_000L;
+
+  /** An attempt may read gigabytes before it fails. */
+  private static final long LONGEST_PAUSE_NS = 8_000_000_000L;
+
+  private String reason = "";
+  private long pauseNs;
+  private long retryAtNs;
+
+  /** Notes a failed attempt. The operator hears of the first in a row. */
+  void note(Environment environment, String why) {
+    if (reason.isEmpty()) {
+      environment.alarm(why + "; it will be tried again");
+    }
+    reason = why;
+    pauseNs = Math.min(LONGEST_PAUSE_NS, Math.max(FIRST_PAUSE_NS, 2 * pauseNs));
+    retryAtNs = environment.nowNs() + pauseNs;
+  }
+
+  void clear() {
+    reason = "";
+    pauseNs = 0;
+    retryAtNs = 0;
+  }
+
+  /** Returns why the last attempt failed, or empty if it did not. */
+  String reason() {
+    return reason;
+  }
+
+  boolean allowsAttempt(long nowNs) {
+    return nowNs >= retryAtNs;
+  }
+}
