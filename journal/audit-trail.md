@@ -18,7 +18,7 @@ None of these was built or measured.
 its cache. A background thread turns that into volumes off the heap, with a chained hash index and a checksum on each page.
 The causing ticks are picked out only when their segment expires, which reads it anyway. Where no sound volume covers a
 range, the reader drafts one in memory from the log, so there is one path for queries, and a lost volume costs only time.
-Trimming never waits for the trail. The figures are in [the manual](../docs/audit-trail.md#figures). The cost to the
+Trimming never waits for the trail. The figures are in [the manual](release-1-figures.md#the-audit-trail-figures). The cost to the
 lane's thread has not been measured by itself.
 
 **The log did not hold every intent.** A leg that was cancelled with the first of its group had no record, and only a

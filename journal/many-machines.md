@@ -1,6 +1,6 @@
 # Bottlenecks on many machines
 
-[Sizing](../docs/sizing.md) has today's figures. This is what stood in the way, in the order met. For the first four,
+[Sizing](../docs/install.md#sizing) has today's figures. This is what stood in the way, in the order met. For the first four,
 no figures from before the cure were kept.
 
 ## The checker could not hold the firm

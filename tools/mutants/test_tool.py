@@ -22,7 +22,7 @@ class EditTest(unittest.TestCase):
                 Edit("a.B", "x = 0;", "").apply(text)
 
     def test_every_mutant_changes_the_code_and_is_documented(self) -> None:
-        page = (catalog.ROOT / "docs/mutants.md").read_text(encoding="utf-8")
+        page = (catalog.ROOT / "docs/internals/mutants.md").read_text(encoding="utf-8")
         for mutant in catalog.load():
             self.assertIn(f"`{mutant.name}`", page)
             self.assertTrue(mutant.edits, mutant.name)

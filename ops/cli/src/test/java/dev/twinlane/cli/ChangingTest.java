@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows {@code docs/changes.md} with real processes. */
+/** Follows {@code docs/fleet.md} with real processes. */
 @Timeout(300)
 class ChangingTest {
   private static final String NODE = "node --print-command";

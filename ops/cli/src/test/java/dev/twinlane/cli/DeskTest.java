@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows {@code docs/api.md}: named users work through real desks, and then without any. */
+/** Follows {@code docs/desk.md}: named users work through real desks, and then without any. */
 @Timeout(300)
 class DeskTest {
   private static final String NODE = "node --print-command";
