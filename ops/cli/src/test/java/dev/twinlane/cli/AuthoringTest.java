@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks, backtests and replays with the command. The tutorial's own check covers the starter. */
 class AuthoringTest {
-  private static final String EXAMPLES = "ROOT/examples/target/twinlane-examples.jar";
+  private static final String EXAMPLES = "ROOT/sdk/examples/target/twinlane-examples.jar";
   private static final List<String> NAMES = new ArrayList<>();
 
   @TempDir static Path directory;

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** Real processes on this machine, each started from its own directory as on a host of its own. */
 final class LocalCluster implements AutoCloseable {
-  static final String JAR = "ROOT/examples/target/twinlane-examples.jar";
+  static final String JAR = "ROOT/sdk/examples/target/twinlane-examples.jar";
 
   private static final int PORTS = 30;
   private static final Duration PATIENCE = Duration.ofSeconds(60);

@@ -39,7 +39,7 @@ class OperatingTest {
     cluster.awaitStatus("no strategy is deployed");
 
     String deploy =
-        "deploy --jar ROOT/examples/target/twinlane-examples.jar --class dev.twinlane.examples.Momentum --home north --symbols 0,1 --name ";
+        "deploy --jar ROOT/sdk/examples/target/twinlane-examples.jar --class dev.twinlane.examples.Momentum --home north --symbols 0,1 --name ";
     assertThat(cluster.run(deploy + "trend").succeeded())
         .isEqualTo(cluster.run(deploy + "trend").succeeded());
     cluster.run(deploy + "trend --param seed=2").refused("trend");
