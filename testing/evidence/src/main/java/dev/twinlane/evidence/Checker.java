@@ -8,6 +8,7 @@ import dev.twinlane.evidence.check.Check;
 import dev.twinlane.evidence.check.FreshnessCheck;
 import dev.twinlane.evidence.check.HaltCheck;
 import dev.twinlane.evidence.check.Holds;
+import dev.twinlane.evidence.check.KeepsTradingCheck;
 import dev.twinlane.evidence.check.LogOrderCheck;
 import dev.twinlane.evidence.check.NothingLostCheck;
 import dev.twinlane.evidence.check.OneSiteCheck;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +80,11 @@ final class Checker {
                 new CatchUpCheck(directory, run, log, replayHashes, sameState),
                 freshness,
                 new PositionsCheck(directory, log, reach)));
+    Optional<KeepsTradingCheck> keepsTrading =
+        run.failureTimeoutNs() == 0
+            ? Optional.empty()
+            : Optional.of(new KeepsTradingCheck(run, log, new HealthLog(directory)));
+    keepsTrading.ifPresent(checks::add);
     if (halts.applies()) {
       checks.add(halts);
     }
@@ -98,7 +105,9 @@ final class Checker {
     putMicros("worst_age_overshoot_us", freshness.worstOvershootNs());
     putMicros("age_allowance_us", OptionalLong.of(freshness.allowanceNs()));
     measurements = new Measurements(run, waits, waitFigures, emitters);
-    return checks.stream().map(Check::verdict).toList();
+    List<Verdict> verdicts = checks.stream().map(Check::verdict).toList();
+    keepsTrading.ifPresent(check -> check.writeTo(figures));
+    return verdicts;
   }
 
   // A fault excuses lateness, so one that the two records do not agree on must not count.

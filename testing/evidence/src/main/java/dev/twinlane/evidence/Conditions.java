@@ -8,6 +8,7 @@ import java.util.Map;
 /**
  * The content of {@code run.json}: what the lab did and measured. Times count from the open.
  *
+ * @param failureTimeoutNs 0 in evidence of version 1, which has too little to judge P9
  * @param unsettled why the cluster did not settle, or empty if it did
  * @param members the last status of each lane at each log node and witness that answered
  * @param processes by node name, summed over its restarts
@@ -19,6 +20,8 @@ public record Conditions(
     long measureFromNs,
     long measureToNs,
     RoundTrips roundTrips,
+    long failureTimeoutNs,
+    long reportDelayNs,
     LogNodes logNodes,
     List<Fault> faults,
     String unsettled,
@@ -60,6 +63,10 @@ public record Conditions(
   public record Usage(double cpuSeconds, long peakMemoryBytes, Map<String, Long> sentBytes) {
     public Usage(double cpuSeconds, long peakMemoryBytes) {
       this(cpuSeconds, peakMemoryBytes, Map.of());
+    }
+
+    public Usage sending(Map<String, Long> bytes) {
+      return new Usage(cpuSeconds, peakMemoryBytes, bytes);
     }
   }
 }

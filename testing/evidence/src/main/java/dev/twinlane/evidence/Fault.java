@@ -7,12 +7,12 @@ import java.util.Set;
  * A fault as it happened. Times count from the open. Targets are spelled as in a scenario.
  *
  * @param action the scenario's {@code do}
- * @param peer the other end of a {@code cut} or {@code delay}, or empty
+ * @param peer the other end of a {@code cut}, {@code delay} or {@code hiccup}, or empty
  * @param startNs when it took effect
  * @param endNs when the lab began to undo it, or {@link #NEVER}
  * @param keep the targets whose links an {@code isolate} spared
- * @param oneWay whether a {@code cut} silenced only the way from target to peer
- * @param addNs what a {@code delay} added on the way from target to peer
+ * @param oneWay whether a {@code cut} or {@code hiccup} touched only the way from target to peer
+ * @param addNs the {@code add} of a {@code delay}, {@code hiccup} or {@code slow-disk}
  */
 public record Fault(
     String action,
@@ -91,7 +91,7 @@ public record Fault(
   /** Returns whether nothing passes from one node to another meanwhile. */
   public boolean silences(String from, String to) {
     return switch (action) {
-      case "cut" -> joins(from, to) || (!oneWay && joins(to, from));
+      case "cut" -> isOnLink(from, to);
       case "isolate" ->
           hits(from) != hits(to) && keep.stream().noneMatch(k -> covers(k, hits(from) ? to : from));
       default -> false;
@@ -100,6 +100,32 @@ public record Fault(
 
   public boolean delays(String from, String to) {
     return action.equals("delay") && joins(from, to);
+  }
+
+  public boolean hiccups(String from, String to) {
+    return action.equals("hiccup") && isOnLink(from, to);
+  }
+
+  /** Returns the most that it adds to the way from one node to another. */
+  public long addedNs(String from, String to) {
+    return delays(from, to) || hiccups(from, to) ? addNs : 0;
+  }
+
+  public boolean impairs(String from, String to) {
+    return silences(from, to) || addedNs(from, to) > 0;
+  }
+
+  public long addedToSyncNs(String node) {
+    return action.equals("slow-disk") && hits(node) ? addNs : 0;
+  }
+
+  /** Returns whether a worker runs, but is slowed or told not to emit. */
+  public boolean unfitsWorker(String worker) {
+    return (action.equals("slow") || action.equals("handover")) && hits(worker);
+  }
+
+  private boolean isOnLink(String from, String to) {
+    return joins(from, to) || (!oneWay && joins(to, from));
   }
 
   private boolean joins(String from, String to) {

@@ -7,6 +7,7 @@ import dev.twinlane.log.MemberStatus;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,12 @@ final class Figures implements Arrivals.Listener {
     report.put(
         "log_bytes_per_tick",
         ratio((double) overLanes(Replayed.Lane::logBytes), overLanes(Replayed.Lane::ticks)));
-    report.put("bytes_between_sites", bytesBetweenSites());
+    report.put("bytes_between_sites", bytesSent(Names::atOppositeSites));
+    report
+        .putObject("bytes_per_tick")
+        .put("between_sites", perTick(Names::atOppositeSites))
+        .put("to_witness", perTick((from, to) -> to.equals(Names.WITNESS)))
+        .put("from_exchange", perTick((from, to) -> from.equals(Names.EXCHANGE)));
     writeProcesses(report.putObject("processes"));
   }
 
@@ -70,12 +76,17 @@ final class Figures implements Arrivals.Listener {
         ratio((double) intents(Replayed.Intent::tickCaused), log.intents.size()));
   }
 
-  private @Nullable Long bytesBetweenSites() {
+  private @Nullable Double perTick(BiPredicate<String, String> way) {
+    Long bytes = bytesSent(way);
+    return bytes == null ? null : ratio((double) bytes, run.ticksSent());
+  }
+
+  private @Nullable Long bytesSent(BiPredicate<String, String> way) {
     return run.processes().entrySet().stream()
         .flatMap(
             from ->
                 from.getValue().sentBytes().entrySet().stream()
-                    .filter(to -> Names.atOppositeSites(from.getKey(), to.getKey())))
+                    .filter(to -> way.test(from.getKey(), to.getKey())))
         .map(Map.Entry::getValue)
         .reduce(Long::sum)
         .orElse(null);

@@ -4,10 +4,12 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.twinlane.io.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +20,7 @@ public final class Json {
   public static final String RUN = "run.json";
   static final String REPORT = "report.json";
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -41,11 +43,14 @@ public final class Json {
       throw new BadInputException(RUN + " is missing");
     }
     try {
-      RunFile file = MAPPER.readValue(directory.resolve(RUN).toFile(), RunFile.class);
-      if (file == null || file.version() != VERSION) {
-        throw new BadInputException(RUN + " is not of version " + VERSION);
+      JsonNode file = MAPPER.readTree(directory.resolve(RUN).toFile());
+      int version = file.path("version").asInt();
+      if (version == 1 && file.get("run") instanceof ObjectNode run) {
+        run.put("failure_timeout_ns", 0).put("report_delay_ns", 0);
+      } else if (version != VERSION) {
+        throw new BadInputException(RUN + " is not of version 1 or " + VERSION);
       }
-      return file.run();
+      return MAPPER.treeToValue(file, RunFile.class).run();
     } catch (JacksonException e) {
       throw new BadInputException(RUN + ": " + e.getOriginalMessage().replace('\n', ' '));
     }

@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * What the checker found.
  *
- * @param verdicts on P1 to P8, in order, and then on halts if there were any
+ * @param verdicts on P1 to P9, in order, and then on halts if there were any
  * @param unsettled why the cluster did not settle, or empty if it did
  * @param summary the main figures, as lines for a person
  */

@@ -10,6 +10,7 @@ public enum Promise {
   P6("A node that returns with an old, empty or damaged disk catches up."),
   P7("A decision that is too old is cancelled, not sent."),
   P8("Each strategy's positions equal the exchange's."),
+  P9("One sick part costs no orders, and the status tells of a strategy that cannot trade."),
   /** Judged only in a run that has a halt. */
   HALT("A halt stops orders, and nothing that it held back is sent later.");
 

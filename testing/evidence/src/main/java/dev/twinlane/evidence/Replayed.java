@@ -64,10 +64,14 @@ public final class Replayed {
       Deployed strategy,
       long position,
       long terms,
-      boolean tickCaused,
+      String cause,
       long causeTimeNs,
       long maxAgeNs,
       String outcome) {
+    boolean tickCaused() {
+      return cause.equals("tick");
+    }
+
     public String place() {
       return Table.INTENTS.file + " line " + line;
     }
@@ -191,7 +195,7 @@ public final class Replayed {
             strategy(row),
             row.number("position"),
             terms(row),
-            row.choice("cause", Words.CAUSES).equals("tick"),
+            row.choice("cause", Words.CAUSES),
             row.number("cause_time_ns"),
             row.text("max_age_ns").isEmpty() ? Order.NEVER_EXPIRES : row.number("max_age_ns"),
             row.choice("outcome", Words.OUTCOMES));

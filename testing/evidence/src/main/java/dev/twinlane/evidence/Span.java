@@ -23,6 +23,10 @@ public record Span(long fromNs, long toNs) {
     return joined;
   }
 
+  public boolean overlaps(Span other) {
+    return fromNs < other.toNs && other.fromNs < toNs;
+  }
+
   boolean contains(long timeNs) {
     return fromNs <= timeNs && timeNs < toNs;
   }

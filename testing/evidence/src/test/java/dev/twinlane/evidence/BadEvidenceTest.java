@@ -28,6 +28,7 @@ class BadEvidenceTest {
   @EnumSource(Table.class)
   void aMissingOrEmptyFileFails(Table table) throws IOException {
     Sample halted = new Sample().fault("kill", "witness", 9000, 9500);
+    halted.failureTimeoutMs = 40;
     halted.save("maker", "report", 1000, Sample.NEVER, "cancelled-unsent");
     halted.loggedHalt("*", 1001).write(directory);
     assertThat(Evidence.judge(directory).passed()).isTrue();
@@ -57,7 +58,7 @@ class BadEvidenceTest {
           positions.csv | south | north | positions.csv line 4: it repeats
           lanes.csv | 19000, | 19000,at all | the log could not be replayed at all
           faults.csv | 9500000000 | 9900000000 | list different faults
-          run.json | "version" : 1 | "version" : 2 | run.json is not of version 1
+          run.json | "version" : 2 | "version" : 3 | run.json is not of version 1 or 2
           run.json | "seed" : 1, | '' | run.json: Missing creator property
           run.json | "witness", | null, | run.json: Invalid `null`
           """)
@@ -95,7 +96,7 @@ class BadEvidenceTest {
 
   private void assertAllBroken(String reason) throws IOException {
     assertThat(Evidence.judge(directory).verdicts())
-        .hasSize(8)
+        .hasSize(9)
         .allMatch(v -> !v.held() && v.reason().contains(reason));
     assertThat(directory.resolve("report.json"))
         .content()

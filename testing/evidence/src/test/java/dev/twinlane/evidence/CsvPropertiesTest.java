@@ -70,13 +70,15 @@ class CsvPropertiesTest {
   void aDamagedByteGivesOneLineVerdictsAndNoCrash(
       @ForAll Table table, @ForAll @IntRange(max = 999) int thousandth, @ForAll byte damage)
       throws IOException {
-    new Sample().fault("pause", "south", 5000, 6000).write(directory);
+    Sample sample = new Sample().fault("pause", "south", 5000, 6000);
+    sample.failureTimeoutMs = 40;
+    sample.write(directory);
     Path file = directory.resolve(table.file);
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length * thousandth / 1000] = damage;
     Files.write(file, bytes);
     assertThat(Evidence.judge(directory).verdicts())
-        .hasSize(8)
+        .hasSize(9)
         .allMatch(v -> v.reason().lines().count() == 1);
   }
 

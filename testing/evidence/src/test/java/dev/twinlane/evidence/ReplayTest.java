@@ -198,7 +198,7 @@ class ReplayTest {
 
   private void assertAllBroken(String reason) throws IOException {
     assertThat(Evidence.judge(directory).verdicts())
-        .hasSize(8)
+        .hasSize(9)
         .allMatch(v -> !v.held() && v.reason().contains(reason));
   }
 

@@ -93,7 +93,7 @@ class ReportPageTest {
         .filteredOn(name -> Files.exists(directory.resolve(name)))
         .containsExactly(PAGE);
     assertThat(texts(PAGE, "//*[@class='verdict']"))
-        .hasSize(8)
+        .hasSize(9)
         .allMatch(text -> text.contains("BROKEN") && text.contains("hashes.csv is missing"));
   }
 
@@ -125,6 +125,7 @@ class ReportPageTest {
     for (int i = 0; i < 60; i++) {
       long[] t = random.ints(7, 0, times.length).mapToLong(at -> times[at]).toArray();
       Sample sample = new Sample().north(t[0], t[1]).grant("maker", 20, "south", t[2]);
+      sample.failureTimeoutMs = 40;
       sample.measureFromMs = t[3];
       sample.measureToMs = t[4];
       Files.writeString(

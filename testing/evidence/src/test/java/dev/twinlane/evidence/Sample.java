@@ -29,6 +29,11 @@ final class Sample {
       new HashMap<>(Map.of("witness", new Conditions.Usage(1.5, 1 << 20)));
   String name = "sample";
   String unsettled = "";
+
+  /** At 0, P9 is not judged: the samples for other promises send late on purpose. */
+  long failureTimeoutMs;
+
+  long reportDelayMs;
   long measureFromMs;
   long measureToMs = 20_000;
   private long position = 100;
@@ -57,6 +62,9 @@ final class Sample {
     }
     for (String node : List.of("north.log", "south.log", "witness")) {
       member(node, 0, "follower", END, "").member(node, 1, "follower", END, "");
+    }
+    for (long atMs = 0; atMs < 30_000; atMs += 200) {
+      add(Table.HEALTH, atMs * MS + ",ready,");
     }
     grant("maker", 10, "north", -100).grant("twap", 11, "south", -100);
     trade("maker", 10, "north", 100, 102).trade("twap", 11, "south", 200, 204);
@@ -179,8 +187,20 @@ final class Sample {
   }
 
   Sample delay(String target, String peer, long addMs, long fromMs, long toMs) {
+    return slow("delay", target, peer, addMs, fromMs, toMs);
+  }
+
+  Sample slow(String action, String target, String peer, long addMs, long fromMs, long toMs) {
     return fault(
-        new Fault("delay", target, peer, fromMs * MS, end(toMs), List.of(), false, addMs * MS));
+        new Fault(action, target, peer, fromMs * MS, end(toMs), List.of(), false, addMs * MS));
+  }
+
+  /** Adds a finding to each look in a span. */
+  Sample found(String finding, String subject, long fromMs, long toMs) {
+    for (long atMs = fromMs; atMs < toMs; atMs += 200) {
+      add(Table.HEALTH, atMs * MS + "," + finding + "," + subject);
+    }
+    return this;
   }
 
   private Sample fault(Fault fault) {
@@ -200,6 +220,8 @@ final class Sample {
         measureFromMs * MS,
         measureToMs * MS,
         new Conditions.RoundTrips(2 * MS, 10 * MS, 20 * MS, MS, 3 * MS, 0),
+        failureTimeoutMs * MS,
+        reportDelayMs * MS,
         logNodes,
         faults,
         unsettled,

@@ -98,6 +98,8 @@ record Collector(
             links.northExchangeNs(),
             links.southExchangeNs(),
             links.jitterNs()),
+        operator.config().topology().settings().failureTimeoutNs(),
+        scenario.venue().reportDelayNs(),
         operator.config().topology().logNodes(),
         faults,
         ending.unsettled,

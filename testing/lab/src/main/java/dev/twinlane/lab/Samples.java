@@ -4,6 +4,7 @@ import dev.twinlane.admin.client.Survey;
 import dev.twinlane.lab.rig.Reading;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Topology;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -16,7 +17,10 @@ import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 
-/** Writes {@code status.csv} and {@code resources.csv}, which show how a run went over time. */
+/**
+ * Writes {@code status.csv}, {@code health.csv} and {@code resources.csv}, which show how a run
+ * went over time.
+ */
 final class Samples implements Closeable {
   private static final List<String> MEMBER_COLUMNS =
       List.of("role", "term", "first_position", "commit_position", "stored_bytes", "waiting");
@@ -35,12 +39,14 @@ final class Samples implements Closeable {
 
   private final Path directory;
   private final Reading.Source readings;
+  private final HealthSamples health;
   private final CSVPrinter status;
   private final CSVPrinter resources;
 
-  Samples(Path directory, Reading.Source readings) throws IOException {
+  Samples(Path directory, Topology topology, Reading.Source readings) throws IOException {
     this.directory = directory;
     this.readings = readings;
+    health = new HealthSamples(directory, topology);
     status = open("status.csv");
     resources = open("resources.csv");
     printStatus("time_ns", "endpoint", MEMBER_COLUMNS, WORKER_COLUMNS);
@@ -88,6 +94,7 @@ final class Samples implements Closeable {
       printStatus(timeNs, row.getKey(), Collections.nCopies(MEMBER_COLUMNS.size(), ""), values);
     }
     status.flush();
+    health.add(timeNs, survey);
   }
 
   void addResources(long timeNs) throws IOException {
@@ -110,7 +117,8 @@ final class Samples implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (resources) {
+    try (health;
+        resources) {
       status.close();
     }
   }

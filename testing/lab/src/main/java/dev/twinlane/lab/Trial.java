@@ -100,11 +100,12 @@ final class Trial {
     opening.awaitNodes();
     opening.deploy();
     rig.shaper().takeLateness();
+    rig.shaper().takeTraffic();
     return new ExchangeDesk(operator).open();
   }
 
   private Samples samples() throws IOException {
-    return new Samples(rig.space().root(), this::readings);
+    return new Samples(rig.space().root(), rig.config().topology(), this::readings);
   }
 
   private List<Reading> readings(long nowNs) throws IOException {

@@ -28,9 +28,8 @@ public final class Holds {
       if (fault.startNs() > arrivalNs || fault.endNs() <= notBeforeNs - fault.addNs()) {
         continue;
       }
-      if (fault.delays(sender, Names.EXCHANGE)) {
-        heldNs += fault.addNs();
-      } else if (holds(fault, sender, notBeforeNs)) {
+      heldNs += fault.addedNs(sender, Names.EXCHANGE) + fault.addedToSyncNs(Names.EXCHANGE);
+      if (holds(fault, sender, notBeforeNs)) {
         holds.add(
             new Span(Math.max(fault.startNs(), notBeforeNs), Math.min(fault.endNs(), arrivalNs)));
       }

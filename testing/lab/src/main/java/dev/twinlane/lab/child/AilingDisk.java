@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** A disk that can stall, be full or break its word. */
+/** A disk that can be slow, stall, be full or break its word. */
 record AilingDisk(Disk real, DiskHabits habits) implements Disk {
   @Override
   public List<String> list() throws IOException {

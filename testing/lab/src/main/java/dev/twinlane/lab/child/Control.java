@@ -20,7 +20,8 @@ public sealed interface Control {
       new Codec<>(
           Control.class,
           1,
-          List.of(Ailments.class, Start.class, Troubles.class, TakeLateness.class));
+          List.of(
+              Ailments.class, Start.class, Troubles.class, TakeLateness.class, TakeTraffic.class));
 
   /** Marks an event among the lines of a child's output. */
   String EVENT = "@lab ";
@@ -38,9 +39,14 @@ public sealed interface Control {
    * @param trapSend whether to hold any thread that is about to send an order
    */
   record Ailments(
-      long slowPercent, long clockOffsetMs, boolean diskFull, boolean diskStalled, boolean trapSend)
+      long slowPercent,
+      long clockOffsetMs,
+      boolean diskFull,
+      boolean diskStalled,
+      long addedToSyncNs,
+      boolean trapSend)
       implements Control {
-    public static final Ailments NONE = new Ailments(100, 0, false, false, false);
+    public static final Ailments NONE = new Ailments(100, 0, false, false, 0, false);
   }
 
   /** Starts the shaper. Each message to the shaper is answered by one event. */
@@ -51,6 +57,9 @@ public sealed interface Control {
 
   /** Asks for the shaper's lateness since it was last asked: p50, p99 and max. */
   record TakeLateness() implements Control {}
+
+  /** Asks what each hop has carried since it was last asked: sender, receiver, bytes, and so on. */
+  record TakeTraffic() implements Control {}
 
   default void writeTo(OutputStream input) throws IOException {
     byte[] bytes = CODEC.toBytes(this);

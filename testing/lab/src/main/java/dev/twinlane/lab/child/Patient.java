@@ -73,6 +73,11 @@ final class Patient implements DiskHabits {
   @Override
   public boolean admitsSync() {
     waitOutStall();
+    long startNs = System.nanoTime();
+    for (long leftNs = ailments.addedToSyncNs(); leftNs > 0; ) {
+      LockSupport.parkNanos(Math.min(leftNs, RECHECK_NS));
+      leftNs = startNs + ailments.addedToSyncNs() - System.nanoTime();
+    }
     return true;
   }
 

@@ -18,6 +18,8 @@ final class Narration {
           case ISOLATE -> "%s is cut off";
           case CUT -> fault.oneWay() ? "%s can no longer reach %s" : "%s and %s are cut apart";
           case DELAY -> "the link from %s to %s slows down";
+          case HICCUP -> "the link from %s to %s begins to hiccup";
+          case SLOW_DISK -> "the disk of %s slows down";
           case SLOW -> "the strategies on %s slow down";
           case SNAPSHOT -> "the strategies on %s are told to take snapshots";
           case CLOCK_JUMP -> "the wall clock of %s jumps";

@@ -5,8 +5,10 @@ import dev.twinlane.lab.child.Control;
 import dev.twinlane.lab.rig.Machine;
 import dev.twinlane.lab.scenario.Action;
 import dev.twinlane.lab.scenario.PlannedFault;
+import dev.twinlane.lab.shaper.Hiccups;
 import dev.twinlane.lab.shaper.Hop;
 import dev.twinlane.lab.shaper.Trouble;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -26,6 +28,7 @@ public final class Symptoms {
     boolean silent = false;
     boolean senderDead = false;
     long addedNs = 0;
+    List<Hiccups> hiccups = new ArrayList<>();
     for (PlannedFault planned : active) {
       Fault fault = planned.effect();
       // When both ends die together, neither is left to hear the silence.
@@ -35,8 +38,11 @@ public final class Symptoms {
       }
       silent |= fault.silences(hop.from(), hop.to());
       addedNs += fault.delays(hop.from(), hop.to()) ? fault.addNs() : 0;
+      if (fault.hiccups(hop.from(), hop.to())) {
+        hiccups.add(new Hiccups(fault.addNs(), planned.everyNs(), planned.atNs()));
+      }
     }
-    return new Trouble(silent, senderDead, addedNs);
+    return new Trouble(silent, senderDead, addedNs, hiccups);
   }
 
   static Machine.State of(List<PlannedFault> active, String node) {
@@ -50,6 +56,7 @@ public final class Symptoms {
             only(here, Action.CLOCK_JUMP).mapToLong(f -> f.amountNs() / 1_000_000).sum(),
             has(here, Action.DISK_FULL),
             has(here, Action.DISK_STALL),
+            only(here, Action.SLOW_DISK).mapToLong(PlannedFault::amountNs).sum(),
             has(here, Action.PAUSE_AT_SEND)));
   }
 

@@ -90,12 +90,14 @@ public final class Rig implements Closeable {
     return shaper;
   }
 
-  /** Returns what each process has used so far. */
-  public Map<String, Conditions.Usage> usage() {
+  /** Returns what each process has used so far, and has sent through the shaper since the open. */
+  public Map<String, Conditions.Usage> usage() throws InterruptedException {
+    Map<String, Map<String, Long>> sent = shaper.takeTraffic();
     Map<String, Conditions.Usage> usage = new TreeMap<>();
     for (Machine machine : withDesks()) {
       machine.measure();
-      usage.put(machine.name(), machine.usage());
+      usage.put(
+          machine.name(), machine.usage().sending(sent.getOrDefault(machine.name(), Map.of())));
     }
     usage.put(ShaperProcess.NAME, shaper.usage());
     return usage;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Scanner;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -74,6 +75,18 @@ public final class ShaperProcess {
     return awaitAnswer()
         .map(line -> Arrays.stream(line.split(" ")).mapToLong(Long::parseLong).toArray())
         .map(figures -> new Shaper.Lateness(figures[0], figures[1], figures[2]));
+  }
+
+  /** Returns the bytes carried since the last call, by sender and then by receiver. */
+  public synchronized Map<String, Map<String, Long>> takeTraffic() throws InterruptedException {
+    child.send(new Control.TakeTraffic());
+    Map<String, Map<String, Long>> bytes = new HashMap<>();
+    for (Scanner words = new Scanner(awaitAnswer().orElse("")); words.hasNext(); ) {
+      bytes
+          .computeIfAbsent(words.next(), from -> new HashMap<>())
+          .put(words.next(), words.nextLong());
+    }
+    return bytes;
   }
 
   Conditions.Usage usage() {

@@ -24,7 +24,9 @@ public enum Action {
   VOUCH,
   SITE_GONE,
   HALT,
-  HALT_AND_CANCEL;
+  HALT_AND_CANCEL,
+  HICCUP("peer", "add", "every", "one_way"),
+  SLOW_DISK("add");
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable
   private final List<String> keys;

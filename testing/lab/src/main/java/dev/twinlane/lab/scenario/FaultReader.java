@@ -13,6 +13,7 @@ final class FaultReader {
   private static final List<String> COMMON_KEYS = List.of("at", "do", "target", "for");
   private static final List<String> SITES = List.of("north", "south");
   private static final long MAX_ADDED_DELAY_NS = 60 * Section.SECOND_NS;
+  private static final long MIN_HICCUP_GAP_NS = 1_000_000;
   private static final int MAX_FAULTS = 1000;
 
   private FaultReader() {}
@@ -43,7 +44,7 @@ final class FaultReader {
     long amountNs =
         switch (action) {
           case ROLLBACK -> table.duration("copy_at", 0, atNs);
-          case DELAY -> table.duration("add", 0, MAX_ADDED_DELAY_NS);
+          case DELAY, HICCUP, SLOW_DISK -> table.duration("add", 0, MAX_ADDED_DELAY_NS);
           case CLOCK_JUMP -> table.duration("by", -Section.MAX_NS, Section.MAX_NS);
           default -> 0;
         };
@@ -56,7 +57,8 @@ final class FaultReader {
         table.choices("keep", targets),
         table.flag("one_way", false),
         amountNs,
-        action == Action.SLOW ? table.number("factor", 1, 1_000_000) : 0);
+        action == Action.SLOW ? table.number("factor", 1, 1_000_000) : 0,
+        action == Action.HICCUP ? table.duration("every", MIN_HICCUP_GAP_NS, Section.MAX_NS) : 0);
   }
 
   private static List<String> targetsOf(Action action, List<String> targets) {

@@ -7,7 +7,7 @@ import java.util.List;
  * One {@code [[faults]]} table. A value that its action does not take is empty, 0 or false.
  *
  * @param forNs how long it lasts, or {@link Fault#NEVER}
- * @param amountNs a delay's {@code add}, a clock jump's {@code by} or a rollback's {@code copy_at}
+ * @param amountNs an {@code add}, a clock jump's {@code by} or a rollback's {@code copy_at}
  */
 public record PlannedFault(
     long atNs,
@@ -18,7 +18,8 @@ public record PlannedFault(
     List<String> keep,
     boolean oneWay,
     long amountNs,
-    double factor) {
+    double factor,
+    long everyNs) {
 
   public boolean isUndone() {
     return forNs != Fault.NEVER;
@@ -26,17 +27,19 @@ public record PlannedFault(
 
   /** Returns the same fault aimed at one node. */
   public PlannedFault aimedAt(String node) {
-    return new PlannedFault(atNs, action, node, forNs, peer, keep, oneWay, amountNs, factor);
+    return new PlannedFault(
+        atNs, action, node, forNs, peer, keep, oneWay, amountNs, factor, everyNs);
   }
 
   /** Returns another action on the same target. */
   public PlannedFault as(Action other) {
-    return new PlannedFault(atNs, other, target, forNs, peer, keep, oneWay, amountNs, factor);
+    return new PlannedFault(
+        atNs, other, target, forNs, peer, keep, oneWay, amountNs, factor, everyNs);
   }
 
   /** Returns the record of this fault, had it lasted from {@code startNs} to {@code endNs}. */
   public Fault during(long startNs, long endNs) {
-    long addNs = action == Action.DELAY ? amountNs : 0;
+    long addNs = action.keys().contains("add") ? amountNs : 0;
     return new Fault(action.label(), target, peer, startNs, endNs, keep, oneWay, addNs);
   }
 

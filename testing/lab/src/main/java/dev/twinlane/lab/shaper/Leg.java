@@ -1,5 +1,6 @@
 package dev.twinlane.lab.shaper;
 
+import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,7 @@ final class Leg {
   /** Written by the control thread, read by a relay thread. */
   volatile Trouble trouble = Trouble.NONE;
 
+  final LongAdder carriedBytes = new LongAdder();
   final long delayNs;
   final @Nullable Bottleneck bottleneck;
   private final long jitterNs;
@@ -18,7 +20,8 @@ final class Leg {
     this.bottleneck = bottleneck;
   }
 
-  long drawDelayNs(RandomGenerator random) {
-    return delayNs + trouble.addedDelayNs() + (jitterNs == 0 ? 0 : random.nextLong(jitterNs + 1));
+  long drawDueNs(long sentNs, RandomGenerator random) {
+    return trouble.arrivalNs(
+        sentNs + delayNs + (jitterNs == 0 ? 0 : random.nextLong(jitterNs + 1)));
   }
 }

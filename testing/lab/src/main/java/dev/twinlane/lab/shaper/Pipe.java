@@ -80,6 +80,7 @@ final class Pipe {
       long sentNs = bottleneck == null ? nowNs : bottleneck.occupy(nowNs, count);
       nextTurnNs = sentNs - Bottleneck.TURN_NS;
       schedule(sentNs);
+      leg.carriedBytes.add(count);
       ends.addLong(bytes.added());
       dueTimes.addLong(lastDueNs);
       idealTimes.addLong(lastDueNs - (nowNs - relay.blindSinceNs()));
@@ -139,7 +140,7 @@ final class Pipe {
   }
 
   private void schedule(long sentNs) {
-    lastDueNs = Math.max(lastDueNs, sentNs + leg.drawDelayNs(relay.random()));
+    lastDueNs = Math.max(lastDueNs, leg.drawDueNs(sentNs, relay.random()));
   }
 
   private boolean writeDue(long nowNs) throws IOException {

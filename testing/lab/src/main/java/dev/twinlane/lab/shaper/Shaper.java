@@ -65,6 +65,13 @@ public final class Shaper implements AutoCloseable {
         all.getValueAtPercentile(50), all.getValueAtPercentile(99), all.getMaxValue());
   }
 
+  /** Returns the bytes that each hop has carried since the last call. */
+  public Map<Hop, Long> takeTraffic() {
+    Map<Hop, Long> bytes = new HashMap<>();
+    legs.forEach((hop, leg) -> bytes.put(hop, leg.carriedBytes.sumThenReset()));
+    return bytes;
+  }
+
   @Override
   public void close() {
     relays.values().forEach(Relay::stop);

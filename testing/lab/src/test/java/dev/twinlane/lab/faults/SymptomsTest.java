@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.lab.scenario.Action;
 import dev.twinlane.lab.scenario.PlannedFault;
+import dev.twinlane.lab.shaper.Hiccups;
 import dev.twinlane.lab.shaper.Hop;
 import dev.twinlane.lab.shaper.Trouble;
 import java.util.List;
@@ -27,8 +28,9 @@ class SymptomsTest {
   void aKilledNodeHearsNothingAndItsCloseIsHeld() {
     List<PlannedFault> kill = List.of(fault(Action.KILL, "north", "", 0));
 
-    assertThat(Symptoms.of(kill, ACROSS)).isEqualTo(new Trouble(false, true, 0));
-    assertThat(Symptoms.of(kill, ACROSS.reversed())).isEqualTo(new Trouble(true, false, 0));
+    assertThat(Symptoms.of(kill, ACROSS)).isEqualTo(new Trouble(false, true, 0, List.of()));
+    assertThat(Symptoms.of(kill, ACROSS.reversed()))
+        .isEqualTo(new Trouble(true, false, 0, List.of()));
   }
 
   @Test
@@ -53,7 +55,21 @@ class SymptomsTest {
     assertThat(Symptoms.of(active, "north.log").ailments().clockOffsetMs()).isEqualTo(-2);
   }
 
+  @Test
+  void aHiccupHoldsBothWaysAndSlowDisksAddUp() {
+    List<PlannedFault> active =
+        List.of(
+            fault(Action.HICCUP, "north", "south", 5),
+            fault(Action.SLOW_DISK, "north", "", 3),
+            fault(Action.SLOW_DISK, "north.log", "", 4));
+
+    assertThat(Symptoms.of(active, ACROSS).hiccups()).containsExactly(new Hiccups(5, 50, 0));
+    assertThat(Symptoms.of(active, ACROSS.reversed())).isEqualTo(Symptoms.of(active, ACROSS));
+    assertThat(Symptoms.of(active, "north.log").ailments().addedToSyncNs()).isEqualTo(7);
+    assertThat(Symptoms.of(active, "south.log").ailments().addedToSyncNs()).isZero();
+  }
+
   private static PlannedFault fault(Action action, String target, String peer, long amountNs) {
-    return new PlannedFault(0, action, target, 1, peer, List.of(), false, amountNs, 0);
+    return new PlannedFault(0, action, target, 1, peer, List.of(), false, amountNs, 0, 50);
   }
 }

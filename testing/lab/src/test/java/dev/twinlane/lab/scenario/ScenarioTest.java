@@ -71,6 +71,7 @@ class ScenarioTest {
                 List.of(),
                 false,
                 -60_000_000_000L,
+                0,
                 0),
             new PlannedFault(
                 4_000_000_000L,
@@ -80,6 +81,7 @@ class ScenarioTest {
                 "south.log",
                 List.of(),
                 false,
+                0,
                 0,
                 0));
   }

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ShaperTest {
   private static final Hop OUT = new Hop("north.log", Names.WITNESS);
-  private static final Trouble SILENT = new Trouble(true, false, 0);
+  private static final Trouble SILENT = new Trouble(true, false, 0, List.of());
   private static final long DELAY_NS = 3_000_000;
   private static final int QUIET_MS = 150;
 
@@ -50,7 +50,7 @@ class ShaperTest {
     Socket client = connect();
     DataInputStream in = new DataInputStream(accept().getInputStream());
     long addedNs = 4_000_000;
-    shaper.set(OUT, new Trouble(false, false, addedNs));
+    shaper.set(OUT, new Trouble(false, false, addedNs, List.of()));
     CompletableFuture<?> sender =
         inBackground(
             () -> {
@@ -111,7 +111,7 @@ class ShaperTest {
     Socket server = accept();
 
     shaper.set(OUT, SILENT);
-    shaper.set(OUT.reversed(), new Trouble(false, true, 0));
+    shaper.set(OUT.reversed(), new Trouble(false, true, 0, List.of()));
     server.getOutputStream().write(7);
     server.close();
     client.getOutputStream().write(1);

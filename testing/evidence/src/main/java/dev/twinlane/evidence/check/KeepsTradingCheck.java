@@ -1,0 +1,228 @@
+package dev.twinlane.evidence.check;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.twinlane.evidence.Arrival;
+import dev.twinlane.evidence.Conditions;
+import dev.twinlane.evidence.Emitters;
+import dev.twinlane.evidence.Fault;
+import dev.twinlane.evidence.HealthLog;
+import dev.twinlane.evidence.Promise;
+import dev.twinlane.evidence.Replayed;
+import dev.twinlane.evidence.Span;
+import dev.twinlane.evidence.Table;
+import dev.twinlane.evidence.Words;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * P9: each intent that had a healthy {@link Way} reached the exchange in time, and the status and
+ * an alert told of each strategy that stood still.
+ */
+public final class KeepsTradingCheck extends Check {
+  /** A strategy whose intents wait this long does not trade, whatever their age limits. */
+  private static final long OUTAGE_NS = 2_000_000_000;
+
+  /** Waits that follow each other this closely, with no order between them, are one outage. */
+  private static final long GAP_NS = 500_000_000;
+
+  /** A halt may latch on a worker this long before the log has it. */
+  private static final long LATCHED_NS = 3_000_000_000L;
+
+  private static final int TIMEOUTS_PER_FAILOVER = 4;
+
+  private record Seat(int lane, Set<Integer> workers) {}
+
+  private final Conditions run;
+  private final Replayed log;
+  private final HealthLog health;
+  private final long[] takenNs;
+  private final NavigableSet<Long> changesNs = new TreeSet<>();
+  private final List<List<Way>> waysByStrategy;
+  private long owed;
+  private long missed;
+  private long outages;
+  private long untold;
+
+  public KeepsTradingCheck(Conditions run, Replayed log, HealthLog health) {
+    super(Promise.P9);
+    this.run = run;
+    this.log = log;
+    this.health = health;
+    takenNs = new long[log.intents.size()];
+    Arrays.fill(takenNs, Fault.NEVER);
+    run.faults().forEach(fault -> changesNs.addAll(List.of(fault.startNs(), fault.endNs())));
+    Map<Seat, List<Way>> ways = new HashMap<>();
+    waysByStrategy =
+        log.strategies.stream()
+            .map(KeepsTradingCheck::seat)
+            .map(seat -> ways.computeIfAbsent(seat, s -> Way.of(run, health, s.lane, s.workers)))
+            .toList();
+  }
+
+  @Override
+  public void onOrder(Arrival.OfOrder order) {
+    Replayed.Intent intent = order.intent();
+    if (intent != null && order.taken()) {
+      takenNs[intent.index()] = Math.min(takenNs[intent.index()], order.at().timeNs());
+    }
+  }
+
+  @Override
+  String conclude() {
+    log.intents.forEach(this::checkTaken);
+    log.intents.stream()
+        .collect(Collectors.groupingBy(intent -> intent.strategy().index()))
+        .values()
+        .forEach(this::checkOutagesTold);
+    return "Of "
+        + Words.count(log.intents.size())
+        + " intents, "
+        + Words.count(owed)
+        + " had a healthy way, and the exchange took each of those in time; the status told of "
+        + Words.count(outages)
+        + " longer outages of a strategy";
+  }
+
+  /** Call it after {@link #verdict}. */
+  public void writeTo(ObjectNode figures) {
+    figures
+        .putObject("healthy_way")
+        .put("intents", owed)
+        .put("missed", missed)
+        .put("outages", outages)
+        .put("outages_untold", untold);
+  }
+
+  private void checkTaken(Replayed.Intent intent) {
+    Optional<Way> way = healthyWay(intent);
+    if (way.isEmpty()) {
+      return;
+    }
+    boolean expired = takenNs[intent.index()] == Fault.NEVER;
+    long waitNs = takenNs[intent.index()] - Math.max(0, knownNs(intent));
+    if (!expired && waitNs <= OUTAGE_NS) {
+      owed++;
+    } else if (!isExcused(intent)) {
+      owed++;
+      missed++;
+      breach(
+          intent.place(),
+          "an intent of %s from %s %s, though %s was healthy"
+              .formatted(
+                  intent.strategy().name(),
+                  Words.seconds(intent.causeTimeNs()),
+                  expired ? "was never sent" : "waited " + Words.millis(waitNs),
+                  way.get()));
+    }
+  }
+
+  /**
+   * Returns a way that was open throughout an intent's life, and quick enough for its age limit.
+   * When a fault begins or ends, that limit must also leave time for a failover.
+   */
+  private Optional<Way> healthyWay(Replayed.Intent intent) {
+    Span life = life(intent);
+    long failoverNs = TIMEOUTS_PER_FAILOVER * run.failureTimeoutNs();
+    boolean steady = changesNs.subSet(life.fromNs() - failoverNs, life.toNs()).isEmpty();
+    long leftNs = life.toNs() - knownNs(intent) - Holds.ALLOWANCE_NS - (steady ? 0 : failoverNs);
+    return waysByStrategy.get(intent.strategy().index()).stream()
+        .filter(way -> way.worstNs(life) <= Math.min(Way.GOOD_TIME_NS, leftNs))
+        .findFirst();
+  }
+
+  /** Returns whether a halt, the day's end, a full witness or its own code held an intent back. */
+  private boolean isExcused(Replayed.Intent intent) {
+    Span life = life(intent);
+    Span around = new Span(life.fromNs() - OUTAGE_NS, life.toNs() + OUTAGE_NS);
+    return isHalted(intent)
+        || log.days.endNs(intent.causeTimeNs()) < life.toNs()
+        || health.found(HealthLog.Finding.ALERT, "WitnessFull", around)
+        || health.found(HealthLog.Finding.SLOW_CODE, intent.strategy().name(), around);
+  }
+
+  private boolean isHalted(Replayed.Intent intent) {
+    Span life = life(intent);
+    return log.halts.catchesNs(intent) < life.toNs() + LATCHED_NS
+        || run.faults().stream().anyMatch(fault -> fault.halts() && fault.inForce().overlaps(life));
+  }
+
+  /** Takes one strategy's intents, in log order. */
+  private void checkOutagesTold(List<Replayed.Intent> intents) {
+    List<Span> waits = new ArrayList<>();
+    NavigableSet<Long> ordersNs = new TreeSet<>();
+    for (Replayed.Intent intent : intents) {
+      long fromNs = knownNs(intent);
+      long toNs = takenNs[intent.index()];
+      if (toNs != Fault.NEVER) {
+        ordersNs.add(toNs);
+      } else {
+        toNs = isExcused(intent) ? fromNs : life(intent).toNs();
+      }
+      if (toNs > fromNs + Way.GOOD_TIME_NS) {
+        waits.add(new Span(fromNs, toNs + GAP_NS));
+      }
+    }
+    for (Span waiting : Span.union(waits)) {
+      long fromNs = waiting.fromNs();
+      long endNs = waiting.toNs() - GAP_NS;
+      for (long orderNs : ordersNs.subSet(fromNs, endNs)) {
+        checkTold(intents.get(0).strategy(), new Span(fromNs, orderNs));
+        fromNs = orderNs;
+      }
+      checkTold(intents.get(0).strategy(), new Span(fromNs, endNs));
+    }
+  }
+
+  /** The first look that comes 2 s into an outage is the last chance to tell of it. */
+  private void checkTold(Replayed.Deployed strategy, Span outage) {
+    long dueNs = health.nextLookNs(outage.fromNs() + OUTAGE_NS);
+    if (dueNs > outage.toNs() - GAP_NS) {
+      return;
+    }
+    outages++;
+    if (!health.toldOfOutage(new Span(outage.fromNs(), dueNs + 1))) {
+      untold++;
+      breach(
+          Table.HEALTH.file,
+          "%s could send nothing from %s to %s, and by %s the status and an alert had not said so"
+              .formatted(
+                  strategy.name(),
+                  Words.seconds(outage.fromNs()),
+                  Words.seconds(outage.toNs()),
+                  Words.seconds(dueNs)));
+    }
+  }
+
+  /** Returns the time from its cause until it expires, or until its strategy counts as stopped. */
+  private Span life(Replayed.Intent intent) {
+    long causeNs = causeNs(intent);
+    long longestNs = knownNs(intent) - causeNs + OUTAGE_NS;
+    return new Span(causeNs, causeNs + Math.max(0, Math.min(longestNs, intent.maxAgeNs())));
+  }
+
+  /** Returns when the exchange let its cause be known. */
+  private long knownNs(Replayed.Intent intent) {
+    return causeNs(intent) + (intent.cause().equals("report") ? run.reportDelayNs() : 0);
+  }
+
+  /** Evidence may hold any number, and sums of times must not overflow. */
+  private static long causeNs(Replayed.Intent intent) {
+    return Math.max(Long.MIN_VALUE / 2, Math.min(intent.causeTimeNs(), Long.MAX_VALUE / 2));
+  }
+
+  private static Seat seat(Replayed.Deployed strategy) {
+    Stream<Integer> granted = strategy.grants().values().stream().map(Emitters.Worker::number);
+    return new Seat(
+        strategy.lane(),
+        Stream.concat(granted, Stream.of(strategy.worker())).collect(Collectors.toSet()));
+  }
+}

@@ -1,0 +1,150 @@
+package dev.twinlane.evidence;
+
+import static dev.twinlane.evidence.Sample.NEVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** P9. Where a test has one intent expire, it is the maker's, from 8 s. */
+class KeepsTradingTest {
+  @TempDir Path directory;
+  private final Sample s = new Sample();
+
+  KeepsTradingTest() {
+    s.failureTimeoutMs = 40;
+  }
+
+  static Stream<Named<Consumer<Sample>>> leaveAWay() {
+    return Stream.of(
+        named("no fault", s -> {}),
+        named("a slow link between the sites", s -> s.delay("north", "south", 900, 4000, NEVER)),
+        named("a slow worker's link", s -> s.delay("north.log", "north.worker1", 900, 0, NEVER)),
+        named("a slow log disk", s -> s.slow("slow-disk", "south.log", "", 1000, 4000, NEVER)),
+        named("hiccups", s -> s.slow("hiccup", "north", "exchange", 900, 4000, NEVER)),
+        named("the moment of a site's death", s -> s.fault("kill", "north", 8001, 9000)),
+        named(
+            "a far witness and one site",
+            s -> s.fault("kill", "north", 4000, 9000).delay("witness", "south", 150, 0, NEVER)),
+        named(
+            "a late feed at both sites",
+            s ->
+                s.delay("exchange", "north", 202, 0, NEVER)
+                    .delay("exchange", "south", 202, 0, NEVER)),
+        named(
+            "a site that has caught up",
+            s -> s.fault("kill", "south", 1000, 2000).fault("kill", "north", 7000, 9000)),
+        named(
+            "a long timeout, long after the fault",
+            s -> s.fault("kill", "north", 4000, 9000).failureTimeoutMs = 500));
+  }
+
+  static Stream<Named<Consumer<Sample>>> leaveNone() {
+    return Stream.of(
+        named(
+            "two members down",
+            s -> s.fault("kill", "north", 4000, 9000).fault("pause", "witness", 8400, 9000)),
+        named(
+            "both workers slow",
+            s ->
+                s.fault("slow", "north", 0, NEVER)
+                    .delay("south.worker1", "south.log", 300, 0, NEVER)),
+        named("a slow exchange", s -> s.slow("slow-disk", "exchange", "", 200, 0, NEVER)),
+        named(
+            "a site that is still catching up",
+            s ->
+                s.fault("kill", "south", 1000, 2000)
+                    .found("behind", "south.worker1", 1000, 7600)
+                    .fault("kill", "north", 7000, 9000)),
+        named(
+            "the chosen site fails during a split",
+            s ->
+                s.cut("north", "south", false, 1000, 9000)
+                    .found("behind", "south.worker1", 1400, 7600)
+                    .fault("kill", "north", 7000, 9000)),
+        named(
+            "a timeout as long as the age limit",
+            s -> s.fault("kill", "north", 7900, 9000).failureTimeoutMs = 500),
+        named("a halt", s -> s.fault("halt", "all", 8001, 9000)),
+        named("the day's end", s -> s.secondDay(8100)),
+        named("a full witness", s -> s.found("alert", "WitnessFull", 8000, 9000)),
+        named("code too slow for any worker", s -> s.found("slow-code", "maker", 6000, 9000)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("leaveAWay")
+  void anIntentThatExpiresBesideAHealthyWayBreaksIt(Consumer<Sample> faults) throws IOException {
+    faults.accept(s);
+    s.save(8000, "cancelled-unsent");
+
+    assertThat(broken()).contains("maker from 8.00 s was never sent", "was healthy");
+    assertThat(directory.resolve("report.json")).content().contains("\"P9\" : false");
+  }
+
+  @ParameterizedTest
+  @MethodSource("leaveNone")
+  void anIntentMayExpireWhenNoWayIsHealthy(Consumer<Sample> faults) throws IOException {
+    faults.accept(s);
+    s.save(8000, "cancelled-unsent");
+
+    assertThat(s.judge(directory).passed()).isTrue();
+  }
+
+  @Test
+  void aHedgeMayNotWaitForSecondsThoughItNeverExpires() throws IOException {
+    s.send(s.save("maker", "report", 4000, NEVER, "accepted"), 10, "north", 6100, "accepted");
+
+    assertThat(broken()).contains("waited 2,100.00 ms");
+    s.reportDelayMs = 2000;
+    assertThat(s.judge(directory).passed()).isTrue();
+  }
+
+  @Test
+  void anOutageNeedsBothTheStatusAndAnAlertWithinTwoSeconds() throws IOException {
+    s.fault("kill", "north", 4000, 9000).fault("kill", "witness", 4000, 9000);
+    for (long causeMs = 4000; causeMs < 9000; causeMs += 500) {
+      s.save(causeMs, "cancelled-unsent");
+    }
+
+    assertThat(broken()).contains("maker could send nothing from 4.00 s to 9.00 s");
+    s.found("not-trading", "", 4200, 9000).found("alert", "LaneWithoutLeader", 6200, 9000);
+    assertThat(broken()).contains("by 6.00 s");
+    s.found("alert", "LaneWithoutLeader", 6000, 6200);
+    assertThat(s.judge(directory).passed()).isTrue();
+  }
+
+  @Test
+  void evidenceOfVersionOneIsJudgedWithoutIt() throws IOException {
+    s.write(directory);
+    Path run = directory.resolve(Json.RUN);
+    Files.writeString(
+        run,
+        Files.readString(run)
+            .replace("\"version\" : 2", "\"version\" : 1")
+            .replaceAll(".*(failure_timeout|report_delay)_ns.*", ""));
+    Files.delete(directory.resolve(Table.HEALTH.file));
+
+    assertThat(Evidence.judge(directory).verdicts()).hasSize(8).allMatch(Verdict::held);
+  }
+
+  /** Returns why P9, and nothing else, broke. */
+  private String broken() throws IOException {
+    Judgement judgement = s.judge(directory);
+    assertThat(judgement.passed()).isFalse();
+    assertThat(judgement.verdicts().stream().filter(v -> !v.held()).map(Verdict::promise))
+        .containsExactly("P9");
+    return judgement.verdicts().get(Promise.P9.ordinal()).reason();
+  }
+
+  private static Named<Consumer<Sample>> named(String name, Consumer<Sample> faults) {
+    return Named.of(name, faults);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.twinlane.lab;
+
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.health.Health;
+import dev.twinlane.evidence.HealthLog.Finding;
+import dev.twinlane.evidence.Table;
+import dev.twinlane.evidence.TableWriter;
+import dev.twinlane.evidence.Words;
+import dev.twinlane.io.Names;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Topology;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Writes {@code health.csv}: what {@code twinlane status} would have said at each look. */
+final class HealthSamples implements Closeable {
+  private static final long BEHIND_NS = 250_000_000;
+
+  private final Topology topology;
+  private final TableWriter table;
+
+  HealthSamples(Path directory, Topology topology) throws IOException {
+    this.topology = topology;
+    table = new TableWriter(directory, Table.HEALTH);
+  }
+
+  void add(long timeNs, Survey survey) {
+    Health health = Health.of(topology, survey);
+    boolean trading =
+        IntStream.range(0, topology.lanes()).allMatch(lane -> survey.lane(lane).isPresent())
+            && health.strategies().stream().allMatch(Health.StrategyHealth::trading);
+    Finding state =
+        health.ready() ? Finding.READY : trading ? Finding.TRADING : Finding.NOT_TRADING;
+    add(timeNs, state, Stream.of(""));
+    add(timeNs, Finding.ALERT, health.alerts().stream().map(alert -> alert.name().label()));
+    add(timeNs, Finding.BEHIND, behind(survey).map(Names::nodeOf));
+    add(timeNs, Finding.SLOW_CODE, slowCode(survey, health.strategies()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    table.close();
+  }
+
+  private void add(long timeNs, Finding finding, Stream<String> subjects) {
+    subjects.distinct().forEach(subject -> table.row(timeNs, Words.of(finding), subject));
+  }
+
+  private static Stream<String> behind(Survey survey) {
+    return Stream.of(
+            survey.unreachable().keySet().stream(),
+            Readiness.members(survey).entrySet().stream()
+                .filter(member -> member.getValue().role().equals("recovering"))
+                .map(Map.Entry::getKey),
+            survey.workers().entrySet().stream()
+                .filter(w -> w.getValue().loading() > 0 || w.getValue().lagNs() > BEHIND_NS)
+                .map(Map.Entry::getKey))
+        .flatMap(endpoints -> endpoints);
+  }
+
+  private static Stream<String> slowCode(Survey survey, List<Health.StrategyHealth> strategies) {
+    Map<Integer, Boolean> apartEverywhere =
+        survey.workers().values().stream()
+            .flatMap(worker -> worker.replicas().stream())
+            .collect(
+                Collectors.toMap(
+                    AdminMessage.ReplicaStatus::strategy,
+                    AdminMessage.ReplicaStatus::apart,
+                    Boolean::logicalAnd));
+    return strategies.stream()
+        .filter(strategy -> apartEverywhere.getOrDefault(strategy.number(), false))
+        .map(Health.StrategyHealth::name);
+  }
+}
