@@ -41,8 +41,9 @@ final class FakeBackground implements Background {
     }
     long syncsBefore = node.syncs();
     node.execute(run);
-    long typicalNs = node.syncNs() / 10 + node.syncNs() * (node.syncs() - syncsBefore);
-    world.after(world.vary(typicalNs), finish);
+    long syncs = node.syncs() - syncsBefore;
+    long typicalNs = node.syncNs() / 10 + node.syncNs() * syncs;
+    world.after(world.vary(typicalNs) + node.syncExtraNs() * syncs, finish);
   }
 
   private void finish() {

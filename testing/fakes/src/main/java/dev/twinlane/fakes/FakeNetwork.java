@@ -62,6 +62,17 @@ public final class FakeNetwork {
     }
   }
 
+  /** Makes one direction slower than its {@link #delay} by so much. Zero restores it. */
+  public void slowOneWay(String from, String to, long extraNs) {
+    path(from, to).extraNs = extraNs;
+  }
+
+  /** Holds what is sent in one direction for a time, as TCP does after a lost packet. */
+  public void hiccup(String from, String to, long durationNs) {
+    Path path = path(from, to);
+    path.heldUntilNs = Math.max(path.heldUntilNs, world.nowNs() + durationNs);
+  }
+
   /** Limits the rate each way, shared by all links between two nodes. Zero means no limit. */
   public void throttle(String a, String b, long bytesPerSecond) {
     path(a, b).bytesPerSecond = bytesPerSecond;
@@ -157,23 +168,25 @@ public final class FakeNetwork {
     private long jitterNs = 50 * World.MICROSECOND_NS;
     private long bytesPerSecond;
     private long freeAtNs;
+    private long extraNs;
+    private long heldUntilNs;
 
     boolean cut() {
       return cut;
     }
 
     long delayNs() {
-      return delayNs;
+      return delayNs + extraNs;
     }
 
     /** Sends so many bytes now, and returns when they arrive. */
     long transmit(int bytes) {
-      long sentNs = world.nowNs();
+      long sentNs = Math.max(world.nowNs(), heldUntilNs);
       if (bytesPerSecond > 0) {
         freeAtNs = Math.max(freeAtNs, sentNs) + bytes * World.SECOND_NS / bytesPerSecond;
         sentNs = freeAtNs;
       }
-      return sentNs + delayNs + world.random().nextLong(jitterNs + 1);
+      return sentNs + delayNs() + world.random().nextLong(jitterNs + 1);
     }
   }
 }

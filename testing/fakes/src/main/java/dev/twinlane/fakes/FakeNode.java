@@ -34,6 +34,7 @@ public final class FakeNode {
   private long wallOffsetMs = EPOCH_MS;
   private long syncNs = 200 * World.MICROSECOND_NS;
   private long syncs;
+  private long syncExtraNs;
 
   FakeNode(World world, String name) {
     this.world = world;
@@ -175,6 +176,16 @@ public final class FakeNode {
     syncNs = typicalNs;
   }
 
+  /** Keeps the rounds of each of its agents at least this far apart. Zero restores their speed. */
+  public void slowRounds(long gapNs) {
+    endpoints.forEach(endpoint -> endpoint.slow(gapNs));
+  }
+
+  /** Makes each sync take exactly so much longer. Zero restores it. */
+  public void slowSyncs(long extraNs) {
+    syncExtraNs = extraNs;
+  }
+
   /** Makes the monotonic clock run fast, or slow if negative, by parts per million. */
   public void setDriftPpm(long ppm) {
     clock.setDriftPpm(ppm);
@@ -233,6 +244,10 @@ public final class FakeNode {
 
   long syncNs() {
     return syncNs;
+  }
+
+  long syncExtraNs() {
+    return syncExtraNs;
   }
 
   long syncs() {

@@ -30,8 +30,14 @@ final class DiskFaults {
         new Fault("old disk", this::rollBack),
         new Fault("flipped bits", (node, ns) -> lose(node, ns, () -> flipBits(node))),
         new Fault("stalled disk", (node, ns) -> toggle(ns, "stall", node::stallDisk)),
+        new Fault("slow disk", this::slow),
         new Fault("failing sync", (node, ns) -> toggle(ns, "failing sync", node.data()::failSyncs)),
         new Fault("full disk", this::fill));
+  }
+
+  private boolean slow(FakeNode node, long durationNs) {
+    node.slowSyncs(stage.dice.anyScale(stage.plan.timeoutNs() / 20, 5 * stage.plan.timeoutNs()));
+    return stage.mendAfter(durationNs, "slow disk", () -> node.slowSyncs(0));
   }
 
   private boolean lose(FakeNode node, long durationNs, Runnable damage) {

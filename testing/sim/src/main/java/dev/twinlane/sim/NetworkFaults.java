@@ -37,6 +37,8 @@ final class NetworkFaults {
         new Fault(
             "isolated site", (node, ns) -> isolate(stage.cluster.site(stage.siteNear(node)), ns)),
         new Fault("delay", this::delay),
+        new Fault("one-way delay", this::delayOneWay),
+        new Fault("hiccup", this::hiccup),
         new Fault("narrow link", this::throttle),
         new Fault("reset", this::reset));
   }
@@ -120,6 +122,18 @@ final class NetworkFaults {
     long timeoutNs = stage.plan.timeoutNs();
     stage.cluster.addDelay(node.name(), peer, dice.anyScale(timeoutNs / 20, 3 * timeoutNs));
     return stage.mendAfter(durationNs, "delay", () -> stage.cluster.addDelay(node.name(), peer, 0));
+  }
+
+  private boolean delayOneWay(FakeNode node, long durationNs) {
+    String peer = peer(node).name();
+    long timeoutNs = stage.plan.timeoutNs();
+    network.slowOneWay(node.name(), peer, dice.anyScale(timeoutNs / 20, 5 * timeoutNs));
+    return stage.mendAfter(durationNs, "delay", () -> network.slowOneWay(node.name(), peer, 0));
+  }
+
+  private boolean hiccup(FakeNode node, long durationNs) {
+    network.hiccup(node.name(), peer(node).name(), durationNs);
+    return stage.mendAfter(durationNs, "hiccup", () -> {});
   }
 
   private boolean throttle(FakeNode node, long durationNs) {

@@ -2,10 +2,12 @@ package dev.twinlane.cli.lab;
 
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.sim.Sim;
+import dev.twinlane.sim.SlowSweep;
 import java.io.PrintStream;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -26,6 +28,15 @@ public final class SimCommand implements Callable<Integer> {
   @Option(names = "--trace", description = "Prints each seed's events.")
   boolean trace;
 
+  @Option(
+      names = "--slow",
+      arity = "0..1",
+      paramLabel = "WORDS",
+      description =
+          "Makes each link, disk and process slow in turn, and times the orders."
+              + " WORDS, such as 'disk steady', choose among the cases.")
+  @Nullable String slow;
+
   private final PrintStream out;
 
   public SimCommand(PrintStream out) {
@@ -41,6 +52,10 @@ public final class SimCommand implements Callable<Integer> {
     }
     long first = Long.parseLong(range.group(1));
     long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
-    return Sim.run(first, last, trace, out) ? 0 : 1;
+    boolean held =
+        slow == null
+            ? Sim.run(first, last, trace, out)
+            : SlowSweep.run(first, last, slow, trace, out);
+    return held ? 0 : 1;
   }
 }

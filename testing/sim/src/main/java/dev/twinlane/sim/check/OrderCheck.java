@@ -19,12 +19,17 @@ public final class OrderCheck implements Observer {
   private final Events events;
   private final LogFacts facts;
   private final Map<Integer, Book> books = new TreeMap<>();
+  private final OrderWaits waits = new OrderWaits();
   private long seenEntry = -1;
   private long dayEndedNs;
 
   public OrderCheck(Events events, LogFacts facts) {
     this.events = events;
     this.facts = facts;
+  }
+
+  public OrderWaits waits() {
+    return waits;
   }
 
   /** A replica saved an intent. Whoever gets to a position first has seen all before it. */
@@ -63,6 +68,7 @@ public final class OrderCheck implements Observer {
           "must-send cancelled by a halt or as its day ended",
           cancelled && order.maxAgeNs == Order.NEVER_EXPIRES ? 1 : 0);
       if (cancelled) {
+        waits.onCancelled();
         events.log(endpoint, order.linked ? "linked leg cancelled" : "cancelled", describe(order));
       }
     }
@@ -120,6 +126,7 @@ public final class OrderCheck implements Observer {
       events.count("order rejected as its day ended");
     }
     intent.taken = true;
+    waits.onArrived(intent.order, events.nowNs(), timeNs);
     book.lastTakenId = order.id;
   }
 
