@@ -1,5 +1,6 @@
 package dev.twinlane.host;
 
+import dev.twinlane.io.UnreadableBlocks;
 import dev.twinlane.io.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 final class ChannelFile implements DiskFile {
   private final Path path;
   private final FileChannel channel;
+  private final UnreadableBlocks unreadable = new UnreadableBlocks(this, this::readOrFail);
 
   ChannelFile(Path path, FileChannel channel) {
     this.path = path;
@@ -19,19 +21,28 @@ final class ChannelFile implements DiskFile {
   @Override
   public int read(long position, ByteBuffer into) throws IOException {
     try {
-      int total = 0;
-      // The size is checked after a short read, as a direct file refuses an unaligned second one.
-      while (into.hasRemaining() && (total == 0 || position + total < channel.size())) {
-        int count = channel.read(into, position + total);
-        if (count < 0) {
-          break;
-        }
-        total += count;
-      }
-      return total;
+      return unreadable.read(position, into);
     } catch (IOException e) {
       throw failure("read", path, e);
     }
+  }
+
+  @Override
+  public boolean metUnreadableBlock() {
+    return unreadable.met();
+  }
+
+  private int readOrFail(long position, ByteBuffer into) throws IOException {
+    int total = 0;
+    // The size is checked after a short read, as a direct file refuses an unaligned second one.
+    while (into.hasRemaining() && (total == 0 || position + total < channel.size())) {
+      int count = channel.read(into, position + total);
+      if (count < 0) {
+        break;
+      }
+      total += count;
+    }
+    return total;
   }
 
   @Override

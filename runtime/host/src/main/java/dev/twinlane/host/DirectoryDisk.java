@@ -8,7 +8,6 @@ import com.sun.nio.file.ExtendedOpenOption;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -19,9 +18,6 @@ import java.util.stream.Stream;
 
 /** A {@link Disk} on a real directory. Every failure names the file. Safe for any thread. */
 public final class DirectoryDisk implements Disk {
-  /** A copy syncs this often, since one large flush would stall the log's syncs behind it. */
-  private static final int COPY_BYTES = 1 << 20;
-
   private final Path directory;
   private final FileStore store;
 
@@ -113,6 +109,11 @@ public final class DirectoryDisk implements Disk {
   }
 
   @Override
+  public Space space() throws IOException {
+    return space(store);
+  }
+
+  @Override
   public String toString() {
     return directory.toString();
   }
@@ -125,14 +126,17 @@ public final class DirectoryDisk implements Disk {
   }
 
   private void copy(String name, Disk other, String copyName) throws IOException {
-    ByteBuffer chunk = ByteBuffer.allocate(COPY_BYTES);
     try (DiskFile from = new ChannelFile(path(name), FileChannel.open(path(name), READ));
         DiskFile to = other.open(copyName)) {
-      for (long at = 0; from.read(at, chunk.clear()) > 0; at += chunk.limit()) {
-        to.write(at, chunk.flip());
-        to.sync();
-      }
+      from.copyTo(to);
+    } catch (IOException e) {
+      other.delete(copyName); // or it would hold the last of a full disk's space
+      throw e;
     }
+  }
+
+  static Space space(FileStore store) throws IOException {
+    return new Space(store.getTotalSpace(), store.getUsableSpace());
   }
 
   static void create(Path directory) throws IOException {

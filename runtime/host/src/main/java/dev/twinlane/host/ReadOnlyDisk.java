@@ -62,6 +62,11 @@ public final class ReadOnlyDisk implements Disk {
   }
 
   @Override
+  public Space space() throws IOException {
+    return DirectoryDisk.space(Files.getFileStore(directory));
+  }
+
+  @Override
   public String toString() {
     return directory.toString();
   }

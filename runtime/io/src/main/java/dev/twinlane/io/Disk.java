@@ -39,6 +39,12 @@ public interface Disk {
 
   void sync() throws IOException;
 
+  /** Measures the file system, which other directories may share. */
+  Space space() throws IOException;
+
+  /** The size of a file system, and how much of it this process could still fill. */
+  record Space(long totalBytes, long freeBytes) {}
+
   /** Allocates a buffer fit for {@link #openDirect} files. */
   static ByteBuffer alignedBuffer(int bytes) {
     return BufferUtil.allocateDirectAligned(bytes, BLOCK_BYTES).order(ByteOrder.LITTLE_ENDIAN);

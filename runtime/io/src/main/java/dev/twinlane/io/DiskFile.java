@@ -8,8 +8,28 @@ import java.nio.ByteBuffer;
 public interface DiskFile extends Closeable {
   int GENTLE_BYTES = 64 << 10;
 
-  /** Fills {@code into}, or stops at the end of the file. Returns the number of bytes read. */
+  /** A copy syncs this often, since one large flush would stall the log's syncs behind it. */
+  int COPY_BYTES = 1 << 20;
+
+  /**
+   * Fills {@code into}, or stops at the end of the file. Returns the number of bytes read. A block
+   * that the device cannot read is no failure: it reads as wrong bytes, like any other damage.
+   */
   int read(long position, ByteBuffer into) throws IOException;
+
+  /** Returns whether a read since the file was opened has met a block that cannot be read. */
+  default boolean metUnreadableBlock() {
+    return false;
+  }
+
+  /** Copies this file into an empty one, and syncs that. Neither may be open for direct access. */
+  default void copyTo(DiskFile empty) throws IOException {
+    ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(COPY_BYTES, size()));
+    for (long at = 0; read(at, chunk.clear()) > 0; at += chunk.limit()) {
+      empty.write(at, chunk.flip());
+      empty.sync();
+    }
+  }
 
   /** Writes all that remains in {@code from}. */
   void write(long position, ByteBuffer from) throws IOException;

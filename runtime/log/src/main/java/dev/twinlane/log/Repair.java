@@ -1,5 +1,6 @@
 package dev.twinlane.log;
 
+import dev.twinlane.io.UnreadableBlocks;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import dev.twinlane.log.store.BatchCursor;
@@ -118,7 +119,7 @@ public final class Repair {
     boolean shifted = firstWanted(damage) > damage.start().position();
     patching = true;
     store.writer.seal();
-    store.writer.submit(
+    store.afterWritesAndReads(
         () -> write(segment, damage.start().offset(), patch.flip()),
         () -> {
           member.note("repaired " + segment.name + " up to position " + last);
@@ -135,6 +136,9 @@ public final class Repair {
 
   /** Batches are the same bytes on every member, so the copies fit where the lost ones were. */
   private void write(Segment segment, long offset, ByteBuffer patch) throws IOException {
+    if (meetsUnreadableBlock(segment, offset, patch.remaining())) {
+      UnreadableBlocks.replaceFile(store.disk, segment.name);
+    }
     try (DiskFile file = store.disk.open(segment.name)) {
       file.write(offset, patch);
       int padding = (int) (-file.size() & (Disk.BLOCK_BYTES - 1));
@@ -144,6 +148,13 @@ public final class Repair {
       file.sync();
     }
     store.disk.sync();
+  }
+
+  private boolean meetsUnreadableBlock(Segment segment, long offset, int bytes) throws IOException {
+    try (DiskFile file = store.disk.open(segment.name)) {
+      file.read(offset, ByteBuffer.allocate(bytes));
+      return file.metUnreadableBlock();
+    }
   }
 
   private void scrub() {

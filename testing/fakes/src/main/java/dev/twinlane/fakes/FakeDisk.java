@@ -34,6 +34,11 @@ public final class FakeDisk implements Disk {
     Objects.requireNonNull(files.get(name), name).flipBit(position, bit);
   }
 
+  /** Makes reads fail in the block that holds a position, until all of it is written anew. */
+  public void makeUnreadable(String name, int position) {
+    Objects.requireNonNull(files.get(name), name).makeUnreadable(position);
+  }
+
   @Override
   public List<String> list() {
     volume.host().beforeCall();
@@ -101,6 +106,12 @@ public final class FakeDisk implements Disk {
           unsynced.clear();
         },
         () -> {});
+  }
+
+  @Override
+  public Space space() {
+    volume.host().beforeCall();
+    return volume.space();
   }
 
   long usedBytes() {

@@ -1,5 +1,6 @@
 package dev.twinlane.fakes;
 
+import dev.twinlane.io.UnreadableBlocks;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import java.io.IOException;
@@ -11,6 +12,7 @@ final class FakeFile implements DiskFile {
   private final FakeVolume volume;
   private final Inode inode;
   private final boolean direct;
+  private final UnreadableBlocks unreadable = new UnreadableBlocks(this, this::readOrFail);
   private boolean closed;
 
   FakeFile(FakeVolume volume, Inode inode, boolean direct) {
@@ -22,6 +24,15 @@ final class FakeFile implements DiskFile {
   @Override
   public int read(long position, ByteBuffer into) throws IOException {
     enter(position, into);
+    return unreadable.read(position, into);
+  }
+
+  @Override
+  public boolean metUnreadableBlock() {
+    return unreadable.met();
+  }
+
+  private int readOrFail(long position, ByteBuffer into) throws IOException {
     return position >= inode.size() ? 0 : inode.read((int) position, into);
   }
 

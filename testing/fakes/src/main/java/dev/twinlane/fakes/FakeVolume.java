@@ -1,5 +1,6 @@
 package dev.twinlane.fakes;
 
+import dev.twinlane.io.Disk;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
@@ -10,11 +11,15 @@ import java.util.stream.Stream;
 
 /** A storage device with flat directories. It also works alone, outside any {@link World}. */
 public final class FakeVolume {
+  /** The size that a volume reports while it has no capacity set. */
+  private static final long USUAL_BYTES = 1L << 40;
+
   private final Map<String, FakeDisk> directories = new TreeMap<>();
   private final RandomGenerator random;
   private final Host host;
   private boolean failingSyncs;
   private long capacityBytes = Long.MAX_VALUE;
+  private long foreignBytes;
 
   public FakeVolume(long seed) {
     this(new SplittableRandom(seed), new Host() {});
@@ -25,7 +30,7 @@ public final class FakeVolume {
     this.host = host;
   }
 
-  /** Returns whether a failed sync or a full disk, made here, lies behind an exception. */
+  /** Returns whether a failing or full disk, made here, lies behind an exception. */
   public static boolean injected(Throwable failure) {
     return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
         .anyMatch(Fault.class::isInstance);
@@ -73,6 +78,11 @@ public final class FakeVolume {
     capacityBytes = bytes;
   }
 
+  /** Lets another program's files take this much of the capacity. */
+  public void setForeignBytes(long bytes) {
+    foreignBytes = bytes;
+  }
+
   RandomGenerator random() {
     return random;
   }
@@ -81,8 +91,13 @@ public final class FakeVolume {
     return host;
   }
 
+  Disk.Space space() {
+    long totalBytes = capacityBytes == Long.MAX_VALUE ? USUAL_BYTES : capacityBytes;
+    return new Disk.Space(totalBytes, Math.max(0, totalBytes - usedBytes() - foreignBytes));
+  }
+
   void reserve(long bytes) throws IOException {
-    if (bytes > 0 && capacityBytes != Long.MAX_VALUE && usedBytes() + bytes > capacityBytes) {
+    if (bytes > 0 && capacityBytes != Long.MAX_VALUE && bytes > space().freeBytes()) {
       throw new Fault("No space left on device");
     }
   }
@@ -109,7 +124,7 @@ public final class FakeVolume {
     }
   }
 
-  private static final class Fault extends IOException {
+  static final class Fault extends IOException {
     private static final long serialVersionUID = 1L;
 
     Fault(String message) {

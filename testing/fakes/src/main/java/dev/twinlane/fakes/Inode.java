@@ -1,5 +1,9 @@
 package dev.twinlane.fakes;
 
+import org.agrona.BitUtil;
+import java.io.IOException;
+import java.util.BitSet;
+import static dev.twinlane.io.Disk.BLOCK_BYTES;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -13,6 +17,7 @@ final class Inode {
   private static final byte[] ZEROS = new byte[SECTOR_BYTES];
 
   private Map<Integer, byte[]> syncedSectors = new LinkedHashMap<>();
+  private final BitSet unreadableBlocks = new BitSet();
   private byte[] bytes = new byte[0];
   private int size;
   private int syncedSize;
@@ -30,17 +35,22 @@ final class Inode {
     return modifiedMs;
   }
 
-  int read(int position, ByteBuffer into) {
+  int read(int position, ByteBuffer into) throws IOException {
     int length = Math.min(into.remaining(), size - position);
+    requireReadable(position, position + length);
     into.put(bytes, position, length);
     return length;
   }
 
-  void write(int position, ByteBuffer from, long nowMs) {
+  void write(int position, ByteBuffer from, long nowMs) throws IOException {
     if (!from.hasRemaining()) {
       return;
     }
     int end = Math.addExact(position, from.remaining());
+    // The kernel first reads a block of which only a part is written.
+    requireReadable(position - position % BLOCK_BYTES, position);
+    requireReadable(end, Math.min(size, BitUtil.align(end, BLOCK_BYTES)));
+    unreadableBlocks.clear(position / BLOCK_BYTES, (end - 1) / BLOCK_BYTES + 1);
     if (end > bytes.length) {
       int wholeSectors = (end + SECTOR_BYTES - 1) / SECTOR_BYTES * SECTOR_BYTES;
       bytes = Arrays.copyOf(bytes, Math.max(wholeSectors, 2 * bytes.length));
@@ -54,6 +64,7 @@ final class Inode {
   void shrink(int newSize) {
     remember(newSize, size);
     Arrays.fill(bytes, newSize, size, (byte) 0);
+    unreadableBlocks.clear(BitUtil.align(newSize, BLOCK_BYTES) / BLOCK_BYTES, Integer.MAX_VALUE);
     size = newSize;
   }
 
@@ -84,13 +95,28 @@ final class Inode {
     bytes[Objects.checkIndex(position, size)] ^= (byte) (1 << bit);
   }
 
-  /** Returns a synced copy. */
+  void makeUnreadable(int position) {
+    unreadableBlocks.set(Objects.checkIndex(position, size) / BLOCK_BYTES);
+  }
+
+  /** Returns a synced copy, in which what could not be read is wrong. */
   Inode copy() {
     Inode copy = new Inode(modifiedMs);
     copy.bytes = bytes.clone();
+    unreadableBlocks.stream()
+        .map(block -> block * BLOCK_BYTES)
+        .filter(at -> at < size)
+        .forEach(at -> Arrays.fill(copy.bytes, at, Math.min(size, at + BLOCK_BYTES), (byte) -1));
     copy.size = size;
     copy.sync();
     return copy;
+  }
+
+  private void requireReadable(int from, int to) throws IOException {
+    int block = unreadableBlocks.nextSetBit(from / BLOCK_BYTES);
+    if (from < to && block >= 0 && block * BLOCK_BYTES < to) {
+      throw new FakeVolume.Fault("Input/output error");
+    }
   }
 
   private void remember(int from, int to) {

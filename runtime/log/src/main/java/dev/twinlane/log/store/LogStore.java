@@ -203,6 +203,14 @@ public final class LogStore {
     }
   }
 
+  /**
+   * Runs work on a sealed segment after the writes and reads already queued, and before later
+   * reads. Later writes do not wait for it.
+   */
+  public void afterWritesAndReads(Jobs.Action action, Runnable done) {
+    writer.submit(() -> {}, () -> Jobs.submit(reads, action, done));
+  }
+
   /** Returns the damage that awaits repair. Any other is found again afterwards. */
   public @Nullable Damage damage() {
     return damage;

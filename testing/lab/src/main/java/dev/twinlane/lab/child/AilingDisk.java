@@ -56,6 +56,11 @@ record AilingDisk(Disk real, DiskHabits habits) implements Disk {
   }
 
   @Override
+  public Space space() throws IOException {
+    return real.space();
+  }
+
+  @Override
   public String toString() {
     return real.toString();
   }
@@ -64,6 +69,11 @@ record AilingDisk(Disk real, DiskHabits habits) implements Disk {
     @Override
     public int read(long position, ByteBuffer into) throws IOException {
       return real.read(position, into);
+    }
+
+    @Override
+    public boolean metUnreadableBlock() {
+      return real.metUnreadableBlock();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.twinlane.exchange.journal;
 
+import dev.twinlane.io.UnreadableBlocks;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import java.io.IOException;
@@ -90,9 +91,7 @@ final class Segments implements DiskFile {
       ByteBuffer part = nextPart(at, into);
       Disk disk = places.get(at / segmentBytes);
       if (disk != null) {
-        try (DiskFile file = disk.open(name(at / segmentBytes))) {
-          file.read(at % segmentBytes, part);
-        }
+        readPiece(disk, at / segmentBytes, at % segmentBytes, part);
       }
       part.put(new byte[part.remaining()]);
       at += part.limit();
@@ -154,6 +153,21 @@ final class Segments implements DiskFile {
   public synchronized void close() throws IOException {
     while (!written.isEmpty()) {
       written.pollFirstEntry().getValue().close();
+    }
+  }
+
+  /** A piece with an unreadable block is replaced, so that the other copy can mend it. */
+  private void readPiece(Disk disk, long number, long offset, ByteBuffer into) throws IOException {
+    try (DiskFile file = disk.open(name(number))) {
+      file.read(offset, into);
+      if (file.metUnreadableBlock()) {
+        UnreadableBlocks.replaceFile(disk, name(number));
+        DiskFile replaced = written.get(number);
+        if (replaced != null) {
+          replaced.close();
+          written.put(number, disk.open(name(number)));
+        }
+      }
     }
   }
 
