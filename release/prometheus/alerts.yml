@@ -74,6 +74,12 @@ groups:
         annotations:
           summary: "{{ $labels.subject }}: Start no maintenance, and mend what the text names."
           runbook: docs/runbook.md#sitecannotbelost
+      - alert: DiskFull
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="DiskFull"})
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.subject }}: Free space on its data disk, or mend what holds the log."
+          runbook: docs/runbook.md#diskfull
       - alert: NodeUnreachable
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="NodeUnreachable"})
         labels: {severity: warning}
@@ -120,8 +126,20 @@ groups:
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="DiskLow"})
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.subject }}: Free space before the node stops."
+          summary: "{{ $labels.subject }}: Free space before the disk is full."
           runbook: docs/runbook.md#disklow
+      - alert: ArchiveFilling
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="ArchiveFilling"})
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: Enlarge the archive, or set a limit that it can hold."
+          runbook: docs/runbook.md#archivefilling
+      - alert: ArchiveFull
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="ArchiveFull"})
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: Enlarge or mend the archive: history is being lost."
+          runbook: docs/runbook.md#archivefull
       - alert: WitnessFilling
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="WitnessFilling"})
         labels: {severity: warning}

@@ -20,9 +20,23 @@ import java.util.stream.Stream;
 public final class DirectoryDisk implements Disk {
   private final Path directory;
   private final FileStore store;
+  private final boolean needsDirect;
 
   /** Opens a directory, creating it durably if need be. */
   public DirectoryDisk(Path directory) throws IOException {
+    this(directory, true);
+  }
+
+  /**
+   * Opens an archive. That often lies on NFS or ZFS, and no order waits for it, so it goes through
+   * the page cache where direct I/O is not to be had.
+   */
+  public static DirectoryDisk archive(Path directory) throws IOException {
+    return new DirectoryDisk(directory, false);
+  }
+
+  private DirectoryDisk(Path directory, boolean needsDirect) throws IOException {
+    this.needsDirect = needsDirect;
     this.directory = directory.toAbsolutePath();
     create(this.directory);
     this.store = Files.getFileStore(this.directory);
@@ -59,9 +73,16 @@ public final class DirectoryDisk implements Disk {
     if (store.type().equals("tmpfs")) {
       return open(name); // a file in memory has no cache to bypass
     }
-    checkAlignment(directory, store.getBlockSize());
-    return new ChannelFile(
-        path(name), FileChannel.open(path(name), CREATE, READ, WRITE, ExtendedOpenOption.DIRECT));
+    try {
+      checkAlignment(directory, store.getBlockSize());
+      return new ChannelFile(
+          path(name), FileChannel.open(path(name), CREATE, READ, WRITE, ExtendedOpenOption.DIRECT));
+    } catch (IOException | UnsupportedOperationException e) {
+      if (needsDirect) {
+        throw e;
+      }
+      return open(name);
+    }
   }
 
   /** The JDK opens such a file, and then refuses each access that is not in whole blocks. */

@@ -9,6 +9,9 @@ public final class Limits {
   public final int segmentBytes;
   public final int memoryBytes;
 
+  /** How many lanes share the data disk, and the archive. */
+  public final int lanesPerDisk;
+
   /** The size of a piece of the memory tail, and of a frame of batches. */
   public final int chunkBytes;
 
@@ -18,7 +21,8 @@ public final class Limits {
   /** The most that is sent to one peer ahead of that peer's syncs, or for one pull. */
   final int windowBytes;
 
-  Limits(long timeoutNs, int segmentBytes, int memoryBytes) {
+  Limits(long timeoutNs, int segmentBytes, int memoryBytes, int lanesPerDisk) {
+    this.lanesPerDisk = lanesPerDisk;
     this.timeoutNs = timeoutNs;
     this.heartbeatNs = timeoutNs / 10;
     this.segmentBytes = segmentBytes;

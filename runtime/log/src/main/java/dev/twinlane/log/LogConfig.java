@@ -10,6 +10,8 @@ import java.util.List;
  * @param preferredLeaders for each lane, the site that leads it when all is well
  * @param failureTimeoutNs how long a silent member is trusted; heartbeats take a tenth of it
  * @param memoryBytes how much of a lane's newest log is served from memory
+ * @param witnessQuotaBytes the most that the witness stores, if its disk has room for that
+ * @param archiveLimitBytes the most that one log node's archived segments take
  */
 public record LogConfig(
     int clusterId,
@@ -19,8 +21,13 @@ public record LogConfig(
     int segmentBytes,
     int memoryBytes,
     long witnessQuotaBytes,
-    long archiveRetentionMs) {
+    long archiveRetentionMs,
+    long archiveLimitBytes) {
   LogNodes logNodes() {
     return new LogNodes(preferredLeaders.size(), logNodesPerSite);
+  }
+
+  int lanesPerLogNode() {
+    return (preferredLeaders.size() + logNodesPerSite - 1) / logNodesPerSite;
   }
 }

@@ -235,7 +235,7 @@ public final class Member implements Agent {
   }
 
   boolean full() {
-    return seat.atQuota() || store.writer.unwrittenBytes() > 4L * limits.windowBytes;
+    return seat.atQuota() || store.reserve.full() || store.writer.unwrittenBytes() > 4L * limits.windowBytes;
   }
 
   boolean stalled() {
@@ -243,7 +243,7 @@ public final class Member implements Agent {
   }
 
   boolean fit() {
-    return seat.fit() && !stalled();
+    return seat.fit() && !stalled() && !store.reserve.low();
   }
 
   /** Returns whether this is a site that cannot account for the log below its first position. */
@@ -282,6 +282,8 @@ public final class Member implements Agent {
     exitCheck
         .problem()
         .ifPresent(text -> troubles.add(Trouble.of(Trouble.Kind.ARCHIVE_DAMAGED, text)));
+    store.reserve.trouble().filter(low -> site != null).ifPresent(troubles::add);
+    store.archive.trouble(nowNs).ifPresent(troubles::add);
     if (recovery.couldBeVouchedFor()) {
       troubles.add(
           Trouble.of(Trouble.Kind.UNVOUCHED, "it cannot tell whether its disk is current"));

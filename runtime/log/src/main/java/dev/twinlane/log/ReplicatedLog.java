@@ -28,6 +28,18 @@ public interface ReplicatedLog extends Agent {
    */
   boolean hasRoom();
 
+  /**
+   * Returns how much more the node's lanes may together store on the data disk before they reach
+   * its reserve. At 0 a leader should append only what helps to trim, and no ticks.
+   */
+  long dataRoomBytes();
+
+  /** Returns how much more this lane may archive before its oldest segment has to go early. */
+  long archiveRoomBytes();
+
+  /** Returns the lowest position from which the archive and the log leave no gap. */
+  long oldestPosition();
+
   /** The largest payload that {@link #append} takes. */
   int MAX_PAYLOAD_BYTES = 1 << 20;
 
@@ -88,6 +100,11 @@ public interface ReplicatedLog extends Agent {
      * Once stored, such a one would stop this node at every start.
      */
     default void checkSummary(byte[] summary) {}
+
+    /** Returns the position from which nothing may expire for its age. A lack of room overrides it. */
+    default long neededFrom() {
+      return Long.MAX_VALUE;
+    }
 
     /** Learns that the archive no longer holds the entries up to a position. */
     default void onExpired(long position) {}

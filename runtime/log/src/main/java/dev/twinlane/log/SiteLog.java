@@ -28,11 +28,12 @@ final class SiteLog implements ReplicatedLog {
   SiteLog(Environment environment, LogConfig config, Site site, int lane, Owner owner)
       throws IOException {
     this.owner = owner;
+    int lanes = config.lanesPerLogNode();
     Limits limits =
-        new Limits(config.failureTimeoutNs(), config.segmentBytes(), config.memoryBytes());
-    this.store =
-        new LogStore(
-            environment, limits, lane, new Archive.Policy(config.archiveRetentionMs(), owner));
+        new Limits(config.failureTimeoutNs(), config.segmentBytes(), config.memoryBytes(), lanes);
+    Archive.Policy policy =
+        new Archive.Policy(config.archiveRetentionMs(), config.archiveLimitBytes() / lanes, owner);
+    this.store = new LogStore(environment, limits, lane, policy);
     this.member = new Member(environment, config, lane, site, new SiteSeat(), store);
   }
 
@@ -73,7 +74,22 @@ final class SiteLog implements ReplicatedLog {
 
   @Override
   public boolean hasRoom() {
-    return member.leader != null && member.leader.hasRoom();
+    return member.leader != null && member.leader.hasRoom() && !store.reserve.full();
+  }
+
+  @Override
+  public long dataRoomBytes() {
+    return store.reserve.roomBytes();
+  }
+
+  @Override
+  public long archiveRoomBytes() {
+    return store.archive.roomBytes();
+  }
+
+  @Override
+  public long oldestPosition() {
+    return store.archive.oldestPosition();
   }
 
   @Override

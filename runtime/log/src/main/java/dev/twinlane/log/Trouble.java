@@ -18,7 +18,12 @@ public record Trouble(Kind kind, String peer, String text) {
     QUOTA_HALF_USED,
     QUOTA_REACHED,
     TIE_BROKEN,
-    IN_MAINTENANCE
+    IN_MAINTENANCE,
+    /** The data disk is down to its reserve. */
+    DISK_FULL,
+    ARCHIVE_FILLING,
+    /** The archive fails, or has lately lost segments for lack of room. */
+    ARCHIVE_FULL
   }
 
   public static Trouble of(Kind kind, String text) {

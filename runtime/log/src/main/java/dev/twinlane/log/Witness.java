@@ -19,21 +19,21 @@ public final class Witness implements Agent {
   private static final long MAX_MARGIN_BYTES = 4 << 20;
 
   private final Environment environment;
-  private final long quotaBytes;
+  private final long configuredBytes;
   private final List<Member> lanes = new ArrayList<>();
   private final TieBreak tieBreak;
   private Usage reported = Usage.LOW;
 
   public Witness(Environment environment, LogConfig config) {
     this.environment = environment;
-    this.quotaBytes = config.witnessQuotaBytes();
+    this.configuredBytes = config.witnessQuotaBytes();
     int count = config.preferredLeaders().size();
-    // Space comes back a segment at a time, so segments are small beside the quota.
-    int segmentBytes = (int) Math.min(config.segmentBytes(), quotaBytes / (8L * count));
-    Limits limits =
-        new Limits(
-            config.failureTimeoutNs(), segmentBytes, Math.min(config.memoryBytes(), MEMORY_BYTES));
     try {
+      // Space comes back a segment at a time, so segments are small beside the quota.
+      long mostBytes = Math.min(configuredBytes, environment.disk().space().totalBytes());
+      int segmentBytes = (int) Math.min(config.segmentBytes(), mostBytes / (8L * count));
+      int memoryBytes = Math.min(config.memoryBytes(), MEMORY_BYTES);
+      Limits limits = new Limits(config.failureTimeoutNs(), segmentBytes, memoryBytes, count);
       tieBreak = new TieBreak(environment, limits.timeoutNs, lanes);
       MemberRole seat = new WitnessSeat();
       for (int lane = 0; lane < count; lane++) {
@@ -65,6 +65,15 @@ public final class Witness implements Agent {
   /** Returns how much a witness with this quota stores before it refuses appends. */
   public static long capacityBytes(long quotaBytes) {
     return quotaBytes - Math.min(quotaBytes / 8, MAX_MARGIN_BYTES);
+  }
+
+  /** Returns the most that it may store now: what its disk has room for, unless less is set. */
+  public long quotaBytes() {
+    long roomBytes = Long.MAX_VALUE;
+    for (int i = 0; i < lanes.size(); i++) {
+      roomBytes = Math.min(roomBytes, lanes.get(i).store.reserve.roomBytes());
+    }
+    return Math.min(configuredBytes, storedBytes() + roomBytes);
   }
 
   /** Returns each lane's status. */
@@ -116,6 +125,7 @@ public final class Witness implements Agent {
 
   private Usage usage() {
     long bytes = storedBytes();
+    long quotaBytes = quotaBytes();
     if (bytes >= capacityBytes(quotaBytes)) {
       return Usage.FULL;
     }
@@ -123,6 +133,7 @@ public final class Witness implements Agent {
   }
 
   private String describe(Usage usage) {
+    long quotaBytes = quotaBytes();
     return (usage == Usage.FULL
             ? "the witness is at its quota of " + quotaBytes + " bytes and refuses appends"
             : "the witness has used over half of its quota of " + quotaBytes + " bytes")

@@ -49,6 +49,10 @@ final class Cluster {
   }
 
   Cluster(long seed, int lanes, int logNodesPerSite, long quotaBytes, long retentionMs) {
+    this(seed, lanes, logNodesPerSite, quotaBytes, retentionMs, Long.MAX_VALUE);
+  }
+
+  Cluster(long seed, int lanes, int logNodesPerSite, long quotaBytes, long retentionMs, long archiveLimitBytes) {
     world = new World(seed);
     network = world.network();
     config =
@@ -60,7 +64,8 @@ final class Cluster {
             16 << 10,
             32 << 10,
             quotaBytes,
-            retentionMs);
+            retentionMs,
+            archiveLimitBytes);
     if (Boolean.getBoolean("trace")) {
       world.observe(
           new Observer() {

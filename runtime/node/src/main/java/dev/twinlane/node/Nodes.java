@@ -81,6 +81,7 @@ public final class Nodes {
         settings.segmentBytes(),
         settings.logMemoryBytes(),
         settings.witnessQuotaBytes(),
-        settings.archiveRetentionMs());
+        settings.archiveRetentionMs(),
+        settings.archiveLimitBytes());
   }
 }

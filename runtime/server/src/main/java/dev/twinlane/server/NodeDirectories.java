@@ -57,7 +57,7 @@ public final class NodeDirectories implements Closeable {
   HostEnvironment.Disks disks(String endpoint) throws IOException {
     return new HostEnvironment.Disks(
         new DirectoryDisk(config.dataDirectory(endpoint)),
-        new DirectoryDisk(config.archiveDirectory(endpoint)),
+        DirectoryDisk.archive(config.archiveDirectory(endpoint)),
         new DirectoryDisk(scratch.resolve(ClusterConfig.directoryName(endpoint))));
   }
 

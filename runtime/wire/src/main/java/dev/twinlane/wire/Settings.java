@@ -10,6 +10,7 @@ import dev.twinlane.io.BadInputException;
  * @param logMemoryBytes how much of each lane's newest log is served from memory
  * @param witnessQuotaBytes the most that the witness stores, over all lanes
  * @param archiveRetentionMs how long trimmed log stays in the archive
+ * @param archiveLimitBytes the most trimmed log that one log node's archive holds
  * @param snapshotIntervalMs how often each replica takes a snapshot
  * @param snapshotBytesPerSecond the pace at which one worker writes, or sends, snapshots
  * @param streamFramesPerSecond the most frames that one lane sends to its emitting workers
@@ -21,6 +22,7 @@ public record Settings(
     int logMemoryBytes,
     long witnessQuotaBytes,
     long archiveRetentionMs,
+    long archiveLimitBytes,
     long snapshotIntervalMs,
     long snapshotBytesPerSecond,
     int streamFramesPerSecond,
@@ -28,13 +30,17 @@ public record Settings(
   /** More than a lane's thread can send. */
   public static final int MAX_STREAM_RATE = 1_000_000;
 
+  /** A quota or limit beyond any disk, so that only the disk's own size counts. */
+  public static final long WHOLE_DISK = 1L << 50;
+
   public static final Settings DEFAULTS =
       new Settings(
           40,
           64 << 20,
           64 << 20,
-          16L << 30,
+          WHOLE_DISK,
           7 * 86_400_000L,
+          WHOLE_DISK,
           300_000,
           100 << 20,
           MAX_STREAM_RATE,
@@ -54,6 +60,7 @@ public record Settings(
     atLeast("logMemoryBytes", logMemoryBytes, 1);
     atLeast("witnessQuotaBytes", witnessQuotaBytes, 1);
     atLeast("archiveRetentionMs", archiveRetentionMs, 0);
+    atLeast("archiveLimitBytes", archiveLimitBytes, 1);
     atLeast("snapshotIntervalMs", snapshotIntervalMs, 1);
     atLeast("snapshotBytesPerSecond", snapshotBytesPerSecond, 1);
     atLeast("streamFramesPerSecond", streamFramesPerSecond, 1);
@@ -66,6 +73,7 @@ public record Settings(
         logMemoryBytes,
         witnessQuotaBytes,
         archiveRetentionMs,
+        archiveLimitBytes,
         snapshotIntervalMs,
         snapshotBytesPerSecond,
         streamFramesPerSecond,

@@ -33,6 +33,7 @@ public record Plan(
             (16 << 10) << dice.between(0, 4),
             dice.anyScale(64 << 10, 2 << 20),
             dice.oneIn(3) ? dice.anyScale(200, 3000) : Settings.DEFAULTS.archiveRetentionMs(),
+            Settings.WHOLE_DISK,
             dice.anyScale(200, 2000),
             dice.anyScale(2 << 20, 100 << 20),
             Settings.MAX_STREAM_RATE,

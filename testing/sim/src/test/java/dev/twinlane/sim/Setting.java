@@ -60,6 +60,7 @@ final class Setting {
             256 << 10,
             witnessQuotaBytes,
             archiveRetentionMs,
+            Settings.WHOLE_DISK,
             snapshotIntervalMs,
             20 << 20,
             Settings.MAX_STREAM_RATE,

@@ -95,7 +95,7 @@ class FeedTest {
   @Test
   void aLimitOnFramesMakesFewerRunsOfTheSameTicks() {
     Settings usual = Settings.DEFAULTS;
-    Settings slow = new Settings(100, 1, 1, 1, 0, 1, 1, 8000, false);
+    Settings slow = new Settings(100, 1, 1, 1, 0, 1, 1, 1, 8000, false);
     List<Integer> runs = new ArrayList<>();
     for (Settings settings : List.of(usual, slow)) {
       MarketConfig market = MarketConfig.steady(2, 50_000);

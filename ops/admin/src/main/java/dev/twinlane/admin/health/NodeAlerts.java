@@ -102,6 +102,9 @@ final class NodeAlerts {
         case QUOTA_REACHED -> add(AlertKind.WITNESS_FULL, node, trouble.text());
         case TIE_BROKEN -> add(AlertKind.SITES_SPLIT, node, trouble.text());
         case IN_MAINTENANCE -> add(AlertKind.NODE_IN_MAINTENANCE, node, trouble.text());
+        case DISK_FULL -> add(AlertKind.DISK_FULL, node, trouble.text());
+        case ARCHIVE_FILLING -> add(AlertKind.ARCHIVE_FILLING, node, trouble.text());
+        case ARCHIVE_FULL -> add(AlertKind.ARCHIVE_FULL, node, trouble.text());
         case UNVOUCHED -> {}
       }
     }

@@ -54,7 +54,8 @@ final class ScriptedLane {
             SEGMENT_BYTES,
             64 << 10,
             1 << 30,
-            RETENTION_MS);
+            RETENTION_MS,
+            Long.MAX_VALUE);
     world.start(Names.WITNESS, environment -> new Witness(environment, config));
     for (Site site : Site.values()) {
       members.put(

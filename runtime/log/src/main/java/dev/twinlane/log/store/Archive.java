@@ -1,5 +1,7 @@
 package dev.twinlane.log.store;
 
+import dev.twinlane.log.Trouble;
+import java.util.Optional;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
@@ -14,25 +16,25 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Takes segments out of the log: a site's go to the archive and later expire. */
+/** Takes segments out of the log. The witness deletes them, and a site archives them. */
 public final class Archive {
-  private static final long MAX_CHECK_INTERVAL_MS = 60_000;
-
-  final Background background;
-
   private final Environment environment;
   private final LogStore store;
-  private final @Nullable Policy policy;
-  private long checkAtNs;
-  private boolean checking;
+
+  /** The only thread that touches the archive's segments. */
+  private final Background background;
+
+  private final @Nullable ArchiveKeeper keeper;
 
   Archive(Environment environment, LogStore store, @Nullable Policy policy) throws IOException {
     this.environment = environment;
     this.store = store;
-    this.policy = policy;
-    this.background = environment.background(store.prefix + "-archive");
-    for (ArchivedSegment unmoved : ArchivedSegment.list(store.disk)) {
-      store.disk.moveTo(unmoved.name(), environment.archive());
+    if (policy == null) {
+      background = store.upkeep;
+      keeper = null;
+    } else {
+      background = environment.background(store.prefix + "-archive");
+      keeper = new ArchiveKeeper(environment, store, policy, background);
     }
   }
 
@@ -50,143 +52,106 @@ public final class Archive {
     long last = segments.lastOf(0);
     Segment segment = segments.removeOldest();
     store.forgetThrough(last, segments.get(0).previousTerm);
-    if (policy == null) {
+    ArchiveKeeper taker = keeper;
+    if (taker == null) {
       discard(segment);
-    } else {
-      whenUnused(() -> move(segment, last), () -> {});
+      return;
+    }
+    ArchivedSegment archived = ArchivedSegment.of(store.prefix, segment.first, last);
+    taker.expect(archived);
+    long nowNs = environment.nowNs();
+    whenUnused(
+        () -> store.upkeep.submit(() -> rename(segment, archived, nowNs), i -> i.ifPresent(taker::take)));
+  }
+
+  /** Returns the lowest position from which the trimmed and the live segments leave no gap. */
+  public long oldestPosition() {
+    return keeper == null ? store.first() : keeper.oldestPosition();
+  }
+
+  /** Returns what may still be archived before the oldest segment has to go early. */
+  public long roomBytes() {
+    return keeper == null ? 0 : keeper.roomBytes();
+  }
+
+  public Optional<Trouble> trouble(long nowNs) {
+    return keeper == null ? Optional.empty() : keeper.trouble(nowNs);
+  }
+
+  public void poll(long nowNs) {
+    if (keeper != null) {
+      keeper.poll(nowNs);
     }
   }
 
-  /** Reads archived batches from position {@code from} on. It finds none if that one is unsound. */
+  /** Reads trimmed batches from position {@code from} on. It finds none if that one is unsound. */
   public void fetch(long from, long last, Consumer<List<byte[]>> then) {
-    List<byte[]> batches = new ArrayList<>();
-    whenUnused(() -> read(from, last, batches), () -> then.accept(batches));
+    whenUnused(
+        () -> Jobs.submit(store.upkeep, () -> {}, () -> background.submit(() -> read(from, last), then)));
   }
 
-  private void read(long from, long last, List<byte[]> into) {
+  private List<byte[]> read(long from, long last) {
+    List<byte[]> batches = new ArrayList<>();
     try (FileWalk walk = new FileWalk()) {
-      walk.start(LogFile.list(environment.archive(), store.prefix), from, last);
+      List<LogFile> files = LogFile.archived(environment.archive(), store.prefix);
+      files.addAll(LogFile.archived(store.disk, store.prefix));
+      walk.start(files, from, last);
       int bytes = 0;
       BatchView batch;
       while (bytes < store.limits.chunkBytes
           && (batch = walk.next()) != null
           && batch.lastPosition() <= last) {
-        into.add(batch.copyTo(new byte[0], 0));
+        batches.add(batch.copyTo(new byte[0], 0));
         bytes += batch.size();
       }
     } catch (IOException e) {
       // The asker raises the alarm. This site may be the only one that can trade.
-      into.clear();
+      batches.clear();
     }
+    return batches;
   }
 
   void discard(Segment segment) {
-    whenUnused(
+    whenUnused(() -> delete(segment.name));
+  }
+
+  /** Deletes a file of the data disk. */
+  void delete(String name) {
+    Jobs.submit(
+        store.upkeep,
         () -> {
-          store.disk.delete(segment.name);
+          store.disk.delete(name);
           store.disk.sync();
         },
         () -> {});
   }
 
   /** Lets the writes and reads already queued finish first, since opening a file creates it. */
-  private void whenUnused(Jobs.Action action, Runnable then) {
-    Runnable act = () -> Jobs.submit(background, action, then);
-    store.writer.submit(() -> {}, () -> Jobs.submit(store.reads, () -> {}, act));
+  private void whenUnused(Runnable then) {
+    store.afterWritesAndReads(() -> {}, then);
   }
 
-  private void move(Segment segment, long last) throws IOException {
-    if (store.disk.exists(segment.name)) {
-      try (DiskFile file = store.disk.open(segment.name)) {
-        long usedBytes = Limits.blocks(Math.toIntExact(segment.bytes));
-        if (file.size() > usedBytes) {
-          file.truncate(usedBytes);
-          file.sync();
-        }
+  private Optional<ArchiveIndex.Item> rename(Segment segment, ArchivedSegment archived, long nowNs)
+      throws IOException {
+    if (!store.disk.exists(segment.name)) {
+      return Optional.empty();
+    }
+    try (DiskFile file = store.disk.open(segment.name)) {
+      long usedBytes = Limits.blocks(Math.toIntExact(segment.bytes));
+      if (file.size() > usedBytes) {
+        file.truncate(usedBytes);
+        file.sync();
       }
-      String name = ArchivedSegment.name(store.prefix, segment.first, last);
-      store.disk.rename(segment.name, name);
-      store.disk.sync();
-      store.disk.moveTo(name, environment.archive());
     }
+    store.disk.rename(segment.name, archived.name());
+    store.disk.sync();
+    return Optional.of(ArchiveIndex.measure(store.disk, archived, nowNs));
   }
 
-  public void poll(long nowNs) {
-    Policy rules = policy;
-    if (rules == null || checking || nowNs < checkAtNs) {
-      return;
-    }
-    checking = true;
-    long intervalMs = Math.min(rules.retentionMs() / 4, MAX_CHECK_INTERVAL_MS);
-    long expiredBeforeMs = environment.wallClockMs() - rules.retentionMs();
-    background.submit(
-        () -> expireOldest(rules.owner(), expiredBeforeMs),
-        expiry -> {
-          checking = false;
-          if (expiry.equals(Expiry.NONE_DUE)) {
-            checkAtNs = nowNs + Math.max(store.limits.timeoutNs, intervalMs * 1_000_000);
-            return;
-          }
-          rules.owner().onExpired(expiry.through);
-          if (expiry.damaged) {
-            environment.alarm(
-                store.prefix
-                    + ": an expired segment was damaged; the other site's copy has the rest");
-          }
-        });
-  }
-
-  private Expiry expireOldest(ReplicatedLog.Owner owner, long expiredBeforeMs) throws IOException {
-    Disk archive = environment.archive();
-    List<ArchivedSegment> archived = ArchivedSegment.list(archive);
-    if (archived.isEmpty() || archive.modifiedMs(archived.get(0).name()) >= expiredBeforeMs) {
-      return Expiry.NONE_DUE;
-    }
-    ArchivedSegment oldest = archived.get(0);
-    Contents contents;
-    try (DiskFile file = archive.openDirect(oldest.name())) {
-      contents = new Contents(oldest, file, new SegmentScanner(store.limits.transferBytes));
-      owner.beforeExpiry(oldest.first(), oldest.last(), contents);
-    }
-    archive.delete(oldest.name());
-    archive.sync();
-    return new Expiry(oldest.last(), contents.damaged);
-  }
-
-  /** What a site does with trimmed segments. */
-  public record Policy(long retentionMs, ReplicatedLog.Owner owner) {}
-
-  private record Expiry(long through, boolean damaged) {
-    static final Expiry NONE_DUE = new Expiry(0, false);
-  }
-
-  /** The sound batches of one archived segment. */
-  private static final class Contents implements Iterable<Batch> {
-    private final ArchivedSegment segment;
-    private final DiskFile file;
-    private final SegmentScanner scanner;
-    private long expected;
-    private boolean damaged;
-
-    Contents(ArchivedSegment segment, DiskFile file, SegmentScanner scanner) {
-      this.segment = segment;
-      this.file = file;
-      this.scanner = scanner;
-    }
-
-    @Override
-    public Iterator<Batch> iterator() {
-      expected = segment.first();
-      scanner.start(new Segment.Spot(expected, 0), segment.last());
-      return new BatchIterator() {
-        @Override
-        @Nullable Batch read() throws IOException {
-          BatchView batch = scanner.next(file);
-          damaged |= expected != (batch == null ? segment.last() + 1 : batch.firstPosition());
-          expected = batch == null ? expected : batch.lastPosition() + 1;
-          return batch;
-        }
-      };
-    }
-  }
+  /**
+   * What a site does with trimmed segments.
+   *
+   * @param limitBytes the most that this lane's archived segments take
+   */
+  public record Policy(long retentionMs, long limitBytes, ReplicatedLog.Owner owner) {}
 }

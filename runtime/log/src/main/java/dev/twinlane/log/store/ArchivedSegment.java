@@ -17,6 +17,10 @@ public record ArchivedSegment(String name, long first, long last) {
     return prefix + "-at" + first + "-to" + last + ".archive1";
   }
 
+  static ArchivedSegment of(String prefix, long first, long last) {
+    return new ArchivedSegment(name(prefix, first, last), first, last);
+  }
+
   /** Returns the archived segments in a directory, oldest first. */
   public static List<ArchivedSegment> list(Disk disk) throws IOException {
     List<ArchivedSegment> found = new ArrayList<>();

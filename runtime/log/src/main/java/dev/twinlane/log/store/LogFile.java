@@ -19,6 +19,13 @@ record LogFile(Disk disk, String name, long first, long last, boolean sure) {
     for (int i = 0; i < live.count(); i++) {
       files.add(new LogFile(disk, live.get(i).name, live.get(i).first, live.lastOf(i), false));
     }
+    files.addAll(archived(disk, prefix));
+    return files;
+  }
+
+  /** Lists a directory's archived segments, without opening any file. */
+  static List<LogFile> archived(Disk disk, String prefix) throws IOException {
+    List<LogFile> files = new ArrayList<>();
     for (ArchivedSegment segment : ArchivedSegment.list(disk)) {
       if (prefix.isEmpty() || segment.name().startsWith(prefix + "-")) {
         files.add(new LogFile(disk, segment.name(), segment.first(), segment.last(), true));

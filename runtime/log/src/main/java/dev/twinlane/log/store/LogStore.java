@@ -30,6 +30,11 @@ public final class LogStore {
   public final SegmentWriter writer;
   public final Archive archive;
   final Background reads;
+
+  /** The thread for slow work on the data disk: summaries, renaming and deleting. */
+  final Background upkeep;
+
+  public final DiskReserve reserve;
   final SegmentScanner scanner;
   public final StartupScan found;
   public Runnable onDurable = () -> {};
@@ -57,6 +62,8 @@ public final class LogStore {
     this.memory = new MemoryTail(limits);
     this.reads = environment.background(prefix + "-reader");
     this.scanner = new SegmentScanner(limits.transferBytes);
+    this.upkeep = environment.background(prefix + "-upkeep");
+    this.reserve = new DiskReserve(environment, limits, prefix, upkeep);
     disk.sync();
     this.segments = new Segments(disk, prefix);
     for (Segment segment : segments.takeOverridden()) {
@@ -243,6 +250,7 @@ public final class LogStore {
   private void add(BatchView batch) {
     remember(batch);
     writer.appended(batch);
+    reserve.appended(batch.size());
   }
 
   private void remember(BatchView batch) {

@@ -27,6 +27,7 @@ final class SpareSegment implements Job {
   private long filledBytes;
   private long nextWriteNs;
   private boolean busy;
+  private boolean mayExist = true;
 
   SpareSegment(Environment environment, String prefix, Limits limits) {
     this.name = prefix + ".spare";
@@ -46,14 +47,21 @@ final class SpareSegment implements Job {
   }
 
   /** Writes a piece if one is due, given how much of a prepared segment is used up. */
-  long poll(long nowNs, long usedBytes) {
-    if (busy || ready() || filledBytes > usedBytes + usedBytes / 3) {
+  long poll(long nowNs, long usedBytes, long roomBytes) {
+    if (!busy && roomBytes == 0 && mayExist && !ready()) {
+      giveUp();
+    }
+    if (busy
+        || ready()
+        || filledBytes > usedBytes + usedBytes / 3
+        || roomBytes < targetBytes - filledBytes) {
       return Long.MAX_VALUE;
     }
     if (nowNs < nextWriteNs) {
       return nextWriteNs;
     }
     busy = true;
+    mayExist = true;
     nextWriteNs = nowNs + MIN_GAP_NS;
     background.submit(this);
     return Long.MAX_VALUE;
@@ -77,5 +85,13 @@ final class SpareSegment implements Job {
   public void done() {
     busy = false;
     filledBytes += pieceBytes;
+  }
+
+  /** Returns an unfinished file's space to a disk that is low. */
+  private void giveUp() {
+    busy = true;
+    mayExist = false;
+    filledBytes = 0;
+    Jobs.submit(background, () -> disk.delete(name), () -> busy = false);
   }
 }

@@ -88,7 +88,7 @@ public final class Summaries {
   private void write(Stored next, Runnable then) {
     writing = true;
     Jobs.submit(
-        store.archive.background,
+        store.upkeep,
         () -> SmallFiles.write(store.disk, name, CODEC.toBytes(next)),
         () -> {
           writing = false;

@@ -33,6 +33,11 @@ final class Appender {
     return log.leading() && log.term() == term;
   }
 
+  /** Returns false while the data disk is down to the reserve with which the log gets trimmed. */
+  boolean hasRoomForTicks() {
+    return log.dataRoomBytes() > 0;
+  }
+
   boolean hasRoom() {
     return log.hasRoom();
   }

@@ -94,7 +94,9 @@ final class Sequencer {
       start(nowNs);
     }
     if (started && !halted) {
-      feed.allow();
+      if (appender.hasRoomForTicks()) {
+        feed.allow();
+      }
       reports.allow();
     }
     if (timeNs >= clockNs + CLOCK_INTERVAL_NS) {

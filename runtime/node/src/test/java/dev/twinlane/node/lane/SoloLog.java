@@ -241,4 +241,19 @@ final class SoloLog implements ReplicatedLog {
       alarms.add(message);
     }
   }
+
+  @Override
+  public long dataRoomBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public long archiveRoomBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public long oldestPosition() {
+    return firstPosition();
+  }
 }

@@ -1,0 +1,300 @@
+package dev.twinlane.log.store;
+
+import java.io.UncheckedIOException;
+import dev.twinlane.io.Background;
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.DiskFile;
+import dev.twinlane.io.Environment;
+import dev.twinlane.log.Trouble;
+import dev.twinlane.log.store.ArchiveIndex.Item;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a site's trimmed segments to the archive and expires them there, one job at a time. Nothing
+ * that befalls the archive stops the node.
+ *
+ * <p>A segment expires at the end of the retention, or sooner if the archive would pass its limit
+ * or run short of room. What the archive does not take waits on the data disk, and is dropped once
+ * it holds more of that disk than is left for the log.
+ */
+final class ArchiveKeeper {
+  private static final long MAX_REREAD_INTERVAL_MS = 60_000;
+  private static final long MEASURE_INTERVAL_NS = 250_000_000;
+  private static final long RETRY_NS = 500_000_000;
+  private static final long PATIENCE_NS = 5_000_000_000L;
+
+  /** How long a loss of history is shown as a trouble. */
+  private static final long SHOWN_NS = TimeUnit.HOURS.toNanos(1);
+
+  private final Environment environment;
+  private final LogStore store;
+  private final Archive.Policy policy;
+  private final Background background;
+  private final Disk archive;
+  private final ArrayDeque<Item> waiting = new ArrayDeque<>();
+  private ArchiveIndex index = new ArchiveIndex();
+  private Disk.Space space = new Disk.Space(0, 0);
+  private long waitingBytes;
+  private long unbrokenFrom = 1;
+  private long unbrokenThrough;
+  private boolean busy;
+  private boolean indexed;
+  private long rereadAtNs;
+  private long measureAtNs;
+  private long expireAtNs;
+  private long moveAtNs;
+  private String failure = "";
+  private String loss = "";
+  private long lossShownUntilNs;
+
+  ArchiveKeeper(
+      Environment environment, LogStore store, Archive.Policy policy, Background background)
+      throws IOException {
+    this.environment = environment;
+    this.store = store;
+    this.policy = policy;
+    this.background = background;
+    this.archive = environment.archive();
+    ArchivedSegment.list(archive).forEach(this::expect);
+    for (ArchivedSegment unmoved : ArchivedSegment.list(store.disk)) {
+      expect(unmoved);
+      take(ArchiveIndex.measure(store.disk, unmoved, environment.nowNs()));
+    }
+  }
+
+  /** Learns of a segment as it leaves the log. */
+  void expect(ArchivedSegment segment) {
+    unbrokenFrom = segment.first() > unbrokenThrough + 1 ? segment.first() : unbrokenFrom;
+    unbrokenThrough = Math.max(unbrokenThrough, segment.last());
+  }
+
+  /** Takes a segment that lies on the data disk under its archived name. */
+  void take(Item item) {
+    waiting.add(item);
+    waitingBytes += item.bytes();
+  }
+
+  long oldestPosition() {
+    long first = store.first();
+    return unbrokenThrough + 1 >= first ? Math.min(unbrokenFrom, first) : first;
+  }
+
+  /** Returns what this lane may still add before its oldest segment has to go early. */
+  long roomBytes() {
+    long onDisk = (space.freeBytes() - marginBytes()) / store.limits.lanesPerDisk;
+    return Math.max(0, Math.min(onDisk, policy.limitBytes() - index.bytes()) - waitingBytes);
+  }
+
+  Optional<Trouble> trouble(long nowNs) {
+    long leftBytes = space.freeBytes() - marginBytes();
+    if (!failure.isEmpty() || nowNs < lossShownUntilNs) {
+      return Optional.of(Trouble.of(Trouble.Kind.ARCHIVE_FULL, failure.isEmpty() ? loss : failure));
+    } else if (indexed
+        && leftBytes / store.limits.lanesPerDisk < index.bytes() / 2
+        && leftBytes / store.limits.lanesPerDisk < policy.limitBytes() - index.bytes()) {
+      String left = Math.max(0, leftBytes >> 20) + " MB";
+      return Optional.of(
+          Trouble.of(
+              Trouble.Kind.ARCHIVE_FILLING,
+              "its archive has room for " + left + " more; after that the oldest log goes early"));
+    }
+    return Optional.empty();
+  }
+
+  void poll(long nowNs) {
+    if (!busy) {
+      startJob(nowNs);
+    }
+    // This needs nothing of the archive, whose thread may hang on a server that does not answer.
+    while (waitingBytes > store.reserve.roomBytes() && (!failure.isEmpty() || slow(nowNs))) {
+      drop();
+    }
+  }
+
+  /** Returns whether the oldest segment that waits has done so for longer than a move takes. */
+  private boolean slow(long nowNs) {
+    return nowNs - waiting.element().sinceNs() > PATIENCE_NS;
+  }
+
+  private void startJob(long nowNs) {
+    Item oldest = index.oldest();
+    Item next = waiting.peek();
+    long nextBytes = next == null ? 0 : next.bytes();
+    // A lane with nothing to add gives way later, or a busy one would push out all its history.
+    boolean shortOfRoom =
+        space.freeBytes() < (next == null ? marginBytes() / 4 * 3 : marginBytes() + nextBytes);
+    if (nowNs >= rereadAtNs) {
+      reread(nowNs);
+    } else if (oldest != null
+        && nowNs >= expireAtNs
+        && (shortOfRoom || index.bytes() + nextBytes > policy.limitBytes() || due(oldest, nowNs))) {
+      expire(oldest, shortOfRoom && !due(oldest, nowNs));
+    } else if (next != null && indexed && nowNs >= moveAtNs && (oldest == null || !shortOfRoom)) {
+      move(next);
+    } else if (indexed && nowNs >= measureAtNs) {
+      run(() -> true, outcome -> {});
+    }
+  }
+
+  private boolean due(Item item, long nowNs) {
+    return TimeUnit.NANOSECONDS.toMillis(nowNs - item.sinceNs()) >= policy.retentionMs()
+        && item.segment().last() < policy.owner().neededFrom();
+  }
+
+  /** Returns what is kept free for the trail, jars and data sets, and for a log on the same disk. */
+  private long marginBytes() {
+    return Math.min(space.totalBytes() / 4, 4 * DiskReserve.MAX_BYTES);
+  }
+
+  private void reread(long nowNs) {
+    ArchiveIndex old = index;
+    long wallClockMs = environment.wallClockMs();
+    long intervalMs = Math.min(policy.retentionMs() / 4, MAX_REREAD_INTERVAL_MS);
+    rereadAtNs = nowNs + Math.max(RETRY_NS, intervalMs * 1_000_000);
+    run(
+        () -> old.reread(archive, policy.retentionMs(), wallClockMs, nowNs),
+        fresh -> {
+          if (fresh != null) {
+            index = fresh;
+            indexed = true;
+            lose(fresh.lostThrough());
+          } else {
+            rereadAtNs = nowNs + RETRY_NS;
+          }
+        });
+  }
+
+  private void move(Item item) {
+    waitingBytes -= waiting.remove().bytes();
+    run(
+        () -> {
+          if (!archive.exists(item.segment().name()) && archive.space().freeBytes() < item.bytes()) {
+            throw new IOException("it has no room for " + item.segment().name());
+          }
+          store.disk.moveTo(item.segment().name(), archive);
+          return true;
+        },
+        moved -> {
+          if (moved != null) {
+            index.add(new Item(item.segment(), item.bytes(), environment.nowNs()));
+            failure = "";
+          } else {
+            waiting.addFirst(item);
+            waitingBytes += item.bytes();
+            moveAtNs = environment.nowNs() + RETRY_NS;
+          }
+        });
+  }
+
+  private void expire(Item item, boolean early) {
+    ArchivedSegment segment = item.segment();
+    // Otherwise newer segments would be dropped, whose orders the trail may not even have yet.
+    boolean atAnyCost = early && 2 * waitingBytes >= store.reserve.roomBytes();
+    lose(segment.last());
+    run(
+        () -> saveAndDelete(segment, atAnyCost),
+        flaw -> {
+          if (flaw == null) {
+            expireAtNs = environment.nowNs() + RETRY_NS;
+            return;
+          }
+          index.removeOldest();
+          policy.owner().onExpired(segment.last());
+          if (!flaw.isEmpty()) {
+            environment.alarm(segment.name() + flaw + "; the other site's copy has the rest");
+          }
+          if (early) {
+            showLoss("its archive is full: the log up to position " + segment.last() + " went early");
+          }
+        });
+  }
+
+  /** Returns what of the segment could not be saved for good, or an empty string. */
+  private String saveAndDelete(ArchivedSegment segment, boolean atAnyCost) throws IOException {
+    String flaw = "";
+    if (archive.exists(segment.name())) {
+      try (DiskFile file = archive.openDirect(segment.name())) {
+        var scanner = new SegmentScanner(store.limits.transferBytes);
+        ArchivedBatches batches = new ArchivedBatches(segment, file, scanner);
+        policy.owner().beforeExpiry(segment.first(), segment.last(), batches);
+        flaw = batches.damaged() ? " was damaged when it expired" : "";
+      } catch (IOException e) {
+        if (!atAnyCost) {
+          throw e;
+        }
+        flaw = " expired before the audit trail had room for its causes";
+      }
+    }
+    archive.delete(segment.name());
+    archive.sync();
+    return flaw;
+  }
+
+  private void drop() {
+    Item item = waiting.remove();
+    waitingBytes -= item.bytes();
+    lose(item.segment().last());
+    store.archive.delete(item.segment().name());
+    showLoss(item.segment().name() + " was dropped: neither the archive nor the data disk had room");
+  }
+
+  private void lose(long through) {
+    unbrokenFrom = Math.max(unbrokenFrom, through + 1);
+  }
+
+  private void showLoss(String text) {
+    if (environment.nowNs() >= lossShownUntilNs) {
+      environment.alarm(store.prefix + ": " + text);
+    }
+    loss = text;
+    lossShownUntilNs = environment.nowNs() + SHOWN_NS;
+  }
+
+  /** Runs a job and then measures the archive. {@code then} gets null if the job failed. */
+  private <T> void run(Background.Work<T> work, Then<T> then) {
+    busy = true;
+    Disk.Space before = space;
+    background.submit(
+        () -> attempt(work, before),
+        outcome -> {
+          busy = false;
+          space = outcome.space;
+          measureAtNs = environment.nowNs() + MEASURE_INTERVAL_NS;
+          if (!outcome.failure.isEmpty()) {
+            if (failure.isEmpty()) {
+              environment.alarm(store.prefix + ": " + outcome.failure);
+            }
+            failure = outcome.failure;
+          } else if (waiting.isEmpty() && environment.nowNs() > expireAtNs + RETRY_NS) {
+            failure = "";
+          }
+          then.accept(outcome.result);
+        });
+  }
+
+  private <T> Outcome<T> attempt(Background.Work<T> work, Disk.Space before) {
+    T result = null;
+    String problem = "";
+    Disk.Space after = before;
+    try {
+      try {
+        result = work.call();
+      } finally {
+        after = archive.space();
+      }
+    } catch (IOException | UncheckedIOException e) {
+      problem = "its archive fails: " + e.getMessage();
+    }
+    return new Outcome<>(result, problem, after);
+  }
+
+  private interface Then<T> {
+    void accept(@Nullable T result);
+  }
+
+  private record Outcome<T>(@Nullable T result, String failure, Disk.Space space) {}
+}
