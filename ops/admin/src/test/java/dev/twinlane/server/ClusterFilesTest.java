@@ -41,6 +41,17 @@ class ClusterFilesTest {
   }
 
   @Test
+  void aFileFromBeforeTheArchiveHadALimitHasNone() throws IOException {
+    String limit = "\"archiveLimitBytes\" : \\d+,";
+    Files.writeString(file, text.replaceFirst(limit, ""));
+    assertThat(ClusterFiles.read(directory)).isEqualTo(config);
+
+    Files.writeString(file, text.replaceFirst(limit, "\"archiveLimitBytes\" : 5000000,"));
+    assertThat(ClusterFiles.read(directory).topology().settings().archiveLimitBytes())
+        .isEqualTo(5_000_000);
+  }
+
+  @Test
   void onlyItsOwnerCanReadAKey() throws IOException {
     assertThat(Files.getPosixFilePermissions(directory.resolve("certificates/operator.key")))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));

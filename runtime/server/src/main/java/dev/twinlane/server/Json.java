@@ -1,5 +1,8 @@
 package dev.twinlane.server;
 
+import dev.twinlane.wire.Settings;
+import com.fasterxml.jackson.databind.InjectableValues;
+import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonParser;
@@ -25,9 +28,13 @@ import java.util.Objects;
 
 /** Records as JSON: indented when written, and strictly checked when read. */
 public final class Json {
+  private static final String WHOLE_DISK = "whole disk";
+
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .addModule(new SimpleModule().addSerializer(Path.class, ToStringSerializer.instance))
+          .addMixIn(Settings.class, AddedSettings.class)
+          .injectableValues(new InjectableValues.Std().addValue(WHOLE_DISK, Settings.WHOLE_DISK))
           .enable(SerializationFeature.INDENT_OUTPUT)
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
@@ -45,6 +52,12 @@ public final class Json {
           .withConfigOverride(String.class, Json::emptyIfAbsent)
           .withConfigOverride(List.class, Json::emptyIfAbsent)
           .build();
+
+  /** What a file that an earlier release wrote may lack. */
+  private interface AddedSettings {
+    @JacksonInject(WHOLE_DISK)
+    long archiveLimitBytes();
+  }
 
   private Json() {}
 

@@ -52,7 +52,7 @@ class RestartTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"kill", "reboot", "wipe", "rollback", "corrupt", "no archive", "both hit"})
+      strings = {"kill", "reboot", "wipe", "rollback", "corrupt", "unreadable", "no archive", "both hit"})
   void itComesBackWholeAndMendsTheOtherCopy(String fault) {
     FakeVolume older = trade();
     Status before = rig.status();
@@ -66,6 +66,7 @@ class RestartTest {
       case "wipe" -> rig.node.data().wipe();
       case "rollback" -> rig.node.data().restore(older);
       case "corrupt" -> flip(rig.exchange.disk(), 0, 3, 4);
+      case "unreadable" -> rig.exchange.disk().makeUnreadable(JOURNAL + ".0", 0);
       case "no archive" -> rig.node.archive().wipe();
       case "both hit" -> {
         flip(rig.exchange.disk(), 0, 4);

@@ -1,0 +1,88 @@
+package dev.twinlane.log;
+
+import static dev.twinlane.io.Site.NORTH;
+import static dev.twinlane.io.Site.SOUTH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.fakes.FakeVolume;
+import dev.twinlane.io.Site;
+import org.junit.jupiter.api.Test;
+
+class FullDiskTest {
+  private static final long CAPACITY_BYTES = 1 << 20;
+
+  @Test
+  void membersWhoseLogHasFilledBothDisksKeepRunningAndRestartAndTrim() {
+    Cluster cluster = onSmallDisks();
+    cluster.await(() -> cluster.log(SOUTH).dataRoomBytes() == 0);
+    assertThat(ArchiveTest.has(cluster, SOUTH, Trouble.Kind.DISK_FULL)).isTrue();
+    cluster.runMs(10_000);
+    long committed = cluster.committed();
+    cluster.runMs(1_000);
+    assertThat(cluster.committed()).isEqualTo(committed);
+
+    cluster.world.nodes().forEach(node -> assertThat(node.up()).isTrue());
+    cluster.world.nodes().forEach(FakeNode::restart);
+    trimAndGoOn(cluster);
+  }
+
+  @Test
+  void membersWhoseDisksAnotherProgramHasFilledStartAndTrim() {
+    Cluster cluster = onSmallDisks();
+    cluster.runMs(2_000);
+    for (Site site : Site.values()) {
+      cluster.node(site).crash();
+      FakeVolume data = cluster.node(site).data();
+      data.setForeignBytes(CAPACITY_BYTES - data.usedBytes());
+      cluster.node(site).restart();
+    }
+    trimAndGoOn(cluster);
+  }
+
+  @Test
+  void aSiteWithAFullDiskLeavesTheLaneToTheOtherAndCatchesUpOnceItHasRoom() {
+    Cluster cluster = Cluster.running(1);
+    FakeVolume data = cluster.node(SOUTH).data();
+    data.setCapacityBytes(CAPACITY_BYTES / 2);
+    cluster.runMs(10_000);
+    assertThat(cluster.leads(NORTH, 0)).isTrue();
+    assertThat(cluster.node(SOUTH).up()).isTrue();
+    assertThat(cluster.committed()).isGreaterThan(cluster.log(SOUTH).lastPosition() + 1_000);
+
+    data.setCapacityBytes(Long.MAX_VALUE);
+    cluster.awaitHome();
+    cluster.checkHistory();
+  }
+
+  @Test
+  void theWitnessesQuotaFollowsItsDisk() {
+    Cluster cluster = Cluster.running(1);
+    FakeNode witness = cluster.world.node(Cluster.WITNESS);
+    witness.data().setCapacityBytes(CAPACITY_BYTES / 2);
+    cluster.node(NORTH).crashSilently();
+    cluster.await(() -> witness.alarms().stream().anyMatch(a -> a.contains("refuses appends")));
+    cluster.runMs(1_000);
+    assertThat(cluster.witnessStatus().storedBytes()).isBetween(300_000L, 400_000L);
+    long committed = cluster.committed();
+
+    witness.data().setCapacityBytes(4 * CAPACITY_BYTES);
+    cluster.await(() -> cluster.committed() > committed + 2_000);
+  }
+
+  private static Cluster onSmallDisks() {
+    Cluster cluster = new Cluster(1, 1);
+    for (Site site : Site.values()) {
+      cluster.node(site).data().setCapacityBytes(CAPACITY_BYTES);
+    }
+    cluster.awaitHome();
+    return cluster;
+  }
+
+  private static void trimAndGoOn(Cluster cluster) {
+    cluster.keptPositions = 200;
+    cluster.awaitProgress();
+    cluster.await(() -> cluster.node(NORTH).data().usedBytes() < 150_000);
+    cluster.checkHistory();
+  }
+}
