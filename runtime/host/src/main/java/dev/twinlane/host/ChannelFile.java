@@ -1,7 +1,7 @@
 package dev.twinlane.host;
 
-import dev.twinlane.io.UnreadableBlocks;
 import dev.twinlane.io.DiskFile;
+import dev.twinlane.io.UnreadableBlocks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -235,7 +235,9 @@ public final class Member implements Agent {
   }
 
   boolean full() {
-    return seat.atQuota() || store.reserve.full() || store.writer.unwrittenBytes() > 4L * limits.windowBytes;
+    return seat.atQuota()
+        || store.reserve.full()
+        || store.writer.unwrittenBytes() > 4L * limits.windowBytes;
   }
 
   boolean stalled() {

@@ -101,7 +101,9 @@ public interface ReplicatedLog extends Agent {
      */
     default void checkSummary(byte[] summary) {}
 
-    /** Returns the position from which nothing may expire for its age. A lack of room overrides it. */
+    /**
+     * Returns the position from which nothing may expire for its age. A lack of room overrides it.
+     */
     default long neededFrom() {
       return Long.MAX_VALUE;
     }

@@ -52,7 +52,13 @@ final class Cluster {
     this(seed, lanes, logNodesPerSite, quotaBytes, retentionMs, Long.MAX_VALUE);
   }
 
-  Cluster(long seed, int lanes, int logNodesPerSite, long quotaBytes, long retentionMs, long archiveLimitBytes) {
+  Cluster(
+      long seed,
+      int lanes,
+      int logNodesPerSite,
+      long quotaBytes,
+      long retentionMs,
+      long archiveLimitBytes) {
     world = new World(seed);
     network = world.network();
     config =

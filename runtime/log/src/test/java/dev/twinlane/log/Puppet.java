@@ -33,7 +33,8 @@ final class Puppet implements Agent, LinkHandler {
     PeerMessage.Hello hello =
         new PeerMessage.Hello(PeerMessage.VERSION, 7, 0, environment.random().nextLong());
     session =
-        new Session(environment, Cluster.SOUTH, hello, new Limits(Cluster.TIMEOUT_NS, 1, 1, 1), this);
+        new Session(
+            environment, Cluster.SOUTH, hello, new Limits(Cluster.TIMEOUT_NS, 1, 1, 1), this);
     if (north) {
       session.dial("south.log/0", "log-0");
     } else {

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 /** The rules of commit and restart, one at a time: a real South among two puppets. */
 class RulesTest implements ReplicatedLog.Owner {
   private static final LogConfig CONFIG =
-      new LogConfig(7, List.of(Site.SOUTH), 1, Cluster.TIMEOUT_NS, 1 << 14, 1 << 15, 1 << 20, 1, 1 << 20);
+      new LogConfig(
+          7, List.of(Site.SOUTH), 1, Cluster.TIMEOUT_NS, 1 << 14, 1 << 15, 1 << 20, 1, 1 << 20);
 
   private final World world = new World(1);
   private final FakeEndpoint<Puppet> north =

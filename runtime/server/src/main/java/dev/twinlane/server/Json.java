@@ -1,13 +1,13 @@
 package dev.twinlane.server;
 
-import dev.twinlane.wire.Settings;
-import com.fasterxml.jackson.databind.InjectableValues;
 import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.OptBoolean;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.InjectableValues;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -20,6 +20,7 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,8 +55,8 @@ public final class Json {
           .build();
 
   /** What a file that an earlier release wrote may lack. */
-  private interface AddedSettings {
-    @JacksonInject(WHOLE_DISK)
+  interface AddedSettings {
+    @JacksonInject(value = WHOLE_DISK, useInput = OptBoolean.TRUE)
     long archiveLimitBytes();
   }
 

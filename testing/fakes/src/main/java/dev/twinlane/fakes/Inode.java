@@ -1,15 +1,16 @@
 package dev.twinlane.fakes;
 
-import org.agrona.BitUtil;
-import java.io.IOException;
-import java.util.BitSet;
 import static dev.twinlane.io.Disk.BLOCK_BYTES;
+
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import org.agrona.BitUtil;
 
 /** A file's bytes, and what each sector held at the last sync. Bytes past the size are zero. */
 final class Inode {

@@ -133,6 +133,7 @@ final class TimedTrial {
             2 << 20,
             defaults.witnessQuotaBytes(),
             defaults.archiveRetentionMs(),
+            Settings.WHOLE_DISK,
             defaults.snapshotIntervalMs(),
             defaults.snapshotBytesPerSecond(),
             defaults.streamFramesPerSecond(),

@@ -52,7 +52,16 @@ class RestartTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"kill", "reboot", "wipe", "rollback", "corrupt", "unreadable", "no archive", "both hit"})
+      strings = {
+        "kill",
+        "reboot",
+        "wipe",
+        "rollback",
+        "corrupt",
+        "unreadable",
+        "no archive",
+        "both hit"
+      })
   void itComesBackWholeAndMendsTheOtherCopy(String fault) {
     FakeVolume older = trade();
     Status before = rig.status();

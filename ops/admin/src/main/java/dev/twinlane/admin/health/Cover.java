@@ -146,8 +146,10 @@ public record Cover(Topology topology, String node, Survey survey) {
 
   private static boolean stopsTakeover(Trouble trouble) {
     return switch (trouble.kind()) {
-      case QUOTA_HALF_USED, TIE_BROKEN, UNVOUCHED, ARCHIVE_DAMAGED -> false;
-      case OUT_OF_TOUCH, DISK_STALLED, LOG_DAMAGED, QUOTA_REACHED, IN_MAINTENANCE -> true;
+      case QUOTA_HALF_USED, TIE_BROKEN, UNVOUCHED, ARCHIVE_DAMAGED, ARCHIVE_FILLING, ARCHIVE_FULL ->
+          false;
+      case OUT_OF_TOUCH, DISK_STALLED, LOG_DAMAGED, QUOTA_REACHED, IN_MAINTENANCE, DISK_FULL ->
+          true;
     };
   }
 

@@ -49,8 +49,10 @@ public record ClusterTable(int lanes, boolean crossed, Settings settings) {
     long failureTimeoutMs = millis(cluster, "failure_timeout", usual.failureTimeoutMs());
     int segmentBytes = (int) cluster.bytes("segment_size", 1 << 20, 1 << 30, usual.segmentBytes());
     int memoryBytes = (int) cluster.bytes("log_memory", 1 << 20, 1 << 30, usual.logMemoryBytes());
-    long quotaBytes = cluster.bytes("witness_quota", 1 << 20, Settings.WHOLE_DISK, usual.witnessQuotaBytes());
-    long limitBytes = cluster.bytes("archive_limit", 1 << 20, Settings.WHOLE_DISK, usual.archiveLimitBytes());
+    long quotaBytes =
+        cluster.bytes("witness_quota", 1 << 20, Settings.WHOLE_DISK, usual.witnessQuotaBytes());
+    long limitBytes =
+        cluster.bytes("archive_limit", 1 << 20, Settings.WHOLE_DISK, usual.archiveLimitBytes());
     long retentionMs = millis(cluster, "archive_retention", usual.archiveRetentionMs());
     long intervalMs = millis(cluster, "snapshot_interval", usual.snapshotIntervalMs());
     long rate = cluster.bytes("snapshot_rate", 1 << 20, 1L << 40, usual.snapshotBytesPerSecond());

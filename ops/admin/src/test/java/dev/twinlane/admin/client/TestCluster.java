@@ -29,7 +29,7 @@ public final class TestCluster {
             1 << 20,
             64 << 20,
             usual.archiveRetentionMs(),
- usual.archiveLimitBytes(),
+            usual.archiveLimitBytes(),
             usual.snapshotIntervalMs(),
             usual.snapshotBytesPerSecond(),
             Settings.MAX_STREAM_RATE,

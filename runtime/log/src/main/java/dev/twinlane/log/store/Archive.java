@@ -1,18 +1,15 @@
 package dev.twinlane.log.store;
 
-import dev.twinlane.log.Trouble;
-import java.util.Optional;
 import dev.twinlane.io.Background;
-import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import dev.twinlane.io.Environment;
-import dev.twinlane.log.Batch;
 import dev.twinlane.log.Limits;
 import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.log.Trouble;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +58,9 @@ public final class Archive {
     taker.expect(archived);
     long nowNs = environment.nowNs();
     whenUnused(
-        () -> store.upkeep.submit(() -> rename(segment, archived, nowNs), i -> i.ifPresent(taker::take)));
+        () ->
+            store.upkeep.submit(
+                () -> rename(segment, archived, nowNs), i -> i.ifPresent(taker::take)));
   }
 
   /** Returns the lowest position from which the trimmed and the live segments leave no gap. */
@@ -87,7 +86,9 @@ public final class Archive {
   /** Reads trimmed batches from position {@code from} on. It finds none if that one is unsound. */
   public void fetch(long from, long last, Consumer<List<byte[]>> then) {
     whenUnused(
-        () -> Jobs.submit(store.upkeep, () -> {}, () -> background.submit(() -> read(from, last), then)));
+        () ->
+            Jobs.submit(
+                store.upkeep, () -> {}, () -> background.submit(() -> read(from, last), then)));
   }
 
   private List<byte[]> read(long from, long last) {

@@ -1,6 +1,5 @@
 package dev.twinlane.log.store;
 
-import java.io.UncheckedIOException;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
@@ -8,6 +7,7 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.log.Trouble;
 import dev.twinlane.log.store.ArchiveIndex.Item;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -145,7 +145,9 @@ final class ArchiveKeeper {
         && item.segment().last() < policy.owner().neededFrom();
   }
 
-  /** Returns what is kept free for the trail, jars and data sets, and for a log on the same disk. */
+  /**
+   * Returns what is kept free for the trail, jars and data sets, and for a log on the same disk.
+   */
   private long marginBytes() {
     return Math.min(space.totalBytes() / 4, 4 * DiskReserve.MAX_BYTES);
   }
@@ -172,7 +174,8 @@ final class ArchiveKeeper {
     waitingBytes -= waiting.remove().bytes();
     run(
         () -> {
-          if (!archive.exists(item.segment().name()) && archive.space().freeBytes() < item.bytes()) {
+          if (!archive.exists(item.segment().name())
+              && archive.space().freeBytes() < item.bytes()) {
             throw new IOException("it has no room for " + item.segment().name());
           }
           store.disk.moveTo(item.segment().name(), archive);
@@ -208,7 +211,8 @@ final class ArchiveKeeper {
             environment.alarm(segment.name() + flaw + "; the other site's copy has the rest");
           }
           if (early) {
-            showLoss("its archive is full: the log up to position " + segment.last() + " went early");
+            showLoss(
+                "its archive is full: the log up to position " + segment.last() + " went early");
           }
         });
   }
@@ -239,7 +243,8 @@ final class ArchiveKeeper {
     waitingBytes -= item.bytes();
     lose(item.segment().last());
     store.archive.delete(item.segment().name());
-    showLoss(item.segment().name() + " was dropped: neither the archive nor the data disk had room");
+    showLoss(
+        item.segment().name() + " was dropped: neither the archive nor the data disk had room");
   }
 
   private void lose(long through) {

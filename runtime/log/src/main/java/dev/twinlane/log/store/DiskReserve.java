@@ -1,6 +1,5 @@
 package dev.twinlane.log.store;
 
-import java.util.SplittableRandom;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
@@ -11,6 +10,7 @@ import dev.twinlane.log.Trouble;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.SplittableRandom;
 
 /**
  * Keeps the end of a member's data disk for getting out of trouble. Trimming needs new entries to
@@ -87,7 +87,8 @@ public final class DiskReserve implements Job {
 
   void poll(long nowNs, long unwrittenBytes) {
     long unmeasuredBytes = appendedBytes - unwrittenBytes - measuredBytes;
-    if (!busy && (nowNs >= measureAtNs || unmeasuredBytes > roomBytes() / 8 / limits.lanesPerDisk)) {
+    if (!busy
+        && (nowNs >= measureAtNs || unmeasuredBytes > roomBytes() / 8 / limits.lanesPerDisk)) {
       busy = true;
       measureAtNs = nowNs + MEASURE_INTERVAL_NS;
       measuringBytes = appendedBytes - unwrittenBytes;

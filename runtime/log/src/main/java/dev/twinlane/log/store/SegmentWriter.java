@@ -129,7 +129,9 @@ public final class SegmentWriter implements Job {
     write();
     store.reserve.poll(nowNs, unwritten.bytes() + (writing ? stagedBytes : 0));
     long usedBytes = active != null && activeIsPrepared ? active.bytes : limits.segmentBytes;
-    return spare == null ? Long.MAX_VALUE : spare.poll(nowNs, usedBytes, store.reserve.roomBytes() / limits.lanesPerDisk);
+    return spare == null
+        ? Long.MAX_VALUE
+        : spare.poll(nowNs, usedBytes, store.reserve.roomBytes() / limits.lanesPerDisk);
   }
 
   /** Starts a write, unless one is in flight or nothing waits. */

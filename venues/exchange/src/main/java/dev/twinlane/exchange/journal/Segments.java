@@ -1,8 +1,8 @@
 package dev.twinlane.exchange.journal;
 
-import dev.twinlane.io.UnreadableBlocks;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
+import dev.twinlane.io.UnreadableBlocks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
