@@ -68,9 +68,20 @@ public final class NodeCommand implements Callable<Integer> {
     NodeJvm.environment(node).forEach((name, value) -> words.add(name + "=" + value));
     List<String> arguments = new ArrayList<>(List.of(cluster.toAbsolutePath().toString(), node));
     arguments.addAll(more);
+    // The launcher names the jar that holds a node and nothing else.
+    boolean plainNode =
+        main == NodeProcess.class && !Names.isDesk(node) && !node.equals(Names.EXCHANGE);
+    String classPath =
+        plainNode
+            ? System.getProperty("twinlane.nodeJar", NodeJvm.classPath())
+            : NodeJvm.classPath();
     List<String> command =
         NodeJvm.command(
-            config.topology(), node, Names.isDesk(node) ? DeskServer.class : main, arguments);
+            config.topology(),
+            node,
+            classPath,
+            Names.isDesk(node) ? DeskServer.class : main,
+            arguments);
     if (!cores.isEmpty() && Names.isDesk(node)) {
       throw new BadInputException("a desk has no lane to give a core to");
     } else if (!cores.isEmpty()) {

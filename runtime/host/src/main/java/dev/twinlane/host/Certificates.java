@@ -1,5 +1,10 @@
 package dev.twinlane.host;
 
+import static dev.twinlane.host.CertificateFiles.AUTHORITY;
+import static dev.twinlane.host.CertificateFiles.certificateFile;
+import static dev.twinlane.host.CertificateFiles.keyFile;
+import static dev.twinlane.host.CertificateFiles.read;
+
 import dev.twinlane.io.BadInputException;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -10,7 +15,6 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
@@ -32,12 +36,9 @@ import org.bouncycastle.util.IPAddress;
 
 /**
  * A cluster's certificate authority. It writes {@code ca.crt}, and for each name a {@code .crt} and
- * a {@code .key}.
+ * a {@code .key}. Nodes issue nothing, so they run without the library that this class needs.
  */
 public final class Certificates {
-  /** The name under which the authority's own files are kept. */
-  public static final String AUTHORITY = "ca";
-
   /** How long before a certificate's end the operator is warned. */
   public static final Duration NOTICE = Duration.ofDays(30);
 
@@ -71,24 +72,6 @@ public final class Certificates {
   public static Certificates open(Path directory, int clusterId) {
     return new Certificates(
         clusterId, Identity.readKey(directory, AUTHORITY, read(directory, AUTHORITY)));
-  }
-
-  /** Reads one name's certificate, or throws {@link BadInputException}. */
-  public static X509Certificate read(Path directory, String name) {
-    return Identity.readCertificate(certificateFile(directory, name));
-  }
-
-  /** Returns what tells a certificate from any other, as a list of revoked ones holds it. */
-  public static String serial(X509Certificate certificate) {
-    return certificate.getSerialNumber().toString(16);
-  }
-
-  public static Path certificateFile(Path directory, String name) {
-    return Identity.certificateFile(directory, name);
-  }
-
-  public static Path keyFile(Path directory, String name) {
-    return Identity.keyFile(directory, name);
   }
 
   /** Writes the authority's key, so that {@link #open} can add names later. */

@@ -1,5 +1,8 @@
 package dev.twinlane.host;
 
+import static dev.twinlane.host.CertificateFiles.certificateFile;
+import static dev.twinlane.host.CertificateFiles.keyFile;
+
 import dev.twinlane.io.BadInputException;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
@@ -55,7 +58,7 @@ public final class Identity {
   /** Reads what {@link Certificates} wrote for one name, or throws {@link BadInputException}. */
   public Identity(Path directory, int clusterId, String name) {
     this.clusterId = clusterId;
-    Path authorityFile = certificateFile(directory, Certificates.AUTHORITY);
+    Path authorityFile = certificateFile(directory, CertificateFiles.AUTHORITY);
     Path certificateFile = certificateFile(directory, name);
     X509Certificate authority = readCertificate(authorityFile);
     X509Certificate own = readCertificate(certificateFile);
@@ -140,14 +143,6 @@ public final class Identity {
 
   static String nameIn(X509Certificate certificate) {
     return certificate.getSubjectX500Principal().getName().replaceFirst("^CN=", "");
-  }
-
-  static Path certificateFile(Path directory, String name) {
-    return directory.resolve(name + ".crt");
-  }
-
-  static Path keyFile(Path directory, String name) {
-    return directory.resolve(name + ".key");
   }
 
   private static X509Certificate certificate(byte[] der) throws CertificateException {

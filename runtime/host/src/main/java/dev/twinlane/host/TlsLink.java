@@ -181,7 +181,7 @@ public final class TlsLink implements Link {
       X509Certificate certificate =
           (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
       String certified = Identity.nameIn(certificate);
-      peerSerial = Certificates.serial(certificate);
+      peerSerial = CertificateFiles.serial(certificate);
       if (hello == null) {
         peer = certified;
       } else if (certified.equals(peer)) {

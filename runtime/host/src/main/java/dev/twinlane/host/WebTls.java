@@ -30,12 +30,12 @@ public final class WebTls {
   private WebTls() {}
 
   public static SSLContext server(Path certificates, String name) {
-    String holder = Files.exists(Identity.certificateFile(certificates, OWN)) ? OWN : name;
-    Path chain = Identity.certificateFile(certificates, holder);
+    String holder = Files.exists(CertificateFiles.certificateFile(certificates, OWN)) ? OWN : name;
+    Path chain = CertificateFiles.certificateFile(certificates, holder);
     try {
       return build(
           SslContextBuilder.forServer(
-              chain.toFile(), Identity.keyFile(certificates, holder).toFile()));
+              chain.toFile(), CertificateFiles.keyFile(certificates, holder).toFile()));
     } catch (SSLException | IllegalArgumentException e) {
       throw new BadInputException("cannot serve HTTPS with " + chain + ": " + e.getMessage());
     }
@@ -46,8 +46,9 @@ public final class WebTls {
     List<X509Certificate> trusted = new ArrayList<>();
     // Not through Certificates, which would have the JVM check Bouncy Castle's signed jars.
     trusted.add(
-        Identity.readCertificate(Identity.certificateFile(certificates, Certificates.AUTHORITY)));
-    Path own = Identity.certificateFile(certificates, OWN);
+        Identity.readCertificate(
+            CertificateFiles.certificateFile(certificates, CertificateFiles.AUTHORITY)));
+    Path own = CertificateFiles.certificateFile(certificates, OWN);
     try (InputStream chain =
         Files.exists(own) ? Files.newInputStream(own) : InputStream.nullInputStream()) {
       CertificateFactory.getInstance("X.509")

@@ -76,7 +76,8 @@ class RefusalTest extends TwoPeers {
     Identity own = identity("witness");
     try (Peer strict = new Peer(own, "witness")) {
       north.open(strict, "record");
-      own.revoke(List.of(Certificates.serial(Certificates.read(certificates, "north.log"))));
+      own.revoke(
+          List.of(CertificateFiles.serial(CertificateFiles.read(certificates, "north.log"))));
       assertThat(next(strict.closed)).isEqualTo("this certificate of north.log is revoked");
       next(north.closed);
       north.dial(strict.address, "witness", "record", north);

@@ -1,5 +1,6 @@
 package dev.twinlane.server;
 
+import dev.twinlane.host.CertificateFiles;
 import dev.twinlane.host.Certificates;
 import dev.twinlane.host.Identity;
 import dev.twinlane.host.WholeFiles;
@@ -49,9 +50,11 @@ public final class ClusterFiles {
   public static Identity identity(Path directory, ClusterConfig config, String name) {
     Path certificates = directory.resolve(CERTIFICATES);
     Identity identity = new Identity(certificates, config.topology().clusterId(), name);
-    if (config.revoked().contains(Certificates.serial(Certificates.read(certificates, name)))) {
+    if (config
+        .revoked()
+        .contains(CertificateFiles.serial(CertificateFiles.read(certificates, name)))) {
       throw new BadInputException(
-          Certificates.certificateFile(certificates, name) + ": it is revoked");
+          CertificateFiles.certificateFile(certificates, name) + ": it is revoked");
     }
     identity.revoke(config.revoked());
     return identity;

@@ -17,18 +17,19 @@ public final class NodeJvm {
   /** Returns a process that runs {@code main} with a node's options, on this JVM's class path. */
   public static ProcessBuilder process(
       Topology topology, String node, Class<?> main, List<String> arguments) {
-    ProcessBuilder process = new ProcessBuilder(command(topology, node, main, arguments));
+    ProcessBuilder process =
+        new ProcessBuilder(command(topology, node, classPath(), main, arguments));
     process.environment().putAll(environment(node));
     return process;
   }
 
   /** Returns the command line of {@link #process}. */
   public static List<String> command(
-      Topology topology, String node, Class<?> main, List<String> arguments) {
+      Topology topology, String node, String classPath, Class<?> main, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(options(topology, node));
-    command.addAll(List.of("-cp", classPath(), main.getName()));
+    command.addAll(List.of("-cp", classPath, main.getName()));
     command.addAll(arguments);
     return command;
   }
@@ -113,7 +114,8 @@ public final class NodeJvm {
     return logsMb + (node.equals(Names.WITNESS) ? 512 : 4096);
   }
 
-  private static String classPath() {
+  /** Returns this JVM's class path. */
+  public static String classPath() {
     return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
         .filter(entry -> !entry.isEmpty())
         .map(entry -> Path.of(entry).toAbsolutePath().toString())

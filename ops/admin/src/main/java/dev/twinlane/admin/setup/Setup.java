@@ -1,6 +1,7 @@
 package dev.twinlane.admin.setup;
 
 import dev.twinlane.admin.client.Users;
+import dev.twinlane.host.CertificateFiles;
 import dev.twinlane.host.Certificates;
 import dev.twinlane.host.WholeFiles;
 import dev.twinlane.io.BadInputException;
@@ -107,10 +108,10 @@ public final class Setup {
         authority.issue(node, hosts, own, certificates);
         issued.add(node);
       }
-      for (String name : List.of(Certificates.AUTHORITY, node)) {
+      for (String name : List.of(CertificateFiles.AUTHORITY, node)) {
         WholeFiles.replace(
-            Certificates.certificateFile(own, name),
-            Files.readString(Certificates.certificateFile(certificates, name)),
+            CertificateFiles.certificateFile(own, name),
+            Files.readString(CertificateFiles.certificateFile(certificates, name)),
             "rw-r--r--");
       }
       ClusterFiles.writeConfig(home, config);
@@ -148,10 +149,10 @@ public final class Setup {
   }
 
   private boolean certified(String name) {
-    return Files.exists(Certificates.certificateFile(certificates, name));
+    return Files.exists(CertificateFiles.certificateFile(certificates, name));
   }
 
   private String serial(String name) {
-    return Certificates.serial(Certificates.read(certificates, name));
+    return CertificateFiles.serial(CertificateFiles.read(certificates, name));
   }
 }

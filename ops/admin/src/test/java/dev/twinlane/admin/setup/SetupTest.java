@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.exchange.market.MarketConfig;
-import dev.twinlane.host.Certificates;
+import dev.twinlane.host.CertificateFiles;
 import dev.twinlane.host.Identity;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.ClusterConfig;
@@ -271,6 +271,6 @@ class SetupTest {
   }
 
   private String serial(String node) {
-    return Certificates.serial(Certificates.read(certificates(node), node));
+    return CertificateFiles.serial(CertificateFiles.read(certificates(node), node));
   }
 }

@@ -1,5 +1,6 @@
 package dev.twinlane.cli.doctor;
 
+import dev.twinlane.host.CertificateFiles;
 import dev.twinlane.host.Certificates;
 import dev.twinlane.io.Names;
 import java.io.IOException;
@@ -20,9 +21,9 @@ final class CertificateCheck {
 
   static List<Finding> of(Path directory, String name, Instant now) throws IOException {
     List<Finding> findings = new ArrayList<>();
-    for (String holder : List.of(name, Certificates.AUTHORITY)) {
-      Instant end = Certificates.read(directory, holder).getNotAfter().toInstant();
-      String file = Certificates.certificateFile(directory, holder).getFileName().toString();
+    for (String holder : List.of(name, CertificateFiles.AUTHORITY)) {
+      Instant end = CertificateFiles.read(directory, holder).getNotAfter().toInstant();
+      String file = CertificateFiles.certificateFile(directory, holder).getFileName().toString();
       LocalDate day = LocalDate.ofInstant(end, ZoneOffset.UTC);
       if (now.isAfter(end)) {
         findings.add(Finding.fail(SUBJECT, file + " expired on " + day));
@@ -32,12 +33,12 @@ final class CertificateCheck {
         findings.add(Finding.ok(SUBJECT, file + " is valid until " + day));
       }
     }
-    Path key = Certificates.keyFile(directory, name);
+    Path key = CertificateFiles.keyFile(directory, name);
     if (Files.getPosixFilePermissions(key).contains(PosixFilePermission.OTHERS_READ)) {
       findings.add(Finding.warn(SUBJECT, "every user can read " + key));
     }
-    for (String owner : List.of(Certificates.AUTHORITY, Names.OPERATOR)) {
-      Path stray = Certificates.keyFile(directory, owner);
+    for (String owner : List.of(CertificateFiles.AUTHORITY, Names.OPERATOR)) {
+      Path stray = CertificateFiles.keyFile(directory, owner);
       if (!name.equals(Names.OPERATOR) && Files.exists(stray)) {
         findings.add(Finding.warn(SUBJECT, stray + " belongs with the operator alone"));
       }
