@@ -55,6 +55,16 @@ public final class Codec<T> {
     return firstTag + index;
   }
 
+  /**
+   * Returns how far into an encoded message a component starts, for code that must read or write it
+   * in place to make no garbage. It holds for messages whose earlier components are as long as the
+   * example's.
+   */
+  public int offsetOf(T example, String component) {
+    int version = versions[tagOf(example.getClass()) - firstTag];
+    return (version == 1 ? 1 : 2) + Shape.bytesBefore(example, component);
+  }
+
   /** Returns the type of a tag that it {@link #knows}. */
   public Class<? extends T> typeOf(int tag) {
     return types.get(tag - firstTag);

@@ -1,5 +1,6 @@
 package dev.twinlane.io;
 
+import org.agrona.ExpandableArrayBuffer;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
@@ -60,6 +61,24 @@ final class Shape {
       }
     }
     return version;
+  }
+
+  /** Returns the encoded length of those components of a record that precede the one named. */
+  static int bytesBefore(Object record, String name) {
+    MutableDirectBuffer scratch = new ExpandableArrayBuffer();
+    int length = 0;
+    for (RecordComponent component : record.getClass().getRecordComponents()) {
+      if (component.getName().equals(name)) {
+        return length;
+      }
+      try {
+        Object value = component.getAccessor().invoke(record);
+        length = of(component.getGenericType()).write(value, scratch, length);
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalArgumentException("cannot read " + component, e);
+      }
+    }
+    throw new IllegalArgumentException(record.getClass() + " has no component " + name);
   }
 
   private static int since(RecordComponent component) {

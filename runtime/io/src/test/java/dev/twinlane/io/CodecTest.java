@@ -51,6 +51,16 @@ class CodecTest {
   private static final Codec<Message> CODEC =
       new Codec<>(Message.class, 16, List.of(Empty.class, Pair.class, Full.class, Positive.class));
 
+  @Test
+  void aComponentIsFoundWhereItWasEncoded() {
+    Message full = new Full(1, true, Site.SOUTH, new byte[3], new int[] {7}, List.of(), Map.of());
+    UnsafeBuffer encoded = new UnsafeBuffer(CODEC.toBytes(full));
+
+    assertThat(encoded.getLong(CODEC.offsetOf(full, "wide"))).isEqualTo(1);
+    assertThat(encoded.getInt(CODEC.offsetOf(full, "numbers") + Integer.BYTES)).isEqualTo(7);
+    assertThatThrownBy(() -> CODEC.offsetOf(full, "none")).hasMessageContaining("no component");
+  }
+
   @Provide
   Arbitrary<Message> messages() {
     Arbitrary<String> text = Arbitraries.strings().withChars("a,\"\n\0é漢").ofMaxLength(12);

@@ -13,9 +13,12 @@ public record PieceFrame(DirectBuffer buffer, int start, int length) {
 
   private static final Pattern HASH = Pattern.compile("[0-9a-f]{64}");
   private static final int HASH_CHARS = 64;
-  private static final int BYTES_AT = 1 + Integer.BYTES + HASH_CHARS;
-  private static final int OFFSET_AT = BYTES_AT + Long.BYTES;
-  public static final int CONTENT_AT = OFFSET_AT + Long.BYTES + Integer.BYTES;
+  private static final DataMessage EXAMPLE =
+      new DataMessage.Piece("0".repeat(HASH_CHARS), 0, 0, new byte[0]);
+  private static final int HASH_AT = DataMessage.CODEC.offsetOf(EXAMPLE, "hash") + Integer.BYTES;
+  private static final int BYTES_AT = DataMessage.CODEC.offsetOf(EXAMPLE, "bytes");
+  private static final int OFFSET_AT = DataMessage.CODEC.offsetOf(EXAMPLE, "offset");
+  public static final int CONTENT_AT = DataMessage.CODEC.offsetOf(EXAMPLE, "content") + Integer.BYTES;
 
   /** Throws {@link MalformedException} unless the frame is a whole piece in a possible place. */
   public static PieceFrame read(DirectBuffer buffer, int start, int length) {
@@ -46,7 +49,7 @@ public record PieceFrame(DirectBuffer buffer, int start, int length) {
   }
 
   public String hash() {
-    return buffer.getStringWithoutLengthAscii(start + BYTES_AT - HASH_CHARS, HASH_CHARS);
+    return buffer.getStringWithoutLengthAscii(start + HASH_AT, HASH_CHARS);
   }
 
   public long bytes() {

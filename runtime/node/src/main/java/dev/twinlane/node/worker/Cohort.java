@@ -84,7 +84,7 @@ final class Cohort implements StreamInbox.Reader {
     earlierDeliveries = deliveries();
     slots = List.copyOf(members);
     timeNs = slots.stream().mapToLong(slot -> slot.timeNs).min().orElse(0);
-    List<Replica> replicas = slots.stream().map(s -> Objects.requireNonNull(s.replica)).toList();
+    List<Replica> replicas = slots.stream().map(ReplicaSlot::replica).toList();
     replayer = replicas.isEmpty() ? null : new Replayer(replicas, owner);
     inbox.subscribe();
   }

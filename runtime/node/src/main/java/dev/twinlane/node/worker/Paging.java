@@ -64,8 +64,7 @@ final class Paging {
     List<T> page = new ArrayList<>();
     int symbols = 0;
     for (ReplicaSlot slot : from(slots, from)) {
-      Replica replica = slot.replica;
-      if (replica == null || !slot.serving || slot.lent()) {
+      if (!slot.serving || slot.lent()) {
         continue;
       }
       if (slot.busy() && page.isEmpty()) {
@@ -75,6 +74,7 @@ final class Paging {
         done.accept(page, slot.strategy());
         return;
       }
+      Replica replica = slot.replica();
       T item = read.apply(replica);
       page.add(item);
       symbols += ROW_SYMBOLS * rows.applyAsInt(item) + replica.deployment().symbols().length;

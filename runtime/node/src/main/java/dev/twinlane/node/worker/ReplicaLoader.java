@@ -56,14 +56,14 @@ final class ReplicaLoader implements Agent {
 
   /** Queues a slot that has no replica and is not being loaded. */
   void load(ReplicaSlot slot) {
-    slot.loading = true;
+    slot.beginLoading();
     waiting.add(slot);
     retryAtNs = 0;
   }
 
   /** Frees a slot's old replica, which can take many milliseconds, and then loads it again. */
   void replace(ReplicaSlot slot, Replica old) {
-    slot.loading = true;
+    slot.beginLoading();
     free(old.memory(), () -> load(slot));
   }
 
@@ -100,7 +100,7 @@ final class ReplicaLoader implements Agent {
     if (slot.role() == Control.Role.NONE) {
       // The news may be old, from a log node that is catching up. Later snapshots may be needed.
       snapshots.discard(slot.strategy(), slot.standing.position());
-      slot.loading = false;
+      slot.leave();
       return;
     }
 

@@ -13,27 +13,38 @@ import org.jspecify.annotations.Nullable;
  * stays when the strategy moves away, so that an old standing or epoch is never taken for new.
  */
 final class ReplicaSlot {
+  /** Where the replica is in its life. */
+  enum State {
+    /** There is none, since the strategy has moved away. */
+    ABSENT,
+    /** The loader has it in hand, or waits to try again. */
+    LOADING,
+    REPLAYING,
+    /** It has stopped replaying, for a change or a rehearsal that has yet to begin. */
+    STOPPED,
+    /** Another thread is changing it, which may take seconds. */
+    LENT
+  }
+
   /** As it was first deployed. The replica knows what is in force. */
   final Deployment deployment;
 
   final long deployedAt;
-  private final Emitter.Means means;
+  private final Proposer proposer;
+  final EmissionRight right;
   final RecentHashes hashes = new RecentHashes();
   Control.Standing standing;
 
-  /** While it is {@link #busy}, the agent may not touch it. */
-  @Nullable Replica replica;
+  private State state = State.ABSENT;
+  private @Nullable Replica replica;
 
   @Nullable CallbackTimer gauge;
   @Nullable Tracked tracked;
 
-  /** Whether the replica is in no cohort, for the sake of a change. */
-  boolean sidelined;
-
   /** Whether it has left the main cohort for a change, and has yet to rejoin it. */
   boolean straggling;
 
-  /** The position of a replica that is lent to another thread for a change, or 0. */
+  /** The position of the replica when it was lent. */
   private long lentAt;
 
   private final ArrayDeque<Runnable> afterLoan = new ArrayDeque<>(1);
@@ -65,9 +76,6 @@ final class ReplicaSlot {
   /** The fault or contradiction that the operator was last told of. */
   String problem = "";
 
-  /** Whether the loader has it in hand. */
-  boolean loading;
-
   /** How often the loader has asked another worker for its state during a move. */
   int fetches;
 
@@ -82,17 +90,48 @@ final class ReplicaSlot {
   /** The move that a snapshot has been asked for since {@link #held} last changed. */
   private long snapshotFor;
 
-  private @Nullable Emitter emitter;
-  private boolean repeatDue;
-
-  /** The last epoch that an emitter was made for or that was given up. None is used twice. */
-  private long spentEpoch;
-
   ReplicaSlot(Control.Assigned assigned, Control.Standing standing, Emitter.Means means) {
     this.deployment = assigned.deployment();
     this.deployedAt = assigned.position();
     this.standing = standing;
-    this.means = means;
+    proposer = means.proposer();
+    right = new EmissionRight(this, means);
+  }
+
+  State state() {
+    return state;
+  }
+
+  boolean hasReplica() {
+    return replica != null;
+  }
+
+  /** Returns the replica, which must be there, and not with another thread. */
+  Replica replica() {
+    if (replica == null || busy()) {
+      throw new IllegalStateException(deployment.name() + " has no replica at hand: " + state);
+    }
+    return replica;
+  }
+
+  /** Returns whether the replica, or one that is being made, may need a jar or a data set. */
+  boolean mayNeed(String hash) {
+    return state == State.REPLAYING
+        ? Objects.requireNonNull(replica).deployment().names(hash)
+        : state != State.ABSENT;
+  }
+
+  void beginLoading() {
+    state = State.LOADING;
+  }
+
+  /** Ends a load that is no longer wanted. */
+  void leave() {
+    state = State.ABSENT;
+  }
+
+  void stop() {
+    state = State.STOPPED;
   }
 
   int strategy() {
@@ -138,7 +177,7 @@ final class ReplicaSlot {
   }
 
   boolean lent() {
-    return lentAt != 0;
+    return state == State.LENT;
   }
 
   /** Returns whether the lease must give its lag separately. */
@@ -146,22 +185,22 @@ final class ReplicaSlot {
     return siding != null || straggling;
   }
 
-  /** Takes the replica that a change has made. It has the old one's outbox, so the grant holds. */
+  /** Takes the replica that a load or a change has made. */
   void follow(Replica next) {
     replica = next;
-    sidelined = false;
-    if (emitter != null) {
-      emitter.follow(next);
-    }
+    state = State.REPLAYING;
+    setback.clear();
+    right.follow(next);
   }
 
   void lend() {
     lentAt = position();
+    state = State.LENT;
   }
 
   /** Runs {@code first}, and then all that waited for the replica. */
   void takeBack(Runnable first) {
-    lentAt = 0;
+    state = State.STOPPED;
     first.run();
     while (!afterLoan.isEmpty()) {
       afterLoan.remove().run();
@@ -192,43 +231,8 @@ final class ReplicaSlot {
     return gauge != null && gauge.slow();
   }
 
-  boolean emitting() {
-    return emitter != null && emitter.live();
-  }
-
-  /** Starts or stops emitting as the standing demands, then emits. See {@link Emitter#emit}. */
-  boolean emit() {
-    boolean named = named();
-    if (!named || standing.mustRelease() || !ready() || standing.epoch() != spentEpoch) {
-      boolean wasEmitting = emitter != null;
-      boolean isNew = named && standing.epoch() != spentEpoch;
-      emitter = null;
-      spentEpoch = standing.epoch();
-      if (isNew && !standing.mustRelease() && ready() && replica != null) {
-        emitter = new Emitter(means, replica, standing.epoch());
-      } else if (isNew || wasEmitting) {
-        release();
-      }
-    }
-    repeatCancellations();
-    return emitter == null || busy() || emitter.emit(standing.heldBelow(), halted());
-  }
-
   boolean halted() {
     return latch != null || standing.halted();
-  }
-
-  void onCancelled(Control.Cancelled news) {
-    if (emitter != null) {
-      emitter.onCancelled(news.epoch(), news.id());
-    }
-  }
-
-  private void repeatCancellations() {
-    if (repeatDue && emitter != null && !busy()) {
-      repeatDue = false;
-      emitter.repeatCancellations();
-    }
   }
 
   /** Stops emitting for good under the present grant, and forgets the replica. */
@@ -236,34 +240,20 @@ final class ReplicaSlot {
     replica = null;
     gauge = null;
     tracked = null;
-    sidelined = false;
+    state = State.ABSENT;
     straggling = false;
     serving = false;
     timeNs = 0;
     held = null;
     hashes.clear();
-    emit();
+    right.emit();
   }
 
   /** Proposes again whatever the log does not show yet. */
   void repeatProposals() {
-    repeatDue = emitter != null;
-    repeatCancellations();
-    if (emitter == null && spentEpoch == standing.epoch()) {
-      release();
-    }
+    right.repeatProposals();
     if (held != null && !held.equals(standing.held())) {
-      means.proposer().propose(held);
-    }
-  }
-
-  boolean named() {
-    return standing.holder() != 0 && standing.holder() == means.venue().session();
-  }
-
-  private void release() {
-    if (named()) {
-      means.proposer().propose(new Entry.Release(strategy(), standing.epoch()));
+      proposer.propose(held);
     }
   }
 }

@@ -41,21 +41,19 @@ final class Replicas implements Agent {
   private final Cohorts cohorts;
   private final List<ReplicaSlot> slots = new ArrayList<>();
   private final Int2ObjectHashMap<ReplicaSlot> byNumber = new Int2ObjectHashMap<>();
-  private final ArrayDeque<ReplicaSlot> due = new ArrayDeque<>();
+  private final EmitQueue emitQueue;
 
   /** Slots found damaged while the snapshots were being polled. */
   private final ArrayDeque<ReplicaSlot> damaged = new ArrayDeque<>();
 
   private List<ReplicaSlot> replaying = List.of();
 
-  /** Whether slots wait for a renewal. No record brings one, so they are asked once a poll. */
-  private boolean leaseAwaited;
-
   Replicas(Topology topology, WorkerSeat seat, WorkerHooks hooks, Emitter.Means means) {
     this.environment = means.environment();
     this.seat = seat;
     this.hooks = hooks;
     this.means = means;
+    emitQueue = new EmitQueue(means);
     this.clusterId = topology.clusterId();
     this.memoryBytes = hooks.memoryBytes();
     Settings settings = topology.settings();
@@ -112,8 +110,8 @@ final class Replicas implements Agent {
   void update(ReplicaSlot slot, Control.Standing standing) {
     boolean newMove = standing.part().movingSince() != slot.standing.part().movingSince();
     slot.standing = standing;
-    if (slot.replica == null) {
-      if (!slot.loading) {
+    if (!slot.hasReplica()) {
+      if (slot.state() == ReplicaSlot.State.ABSENT) {
         loader.load(slot);
       }
     } else if (standing.rebuild() != slot.rebuild) {
@@ -136,15 +134,12 @@ final class Replicas implements Agent {
 
   /** Has a slot look at its standing and its outbox soon. */
   void wake(ReplicaSlot slot) {
-    if (!slot.due) {
-      slot.due = true;
-      due.add(slot);
-    }
+    emitQueue.add(slot);
   }
 
   @Override
   public long poll(long nowNs) {
-    emit();
+    emitQueue.emit();
     long deadlineNs = cohorts.poll(nowNs);
     deadlineNs = Math.min(deadlineNs, snapshots.poll(nowNs));
     deadlineNs = Math.min(deadlineNs, loader.poll(nowNs));
@@ -169,21 +164,6 @@ final class Replicas implements Agent {
     }
   }
 
-  private void emit() {
-    if (!due.isEmpty()) {
-      // Those held back go round again, to be tried at the next chance.
-      for (int i = due.size(); i > 0; i--) {
-        ReplicaSlot slot = due.remove();
-        slot.due = false;
-        if (!slot.emit()) {
-          wake(slot);
-        }
-      }
-      means.venue().flush();
-      leaseAwaited = !due.isEmpty() && !means.lease().valid();
-    }
-  }
-
   private void onLoaded(ReplicaSlot slot, Replica replica) {
     boolean unwanted =
         slot.role() == Control.Role.NONE
@@ -194,8 +174,7 @@ final class Replicas implements Agent {
       loader.replace(slot, replica);
       return;
     }
-    slot.replica = replica;
-    slot.loading = false;
+    slot.follow(replica);
     slot.fetches = 0;
     slot.distrusted = false;
     slot.tracked = new Tracked(slot, replica);
@@ -215,19 +194,14 @@ final class Replicas implements Agent {
   }
 
   private void replay(ReplicaSlot slot, Replica replica) {
-    slot.setback.clear();
     slot.gauge = new CallbackTimer(environment, hooks, replica, () -> cohorts.onSlow(slot));
     cohorts.add(slot);
     events.onStanding(replica);
   }
 
-  /** A replica that is being made may be about to need any jar or data set. */
   private boolean mayNeed(String hash) {
     for (int i = 0; i < slots.size(); i++) {
-      ReplicaSlot slot = slots.get(i);
-      if (slot.loading
-          || slot.sidelined
-          || (slot.replica != null && slot.replica.deployment().names(hash))) {
+      if (slots.get(i).mayNeed(hash)) {
         return true;
       }
     }
@@ -235,10 +209,10 @@ final class Replicas implements Agent {
   }
 
   private void reload(ReplicaSlot slot) {
-    Replica replica = slot.replica;
     if (slot.busy()) {
       slot.whenStill(() -> reload(slot));
-    } else if (replica != null) {
+    } else if (slot.hasReplica()) {
+      Replica replica = slot.replica();
       cohorts.remove(slot);
       slot.unload();
       snapshots.untrack(slot.strategy());
@@ -291,8 +265,8 @@ final class Replicas implements Agent {
     public void onCheckpoint(long position) {
       List<Entry.Hash> hashes = new ArrayList<>();
       for (ReplicaSlot slot : replaying) {
-        Replica replica = slot.replica;
-        if (replica != null && replica.position() == position) {
+        if (slot.position() == position) {
+          Replica replica = slot.replica();
           hooks.onCheckpoint(replica);
           slot.denialNotes.look(replica, environment);
           slot.hashes.add(position, replica.hash());
@@ -320,16 +294,14 @@ final class Replicas implements Agent {
 
     @Override
     public void afterRecord() {
-      if (!leaseAwaited) {
-        emit();
-      }
+      emitQueue.afterReplay();
     }
 
     @Override
     public void onTrimmed(List<ReplicaSlot> members, long logStart) {
       loader.trimmedTo(logStart);
       for (ReplicaSlot slot : members) {
-        if (slot.replica != null && slot.replica.position() + 1 < logStart) {
+        if (slot.hasReplica() && slot.position() + 1 < logStart) {
           reload(slot);
         }
       }

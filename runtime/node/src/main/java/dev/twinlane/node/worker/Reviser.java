@@ -85,7 +85,7 @@ final class Reviser {
     if (slot.busy() || !slot.setback.allowsAttempt(environment.nowNs())) {
       return false;
     }
-    Entry.Change change = replica.equals(slot.replica) ? replica.stoppedBy().orElse(null) : null;
+    Entry.Change change = slot.hasReplica() && replica.equals(slot.replica()) ? replica.stoppedBy().orElse(null) : null;
     if (change == null) {
       return true;
     }
@@ -109,14 +109,14 @@ final class Reviser {
       Deployment next,
       Artifacts materials,
       Consumer<AdminMessage> answer) {
-    Replica replica = slot == null ? null : slot.replica;
-    if (slot == null || replica == null || !slot.serving) {
+    if (slot == null || !slot.serving) {
       answer.accept(new AdminMessage.Answer("its replica is not ready", true));
       return true;
     }
-    if (slot.busy() || replica.stoppedBy().isPresent()) {
+    if (slot.busy() || slot.replica().stoppedBy().isPresent()) {
       return false;
     }
+    Replica replica = slot.replica();
     try {
       next.checkFollows(replica.deployment());
     } catch (BadInputException refused) {
@@ -138,9 +138,9 @@ final class Reviser {
   }
 
   private void sideline(ReplicaSlot slot) {
-    if (!slot.sidelined) {
+    if (slot.state() == ReplicaSlot.State.REPLAYING) {
       cohorts.remove(slot);
-      slot.sidelined = true;
+      slot.stop();
       slot.straggling = true;
     }
   }

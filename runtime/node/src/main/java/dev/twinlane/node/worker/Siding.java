@@ -41,7 +41,7 @@ final class Siding implements StreamInbox.Reader, Job {
   void admit(ReplicaSlot slot) {
     slots = List.of(slot);
     slot.siding = this;
-    stint = new Stint(environment, Objects.requireNonNull(slot.replica));
+    stint = new Stint(environment, slot.replica());
     position = stint.replayer().position();
     inbox.subscribe();
   }
@@ -107,7 +107,7 @@ final class Siding implements StreamInbox.Reader, Job {
     Stint ended = Objects.requireNonNull(stint);
     busy = false;
     // Not the replayer's, which goes on past a change that stops the replica.
-    position = Objects.requireNonNull(slots.get(0).replica).position();
+    position = slots.get(0).replica().position();
     deliveries = earlierDeliveries + ended.replayer().deliveries();
     slots.get(0).reach(ended.replayer().timeNs());
     owner.beforeReplay(slots);

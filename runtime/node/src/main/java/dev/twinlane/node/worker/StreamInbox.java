@@ -18,6 +18,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class StreamInbox implements LinkHandler {
   private static final int MIN_WINDOW_BYTES = 16 << 10;
 
+  private static final int CREDIT_AT = Streaming.CODEC.offsetOf(new Streaming.Credit(0), "bytes");
+
   /** Whoever takes the records. */
   interface Reader {
     /** Returns the slots that the stream is for. */
@@ -73,7 +75,7 @@ final class StreamInbox implements LinkHandler {
   long poll(long nowNs) {
     Link link = dialer.link();
     if (link != null && uncreditedBytes >= windowBytes / 4) {
-      credit.putInt(1, uncreditedBytes);
+      credit.putInt(CREDIT_AT, uncreditedBytes);
       link.send(credit, 0, credit.capacity());
       uncreditedBytes = 0;
     }

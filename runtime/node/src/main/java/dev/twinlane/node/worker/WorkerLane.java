@@ -109,7 +109,7 @@ public final class WorkerLane implements Agent {
   private boolean emitsForAny() {
     List<ReplicaSlot> slots = replicas.slots();
     for (int i = 0; i < slots.size(); i++) {
-      if (slots.get(i).named()) {
+      if (slots.get(i).right.named()) {
         return true;
       }
     }
@@ -154,7 +154,7 @@ public final class WorkerLane implements Agent {
       } else if (message instanceof Control.Cancelled news) {
         ReplicaSlot slot = replicas.find(news.strategy());
         if (slot != null) {
-          slot.onCancelled(news);
+          slot.right.onCancelled(news);
         }
       } else if (message instanceof Control.LogTime present) {
         venue.clock().onReported(present.timeNs());

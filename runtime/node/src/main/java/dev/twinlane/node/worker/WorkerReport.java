@@ -61,9 +61,9 @@ final class WorkerReport {
   }
 
   private void add(ReplicaSlot slot) {
-    Replica replica = slot.replica;
     loading += slot.serving || slot.role() == Control.Role.NONE ? 0 : 1;
-    if (replica != null && slot.gauge != null) {
+    if (slot.gauge != null) {
+      Replica replica = slot.replica();
       statuses.add(
           new AdminMessage.ReplicaStatus(
               slot.strategy(),
@@ -71,7 +71,7 @@ final class WorkerReport {
               withPositions ? replica.hash() : 0,
               replica.bytes(),
               replica.outbox().size(),
-              slot.emitting(),
+              slot.right.emitting(),
               slot.siding != null,
               Math.round(slot.gauge.load() * 1e9),
               problem(replica),
@@ -102,14 +102,14 @@ final class WorkerReport {
 
   /** Answers with a replica's books, as soon as it is still. */
   static void books(@Nullable ReplicaSlot slot, Consumer<AdminMessage> done) {
-    Replica replica = slot == null || slot.lent() ? null : slot.replica;
     if (slot != null && !slot.setback.reason().isEmpty()) {
       done.accept(new AdminMessage.Answer(slot.setback.reason(), true));
-    } else if (slot == null || replica == null) {
+    } else if (slot == null || slot.lent() || !slot.hasReplica()) {
       done.accept(new AdminMessage.Answer("it has no replica at hand", true));
     } else if (slot.busy()) {
       slot.whenStill(() -> books(slot, done));
     } else {
+      Replica replica = slot.replica();
       done.accept(
           new AdminMessage.Books(
               replica.position(),

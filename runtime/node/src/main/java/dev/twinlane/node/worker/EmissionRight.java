@@ -1,0 +1,89 @@
+package dev.twinlane.node.worker;
+
+import dev.twinlane.engine.Replica;
+import dev.twinlane.node.link.Control;
+import dev.twinlane.wire.Entry;
+import org.jspecify.annotations.Nullable;
+
+/** One strategy's grant at one worker. It makes an emitter for each new epoch, or gives it up. */
+final class EmissionRight {
+  private final ReplicaSlot slot;
+  private final Emitter.Means means;
+  private @Nullable Emitter emitter;
+  private boolean repeatDue;
+
+  /** The last epoch that an emitter was made for or that was given up. None is used twice. */
+  private long spentEpoch;
+
+  EmissionRight(ReplicaSlot slot, Emitter.Means means) {
+    this.slot = slot;
+    this.means = means;
+  }
+
+  /** Returns whether the log names this worker's present exchange connection as the holder. */
+  boolean named() {
+    return slot.standing.holder() != 0 && slot.standing.holder() == means.venue().session();
+  }
+
+  boolean emitting() {
+    return emitter != null && emitter.live();
+  }
+
+  /** Starts or stops emitting as the standing demands, then emits. See {@link Emitter#emit}. */
+  boolean emit() {
+    Control.Standing standing = slot.standing;
+    boolean named = named();
+    boolean ready = slot.ready();
+    if (!named || standing.mustRelease() || !ready || standing.epoch() != spentEpoch) {
+      boolean wasEmitting = emitter != null;
+      boolean isNew = named && standing.epoch() != spentEpoch;
+      emitter = null;
+      if (isNew && !standing.mustRelease() && ready) {
+        if (slot.busy()) {
+          return true; // The slot is woken when its replica is back.
+        }
+        emitter = new Emitter(means, slot.replica(), standing.epoch());
+      } else if (isNew || wasEmitting) {
+        release();
+      }
+      spentEpoch = standing.epoch();
+    }
+    repeatCancellations();
+    return emitter == null || slot.busy() || emitter.emit(standing.heldBelow(), slot.halted());
+  }
+
+  /** Turns to the replica that a change has made. It has the old one's outbox, so the grant holds. */
+  void follow(Replica next) {
+    if (emitter != null) {
+      emitter.follow(next);
+    }
+  }
+
+  void onCancelled(Control.Cancelled news) {
+    if (emitter != null) {
+      emitter.onCancelled(news.epoch(), news.id());
+    }
+  }
+
+  /** Proposes again whatever the log does not show yet. */
+  void repeatProposals() {
+    repeatDue = emitter != null;
+    repeatCancellations();
+    if (emitter == null && spentEpoch == slot.standing.epoch()) {
+      release();
+    }
+  }
+
+  private void repeatCancellations() {
+    if (repeatDue && emitter != null && !slot.busy()) {
+      repeatDue = false;
+      emitter.repeatCancellations();
+    }
+  }
+
+  private void release() {
+    if (named()) {
+      means.proposer().propose(new Entry.Release(slot.strategy(), slot.standing.epoch()));
+    }
+  }
+}
