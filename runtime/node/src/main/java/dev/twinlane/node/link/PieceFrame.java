@@ -18,7 +18,8 @@ public record PieceFrame(DirectBuffer buffer, int start, int length) {
   private static final int HASH_AT = DataMessage.CODEC.offsetOf(EXAMPLE, "hash") + Integer.BYTES;
   private static final int BYTES_AT = DataMessage.CODEC.offsetOf(EXAMPLE, "bytes");
   private static final int OFFSET_AT = DataMessage.CODEC.offsetOf(EXAMPLE, "offset");
-  public static final int CONTENT_AT = DataMessage.CODEC.offsetOf(EXAMPLE, "content") + Integer.BYTES;
+  public static final int CONTENT_AT =
+      DataMessage.CODEC.offsetOf(EXAMPLE, "content") + Integer.BYTES;
 
   /** Throws {@link MalformedException} unless the frame is a whole piece in a possible place. */
   public static PieceFrame read(DirectBuffer buffer, int start, int length) {

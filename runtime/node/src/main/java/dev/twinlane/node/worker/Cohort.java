@@ -6,7 +6,6 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.node.link.Streaming;
 import dev.twinlane.wire.Records;
 import java.util.List;
-import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 

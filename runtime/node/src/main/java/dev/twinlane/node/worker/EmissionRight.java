@@ -52,7 +52,9 @@ final class EmissionRight {
     return emitter == null || slot.busy() || emitter.emit(standing.heldBelow(), slot.halted());
   }
 
-  /** Turns to the replica that a change has made. It has the old one's outbox, so the grant holds. */
+  /**
+   * Turns to the replica that a change has made. It has the old one's outbox, so the grant holds.
+   */
   void follow(Replica next) {
     if (emitter != null) {
       emitter.follow(next);

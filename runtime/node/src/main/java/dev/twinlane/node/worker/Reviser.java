@@ -85,7 +85,10 @@ final class Reviser {
     if (slot.busy() || !slot.setback.allowsAttempt(environment.nowNs())) {
       return false;
     }
-    Entry.Change change = slot.hasReplica() && replica.equals(slot.replica()) ? replica.stoppedBy().orElse(null) : null;
+    Entry.Change change =
+        slot.hasReplica() && replica.equals(slot.replica())
+            ? replica.stoppedBy().orElse(null)
+            : null;
     if (change == null) {
       return true;
     }
