@@ -18,6 +18,7 @@ import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import dev.twinlane.exchange.market.FileOptions;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Settings;
@@ -30,12 +31,17 @@ import java.util.Objects;
 /** Records as JSON: indented when written, and strictly checked when read. */
 public final class Json {
   private static final String WHOLE_DISK = "whole disk";
+  private static final String NO_TEXT = "no text";
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .addModule(new SimpleModule().addSerializer(Path.class, ToStringSerializer.instance))
           .addMixIn(Settings.class, AddedSettings.class)
-          .injectableValues(new InjectableValues.Std().addValue(WHOLE_DISK, Settings.WHOLE_DISK))
+          .addMixIn(FileOptions.class, AddedFileOptions.class)
+          .injectableValues(
+              new InjectableValues.Std()
+                  .addValue(WHOLE_DISK, Settings.WHOLE_DISK)
+                  .addValue(NO_TEXT, ""))
           .enable(SerializationFeature.INDENT_OUTPUT)
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
@@ -58,6 +64,12 @@ public final class Json {
   interface AddedSettings {
     @JacksonInject(value = WHOLE_DISK, useInput = OptBoolean.TRUE)
     long archiveLimitBytes();
+  }
+
+  /** Likewise. */
+  interface AddedFileOptions {
+    @JacksonInject(value = NO_TEXT, useInput = OptBoolean.TRUE)
+    String timeZone();
   }
 
   private Json() {}
