@@ -140,6 +140,18 @@ groups:
         annotations:
           summary: "{{ $labels.subject }}: Enlarge or mend the archive: history is being lost."
           runbook: docs/runbook.md#archivefull
+      - alert: LogHeld
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="LogHeld"})
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: Bring back or drain the worker, or mend the strategy, in time."
+          runbook: docs/runbook.md#logheld
+      - alert: FileMissing
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="FileMissing"})
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: Let it fetch the file, and replace no other log machine."
+          runbook: docs/runbook.md#filemissing
       - alert: WitnessFilling
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="WitnessFilling"})
         labels: {severity: warning}

@@ -27,6 +27,11 @@
     </dependency>
     <dependency>
       <groupId>dev.twinlane</groupId>
+      <artifactId>twinlane-admin</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.twinlane</groupId>
       <artifactId>twinlane-examples</artifactId>
       <version>${project.version}</version>
     </dependency>

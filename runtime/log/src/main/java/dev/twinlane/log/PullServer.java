@@ -83,7 +83,7 @@ final class PullServer {
       } else if (!fetching) {
         // Both sites trim at about the same time, so damage found then is often archived here.
         fetching = true;
-        store.archive.fetch(request.from(), last, this::onFetched);
+        store.archive.fetch(request.from(), last, store.limits.chunkBytes, this::onFetched);
       }
     } else if (request.from() <= last) {
       mendCursor.seek(request.from());

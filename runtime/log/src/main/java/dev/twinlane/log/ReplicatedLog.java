@@ -52,6 +52,9 @@ public interface ReplicatedLog extends Agent {
   /** Opens a reader whose first batch is the one that holds {@code position}. */
   LogReader reader(long position);
 
+  /** Opens a reader that goes back into the archive, as far as {@link #oldestPosition}. */
+  LogReader replayReader(long position);
+
   /**
    * Stores the owner's summary of the committed log, and then lets the entries below {@code
    * keepFrom} move to the archive. The summary must cover at least those. Entries that the other

@@ -1,4 +1,5 @@
 package dev.twinlane.log;
+import dev.twinlane.log.store.ArchivedLog;
 
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
@@ -20,6 +21,7 @@ final class SiteLog implements ReplicatedLog {
 
   private final Owner owner;
   private final LogStore store;
+private final ArchivedLog archived;
   private final Member member;
   private final ExpandableArrayBuffer forwarded = new ExpandableArrayBuffer();
   private boolean fit = true;
@@ -34,7 +36,8 @@ final class SiteLog implements ReplicatedLog {
     Archive.Policy policy =
         new Archive.Policy(config.archiveRetentionMs(), config.archiveLimitBytes() / lanes, owner);
     this.store = new LogStore(environment, limits, lane, policy);
-    this.member = new Member(environment, config, lane, site, new SiteSeat(), store);
+    this.archived = new ArchivedLog(store, this::reader);
+this.member = new Member(environment, config, lane, site, new SiteSeat(), store);
   }
 
   @Override
@@ -89,7 +92,12 @@ final class SiteLog implements ReplicatedLog {
 
   @Override
   public long oldestPosition() {
-    return store.archive.oldestPosition();
+    return archived.oldestPosition();
+  }
+
+  @Override
+  public LogReader replayReader(long position) {
+    return archived.reader(Math.max(1, position));
   }
 
   @Override

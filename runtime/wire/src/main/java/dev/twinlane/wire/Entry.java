@@ -34,7 +34,7 @@ public sealed interface Entry {
               DrainWorker.class,
               Change.class,
               Halt.class,
-              Lift.class));
+              Lift.class, TrustAlone.class));
 
   /** Moves log time on and fires timers. It also records where both inputs continue. */
   record Clock(long timeNs, long nextFeedSequence, long nextReportSequence) implements Entry {}
@@ -173,6 +173,12 @@ public sealed interface Entry {
    */
   record SnapshotsHeld(Site site, int worker, int strategy, long older, long newer, long trusted)
       implements Entry {}
+
+  /**
+   * The log that a strategy's absent twin would need is lost, or soon will be. The hashes of the
+   * replica at {@code site} count as agreed until it holds a trusted snapshot from here on.
+   */
+  record TrustAlone(int strategy, Site site) implements Entry {}
 
   /** An operator suspends a strategy until both replicas are rebuilt and agree. */
   record Rebuild(int strategy) implements Entry {}

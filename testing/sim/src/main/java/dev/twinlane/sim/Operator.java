@@ -1,4 +1,5 @@
 package dev.twinlane.sim;
+import dev.twinlane.admin.client.Survey;
 
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.exchange.ExchangeControl;
@@ -173,6 +174,24 @@ final class Operator implements Agent {
   /** Returns each endpoint's last status, if it gave one in its present life. */
   Map<String, AdminMessage> statuses() {
     return statuses;
+  }
+
+  /** Returns the last statuses as an operator's command would have gathered them. */
+  Survey survey() {
+    Map<String, AdminMessage.LaneStatus> lanes = new TreeMap<>();
+    Map<String, AdminMessage.WorkerStatus> workers = new TreeMap<>();
+    Map<String, String> unreachable = new TreeMap<>();
+    for (String endpoint : statusLines.keySet()) {
+      AdminMessage status = statuses.get(endpoint);
+      if (status instanceof AdminMessage.LaneStatus lane) {
+        lanes.put(endpoint, lane);
+      } else if (status instanceof AdminMessage.WorkerStatus worker) {
+        workers.put(endpoint, worker);
+      } else if (status == null) {
+        unreachable.put(endpoint, "it does not answer");
+      }
+    }
+    return new Survey(lanes, workers, (AdminMessage.WitnessStatus) statuses.get(Names.WITNESS), unreachable);
   }
 
   ExchangeControl.@Nullable Status exchangeStatus() {

@@ -1,4 +1,5 @@
 package dev.twinlane.sim;
+import dev.twinlane.admin.health.Health;
 
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
@@ -134,6 +135,14 @@ final class Script {
   AdminMessage.WorkerStatus worker(String node) {
     return (AdminMessage.WorkerStatus)
         ask(firstLane(node).name(), new AdminMessage.GetStatus(true));
+  }
+
+  /** Returns what {@code twinlane status} would say now. */
+  Health health() {
+    stage.operator.statuses().clear();
+    stage.operator.refresh();
+    runMs(20);
+    return Health.of(stage.plan.topology(), stage.operator.survey());
   }
 
   /** Runs until every strategy has sent a new order from a site. */

@@ -32,6 +32,8 @@ public enum AlertKind {
   DISK_LOW(Severity.WARNING, 0, "Free space before the disk is full."),
   ARCHIVE_FILLING(Severity.WARNING, 0, "Enlarge the archive, or set a limit that it can hold."),
   ARCHIVE_FULL(Severity.WARNING, 0, "Enlarge or mend the archive: history is being lost."),
+  LOG_HELD(Severity.WARNING, 0, "Bring back or drain the worker, or mend the strategy, in time."),
+  FILE_MISSING(Severity.WARNING, 5, "Let it fetch the file, and replace no other log machine."),
   WITNESS_FILLING(Severity.WARNING, 5, "Bring back the missing site, or declare it gone in time."),
   SITE_DECLARED_GONE(Severity.WARNING, 0, "Start that site's log node as soon as you can."),
   STANDBY_MISSING(Severity.WARNING, 5, "Start what is down, or let the worker finish loading."),

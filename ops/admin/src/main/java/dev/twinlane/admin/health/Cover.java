@@ -51,6 +51,7 @@ public record Cover(Topology topology, String node, Survey survey) {
       }
       LaneStatus view = view(lane, obstacles);
       if (view != null && other != null) {
+        checkCopies(other, lane, obstacles);
         for (StrategyStatus strategy : strategies(view)) {
           String twin = Names.worker(other, strategy.worker());
           if (planned && view.drainedWorkers().contains(twin)) {
@@ -119,10 +120,26 @@ public record Cover(Topology topology, String node, Survey survey) {
       }
       LaneStatus view = view(lane, obstacles);
       if (view != null && !node.equals(Names.WITNESS)) {
+        for (Site site : Site.values()) {
+          checkCopies(site, lane, obstacles);
+        }
         strategies(view).forEach(strategy -> checkHome(view, strategy, obstacles));
       }
     }
     return obstacles;
+  }
+
+  /** A site must hold all that it needs to start the node's strategies, suspended ones too. */
+  private void checkCopies(Site site, int lane, List<String> obstacles) {
+    int worker = Names.workerOf(node);
+    LaneStatus view = survey.lanes().get(topology.logNodes().endpoint(site, lane));
+    if (view != null) {
+      view.strategies().stream()
+          .filter(strategy -> worker == 0 || strategy.worker() == worker)
+          .map(strategy -> Copies.lacking(topology, survey, site, lane, strategy))
+          .filter(lack -> !lack.isEmpty())
+          .forEach(obstacles::add);
+    }
   }
 
   /** A worker that is down does not keep its log node in maintenance. */

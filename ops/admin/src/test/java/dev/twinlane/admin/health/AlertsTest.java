@@ -1,4 +1,5 @@
 package dev.twinlane.admin.health;
+import dev.twinlane.node.admin.Retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -115,9 +116,7 @@ class AlertsTest {
               0,
               "",
               "",
-              drained,
-              List.of(),
-              all));
+              drained, List.of(), Retention.NONE, all));
     }
     MemberStatus witness = members.get("witness");
     return Health.of(

@@ -1,4 +1,5 @@
 package dev.twinlane.admin.health;
+import dev.twinlane.node.admin.Retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -102,8 +103,7 @@ class HealthTest {
             0,
             "",
             "north",
-            List.of("north.worker1"),
-            List.of(),
+            List.of("north.worker1"), List.of(), Retention.NONE,
             List.of()));
     Health health = Health.of(ONE_LANE, new Survey(lanes, Map.of(), null, Map.of()));
     assertThat(health.alerts())
@@ -214,8 +214,7 @@ class HealthTest {
         "",
         "",
         List.of(),
-        List.of(),
-        List.of(strategies));
+        List.of(), Retention.NONE, List.of(strategies));
   }
 
   private static MemberStatus member(String role, String waiting, List<Trouble> troubles) {

@@ -20,11 +20,11 @@ public final class PlacementCommands {
 
   private PlacementCommands() {}
 
-  /** A move can neither start nor end without its workers. */
+  /** A move needs both new workers, but neither of the old ones. */
   private static void requireRunning(Layout layout, int worker) throws IOException {
     String silent = layout.pair(worker).silent();
     if (!silent.isEmpty()) {
-      throw new IOException(silent + " does not answer; a move needs its workers at both sites");
+      throw new IOException(silent + " does not answer; a strategy can move only to a worker that runs at both sites");
     }
   }
 
@@ -109,7 +109,7 @@ public final class PlacementCommands {
       Layout.Tenant tenant = layout.tenant(name);
       if (worker != tenant.worker() && worker != tenant.destination()) {
         new Planner(layout).checkRoom(worker, name, tenant.bytes());
-        requireRunning(layout, tenant.worker());
+        
         requireRunning(layout, worker);
       }
       order(operator, List.of(new Planner.Move(tenant, worker)));
@@ -154,13 +154,9 @@ public final class PlacementCommands {
       return 0;
     }
 
-    private List<Planner.Move> plan(Layout layout) throws IOException {
+    private List<Planner.Move> plan(Layout layout) {
       int number = layout.pair(worker).number();
-      List<Planner.Move> moves = undo ? List.of() : new Planner(layout).drain(number);
-      if (moves.stream().anyMatch(move -> move.tenant().worker() == number)) {
-        requireRunning(layout, number);
-      }
-      return moves;
+      return undo ? List.of() : new Planner(layout).drain(number);
     }
   }
 

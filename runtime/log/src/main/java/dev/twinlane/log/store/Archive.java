@@ -84,14 +84,12 @@ public final class Archive {
   }
 
   /** Reads trimmed batches from position {@code from} on. It finds none if that one is unsound. */
-  public void fetch(long from, long last, Consumer<List<byte[]>> then) {
+  public void fetch(long from, long last, int mostBytes, Consumer<List<byte[]>> then) {
     whenUnused(
-        () ->
-            Jobs.submit(
-                store.upkeep, () -> {}, () -> background.submit(() -> read(from, last), then)));
+        () -> Jobs.submit(store.upkeep, () -> {}, () -> background.submit(() -> read(from, last, mostBytes), then)));
   }
 
-  private List<byte[]> read(long from, long last) {
+  private List<byte[]> read(long from, long last, int mostBytes) {
     List<byte[]> batches = new ArrayList<>();
     try (FileWalk walk = new FileWalk()) {
       List<LogFile> files = LogFile.archived(environment.archive(), store.prefix);
@@ -99,7 +97,7 @@ public final class Archive {
       walk.start(files, from, last);
       int bytes = 0;
       BatchView batch;
-      while (bytes < store.limits.chunkBytes
+      while (bytes < mostBytes
           && (batch = walk.next()) != null
           && batch.lastPosition() <= last) {
         batches.add(batch.copyTo(new byte[0], 0));

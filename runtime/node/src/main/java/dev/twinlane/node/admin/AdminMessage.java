@@ -200,7 +200,7 @@ public sealed interface AdminMessage {
       String halt,
       String goneSite,
       List<String> drainedWorkers,
-      List<Integer> retiredWorkers,
+      List<Integer> retiredWorkers, Retention retention,
       List<StrategyStatus> strategies)
       implements AdminMessage {
     public LaneStatus with(List<StrategyStatus> all) {
@@ -217,8 +217,7 @@ public sealed interface AdminMessage {
           halt,
           goneSite,
           drainedWorkers,
-          retiredWorkers,
-          all);
+          retiredWorkers, retention, all);
     }
   }
 

@@ -1,4 +1,5 @@
 package dev.twinlane.node.lane;
+import dev.twinlane.node.lane.artifact.NeededArtifacts;
 
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.BadInputException;
@@ -54,6 +55,7 @@ public final class LogLane implements Agent {
   private final TrailKeeper trail;
   private final JarStore jars;
   private final DataStore data;
+private final NeededArtifacts artifacts;
   private final ArtifactSweeper sweeper;
   private final WorkerHealth seats;
   private final LocalWorkerReadiness crew;
@@ -63,7 +65,8 @@ public final class LogLane implements Agent {
   private final Proposals proposals;
   private final Events events = new Events();
   private final Fitness fitness;
-  private final Trimmer trimmer;
+  private final LogRetention retention;
+private final Trimmer trimmer;
   private final CommandNotes notes;
   private LaneState state;
   private @Nullable LogReader reader;
@@ -104,11 +107,13 @@ public final class LogLane implements Agent {
             Names.endpoint(peer, lane),
             topology.settings().snapshotBytesPerSecond(),
             sweeper);
-    trail = new TrailKeeper(environment, topology.clusterId(), lane, config.segmentBytes());
+    artifacts = new NeededArtifacts(jars, data);
+trail = new TrailKeeper(environment, topology.clusterId(), lane, config.segmentBytes());
     log = Logs.open(environment, config, site, lane, events);
     hooks.onOpen(log);
-    trimmer = new Trimmer(environment, log);
-    controls = new WorkerControls(site, log, this::onProposal);
+    retention = new LogRetention(environment, topology, site, log, seats, artifacts);
+trimmer = new Trimmer(environment, log, retention);
+    controls = new WorkerControls(site, log, retention, this::onProposal);
     halts =
         new HaltRelay(
             environment,
@@ -147,17 +152,20 @@ public final class LogLane implements Agent {
       controls.brief(state, halts);
       controls.tellTime(state.timeNs);
       deadlineNs = Math.min(deadlineNs, streams.pump(state, nowNs));
-      trimmer.poll(state, nowNs);
+      retention.measure(nowNs);
+trimmer.poll(state, nowNs);
       deadlineNs = Math.min(deadlineNs, trail.poll(log, state.position, nowNs));
     }
     if (fitness.caughtUp()) {
       sweeper.poll(state, jars, data, nowNs);
+retention.poll(state, events, nowNs);
     }
     if (log.lastPosition() != lastPosition) {
       logDeadlineNs = log.poll(nowNs);
     }
     deadlineNs = Math.min(deadlineNs, Math.min(logDeadlineNs, jars.poll(nowNs)));
     deadlineNs = Math.min(deadlineNs, data.poll(nowNs));
+artifacts.poll();
     return more ? nowNs : deadlineNs;
   }
 
@@ -170,7 +178,7 @@ public final class LogLane implements Agent {
       LaneState saved = new LaneState(log.summary(), events);
       if (saved.position > state.position) {
         state = saved;
-        state.strategies().forEach(this::stock);
+        state.strategies().forEach(artifacts::need);
         controls.startOver();
         halts.onLogged(state.halts);
       }
@@ -186,18 +194,6 @@ public final class LogLane implements Agent {
     }
     log.setPeerGoneThrough(peerGoneThrough());
     return bytes >= APPLY_SLICE_BYTES;
-  }
-
-  /** Gets what a replica needs to start from the deployment, or from a fresh snapshot. */
-  private void stock(StrategyRecord hosted) {
-    boolean fromStart = hosted.deployedAt + 1 >= log.firstPosition();
-    for (Deployment deployment :
-        List.of(fromStart ? hosted.deployment : hosted.current(), hosted.current())) {
-      if (!deployment.retired()) {
-        jars.need(deployment.jarHash());
-        deployment.data().values().forEach(data::need);
-      }
-    }
   }
 
   private long peerGoneThrough() {
@@ -224,8 +220,8 @@ public final class LogLane implements Agent {
     return leadership == null ? Long.MAX_VALUE : leadership.poll(nowNs);
   }
 
-  private void propose(Entry.Halt halt) {
-    byte[] bytes = Entry.CODEC.toBytes(halt);
+  private void propose(Entry entry) {
+    byte[] bytes = Entry.CODEC.toBytes(entry);
     onProposal(0, new UnsafeBuffer(bytes), 0, bytes.length);
   }
 
@@ -259,9 +255,7 @@ public final class LogLane implements Agent {
               fitness.aside,
               inputs.heard(nowNs),
               fitness.caughtUp(),
-              state,
-              seats,
-              nowNs));
+              state, seats, retention, nowNs));
     } else if (request instanceof AdminMessage.Describe describe) {
       StrategyRecord hosted = state.find(describe.strategy());
       AdminMessage.CODEC.send(
@@ -308,7 +302,7 @@ public final class LogLane implements Agent {
   }
 
   private final class Events
-      implements LaneState.Listener, ReplicatedLog.Owner, GrantEvents.Output {
+      implements LaneState.Listener, ReplicatedLog.Owner, GrantEvents.Output, LogRetention.Output {
     @Override
     public void event(Event.Kind kind, long atNs, String text) {
       environment.event(kind, atNs, text);
@@ -316,7 +310,7 @@ public final class LogLane implements Agent {
 
     @Override
     public void onDeployed(StrategyRecord hosted) {
-      stock(hosted);
+      artifacts.need(hosted);
       controls.changed(state, hosted);
     }
 
@@ -351,7 +345,7 @@ public final class LogLane implements Agent {
       } else if (entry instanceof Entry.Lift lift) {
         notes.lifted(lift, state.position);
       } else if (entry instanceof Entry.Change change) {
-        stock(Objects.requireNonNull(state.find(change.deployment().strategy())));
+        artifacts.need(Objects.requireNonNull(state.find(change.deployment().strategy())));
         notes.changed(change, state.position);
       }
     }
@@ -369,6 +363,21 @@ public final class LogLane implements Agent {
     @Override
     public void checkSummary(byte[] summary) {
       LaneState.check(summary);
+    }
+
+    @Override
+    public void refresh(StrategyRecord hosted) {
+      controls.changed(state, hosted);
+    }
+
+    @Override
+    public void propose(Entry.TrustAlone order) {
+      LogLane.this.propose(order);
+    }
+
+    @Override
+    public long neededFrom() {
+      return state.keepFrom();
     }
 
     @Override

@@ -18,10 +18,12 @@ final class Trimmer {
 
   private final Background background;
   private final ReplicatedLog log;
-  private long dueNs;
+  private final LogRetention retention;
+private long dueNs;
   private boolean encoding;
 
-  Trimmer(Environment environment, ReplicatedLog log) {
+  Trimmer(Environment environment, ReplicatedLog log, LogRetention retention) {
+this.retention = retention;
     this.background = environment.background("summary");
     this.log = log;
   }
@@ -32,7 +34,7 @@ final class Trimmer {
     }
     dueNs = nowNs + Math.max(SHORTEST_GAP_NS, GAP_PER_STRATEGY_NS * state.strategies().size());
     encoding = true;
-    long keepFrom = state.keepFrom();
+    long keepFrom = retention.keepFrom(state);
     Supplier<byte[]> summary = state.summary();
     background.submit(
         summary::get,

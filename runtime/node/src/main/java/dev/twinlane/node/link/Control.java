@@ -45,8 +45,26 @@ public sealed interface Control {
    * @param host the worker that hosts it now
    * @param movingSince the position at which a move that is under way was ordered, or 0
    * @param hostHasSnapshot whether this site's host has a trusted snapshot from there on
+   * @param hostAbsent whether a move is under way and this site's host runs no replica
+   * @param twinAbsent the same of the other site's host
    */
-  record Part(Role role, int host, long movingSince, boolean hostHasSnapshot) {}
+  record Part(Role role, int host, long movingSince, boolean hostHasSnapshot, boolean hostAbsent, boolean twinAbsent) {
+    /**
+     * Returns the lowest position from which the worker may start a replica. With a host absent no
+     * newer snapshot can become trusted, so a move starts from an older one.
+     */
+    public long earliestStart() {
+      return role == Role.TARGET && !hostAbsent && !twinAbsent ? movingSince : 0;
+    }
+
+    /**
+     * Returns whether the worker's hashes stand for its site. One replica speaks for a site, or a
+     * sound one could hide the emitter's divergence. An absent host emits nothing.
+     */
+    public boolean speaksForSite() {
+      return role == Role.HOST || (role == Role.TARGET && hostAbsent);
+    }
+  }
 
   /**
    * What the log says of one strategy, as of {@code position}.
@@ -57,7 +75,9 @@ public sealed interface Control {
    * @param agreed the last checkpoint at which the replicas were seen to agree
    * @param agreedHash their hash at that checkpoint
    * @param held what the log knows of this worker's snapshots
-   * @param logStart the lowest position that the log node can stream
+   * @param logStart the lowest position on the log node's data disk
+   * @param archiveStart the lowest position that it can stream, from its archive if need be
+   * @param snapshotFrom the worker is to hold a snapshot from this position on, or 0
    * @param heldBelow no order from an entry below this position may be sent. It is that of the last
    *     halt or lifting
    */
@@ -73,8 +93,7 @@ public sealed interface Control {
       long agreedHash,
       Entry.SnapshotsHeld held,
       boolean twinHasSnapshot,
-      long logStart,
-      Part part,
+      long logStart, long archiveStart, long snapshotFrom, Part part,
       long heldBelow,
       boolean halted)
       implements Control {}

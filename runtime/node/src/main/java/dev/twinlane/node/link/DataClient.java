@@ -37,6 +37,10 @@ public final class DataClient implements Agent, LinkHandler {
     wanted.remove(hash);
   }
 
+  public boolean wantsAny() {
+    return !wanted.isEmpty();
+  }
+
   /** Polls the intake too. */
   @Override
   public long poll(long nowNs) {

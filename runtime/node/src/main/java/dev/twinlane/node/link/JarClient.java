@@ -47,6 +47,14 @@ public final class JarClient implements Agent, LinkHandler {
     }
   }
 
+  public void forget(String hash) {
+    wanted.remove(hash);
+  }
+
+  public boolean wantsAny() {
+    return !wanted.isEmpty();
+  }
+
   @Override
   public long poll(long nowNs) {
     if (wanted.isEmpty()) {

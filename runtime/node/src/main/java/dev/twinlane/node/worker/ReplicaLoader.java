@@ -1,4 +1,5 @@
 package dev.twinlane.node.worker;
+import java.util.Iterator;
 
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Artifacts;
@@ -23,7 +24,7 @@ import java.util.function.BiConsumer;
 /**
  * Builds replicas off the worker's thread: from a snapshot here, else from the twin's, else from
  * the strategy's start if the log still reaches back that far. A strategy that is moving here comes
- * from a snapshot no older than the move. One that has left has its snapshots deleted.
+ * from its hosts' snapshots. One that has left has its snapshots deleted.
  */
 final class ReplicaLoader implements Agent {
   private static final long RETRY_NS = 250_000_000L;
@@ -37,7 +38,7 @@ final class ReplicaLoader implements Agent {
   private final List<Build> unsupplied = new ArrayList<>();
   private final List<ReplicaSlot> waiting = new ArrayList<>();
   private long retryAtNs;
-  private long logStart;
+  private long archiveStart;
 
   ReplicaLoader(
       Environment environment,
@@ -76,9 +77,9 @@ final class ReplicaLoader implements Agent {
         Runnable::run);
   }
 
-  /** Notes that the log no longer holds what comes before {@code position}. */
+  /** Notes that not even the archive holds what comes before {@code position}. */
   void trimmedTo(long position) {
-    logStart = Math.max(logStart, position);
+    archiveStart = Math.max(archiveStart, position);
   }
 
   @Override
@@ -104,47 +105,62 @@ final class ReplicaLoader implements Agent {
       return;
     }
 
-    Control.Standing standing = slot.standing;
-    trimmedTo(standing.logStart());
-    slot.rebuild = standing.rebuild();
-    if (slot.role() == Control.Role.TARGET) {
-      beginArrival(slot);
-      return;
-    }
-    var wanted =
-        new Snapshots.Wanted(
-            slot.strategy(),
-            Math.max(logStart - 1, slot.deployedAt),
-            slot.distrusted || standing.suspended(),
-            standing.twinHasSnapshot() || !canStart(slot));
-    snapshots.restore(wanted, restored -> build(slot, restored));
+    trimmedTo(slot.standing.archiveStart());
+    slot.rebuild = slot.standing.rebuild();
+    List<Source> sources = slot.role() == Control.Role.HOST ? hostSources(slot) : moveSources(slot);
+    restore(slot, sources.stream().distinct().iterator());
   }
 
-  /** Asks this site's host. If its snapshot turns out to be of no use, the other site's is next. */
-  private void beginArrival(ReplicaSlot slot) {
+  /** The twin's recent snapshot goes before an old one here, which may take hours to replay. */
+  private List<Source> hostSources(ReplicaSlot slot) {
+    Control.Standing standing = slot.standing;
+    boolean trustedOnly = slot.distrusted || standing.suspended();
+    boolean ask = standing.twinHasSnapshot() || !canStart(slot);
+    return List.of(
+        source(slot, standing.logStart(), trustedOnly, seat.site().other(), ask),
+        source(slot, archiveStart, trustedOnly, seat.site().other(), ask));
+  }
+
+  /** This site's host is asked before the other's, unless it is absent. */
+  private List<Source> moveSources(ReplicaSlot slot) {
     Control.Part part = slot.standing.part();
-    Site site = slot.fetches % 2 == 0 ? seat.site() : seat.site().other();
-    slot.fetches += part.hostHasSnapshot() ? 1 : 0;
-    var wanted =
-        new Snapshots.Wanted(
-            slot.strategy(),
-            Math.max(logStart - 1, part.movingSince()),
-            true,
-            part.hostHasSnapshot());
+    Site first = part.hostAbsent() ? seat.site().other() : seat.site();
+    boolean ask = part.hostHasSnapshot() || part.earliestStart() == 0;
+    return List.of(
+        source(slot, archiveStart, true, first, ask),
+        source(slot, archiveStart, true, first.other(), ask));
+  }
+
+  private Source source(
+      ReplicaSlot slot, long logFrom, boolean trustedOnly, Site donor, boolean askDonor) {
+    Control.Part part = slot.standing.part();
+    long minPosition =
+        Math.max(Math.max(logFrom, archiveStart) - 1, Math.max(slot.deployedAt, part.earliestStart()));
+    return new Source(
+        new Snapshots.Wanted(slot.strategy(), minPosition, trustedOnly, askDonor),
+        Names.endpoint(Names.worker(donor, part.host()), seat.lane()));
+  }
+
+  private void restore(ReplicaSlot slot, Iterator<Source> sources) {
+    Source source = sources.next();
     snapshots.restore(
-        wanted,
-        Names.endpoint(Names.worker(site, part.host()), seat.lane()),
+        source.wanted,
+        source.donor,
         restored -> {
-          if (restored.isPresent()) {
-            build(slot, restored);
-          } else {
+          if (restored.isEmpty() && sources.hasNext()) {
+            restore(slot, sources);
+          } else if (restored.isEmpty() && source.wanted.minPosition() > slot.deployedAt) {
             waiting.add(slot);
+          } else {
+            build(slot, restored);
           }
         });
   }
 
   private boolean canStart(ReplicaSlot slot) {
-    return slot.role() == Control.Role.HOST && slot.deployedAt + 1 >= logStart;
+    return slot.role() != Control.Role.NONE
+        && slot.standing.part().earliestStart() == 0
+        && slot.deployedAt + 1 >= archiveStart;
   }
 
   private void build(ReplicaSlot slot, Optional<Snapshots.Restored> restored) {
@@ -170,10 +186,9 @@ final class ReplicaLoader implements Agent {
       background.submit(() -> make(build, materials), Runnable::run);
       return true;
     }
-    trimmedTo(build.slot.standing.logStart());
+    trimmedTo(build.slot.standing.archiveStart());
     if (build.restored.map(Snapshots.Restored::position).orElse(build.slot.deployedAt) + 1
-        >= logStart) {
-      return false;
+        >= archiveStart) { return false;
     }
     // The log has moved past this start, so what it waits for may have been deleted.
     build.restored.ifPresentOrElse(
@@ -210,6 +225,9 @@ final class ReplicaLoader implements Agent {
       waiting.add(slot);
     };
   }
+
+  /** Where to look for a snapshot: on this disk, and then at the worker {@code donor}. */
+  private record Source(Snapshots.Wanted wanted, String donor) {}
 
   private record Build(
       ReplicaSlot slot, Deployment deployment, Optional<Snapshots.Restored> restored) {}

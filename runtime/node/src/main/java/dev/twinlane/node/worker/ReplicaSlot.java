@@ -76,8 +76,6 @@ final class ReplicaSlot {
   /** The fault or contradiction that the operator was last told of. */
   String problem = "";
 
-  /** How often the loader has asked another worker for its state during a move. */
-  int fetches;
 
   /** A halt that holds here and is not in the log yet. */
   Entry.@Nullable Halt latch;
@@ -87,7 +85,7 @@ final class ReplicaSlot {
 
   private Entry.@Nullable SnapshotsHeld held;
 
-  /** The move that a snapshot has been asked for since {@link #held} last changed. */
+  /** The position that a snapshot has been asked from since {@link #held} last changed. */
   private long snapshotFor;
 
   ReplicaSlot(Control.Assigned assigned, Control.Standing standing, Emitter.Means means) {
@@ -156,9 +154,9 @@ final class ReplicaSlot {
     return replica == null ? 0 : replica.position();
   }
 
-  /** Returns whether a move is waiting for a snapshot here, and assumes that one will be taken. */
+  /** Returns whether the log node is waiting for a snapshot here, and assumes that one will be taken. */
   boolean takeWishForSnapshot() {
-    long since = standing.part().movingSince();
+    long since = standing.snapshotFrom();
     if (held == null || held.newer() >= since || position() < since || snapshotFor == since) {
       return false;
     }

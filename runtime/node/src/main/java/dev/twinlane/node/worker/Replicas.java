@@ -167,15 +167,13 @@ final class Replicas implements Agent {
   private void onLoaded(ReplicaSlot slot, Replica replica) {
     boolean unwanted =
         slot.role() == Control.Role.NONE
-            || (slot.role() == Control.Role.TARGET
-                && replica.position() < slot.standing.part().movingSince());
+            || replica.position() < slot.standing.part().earliestStart();
     if (unwanted || slot.rebuild != slot.standing.rebuild()) {
       slot.distrusted |= slot.rebuild != slot.standing.rebuild();
       loader.replace(slot, replica);
       return;
     }
     slot.follow(replica);
-    slot.fetches = 0;
     slot.distrusted = false;
     slot.tracked = new Tracked(slot, replica);
     snapshots.track(slot.tracked);
@@ -271,8 +269,7 @@ final class Replicas implements Agent {
           slot.denialNotes.look(replica, environment);
           slot.hashes.add(position, replica.hash());
           trustIfAgreed(slot);
-          // One replica speaks for a site, or a sound one could hide the emitter's divergence.
-          if (position > slot.standing.agreed() && slot.role() == Control.Role.HOST) {
+          if (position > slot.standing.agreed() && slot.standing.part().speaksForSite()) {
             hashes.add(new Entry.Hash(slot.strategy(), slot.rebuild, replica.hash()));
           }
         }

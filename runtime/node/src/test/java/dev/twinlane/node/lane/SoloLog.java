@@ -130,6 +130,11 @@ final class SoloLog implements ReplicatedLog {
   }
 
   @Override
+  public LogReader replayReader(long position) {
+    return reader(position);
+  }
+
+  @Override
   public long firstPosition() {
     return 1;
   }

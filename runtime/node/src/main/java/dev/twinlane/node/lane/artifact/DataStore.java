@@ -55,6 +55,16 @@ public final class DataStore extends FileStore implements Agent, LinkHandler {
   }
 
   @Override
+  void forget(String hash) {
+    peer.forget(hash);
+  }
+
+  @Override
+  boolean awaitsAny() {
+    return peer.wantsAny();
+  }
+
+  @Override
   public long poll(long nowNs) {
     return peer.poll(nowNs);
   }

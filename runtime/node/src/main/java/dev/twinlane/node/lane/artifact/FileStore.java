@@ -27,6 +27,11 @@ abstract class FileStore implements ArtifactSweeper.Shelf {
   /** Asks the other site for a file. */
   abstract void fetch(String hash);
 
+  /** Stops asking for a file. */
+  abstract void forget(String hash);
+
+  abstract boolean awaitsAny();
+
   public final boolean has(String hash) {
     return stored.contains(hash);
   }

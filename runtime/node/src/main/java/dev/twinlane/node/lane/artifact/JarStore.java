@@ -49,6 +49,16 @@ public final class JarStore extends FileStore implements Agent, LinkHandler {
     peer.want(hash);
   }
 
+  @Override
+  void forget(String hash) {
+    peer.forget(hash);
+  }
+
+  @Override
+  boolean awaitsAny() {
+    return peer.wantsAny() || writes > 0;
+  }
+
   public void put(byte[] jar, Runnable durable) {
     writes++;
     background.submit(

@@ -18,6 +18,7 @@ public record Agreement(
   public static final Agreement NONE = new Agreement(0, 0, 0, "", List.of());
 
   private static final int MAX_WAITING = 8;
+  private static final String HOPELESS = "its replicas differ even when rebuilt: it is not deterministic";
 
   /** One replica's hash at one checkpoint. */
   public record Published(Site site, long checkpoint, long hash) {}
@@ -29,6 +30,11 @@ public record Agreement(
   /** Returns whether the strategy is suspended because its replicas' hashes differed. */
   public boolean differs() {
     return suspended.startsWith("its replicas differ");
+  }
+
+  /** Returns whether a rebuild has failed to make the replicas agree. */
+  boolean hopeless() {
+    return suspended.equals(HOPELESS);
   }
 
   /** Returns whether the hashes were equal at one of the last three checkpoints. */
@@ -44,7 +50,7 @@ public record Agreement(
   /**
    * Takes in a hash that was logged at {@code position}.
    *
-   * @param alone whether the other site is declared gone, so that no twin can disagree
+   * @param alone whether there is no twin to wait for, as when the other site is declared gone
    */
   public Agreement with(long position, Published published, boolean alone) {
     long checkpoint = published.checkpoint();
@@ -81,7 +87,7 @@ public record Agreement(
             agreed,
             agreedHash,
             rebuild,
-            "its replicas differ even when rebuilt: it is not deterministic",
+            HOPELESS,
             rest);
   }
 }

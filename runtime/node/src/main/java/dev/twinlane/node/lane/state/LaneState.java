@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class LaneState {
   private static final Codec<Summary> CODEC = new Codec<>(Summary.class, 1, List.of(Summary.class));
 
-  /** Hears of changes, in log order. */
+  private static final Site[] SITES = Site.values();
+
+/** Hears of changes, in log order. */
   public interface Listener {
     void onDeployed(StrategyRecord hosted);
 
@@ -145,16 +147,21 @@ public final class LaneState {
 
   /** Returns the lowest position that some replica may still need. */
   public long keepFrom() {
-    long covered = position;
-    for (StrategyRecord hosted : strategies) {
-      for (Site site : Site.values()) {
-        if (site != gone) {
-          covered = Math.min(covered, hosted.covered(site));
-        }
+    long needed = position + 1;
+    for (int i = 0; i < strategies.size(); i++) {
+      needed = Math.min(needed, neededFrom(strategies.get(i)));
+    }
+    return needed;
+  }
+
+  private long neededFrom(StrategyRecord hosted) {
+    long needed = position + 1;
+    for (Site site : SITES) {
+      if (site != gone && hosted.needsLog()) {
+        needed = Math.min(needed, hosted.neededFrom(site));
       }
     }
-    // A lane with no strategy yet keeps everything, for the first to start from.
-    return strategies.isEmpty() ? 1 : covered + 1;
+    return needed;
   }
 
   public void apply(Batch batch) {
@@ -190,7 +197,7 @@ public final class LaneState {
     if (hosted == null) {
       return;
     }
-    hosted.changes = hosted.changes.withIntent(report.order);
+    hosted.revise(hosted.changes.withIntent(report.order), position);
     if (fromExchange && report.epoch > hosted.right.epoch()) {
       halt(
           "history is lost: the exchange knows the epoch "
@@ -268,7 +275,9 @@ public final class LaneState {
     } else if (entry instanceof Entry.Release release) {
       changeRight(release.strategy(), release.epoch(), GrantState::withRelease);
     } else if (entry instanceof Entry.SnapshotsHeld held) {
-      change(held.strategy(), hosted -> hosted.hold(held));
+      change(held.strategy(), hosted -> { hosted.hold(held); hosted.forgetFilesBefore(neededFrom(hosted)); });
+    } else if (entry instanceof Entry.TrustAlone order) {
+      change(order.strategy(), hosted -> hosted.trustAlone(order.site(), position));
     } else if (entry instanceof Entry.Move move) {
       change(move.strategy(), hosted -> hosted.move(move.worker(), position));
     } else if (entry instanceof Entry.Moved moved) {
@@ -276,7 +285,7 @@ public final class LaneState {
     } else if (entry instanceof Entry.Change order) {
       change(
           order.deployment().strategy(),
-          hosted -> hosted.changes = hosted.changes.with(order, position, hosted.current()));
+          hosted -> hosted.revise(hosted.changes.with(order, position, hosted.current()), position));
       listener.onPassing(order);
     } else if (entry instanceof Entry.Rebuild order) {
       change(
@@ -293,7 +302,8 @@ public final class LaneState {
     if (hosted != null && hash.rebuild() == hosted.agreement.rebuild()) {
       Agreement before = hosted.agreement;
       var published = new Agreement.Published(hashes.site(), hashes.checkpoint(), hash.hash());
-      agree(hosted, hosted.agreement.with(position, published, gone == hashes.site().other()));
+      boolean alone = gone == hashes.site().other() || hosted.trustedAlone(hashes.site());
+agree(hosted, hosted.agreement.with(position, published, alone));
       if (hosted.agreement.rebuild() != before.rebuild()) {
         hosted.mishaps = hosted.mishaps.withMismatch(timeNs);
       }

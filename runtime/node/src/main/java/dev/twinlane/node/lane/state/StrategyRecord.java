@@ -1,4 +1,8 @@
 package dev.twinlane.node.lane.state;
+import java.util.stream.Collectors;
+import java.util.Set;
+import dev.twinlane.io.Since;
+import java.util.Optional;
 
 import dev.twinlane.engine.Replica;
 import dev.twinlane.io.Site;
@@ -29,6 +33,17 @@ public final class StrategyRecord {
   /** The last word of its hosts, and of the workers that it is moving to. */
   private final List<Entry.SnapshotsHeld> held = new ArrayList<>();
 
+  /** The order to trust one replica by itself, while it is in force. */
+  private Optional<Alone> alone = Optional.empty();
+
+  private final List<Replaced> replaced = new ArrayList<>();
+
+  /** A jar or data set that is no longer in force from a position on. Older snapshots need it. */
+  record Replaced(String hash, long position) {}
+
+  /** A {@link Entry.TrustAlone} and its position. */
+  record Alone(Site site, long position) {}
+
   /** The form kept in a lane's summary. */
   record Saved(
       Deployment deployment,
@@ -39,7 +54,7 @@ public final class StrategyRecord {
       Agreement agreement,
       Mishaps mishaps,
       Placement hosting,
-      List<Entry.SnapshotsHeld> held) {}
+      List<Entry.SnapshotsHeld> held, @Since(2) Optional<Alone> alone, @Since(2) List<Replaced> replaced) {}
 
   StrategyRecord(Entry.Deploy deploy, long deployedAt) {
     deployment = deploy.deployment();
@@ -58,6 +73,8 @@ public final class StrategyRecord {
     mishaps = saved.mishaps();
     hosting = saved.hosting();
     held.addAll(saved.held());
+alone = saved.alone();
+replaced.addAll(saved.replaced());
   }
 
   Saved save() {
@@ -70,15 +87,35 @@ public final class StrategyRecord {
         agreement,
         mishaps,
         hosting,
-        List.copyOf(held));
+        List.copyOf(held), alone, List.copyOf(replaced));
   }
 
   public Deployment current() {
     return changes.last().isEmpty() ? deployment : changes.last().get(0).deployment();
   }
 
-  /** Returns the hashes of the jars and data sets that a replica may be running under. */
+  /** Returns the hashes of the jars and data sets that a replica or a snapshot may need. */
   public Stream<String> files() {
+    return Stream.concat(filesInForce(), replaced.stream().map(Replaced::hash));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // most reports change nothing, and must cost nothing
+void revise(ChangeHistory next, long position) {
+    if (next != changes) {
+      List<String> before = filesInForce().toList();
+      changes = next;
+      Set<String> after = filesInForce().collect(Collectors.toSet());
+      replaced.removeIf(file -> before.contains(file.hash));
+      before.stream().distinct().filter(hash -> !after.contains(hash)).forEach(hash -> replaced.add(new Replaced(hash, position)));
+    }
+  }
+
+  /** Forgets the files that no replay from {@code position} on can need. */
+  void forgetFilesBefore(long position) {
+    replaced.removeIf(file -> file.position < position);
+  }
+
+  private Stream<String> filesInForce() {
     return Stream.concat(current().files(), changes.formerFiles().stream());
   }
 
@@ -157,7 +194,34 @@ public final class StrategyRecord {
     if (hosting.role(snapshots.worker()) != Control.Role.NONE) {
       held.remove(held(snapshots.site(), snapshots.worker()));
       held.add(snapshots);
+      alone = alone.filter(order -> held(order.site).trusted() < order.position);
     }
+  }
+
+  void trustAlone(Site site, long position) {
+    alone = trustedAlone(site) ? alone : Optional.of(new Alone(site, position));
+  }
+
+  /** Returns whether the hashes of a site's replica count as agreed without its twin's. */
+  public boolean trustedAlone(Site site) {
+    return alone.isPresent() && alone.get().site == site;
+  }
+
+  /** Returns the position from which a site's workers are to hold a snapshot, or 0. */
+  public long snapshotFrom(Site site, long logStart) {
+    long wanted = trustedAlone(site) ? alone.orElseThrow().position : 0;
+    return Math.max(
+        Math.max(wanted, hosting.since()), restorableFrom(site) < logStart ? logStart : 0);
+  }
+
+  /** Returns the first position that a site's host would replay after its best trusted start. */
+  public long restorableFrom(Site site) {
+    return Math.max(deployedAt, held(site).trusted()) + 1;
+  }
+
+  /** Returns false for one that was retired because no rebuild makes its replicas agree. */
+  public boolean needsLog() {
+    return !(current().retired() && agreement.hopeless());
   }
 
   /** Returns whether a worker holds a trusted snapshot that is no older than the move. */
@@ -165,12 +229,13 @@ public final class StrategyRecord {
     return hosting.moving() && held(site, worker).trusted() >= hosting.since();
   }
 
-  /** Returns the position up to which a site's replicas can do without the log. */
-  long covered(Site site) {
+  /** Returns the lowest position of the log that a site's replicas may need. */
+  public long neededFrom(Site site) {
     long covered = covered(held(site), deployedAt);
-    return hosting.moving()
-        ? Math.min(covered, covered(held(site, hosting.target()), hosting.since()))
-        : covered;
+    if (hosting.moving()) {
+      covered = Math.min(covered, covered(held(site, hosting.target()), hosting.since()));
+    }
+    return covered + 1;
   }
 
   private static long covered(Entry.SnapshotsHeld snapshots, long start) {

@@ -146,7 +146,7 @@ final class Subscription {
       length = Streaming.CHUNK_HEADER_BYTES;
     }
     if (reader != null && reader.trimmed()) {
-      Streaming.CODEC.send(link, new Streaming.Trimmed(request.number(), log.firstPosition()));
+      Streaming.CODEC.send(link, new Streaming.Trimmed(request.number(), log.oldestPosition()));
       close();
     }
     return more;
@@ -159,7 +159,7 @@ final class Subscription {
   /** Reads one slice of the log for itself. Returns whether there may be more. */
   private boolean read() {
     if (reader == null) {
-      reader = log.reader(readThrough + 1);
+      reader = log.replayReader(readThrough + 1);
     }
     int readBytes = 0;
     Batch batch;

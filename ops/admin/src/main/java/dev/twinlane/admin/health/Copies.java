@@ -1,0 +1,90 @@
+package dev.twinlane.admin.health;
+import java.util.Arrays;
+
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
+import dev.twinlane.node.admin.Retention;
+import dev.twinlane.wire.Topology;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/** What a {@link Survey} says of the snapshots, files and log that each site keeps. */
+final class Copies {
+  private Copies() {}
+
+  /** Returns what a site lacks to start a strategy again by itself, or empty. */
+  static String lacking(
+      Topology topology, Survey survey, Site site, int lane, StrategyStatus strategy) {
+    String endpoint = topology.logNodes().endpoint(site, lane);
+    LaneStatus view = survey.lanes().get(endpoint);
+    Retention kept = view == null ? Retention.NONE : view.retention();
+    if (kept.lackingFiles().contains(strategy.strategy())) {
+      return endpoint + " lacks a jar or data set of " + strategy.name();
+    } else if (kept.unrestorable().contains(strategy.strategy())) {
+      return Names.worker(site, strategy.worker())
+          + " has no trusted snapshot of "
+          + strategy.name()
+          + " from which the log runs on";
+    }
+    return "";
+  }
+
+  /** Returns why one site alone could start a strategy again, or empty if both could. */
+  static String single(Topology topology, Survey survey, int lane, StrategyStatus strategy) {
+    return Arrays.stream(Site.values())
+        .map(site -> lacking(topology, survey, site, lane, strategy))
+        .filter(lack -> !lack.isEmpty())
+        .map(lack -> "one copy: " + lack)
+        .findFirst()
+        .orElse("");
+  }
+
+  /** Of several alerts about one holder, that of the lane with the least time left comes first. */
+  static List<Alert> alerts(Survey survey) {
+    List<Alert> alerts = new ArrayList<>();
+    Comparator<LaneStatus> byTimeLeft =
+        (a, b) -> Long.compareUnsigned(a.retention().secondsLeft(), b.retention().secondsLeft());
+    survey.lanes().entrySet().stream()
+        .sorted(Map.Entry.comparingByValue(byTimeLeft))
+        .forEach(lane -> check(lane.getKey(), lane.getValue(), alerts));
+    return alerts;
+  }
+
+  private static void check(String endpoint, LaneStatus view, List<Alert> alerts) {
+    Retention kept = view.retention();
+    for (Retention.Holder holder : kept.holders()) {
+      String text =
+          "%s, and holds the log of %s from position %d; %s"
+              .formatted(holder.reason(), endpoint, holder.position(), outlook(kept, holder));
+      alerts.add(Alert.of(AlertKind.LOG_HELD, holder.name(), text));
+    }
+    if (!kept.lackingFiles().isEmpty()) {
+      List<String> names =
+          view.strategies().stream()
+              .filter(strategy -> kept.lackingFiles().contains(strategy.strategy()))
+              .map(StrategyStatus::name)
+              .toList();
+      String text = "it lacks a jar or data set of " + Alert.some(names, ", ");
+      alerts.add(Alert.of(AlertKind.FILE_MISSING, Names.nodeOf(endpoint), text));
+    }
+  }
+
+  private static String outlook(Retention kept, Retention.Holder holder) {
+    long seconds = kept.secondsLeft();
+    if (holder.lost()) {
+      return "no time is left: the archive no longer reaches back there";
+    } else if (seconds < 0) {
+      return "the time left is not known yet";
+    }
+    String left =
+        seconds < 120
+            ? seconds + " s"
+            : seconds < 7200 ? seconds / 60 + " minutes" : seconds / 3600 + " hours";
+    return "the disk and the archive have room for " + left + " more";
+  }
+}

@@ -1,0 +1,92 @@
+package dev.twinlane.log.store;
+
+import dev.twinlane.log.Batch;
+import dev.twinlane.log.LogReader;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a site's log from as far back as its archive runs on into the live segments. */
+public final class ArchivedLog {
+  /** How many of the log's transfers are read at a time. Each read lists the archive anew. */
+  private static final int TRANSFERS_A_LOAD = 4;
+
+  private final LogStore store;
+  private final LongFunction<LogReader> liveReaders;
+
+  /** The highest archived position that turned out to be damaged or missing. */
+  private long unreadable;
+
+  public ArchivedLog(LogStore store, LongFunction<LogReader> liveReaders) {
+    this.store = store;
+    this.liveReaders = liveReaders;
+  }
+
+  /** Returns the lowest position from which every entry can be read, as far as is known. */
+  public long oldestPosition() {
+    return Math.max(store.archive.oldestPosition(), unreadable + 1);
+  }
+
+  /** Opens a reader that turns to the archive whenever the live log no longer has its place. */
+  public LogReader reader(long position) {
+    return new Reader(position);
+  }
+
+  private final class Reader implements LogReader {
+    private final BatchView view = new BatchView();
+    private final ArrayDeque<byte[]> loaded = new ArrayDeque<>();
+    private LogReader live;
+    private long position;
+    private boolean loading;
+    private boolean closed;
+
+    Reader(long position) {
+      this.position = position;
+      live = liveReaders.apply(position);
+    }
+
+    @Override
+    public @Nullable Batch next() {
+      Batch batch = closed || loading ? null : loaded.isEmpty() ? nextLive() : nextLoaded();
+      position = batch == null ? position : batch.lastPosition() + 1;
+      return batch;
+    }
+
+    private Batch nextLoaded() {
+      view.wrap(loaded.remove(), 0);
+      if (loaded.isEmpty()) {
+        live.close();
+        live = liveReaders.apply(view.lastPosition() + 1);
+      }
+      return view;
+    }
+
+    private @Nullable Batch nextLive() {
+      Batch batch = live.next();
+      if (batch == null && live.trimmed() && position >= oldestPosition()) {
+        loading = true;
+        int bytes = TRANSFERS_A_LOAD * store.limits.transferBytes;
+        store.archive.fetch(position, store.commit(), bytes, this::onLoaded);
+      }
+      return batch;
+    }
+
+    private void onLoaded(List<byte[]> batches) {
+      loading = false;
+      loaded.addAll(batches);
+      unreadable = batches.isEmpty() ? Math.max(unreadable, position) : unreadable;
+    }
+
+    @Override
+    public boolean trimmed() {
+      return !loading && loaded.isEmpty() && live.trimmed() && position < oldestPosition();
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+      live.close();
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package dev.twinlane.node.admin;
+
+import java.util.List;
+
+/**
+ * What one log node keeps of a lane for its replicas.
+ *
+ * @param unrestorable the strategies that this site could not start again by itself: its worker
+ *     holds no trusted snapshot from which this node's log runs on
+ * @param lackingFiles the strategies of which this node lacks a jar or a data set
+ * @param holders what keeps the log for longer than usual
+ * @param secondsLeft for how long there is room for what they keep, at the present rate, or -1 if
+ *     that is not known
+ */
+public record Retention(List<Integer> unrestorable, List<Integer> lackingFiles, List<Holder> holders, long secondsLeft) {
+  public static final Retention NONE = new Retention(List.of(), List.of(), List.of(), -1);
+
+  /**
+   * A worker or a strategy that keeps the log from being trimmed.
+   *
+   * @param position the lowest that it needs
+   * @param lost whether that position is no longer kept here
+   */
+  public record Holder(String name, String reason, long position, boolean lost) {}
+}

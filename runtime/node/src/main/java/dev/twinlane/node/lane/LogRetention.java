@@ -1,0 +1,193 @@
+package dev.twinlane.node.lane;
+import dev.twinlane.node.lane.artifact.NeededArtifacts;
+
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.node.admin.Retention;
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Topology;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * Decides where the log that replicas may still need is kept. It stays on the data disk until it
+ * has taken half of the room there, and then goes on to the archive, from which workers can replay
+ * too. If even the archive cannot keep it, a replica whose twin is absent is trusted by itself, so
+ * that its snapshots take the log's place.
+ */
+final class LogRetention {
+  private static final long LOOK_EVERY_NS = 250_000_000L;
+
+  /** A twin that only restarts is back sooner, and can then still be compared. */
+  private static final long ABSENCE_NS = 2_000_000_000L;
+
+  /** The older of two snapshots is at most two intervals old while all is well. */
+  private static final int OVERDUE_INTERVALS = 3;
+
+  private static final long OVERDUE_GRACE_NS = 5_000_000_000L;
+  private static final int MAX_HOLDERS = 8;
+
+  private final Environment environment;
+  private final Site here;
+  private final ReplicatedLog log;
+  private final WorkerHealth seats;
+  private final NeededArtifacts artifacts;
+private final LogRoom room;
+  private final long overdueNs;
+
+  /** How far the lane had come at past looks, back to the first that is overdue. */
+  private final ArrayDeque<Mark> marks = new ArrayDeque<>();
+
+  /** By strategy, since when its only running replica has been short of log. */
+  private final Long2LongHashMap aloneSinceNs = new Long2LongHashMap(Long.MIN_VALUE);
+
+  private long lookAtNs;
+  
+
+  /** What a look leads to. */
+  interface Output {
+    /** Tells a moving strategy's workers which hosts are absent, which no entry announces. */
+    void refresh(StrategyRecord hosted);
+
+    void propose(Entry.TrustAlone order);
+  }
+
+  private record Mark(long atNs, long position) {}
+
+  LogRetention(
+      Environment environment,
+      Topology topology,
+      Site here,
+      ReplicatedLog log,
+      WorkerHealth seats, NeededArtifacts artifacts) {
+this.artifacts = artifacts;
+    this.environment = environment;
+    this.here = here;
+    this.log = log;
+    this.seats = seats;
+    room = new LogRoom(log, topology.lanes());
+    overdueNs =
+        OVERDUE_INTERVALS * topology.settings().snapshotIntervalMs() * 1_000_000L
+            + OVERDUE_GRACE_NS;
+  }
+
+  
+
+  /** Returns the lowest position to keep on the data disk. */
+  long keepFrom(LaneState state) {
+    long first = Math.min(log.firstPosition(), state.position + 1);
+    long affordable = room.dataIsShort() ? first + (state.position + 1 - first) / 2 : first;
+    return Math.max(state.keepFrom(), affordable);
+  }
+
+  /** Returns whether a strategy's host at a site runs no replica that could emit. */
+  boolean absent(StrategyRecord hosted, Site site) {
+    return !seats.at(site, hosted.worker()).able(hosted.strategy(), environment.nowNs());
+  }
+
+  /** Looks at a state that is up to date. */
+  void poll(LaneState state, Output output, long nowNs) {
+    if (nowNs < lookAtNs) {
+      return;
+    }
+    lookAtNs = nowNs + LOOK_EVERY_NS;
+    
+    mark(state.position, nowNs);
+    long oldest = log.oldestPosition();
+    long safeFrom = room.archiveIsShort() ? oldest + (log.firstPosition() - oldest) / 2 : oldest;
+    List<StrategyRecord> strategies = state.strategies();
+    for (int i = 0; i < strategies.size(); i++) {
+      StrategyRecord hosted = strategies.get(i);
+      if (hosted.hosting().moving()) {
+        output.refresh(hosted);
+      }
+      Site running = absent(hosted, here) ? here.other() : here;
+      if (hosted.restorableFrom(running) >= safeFrom
+          || absent(hosted, running)
+          || !absent(hosted, running.other())
+          || hosted.trustedAlone(running)
+          || state.gone == running.other()) {
+        aloneSinceNs.remove(hosted.strategy());
+      } else if (nowNs - aloneSinceNs.computeIfAbsent(hosted.strategy(), s -> nowNs) > ABSENCE_NS) {
+        output.propose(new Entry.TrustAlone(hosted.strategy(), running));
+      }
+    }
+  }
+
+  /** Measures the disks, which a lane that is still catching up needs too. */
+  void measure(long nowNs) {
+    room.poll(nowNs);
+  }
+
+  private void mark(long position, long nowNs) {
+    if (marks.isEmpty() || nowNs - marks.getLast().atNs >= overdueNs / 32) {
+      marks.add(new Mark(nowNs, position));
+    }
+    Mark oldest = marks.remove();
+    if (marks.isEmpty() || nowNs - marks.element().atNs < overdueNs) {
+      marks.addFirst(oldest);
+    }
+  }
+
+  Retention report(LaneState state, long nowNs) {
+    Mark oldest = marks.peek();
+    long overdue = oldest != null && nowNs - oldest.atNs >= overdueNs ? oldest.position : 0;
+    long usualFrom = Math.max(overdue, log.firstPosition());
+    List<Integer> unrestorable = new ArrayList<>();
+    Map<String, Retention.Holder> holders = new HashMap<>();
+    for (StrategyRecord hosted : state.strategies()) {
+      if (!hosted.needsLog()) {
+        continue;
+      }
+      boolean suspended = !hosted.agreement.suspended().isEmpty();
+      if (hosted.restorableFrom(here) < log.oldestPosition()
+          || (suspended && absent(hosted, here))) {
+        unrestorable.add(hosted.strategy());
+      }
+      for (Site site : Site.values()) {
+        if (site != state.gone && hosted.neededFrom(site) < usualFrom) {
+          Retention.Holder holder = holder(state, hosted, site);
+          holders.merge(holder.name(), holder, (a, b) -> a.position() <= b.position() ? a : b);
+        }
+      }
+    }
+    return new Retention(unrestorable, artifacts.lacking(state),
+        holders.values().stream()
+            .sorted(
+                Comparator.comparingLong(Retention.Holder::position)
+                    .thenComparing(Retention.Holder::name))
+            .limit(MAX_HOLDERS)
+            .toList(),
+        room.secondsLeft(state.keepFrom()));
+  }
+
+  /** Blames an absent twin before the replica that waits for it. */
+  private Retention.Holder holder(LaneState state, StrategyRecord hosted, Site site) {
+    String strategy = hosted.deployment.name();
+    long position = hosted.neededFrom(site);
+    boolean lost = position < log.oldestPosition();
+    for (Site suspect : List.of(site, site.other())) {
+      if (suspect != state.gone && absent(hosted, suspect)) {
+        String worker = Names.worker(suspect, hosted.worker());
+        return new Retention.Holder(worker, "it runs no replica of " + strategy, position, lost);
+      }
+    }
+    if (!hosted.agreement.suspended().isEmpty()) {
+      return new Retention.Holder(strategy, "it is suspended", position, lost);
+    } else if (hosted.hosting().moving()) {
+      return new Retention.Holder(strategy, "its move has not ended", position, lost);
+    }
+    String reason = "it has no recent trusted snapshots of " + strategy;
+    return new Retention.Holder(Names.worker(site, hosted.worker()), reason, position, lost);
+  }
+}

@@ -1,0 +1,57 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.log.ReplicatedLog;
+
+/** How much room one lane's log has left. The lanes are taken to share the data disk equally. */
+final class LogRoom {
+  private static final long EVERY_NS = 250_000_000L;
+
+  /** About how far back the rate of growth looks. */
+  private static final double RATE_SPAN_NS = 30e9;
+
+  private final ReplicatedLog log;
+  private final int lanes;
+  private long storedBytes = -1;
+  private long measuredNs;
+  private double grownBytes;
+  private double grownNs;
+
+  LogRoom(ReplicatedLog log, int lanes) {
+    this.log = log;
+    this.lanes = lanes;
+  }
+
+  void poll(long nowNs) {
+    if (storedBytes >= 0 && nowNs - measuredNs < EVERY_NS) {
+      return;
+    }
+    long stored = log.status().storedBytes();
+    // A look in which segments left says nothing of the growth.
+    if (storedBytes >= 0 && stored >= storedBytes) {
+      double kept = Math.exp((measuredNs - nowNs) / RATE_SPAN_NS);
+      grownBytes = kept * grownBytes + (double) (stored - storedBytes);
+      grownNs = kept * grownNs + (double) (nowNs - measuredNs);
+    }
+    storedBytes = stored;
+    measuredNs = nowNs;
+  }
+
+  /** Returns whether the log has taken more than half of its room on the data disk. */
+  boolean dataIsShort() {
+    return storedBytes > log.dataRoomBytes() / lanes;
+  }
+
+  /** Returns whether the archive would have to drop segments to take what is on the data disk. */
+  boolean archiveIsShort() {
+    return storedBytes > log.archiveRoomBytes();
+  }
+
+  /** Returns for how long a position can be kept if the log grows as it does, or -1 if unknown. */
+  long secondsLeft(long position) {
+    double entryBytes = storedBytes / (log.lastPosition() + 2.0 - log.firstPosition());
+    double olderBytes = entryBytes * (double) Math.max(0, position - log.oldestPosition());
+    long dataBytes = Math.max(0, (log.dataRoomBytes() / lanes - storedBytes) / 2);
+    double roomBytes = olderBytes + (double) dataBytes + (double) log.archiveRoomBytes();
+    return grownBytes == 0 ? -1 : (long) (roomBytes * grownNs / grownBytes / 1e9);
+  }
+}
