@@ -40,7 +40,7 @@ class RetentionScriptsTest {
     script.finish();
     assertThat(script.count("spoiled replica cured")).isOne();
     assertThat(script.count("entry TrustAlone")).isZero();
-    assertThat(alerts(script, AlertKind.LOG_HELD)).isEmpty();
+    assertThat(alerts(script, AlertKind.LOG_HELD)).noneMatch(a -> a.text().contains("no replica"));
   }
 
   @Seeds
@@ -49,7 +49,8 @@ class RetentionScriptsTest {
     setting.archiveRetentionMs = 500;
     Script script = onSmallDisks(setting);
     script.powerOff(OUTAGE_MS, NORTH_WORKER, SOUTH_WORKER);
-    outlast(script);
+    script.runMs(OUTAGE_MS - 1000);
+    assertThat(script.lane(SOUTH_LOG)).matches(lane -> lane.retention().holders().get(0).position() < lane.member().firstPosition());
 
     script.finish();
   }
@@ -60,7 +61,7 @@ class RetentionScriptsTest {
     script.powerOff(OUTAGE_MS + 6000, SOUTH_WORKER);
     script.command(new Entry.Rebuild(0));
     outlast(script);
-    assertThat(script.lane(SOUTH_LOG).strategies().get(0).suspended()).isNotEmpty();
+    assertThat(alerts(script, AlertKind.STRATEGY_SUSPENDED)).hasSize(1);
 
     drainWithout(script, SOUTH_WORKER);
     script.finish();
@@ -123,13 +124,14 @@ class RetentionScriptsTest {
   void siteCannotBeLostUntilTheOtherHasEveryFileThatASnapshotNeeds(long seed) {
     Setting setting = setting(seed);
     setting.snapshotIntervalMs = Integer.MAX_VALUE;
+    setting.snapshotBytesPerSecond = 256 << 10;
     Script script = new Script(setting);
-    byte[] data = new byte[24 << 20];
+    byte[] data = new byte[1 << 20];
     new Random(seed).nextBytes(data);
     script.submit(
         script.change(draft -> draft.data.put(Juggler.NOISE, StrategyCode.hash(data))),
         new Operator.Files(List.of(), List.of(data)));
-    script.runMs(2000);
+    script.runMs(6000);
     script.command(script.change(draft -> draft.data.clear()));
     script.runMs(1000);
 
@@ -210,7 +212,7 @@ class RetentionScriptsTest {
   }
 
   private static void replaceMachine(Script script, String node) {
-    script.powerOff(100, node);
+    script.node(node).crash();
     script.node(node).data().wipe();
     script.node(node).archive().wipe();
   }

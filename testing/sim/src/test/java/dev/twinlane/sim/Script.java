@@ -43,7 +43,7 @@ final class Script {
   Script(Setting setting) {
     world = new World(setting.seed);
     network = world.network();
-    stage = new Stage(world, new Dice(world.random()), setting.plan(), new Events(world, null));
+    stage = new Stage(world, new Dice(world.random()), setting.plan(), new Events(world, Boolean.getBoolean("trace") ? System.out : null));
     tap = new Tap(world, stage.checks);
     world.observe(tap);
     progress = new Progress(stage);

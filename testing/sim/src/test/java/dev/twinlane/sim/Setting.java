@@ -38,7 +38,8 @@ final class Setting {
   long witnessQuotaBytes = 64 << 20;
   long archiveRetentionMs = Settings.DEFAULTS.archiveRetentionMs();
   int snapshotIntervalMs = 700;
-  long maxAgeNs = 300 * MILLISECOND_NS;
+  long snapshotBytesPerSecond = 20 << 20;
+long maxAgeNs = 300 * MILLISECOND_NS;
   Guards guards = Strategies.ANY_PRICE;
 
   Setting(long seed) {
@@ -62,7 +63,7 @@ final class Setting {
             archiveRetentionMs,
             Settings.WHOLE_DISK,
             snapshotIntervalMs,
-            20 << 20,
+            snapshotBytesPerSecond,
             Settings.MAX_STREAM_RATE,
             false);
     List<Deployment> deployments =
