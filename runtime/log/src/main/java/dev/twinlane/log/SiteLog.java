@@ -1,10 +1,10 @@
 package dev.twinlane.log;
-import dev.twinlane.log.store.ArchivedLog;
 
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.store.Archive;
+import dev.twinlane.log.store.ArchivedLog;
 import dev.twinlane.log.store.BatchCursor;
 import dev.twinlane.log.store.BatchView;
 import dev.twinlane.log.store.LogStore;
@@ -21,7 +21,7 @@ final class SiteLog implements ReplicatedLog {
 
   private final Owner owner;
   private final LogStore store;
-private final ArchivedLog archived;
+  private final ArchivedLog archived;
   private final Member member;
   private final ExpandableArrayBuffer forwarded = new ExpandableArrayBuffer();
   private boolean fit = true;
@@ -37,7 +37,7 @@ private final ArchivedLog archived;
         new Archive.Policy(config.archiveRetentionMs(), config.archiveLimitBytes() / lanes, owner);
     this.store = new LogStore(environment, limits, lane, policy);
     this.archived = new ArchivedLog(store, this::reader);
-this.member = new Member(environment, config, lane, site, new SiteSeat(), store);
+    this.member = new Member(environment, config, lane, site, new SiteSeat(), store);
   }
 
   @Override

@@ -34,7 +34,8 @@ public sealed interface Entry {
               DrainWorker.class,
               Change.class,
               Halt.class,
-              Lift.class, TrustAlone.class));
+              Lift.class,
+              TrustAlone.class));
 
   /** Moves log time on and fires timers. It also records where both inputs continue. */
   record Clock(long timeNs, long nextFeedSequence, long nextReportSequence) implements Entry {}

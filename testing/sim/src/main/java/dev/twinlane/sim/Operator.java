@@ -1,6 +1,6 @@
 package dev.twinlane.sim;
-import dev.twinlane.admin.client.Survey;
 
+import dev.twinlane.admin.client.Survey;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.fakes.FakeEndpoint;
@@ -191,7 +191,8 @@ final class Operator implements Agent {
         unreachable.put(endpoint, "it does not answer");
       }
     }
-    return new Survey(lanes, workers, (AdminMessage.WitnessStatus) statuses.get(Names.WITNESS), unreachable);
+    return new Survey(
+        lanes, workers, (AdminMessage.WitnessStatus) statuses.get(Names.WITNESS), unreachable);
   }
 
   ExchangeControl.@Nullable Status exchangeStatus() {

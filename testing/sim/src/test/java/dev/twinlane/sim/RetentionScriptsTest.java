@@ -50,7 +50,9 @@ class RetentionScriptsTest {
     Script script = onSmallDisks(setting);
     script.powerOff(OUTAGE_MS, NORTH_WORKER, SOUTH_WORKER);
     script.runMs(OUTAGE_MS - 1000);
-    assertThat(script.lane(SOUTH_LOG)).matches(lane -> lane.retention().holders().get(0).position() < lane.member().firstPosition());
+    assertThat(script.lane(SOUTH_LOG))
+        .matches(
+            lane -> lane.retention().holders().get(0).position() < lane.member().firstPosition());
 
     script.finish();
   }
@@ -137,7 +139,7 @@ class RetentionScriptsTest {
 
     replaceMachine(script, NORTH_LOG);
     script.awaitHealth();
-    assertThat(script.health().ready()).isFalse();
+    assertThat(script.health()).matches(health -> !health.ready());
     assertThat(alerts(script, AlertKind.FILE_MISSING))
         .extracting(Alert::subject)
         .containsExactly(NORTH_LOG);

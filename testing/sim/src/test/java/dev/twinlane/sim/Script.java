@@ -1,10 +1,10 @@
 package dev.twinlane.sim;
-import dev.twinlane.admin.health.Health;
 
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.admin.health.Health;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeNetwork;
 import dev.twinlane.fakes.FakeNode;
@@ -43,7 +43,12 @@ final class Script {
   Script(Setting setting) {
     world = new World(setting.seed);
     network = world.network();
-    stage = new Stage(world, new Dice(world.random()), setting.plan(), new Events(world, Boolean.getBoolean("trace") ? System.out : null));
+    stage =
+        new Stage(
+            world,
+            new Dice(world.random()),
+            setting.plan(),
+            new Events(world, Boolean.getBoolean("trace") ? System.out : null));
     tap = new Tap(world, stage.checks);
     world.observe(tap);
     progress = new Progress(stage);

@@ -39,7 +39,7 @@ final class Setting {
   long archiveRetentionMs = Settings.DEFAULTS.archiveRetentionMs();
   int snapshotIntervalMs = 700;
   long snapshotBytesPerSecond = 20 << 20;
-long maxAgeNs = 300 * MILLISECOND_NS;
+  long maxAgeNs = 300 * MILLISECOND_NS;
   Guards guards = Strategies.ANY_PRICE;
 
   Setting(long seed) {

@@ -1,5 +1,4 @@
 package dev.twinlane.admin.health;
-import java.util.Arrays;
 
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.io.Names;
@@ -9,6 +8,7 @@ import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.node.admin.Retention;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -142,7 +142,8 @@ public record Health(
     boolean ready =
         allLanesKnown
             && !live.isEmpty()
-            && live.stream().allMatch(s -> s.state.sound() && s.standbyReady);
+            && live.stream()
+                .allMatch(s -> s.state.sound() && s.standbyReady && s.waiting.isEmpty());
     return new Health(
         ready,
         tradingDay(survey),

@@ -35,7 +35,7 @@ final class NodeAlerts {
     }
     members.forEach((node, lanes) -> lanes.forEach(member -> found.checkMember(node, member)));
     found.checkNodes(spare);
-found.alerts.addAll(Copies.alerts(survey));
+    found.alerts.addAll(Copies.alerts(survey));
     for (Site site : Site.values()) {
       List<String> obstacles = SiteLoss.obstacles(topology, site, survey);
       if (!obstacles.isEmpty()) {

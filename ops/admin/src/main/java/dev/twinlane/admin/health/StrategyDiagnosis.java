@@ -92,7 +92,9 @@ final class StrategyDiagnosis {
     } else if (!status.trading() || !survey.hasLeader(lane)) {
       return "not trading: " + obstacle(emitter, status, lane);
     }
-    return status.standbyReady() ? Copies.single(topology, survey, lane, status) : "no standby: " + obstacle(emitter.other(), status, lane);
+    return status.standbyReady()
+        ? Copies.single(topology, survey, lane, status)
+        : "no standby: " + obstacle(emitter.other(), status, lane);
   }
 
   /** Returns the first thing amiss on the way from the log to one site's replica. */

@@ -1,5 +1,4 @@
 package dev.twinlane.admin.health;
-import dev.twinlane.node.admin.Retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.node.admin.AdminMessage.Twins;
 import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
 import dev.twinlane.node.admin.Mishaps;
+import dev.twinlane.node.admin.Retention;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.util.HashMap;
@@ -116,7 +116,10 @@ class AlertsTest {
               0,
               "",
               "",
-              drained, List.of(), Retention.NONE, all));
+              drained,
+              List.of(),
+              Retention.NONE,
+              all));
     }
     MemberStatus witness = members.get("witness");
     return Health.of(

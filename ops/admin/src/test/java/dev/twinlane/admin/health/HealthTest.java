@@ -1,5 +1,4 @@
 package dev.twinlane.admin.health;
-import dev.twinlane.node.admin.Retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import dev.twinlane.node.admin.AdminMessage.Twins;
 import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
 import dev.twinlane.node.admin.Mishaps;
+import dev.twinlane.node.admin.Retention;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
@@ -103,7 +103,9 @@ class HealthTest {
             0,
             "",
             "north",
-            List.of("north.worker1"), List.of(), Retention.NONE,
+            List.of("north.worker1"),
+            List.of(),
+            Retention.NONE,
             List.of()));
     Health health = Health.of(ONE_LANE, new Survey(lanes, Map.of(), null, Map.of()));
     assertThat(health.alerts())
@@ -214,7 +216,9 @@ class HealthTest {
         "",
         "",
         List.of(),
-        List.of(), Retention.NONE, List.of(strategies));
+        List.of(),
+        Retention.NONE,
+        List.of(strategies));
   }
 
   private static MemberStatus member(String role, String waiting, List<Trouble> troubles) {

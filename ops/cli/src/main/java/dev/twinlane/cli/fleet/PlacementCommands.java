@@ -24,7 +24,9 @@ public final class PlacementCommands {
   private static void requireRunning(Layout layout, int worker) throws IOException {
     String silent = layout.pair(worker).silent();
     if (!silent.isEmpty()) {
-      throw new IOException(silent + " does not answer; a strategy can move only to a worker that runs at both sites");
+      throw new IOException(
+          silent
+              + " does not answer; a strategy can move only to a worker that runs at both sites");
     }
   }
 
@@ -109,7 +111,7 @@ public final class PlacementCommands {
       Layout.Tenant tenant = layout.tenant(name);
       if (worker != tenant.worker() && worker != tenant.destination()) {
         new Planner(layout).checkRoom(worker, name, tenant.bytes());
-        
+
         requireRunning(layout, worker);
       }
       order(operator, List.of(new Planner.Move(tenant, worker)));

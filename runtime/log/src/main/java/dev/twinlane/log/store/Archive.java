@@ -86,7 +86,11 @@ public final class Archive {
   /** Reads trimmed batches from position {@code from} on. It finds none if that one is unsound. */
   public void fetch(long from, long last, int mostBytes, Consumer<List<byte[]>> then) {
     whenUnused(
-        () -> Jobs.submit(store.upkeep, () -> {}, () -> background.submit(() -> read(from, last, mostBytes), then)));
+        () ->
+            Jobs.submit(
+                store.upkeep,
+                () -> {},
+                () -> background.submit(() -> read(from, last, mostBytes), then)));
   }
 
   private List<byte[]> read(long from, long last, int mostBytes) {
@@ -97,9 +101,7 @@ public final class Archive {
       walk.start(files, from, last);
       int bytes = 0;
       BatchView batch;
-      while (bytes < mostBytes
-          && (batch = walk.next()) != null
-          && batch.lastPosition() <= last) {
+      while (bytes < mostBytes && (batch = walk.next()) != null && batch.lastPosition() <= last) {
         batches.add(batch.copyTo(new byte[0], 0));
         bytes += batch.size();
       }

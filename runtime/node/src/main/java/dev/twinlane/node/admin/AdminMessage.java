@@ -200,7 +200,8 @@ public sealed interface AdminMessage {
       String halt,
       String goneSite,
       List<String> drainedWorkers,
-      List<Integer> retiredWorkers, Retention retention,
+      List<Integer> retiredWorkers,
+      Retention retention,
       List<StrategyStatus> strategies)
       implements AdminMessage {
     public LaneStatus with(List<StrategyStatus> all) {
@@ -217,7 +218,9 @@ public sealed interface AdminMessage {
           halt,
           goneSite,
           drainedWorkers,
-          retiredWorkers, retention, all);
+          retiredWorkers,
+          retention,
+          all);
     }
   }
 

@@ -12,7 +12,11 @@ import java.util.List;
  * @param secondsLeft for how long there is room for what they keep, at the present rate, or -1 if
  *     that is not known
  */
-public record Retention(List<Integer> unrestorable, List<Integer> lackingFiles, List<Holder> holders, long secondsLeft) {
+public record Retention(
+    List<Integer> unrestorable,
+    List<Integer> lackingFiles,
+    List<Holder> holders,
+    long secondsLeft) {
   public static final Retention NONE = new Retention(List.of(), List.of(), List.of(), -1);
 
   /**

@@ -1,10 +1,10 @@
 package dev.twinlane.node.lane;
-import dev.twinlane.node.admin.Retention;
 
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.Retention;
 import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
@@ -22,7 +22,10 @@ final class LaneReport {
       boolean aside,
       boolean hasInputs,
       boolean caughtUp,
-      LaneState state, WorkerHealth seats, LogRetention retention, long nowNs) {
+      LaneState state,
+      WorkerHealth seats,
+      LogRetention retention,
+      long nowNs) {
     // Leases read back during catch-up look fresh, but say nothing of the present.
     boolean present = log.serving() && caughtUp;
     // Strategies only ever join at the end of the list.
@@ -43,7 +46,8 @@ final class LaneReport {
             state.halt,
             state.gone == null ? "" : state.gone.label(),
             drained(state, seats.workers()),
-            List.copyOf(state.retired), from == 0 ? retention.report(state, nowNs) : Retention.NONE,
+            List.copyOf(state.retired),
+            from == 0 ? retention.report(state, nowNs) : Retention.NONE,
             all.subList(from, to).stream()
                 .map(h -> strategy(h, state, seats, present, nowNs))
                 .toList());

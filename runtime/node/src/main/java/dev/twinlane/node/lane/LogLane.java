@@ -1,5 +1,4 @@
 package dev.twinlane.node.lane;
-import dev.twinlane.node.lane.artifact.NeededArtifacts;
 
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.BadInputException;
@@ -20,6 +19,7 @@ import dev.twinlane.node.admin.AdminService;
 import dev.twinlane.node.lane.artifact.ArtifactSweeper;
 import dev.twinlane.node.lane.artifact.DataStore;
 import dev.twinlane.node.lane.artifact.JarStore;
+import dev.twinlane.node.lane.artifact.NeededArtifacts;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.lane.stream.WorkerStreams;
@@ -28,12 +28,10 @@ import dev.twinlane.node.link.DataMessage;
 import dev.twinlane.node.link.JarClient;
 import dev.twinlane.node.link.Streaming;
 import dev.twinlane.trail.TrailKeeper;
-import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -55,7 +53,7 @@ public final class LogLane implements Agent {
   private final TrailKeeper trail;
   private final JarStore jars;
   private final DataStore data;
-private final NeededArtifacts artifacts;
+  private final NeededArtifacts artifacts;
   private final ArtifactSweeper sweeper;
   private final WorkerHealth seats;
   private final LocalWorkerReadiness crew;
@@ -66,7 +64,7 @@ private final NeededArtifacts artifacts;
   private final Events events = new Events();
   private final Fitness fitness;
   private final LogRetention retention;
-private final Trimmer trimmer;
+  private final Trimmer trimmer;
   private final CommandNotes notes;
   private LaneState state;
   private @Nullable LogReader reader;
@@ -108,11 +106,11 @@ private final Trimmer trimmer;
             topology.settings().snapshotBytesPerSecond(),
             sweeper);
     artifacts = new NeededArtifacts(jars, data);
-trail = new TrailKeeper(environment, topology.clusterId(), lane, config.segmentBytes());
+    trail = new TrailKeeper(environment, topology.clusterId(), lane, config.segmentBytes());
     log = Logs.open(environment, config, site, lane, events);
     hooks.onOpen(log);
     retention = new LogRetention(environment, topology, site, log, seats, artifacts);
-trimmer = new Trimmer(environment, log, retention);
+    trimmer = new Trimmer(environment, log, retention);
     controls = new WorkerControls(site, log, retention, this::onProposal);
     halts =
         new HaltRelay(
@@ -153,19 +151,19 @@ trimmer = new Trimmer(environment, log, retention);
       controls.tellTime(state.timeNs);
       deadlineNs = Math.min(deadlineNs, streams.pump(state, nowNs));
       retention.measure(nowNs);
-trimmer.poll(state, nowNs);
+      trimmer.poll(state, nowNs);
       deadlineNs = Math.min(deadlineNs, trail.poll(log, state.position, nowNs));
     }
     if (fitness.caughtUp()) {
       sweeper.poll(state, jars, data, nowNs);
-retention.poll(state, events, nowNs);
+      retention.poll(state, events, nowNs);
     }
     if (log.lastPosition() != lastPosition) {
       logDeadlineNs = log.poll(nowNs);
     }
     deadlineNs = Math.min(deadlineNs, Math.min(logDeadlineNs, jars.poll(nowNs)));
     deadlineNs = Math.min(deadlineNs, data.poll(nowNs));
-artifacts.poll();
+    artifacts.poll();
     return more ? nowNs : deadlineNs;
   }
 
@@ -255,7 +253,10 @@ artifacts.poll();
               fitness.aside,
               inputs.heard(nowNs),
               fitness.caughtUp(),
-              state, seats, retention, nowNs));
+              state,
+              seats,
+              retention,
+              nowNs));
     } else if (request instanceof AdminMessage.Describe describe) {
       StrategyRecord hosted = state.find(describe.strategy());
       AdminMessage.CODEC.send(

@@ -1,11 +1,11 @@
 package dev.twinlane.node.lane;
-import dev.twinlane.node.lane.artifact.NeededArtifacts;
 
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.admin.Retention;
+import dev.twinlane.node.lane.artifact.NeededArtifacts;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Entry;
@@ -16,7 +16,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -42,7 +41,7 @@ final class LogRetention {
   private final ReplicatedLog log;
   private final WorkerHealth seats;
   private final NeededArtifacts artifacts;
-private final LogRoom room;
+  private final LogRoom room;
   private final long overdueNs;
 
   /** How far the lane had come at past looks, back to the first that is overdue. */
@@ -52,7 +51,6 @@ private final LogRoom room;
   private final Long2LongHashMap aloneSinceNs = new Long2LongHashMap(Long.MIN_VALUE);
 
   private long lookAtNs;
-  
 
   /** What a look leads to. */
   interface Output {
@@ -69,8 +67,9 @@ private final LogRoom room;
       Topology topology,
       Site here,
       ReplicatedLog log,
-      WorkerHealth seats, NeededArtifacts artifacts) {
-this.artifacts = artifacts;
+      WorkerHealth seats,
+      NeededArtifacts artifacts) {
+    this.artifacts = artifacts;
     this.environment = environment;
     this.here = here;
     this.log = log;
@@ -80,8 +79,6 @@ this.artifacts = artifacts;
         OVERDUE_INTERVALS * topology.settings().snapshotIntervalMs() * 1_000_000L
             + OVERDUE_GRACE_NS;
   }
-
-  
 
   /** Returns the lowest position to keep on the data disk. */
   long keepFrom(LaneState state) {
@@ -101,7 +98,7 @@ this.artifacts = artifacts;
       return;
     }
     lookAtNs = nowNs + LOOK_EVERY_NS;
-    
+
     mark(state.position, nowNs);
     long oldest = log.oldestPosition();
     long safeFrom = room.archiveIsShort() ? oldest + (log.firstPosition() - oldest) / 2 : oldest;
@@ -161,7 +158,9 @@ this.artifacts = artifacts;
         }
       }
     }
-    return new Retention(unrestorable, artifacts.lacking(state),
+    return new Retention(
+        unrestorable,
+        artifacts.lacking(state),
         holders.values().stream()
             .sorted(
                 Comparator.comparingLong(Retention.Holder::position)

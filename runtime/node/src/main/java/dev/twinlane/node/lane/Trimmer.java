@@ -19,11 +19,11 @@ final class Trimmer {
   private final Background background;
   private final ReplicatedLog log;
   private final LogRetention retention;
-private long dueNs;
+  private long dueNs;
   private boolean encoding;
 
   Trimmer(Environment environment, ReplicatedLog log, LogRetention retention) {
-this.retention = retention;
+    this.retention = retention;
     this.background = environment.background("summary");
     this.log = log;
   }

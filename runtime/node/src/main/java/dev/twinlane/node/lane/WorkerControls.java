@@ -29,7 +29,7 @@ final class WorkerControls implements LinkHandler {
   private final Site site;
   private final ReplicatedLog log;
   private final LogRetention retention;
-private final Proposer proposer;
+  private final Proposer proposer;
 
   /** Workers that have not been told the state yet, and so may hear nothing else. */
   private final List<Link> waiting = new ArrayList<>();
@@ -54,7 +54,7 @@ private final Proposer proposer;
   private record Told(Placement hosting, GrantState right, HaltState hold) {}
 
   WorkerControls(Site site, ReplicatedLog log, LogRetention retention, Proposer proposer) {
-this.retention = retention;
+    this.retention = retention;
     this.site = site;
     this.log = log;
     this.proposer = proposer;
@@ -150,14 +150,18 @@ this.retention = retention;
         hosted.agreement.agreedHash(),
         hosted.held(site, worker),
         hosted.held(site.other()).trusted() > 0,
-        log.firstPosition(), log.oldestPosition(), hosted.snapshotFrom(site, log.oldestPosition()),
+        log.firstPosition(),
+        log.oldestPosition(),
+        hosted.snapshotFrom(site, log.oldestPosition()),
         new Control.Part(
             hosting.role(worker),
             hosting.worker(),
             hosting.since(),
             hosted.heldForMove(site, hosting.worker()),
-hosting.moving() && retention.absent(hosted, site),
-hosting.moving() && state.gone != site.other() && retention.absent(hosted, site.other())),
+            hosting.moving() && retention.absent(hosted, site),
+            hosting.moving()
+                && state.gone != site.other()
+                && retention.absent(hosted, site.other())),
         hosted.hold.position(),
         hosted.hold.stands());
   }

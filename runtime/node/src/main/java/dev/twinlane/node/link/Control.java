@@ -48,7 +48,13 @@ public sealed interface Control {
    * @param hostAbsent whether a move is under way and this site's host runs no replica
    * @param twinAbsent the same of the other site's host
    */
-  record Part(Role role, int host, long movingSince, boolean hostHasSnapshot, boolean hostAbsent, boolean twinAbsent) {
+  record Part(
+      Role role,
+      int host,
+      long movingSince,
+      boolean hostHasSnapshot,
+      boolean hostAbsent,
+      boolean twinAbsent) {
     /**
      * Returns the lowest position from which the worker may start a replica. With a host absent no
      * newer snapshot can become trusted, so a move starts from an older one.
@@ -93,7 +99,10 @@ public sealed interface Control {
       long agreedHash,
       Entry.SnapshotsHeld held,
       boolean twinHasSnapshot,
-      long logStart, long archiveStart, long snapshotFrom, Part part,
+      long logStart,
+      long archiveStart,
+      long snapshotFrom,
+      Part part,
       long heldBelow,
       boolean halted)
       implements Control {}

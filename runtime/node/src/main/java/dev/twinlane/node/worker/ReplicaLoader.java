@@ -1,5 +1,4 @@
 package dev.twinlane.node.worker;
-import java.util.Iterator;
 
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Artifacts;
@@ -17,6 +16,7 @@ import dev.twinlane.state.Memory;
 import dev.twinlane.state.snapshot.Snapshots;
 import dev.twinlane.wire.Deployment;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -135,7 +135,8 @@ final class ReplicaLoader implements Agent {
       ReplicaSlot slot, long logFrom, boolean trustedOnly, Site donor, boolean askDonor) {
     Control.Part part = slot.standing.part();
     long minPosition =
-        Math.max(Math.max(logFrom, archiveStart) - 1, Math.max(slot.deployedAt, part.earliestStart()));
+        Math.max(
+            Math.max(logFrom, archiveStart) - 1, Math.max(slot.deployedAt, part.earliestStart()));
     return new Source(
         new Snapshots.Wanted(slot.strategy(), minPosition, trustedOnly, askDonor),
         Names.endpoint(Names.worker(donor, part.host()), seat.lane()));
@@ -188,7 +189,8 @@ final class ReplicaLoader implements Agent {
     }
     trimmedTo(build.slot.standing.archiveStart());
     if (build.restored.map(Snapshots.Restored::position).orElse(build.slot.deployedAt) + 1
-        >= archiveStart) { return false;
+        >= archiveStart) {
+      return false;
     }
     // The log has moved past this start, so what it waits for may have been deleted.
     build.restored.ifPresentOrElse(

@@ -76,7 +76,6 @@ final class ReplicaSlot {
   /** The fault or contradiction that the operator was last told of. */
   String problem = "";
 
-
   /** A halt that holds here and is not in the log yet. */
   Entry.@Nullable Halt latch;
 
@@ -154,7 +153,10 @@ final class ReplicaSlot {
     return replica == null ? 0 : replica.position();
   }
 
-  /** Returns whether the log node is waiting for a snapshot here, and assumes that one will be taken. */
+  /**
+   * Returns whether the log node is waiting for a snapshot here, and assumes that one will be
+   * taken.
+   */
   boolean takeWishForSnapshot() {
     long since = standing.snapshotFrom();
     if (held == null || held.newer() >= since || position() < since || snapshotFor == since) {

@@ -205,7 +205,10 @@ final class Surroundings {
             0,
             held,
             false,
-            1, 1, 0, new Control.Part(role, 1, 0, false, false, false),
+            1,
+            1,
+            0,
+            new Control.Part(role, 1, 0, false, false, false),
             0,
             false));
   }

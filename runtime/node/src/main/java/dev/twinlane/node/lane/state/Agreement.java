@@ -18,7 +18,8 @@ public record Agreement(
   public static final Agreement NONE = new Agreement(0, 0, 0, "", List.of());
 
   private static final int MAX_WAITING = 8;
-  private static final String HOPELESS = "its replicas differ even when rebuilt: it is not deterministic";
+  private static final String HOPELESS =
+      "its replicas differ even when rebuilt: it is not deterministic";
 
   /** One replica's hash at one checkpoint. */
   public record Published(Site site, long checkpoint, long hash) {}
@@ -83,11 +84,6 @@ public record Agreement(
     }
     return suspended.isEmpty()
         ? rebuilding(position, "its replicas differed at position " + checkpoint)
-        : new Agreement(
-            agreed,
-            agreedHash,
-            rebuild,
-            HOPELESS,
-            rest);
+        : new Agreement(agreed, agreedHash, rebuild, HOPELESS, rest);
   }
 }

@@ -26,7 +26,7 @@ public final class LaneState {
 
   private static final Site[] SITES = Site.values();
 
-/** Hears of changes, in log order. */
+  /** Hears of changes, in log order. */
   public interface Listener {
     void onDeployed(StrategyRecord hosted);
 
@@ -275,7 +275,12 @@ public final class LaneState {
     } else if (entry instanceof Entry.Release release) {
       changeRight(release.strategy(), release.epoch(), GrantState::withRelease);
     } else if (entry instanceof Entry.SnapshotsHeld held) {
-      change(held.strategy(), hosted -> { hosted.hold(held); hosted.forgetFilesBefore(neededFrom(hosted)); });
+      change(
+          held.strategy(),
+          hosted -> {
+            hosted.hold(held);
+            hosted.forgetFilesBefore(neededFrom(hosted));
+          });
     } else if (entry instanceof Entry.TrustAlone order) {
       change(order.strategy(), hosted -> hosted.trustAlone(order.site(), position));
     } else if (entry instanceof Entry.Move move) {
@@ -285,7 +290,8 @@ public final class LaneState {
     } else if (entry instanceof Entry.Change order) {
       change(
           order.deployment().strategy(),
-          hosted -> hosted.revise(hosted.changes.with(order, position, hosted.current()), position));
+          hosted ->
+              hosted.revise(hosted.changes.with(order, position, hosted.current()), position));
       listener.onPassing(order);
     } else if (entry instanceof Entry.Rebuild order) {
       change(
@@ -303,7 +309,7 @@ public final class LaneState {
       Agreement before = hosted.agreement;
       var published = new Agreement.Published(hashes.site(), hashes.checkpoint(), hash.hash());
       boolean alone = gone == hashes.site().other() || hosted.trustedAlone(hashes.site());
-agree(hosted, hosted.agreement.with(position, published, alone));
+      agree(hosted, hosted.agreement.with(position, published, alone));
       if (hosted.agreement.rebuild() != before.rebuild()) {
         hosted.mishaps = hosted.mishaps.withMismatch(timeNs);
       }

@@ -1,10 +1,7 @@
 package dev.twinlane.node.lane.state;
-import java.util.stream.Collectors;
-import java.util.Set;
-import dev.twinlane.io.Since;
-import java.util.Optional;
 
 import dev.twinlane.engine.Replica;
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.Mishaps;
@@ -13,6 +10,9 @@ import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What a lane's committed log says of one strategy. */
@@ -54,7 +54,9 @@ public final class StrategyRecord {
       Agreement agreement,
       Mishaps mishaps,
       Placement hosting,
-      List<Entry.SnapshotsHeld> held, @Since(2) Optional<Alone> alone, @Since(2) List<Replaced> replaced) {}
+      List<Entry.SnapshotsHeld> held,
+      @Since(2) Optional<Alone> alone,
+      @Since(2) List<Replaced> replaced) {}
 
   StrategyRecord(Entry.Deploy deploy, long deployedAt) {
     deployment = deploy.deployment();
@@ -73,8 +75,8 @@ public final class StrategyRecord {
     mishaps = saved.mishaps();
     hosting = saved.hosting();
     held.addAll(saved.held());
-alone = saved.alone();
-replaced.addAll(saved.replaced());
+    alone = saved.alone();
+    replaced.addAll(saved.replaced());
   }
 
   Saved save() {
@@ -87,7 +89,9 @@ replaced.addAll(saved.replaced());
         agreement,
         mishaps,
         hosting,
-        List.copyOf(held), alone, List.copyOf(replaced));
+        List.copyOf(held),
+        alone,
+        List.copyOf(replaced));
   }
 
   public Deployment current() {
@@ -100,13 +104,16 @@ replaced.addAll(saved.replaced());
   }
 
   @SuppressWarnings("ReferenceEquality") // most reports change nothing, and must cost nothing
-void revise(ChangeHistory next, long position) {
+  void revise(ChangeHistory next, long position) {
     if (next != changes) {
       List<String> before = filesInForce().toList();
       changes = next;
       Set<String> after = filesInForce().collect(Collectors.toSet());
       replaced.removeIf(file -> before.contains(file.hash));
-      before.stream().distinct().filter(hash -> !after.contains(hash)).forEach(hash -> replaced.add(new Replaced(hash, position)));
+      before.stream()
+          .distinct()
+          .filter(hash -> !after.contains(hash))
+          .forEach(hash -> replaced.add(new Replaced(hash, position)));
     }
   }
 
