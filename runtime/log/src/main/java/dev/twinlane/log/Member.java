@@ -302,6 +302,7 @@ public final class Member implements Agent {
         recovery.waitingFor(),
         List.copyOf(troubles),
         store.writer.syncNs(50),
-        store.writer.syncNs(99));
+        store.writer.syncNs(99),
+        new MemberStatus.Growth(Math.min(seat.quotaRoomBytes(), store.reserve.roomBytes()), store.growth.bytesPerSecond(), store.growth.busiestBytesPerSecond()));
   }
 }

@@ -35,4 +35,9 @@ public interface MemberRole {
   default boolean atQuota() {
     return false;
   }
+
+  /** Returns what the witness would still take. */
+  default long quotaRoomBytes() {
+    return Long.MAX_VALUE;
+  }
 }

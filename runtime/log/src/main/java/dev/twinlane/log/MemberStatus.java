@@ -22,7 +22,16 @@ public record MemberStatus(
     String waiting,
     List<Trouble> troubles,
     long syncP50Ns,
-    long syncP99Ns) {
+    long syncP99Ns,
+    Growth growth) {
+  /**
+   * How the log grows.
+   *
+   * @param roomBytes how much more the member's lanes may store together
+   * @param bytesPerSecond what this member has lately appended as the leader
+   */
+  public record Growth(long roomBytes, long bytesPerSecond, long busiestBytesPerSecond) {}
+
   /** Returns this status, with a trouble added if the member is in maintenance. */
   public MemberStatus inMaintenance(boolean aside) {
     Trouble maintenance = Trouble.of(Trouble.Kind.IN_MAINTENANCE, "it is in maintenance");
@@ -39,6 +48,7 @@ public record MemberStatus(
         waiting,
         all,
         syncP50Ns,
-        syncP99Ns);
+        syncP99Ns,
+        growth);
   }
 }

@@ -63,12 +63,12 @@ public final class Witness implements Agent {
   }
 
   /** Returns how much a witness with this quota stores before it refuses appends. */
-  public static long capacityBytes(long quotaBytes) {
+  private static long capacityBytes(long quotaBytes) {
     return quotaBytes - Math.min(quotaBytes / 8, MAX_MARGIN_BYTES);
   }
 
   /** Returns the most that it may store now: what its disk has room for, unless less is set. */
-  public long quotaBytes() {
+  private long quotaBytes() {
     long roomBytes = Long.MAX_VALUE;
     for (int i = 0; i < lanes.size(); i++) {
       roomBytes = Math.min(roomBytes, lanes.get(i).store.reserve.roomBytes());
@@ -155,6 +155,11 @@ public final class Witness implements Agent {
     @Override
     public boolean atQuota() {
       return usage() == Usage.FULL;
+    }
+
+    @Override
+    public long quotaRoomBytes() {
+      return Math.max(0, capacityBytes(quotaBytes()) - storedBytes());
     }
   }
 }

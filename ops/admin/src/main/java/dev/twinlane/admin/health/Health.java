@@ -1,5 +1,6 @@
 package dev.twinlane.admin.health;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.io.Names;
@@ -40,7 +41,8 @@ public record Health(
     List<StrategyHealth> strategies,
     Map<String, List<MemberStatus>> members,
     Map<String, WorkerHealth> workers,
-    Map<String, String> unreachable) {
+    Map<String, String> unreachable,
+    @Nullable WitnessRoom witness) {
   /** How the {@code waiting} of a suspended strategy starts. */
   public static final String SUSPENDED = "suspended: ";
 
@@ -154,7 +156,8 @@ public record Health(
         strategies,
         members,
         workers,
-        survey.unreachable());
+        survey.unreachable(),
+        WitnessRoom.of(survey));
   }
 
   static List<StrategyHealth> live(List<StrategyHealth> strategies) {

@@ -62,6 +62,9 @@ public final class StatusText {
     if (health.tradingDay() > 0) {
       lines.add("day      " + health.tradingDay());
     }
+    if (health.witness() != null) {
+      lines.add("witness  " + health.witness().text());
+    }
     addMembers(health, lines);
     addWorkers(health, lines);
     return lines;

@@ -87,6 +87,18 @@ class HealthTest {
   }
 
   @Test
+  void theStatusSaysHowLongTheWitnessWouldLastCountingEachLaneOnce() throws IOException {
+    lanes.put("north.log/0", lane("follower", 9, ""));
+    lanes.put("south.log/0", lane("leader", 9, ""));
+    WitnessStatus witness = new WitnessStatus(List.of(member("follower", "", List.of())));
+    Health health = Health.of(ONE_LANE, new Survey(lanes, Map.of(), witness, Map.of()));
+    assertThat(StatusText.lines(health))
+        .contains(
+            "witness  has room for 6,144 MB: with a site down, 102 min at the present pace and 10 min at the busiest seen");
+    assertThat(StatusText.json(health)).contains("\"lastsSeconds\" : 6144");
+  }
+
+  @Test
   void aSiteThatIsGoneAndDrainsAreShown() {
     MemberStatus leader = member("leader", "", List.of());
     lanes.put(
@@ -222,6 +234,6 @@ class HealthTest {
   }
 
   private static MemberStatus member(String role, String waiting, List<Trouble> troubles) {
-    return new MemberStatus(0, role, 1, 1, 9, 9, 0, waiting, troubles, 0, 0);
+    return new MemberStatus(0, role, 1, 1, 9, 9, 0, waiting, troubles, 0, 0, new MemberStatus.Growth(6L << 30, 1 << 20, 10 << 20));
   }
 }

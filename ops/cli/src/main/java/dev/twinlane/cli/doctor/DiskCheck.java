@@ -40,6 +40,9 @@ final class DiskCheck {
       } catch (IOException e) {
         findings.add(Finding.fail(SUBJECT, node.data() + ": " + Failures.reason(e)));
       }
+      if (Names.siteOf(name).isPresent() && Names.workerOf(name) == 0) {
+        findings.add(RoomCheck.ofArchive(config, nearest(node.archive())));
+      }
     }
     return findings;
   }
@@ -82,8 +85,8 @@ final class DiskCheck {
     int lanes = ClusterConfig.endpointsOf(config.topology(), name).size();
     if (freeBytes < 4L * lanes * settings.segmentBytes()) {
       findings.add(Finding.fail(SUBJECT, "only " + free));
-    } else if (name.equals(Names.WITNESS) && freeBytes < settings.witnessQuotaBytes()) {
-      findings.add(Finding.warn(SUBJECT, free + ", less than witness_quota"));
+    } else if (name.equals(Names.WITNESS)) {
+      findings.add(RoomCheck.ofWitness(config, data, new DirectoryDisk(data).space()));
     } else {
       findings.add(Finding.ok(SUBJECT, free));
     }

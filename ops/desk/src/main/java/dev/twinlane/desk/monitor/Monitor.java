@@ -36,7 +36,7 @@ public final class Monitor {
   private final LatencySeries latency = new LatencySeries();
   private final Readings readings = new Readings(timeline, latency);
   private final AlertBoard board = new AlertBoard(this::onAlert);
-  private final WitnessForecast forecast;
+  private final WitnessForecast forecast = new WitnessForecast();
   private final Map<Integer, Long> cancelledByLane = new HashMap<>();
 
   private WitnessForecast.@Nullable Outlook witness;
@@ -51,15 +51,14 @@ public final class Monitor {
     this.name = name;
     this.certificateEndMs = certificateEndMs;
     this.output = output;
-    forecast = new WitnessForecast(topology.settings().witnessQuotaBytes());
   }
 
   /** Takes the cluster's status, as it was asked for at a time on both of the desk's clocks. */
   public synchronized void onStatus(Survey survey, Health health, long timeMs, long nowNs) {
     witness = null;
-    if (survey.witness() != null) {
+    if (survey.witness() != null && health.witness() != null) {
       long stored = survey.witness().lanes().stream().mapToLong(MemberStatus::storedBytes).sum();
-      witness = forecast.add(stored, readings.diskFreeBytes(Names.WITNESS), nowNs);
+      witness = forecast.add(stored, health.witness().roomBytes(), nowNs);
     }
     List<Alert> conditions = new ArrayList<>();
     if (witness != null) {

@@ -60,13 +60,6 @@ final class Readings {
     }
   }
 
-  long diskFreeBytes(String endpoint) {
-    Latest last = latest.get(endpoint);
-    return last == null || last.reading.diskBytes() == 0
-        ? Long.MAX_VALUE
-        : last.reading.diskFreeBytes();
-  }
-
   List<Alert> diskAlerts() {
     List<Alert> alerts = new ArrayList<>();
     latest.forEach(

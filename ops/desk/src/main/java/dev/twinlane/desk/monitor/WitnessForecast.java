@@ -1,5 +1,6 @@
 package dev.twinlane.desk.monitor;
 
+import dev.twinlane.admin.health.WitnessRoom;
 import dev.twinlane.admin.health.Alert;
 import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.io.Names;
@@ -23,7 +24,7 @@ public final class WitnessForecast {
       if (fullInSeconds == null || fullInSeconds == 0 || fullInSeconds > NOTICE_SECONDS) {
         return Optional.empty();
       }
-      String left = fullInSeconds < 120 ? fullInSeconds + " s" : fullInSeconds / 60 + " min";
+      String left = WitnessRoom.roughly(fullInSeconds);
       return Optional.of(
           Alert.of(
               AlertKind.WITNESS_FILLING,
@@ -35,13 +36,8 @@ public final class WitnessForecast {
   private record Sample(long atNs, long bytes) {}
 
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
-  private final long quotaBytes;
 
-  WitnessForecast(long quotaBytes) {
-    this.quotaBytes = quotaBytes;
-  }
-
-  Outlook add(long storedBytes, long diskFreeBytes, long nowNs) {
+  Outlook add(long storedBytes, long roomBytes, long nowNs) {
     // Only unbroken growth counts: a site that is away never lets up, and one that stumbled has.
     if (!samples.isEmpty() && storedBytes <= samples.getLast().bytes) {
       samples.clear();
@@ -52,7 +48,6 @@ public final class WitnessForecast {
     }
     samples.add(new Sample(nowNs, storedBytes));
     Sample oldest = samples.getFirst();
-    long roomBytes = Math.min(diskFreeBytes, Witness.capacityBytes(quotaBytes) - storedBytes);
     Long seconds = null;
     if (roomBytes <= 0) {
       seconds = 0L;
@@ -60,6 +55,6 @@ public final class WitnessForecast {
       double bytesPerSecond = 1e9 * (storedBytes - oldest.bytes) / (nowNs - oldest.atNs);
       seconds = (long) Math.ceil(roomBytes / bytesPerSecond);
     }
-    return new Outlook(storedBytes, quotaBytes, seconds);
+    return new Outlook(storedBytes, storedBytes + roomBytes, seconds);
   }
 }

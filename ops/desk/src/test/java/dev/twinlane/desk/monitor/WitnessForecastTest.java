@@ -7,10 +7,8 @@ import org.junit.jupiter.api.Test;
 class WitnessForecastTest {
   private static final long MB = 1 << 20;
 
-  /** The witness stops 4 MB short of it. */
-  private final WitnessForecast forecast = new WitnessForecast(10_004 * MB);
-
-  private long freeMb = 1_000_000;
+  private final WitnessForecast forecast = new WitnessForecast();
+  private long capacityMb = 10_000;
   private long second;
 
   @Test
@@ -23,8 +21,8 @@ class WitnessForecastTest {
   }
 
   @Test
-  void diskThatIsSmallerThanTheQuotaDecides() {
-    freeMb = 500;
+  void roomThatTheWitnessReportsDecides() {
+    capacityMb = 600;
     next(0);
     assertThat(next(100).fullInSeconds()).isEqualTo(5);
   }
@@ -41,6 +39,6 @@ class WitnessForecastTest {
   }
 
   private WitnessForecast.Outlook next(long storedMb) {
-    return forecast.add(storedMb * MB, freeMb * MB, ++second * 1_000_000_000);
+    return forecast.add(storedMb * MB, (capacityMb - storedMb) * MB, ++second * 1_000_000_000);
   }
 }

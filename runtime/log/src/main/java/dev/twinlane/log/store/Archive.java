@@ -35,6 +35,11 @@ public final class Archive {
     }
   }
 
+  /** Returns what an archive keeps free for the trail, jars, data sets and a log on the same disk. */
+  public static long marginBytes(long totalBytes) {
+    return Math.min(totalBytes / 4, 4 * DiskReserve.MAX_BYTES);
+  }
+
   /**
    * Returns whether the oldest segment lies wholly below a position, and not past the floor: what
    * the other site still lacks may have no other copy once the witness has to skip it.

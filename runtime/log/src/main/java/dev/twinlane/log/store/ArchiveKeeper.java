@@ -145,11 +145,8 @@ final class ArchiveKeeper {
         && item.segment().last() < policy.owner().neededFrom();
   }
 
-  /**
-   * Returns what is kept free for the trail, jars and data sets, and for a log on the same disk.
-   */
   private long marginBytes() {
-    return Math.min(space.totalBytes() / 4, 4 * DiskReserve.MAX_BYTES);
+    return Archive.marginBytes(space.totalBytes());
   }
 
   private void reread(long nowNs) {

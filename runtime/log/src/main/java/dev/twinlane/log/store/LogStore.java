@@ -35,6 +35,7 @@ public final class LogStore {
   final Background upkeep;
 
   public final DiskReserve reserve;
+  public final GrowthMeter growth = new GrowthMeter();
   final SegmentScanner scanner;
   public final StartupScan found;
   public Runnable onDurable = () -> {};
@@ -161,6 +162,7 @@ public final class LogStore {
     }
     view.wrap(draft, 0).place(last() + 1, entryCount, term, lastTerm());
     add(view.seal(commit, floor(), payload, offset, length));
+    growth.add(view.size());
     return view.size();
   }
 

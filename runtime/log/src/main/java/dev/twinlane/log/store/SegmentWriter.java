@@ -127,6 +127,7 @@ public final class SegmentWriter implements Job {
 
   public long poll(long nowNs) {
     write();
+    store.growth.poll(nowNs);
     store.reserve.poll(nowNs, unwritten.bytes() + (writing ? stagedBytes : 0));
     long usedBytes = active != null && activeIsPrepared ? active.bytes : limits.segmentBytes;
     return spare == null

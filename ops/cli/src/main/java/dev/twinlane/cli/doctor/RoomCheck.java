@@ -1,0 +1,108 @@
+package dev.twinlane.cli.doctor;
+
+import dev.twinlane.admin.health.WitnessRoom;
+import dev.twinlane.exchange.market.MarketConfig;
+import dev.twinlane.host.DirectoryDisk;
+import dev.twinlane.host.Failures;
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.SmallFiles;
+import dev.twinlane.log.store.Archive;
+import dev.twinlane.log.store.DiskReserve;
+import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.wire.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+
+/** Whether a log node's archive works, and how much log it and the witness's disk can hold. */
+final class RoomCheck {
+  private static final String ARCHIVE = "archive";
+  private static final String WITNESS = "witness";
+
+  /** What a lane logs for a tick that one of its strategies needs, with its share of the rest. */
+  private static final double BYTES_PER_TICK = 18;
+
+  /** The rate that is assumed where the cluster's market names none. */
+  private static final double USUAL_TICKS_PER_SECOND = 200_000;
+
+  /** Time enough for a person to come and decide whether a site is gone. */
+  private static final long WITNESS_WANTED_SECONDS = 900;
+
+  private RoomCheck() {}
+
+  static Finding ofArchive(ClusterConfig config, Path directory) {
+    try {
+      return judgeArchive(config, directory, probe(directory));
+    } catch (IOException e) {
+      return Finding.fail(ARCHIVE, directory + ": " + Failures.reason(e));
+    }
+  }
+
+  static Finding judgeArchive(ClusterConfig config, Path directory, Disk.Space space) {
+    Settings settings = config.topology().settings();
+    long roomBytes = Math.max(0, space.freeBytes() - Archive.marginBytes(space.totalBytes()));
+    String free = Finding.gigabytes(space.freeBytes()) + " are free in " + directory;
+    if (roomBytes < settings.segmentBytes()) {
+      return Finding.warn(ARCHIVE, "only " + free + ", so the oldest log is deleted early");
+    }
+    double lanes = (double) config.topology().lanes() / config.topology().logNodesPerSite();
+    long bytes = Math.min(roomBytes, settings.archiveLimitBytes());
+    return Finding.ok(ARCHIVE, free + ": it holds " + atBusiest(config, bytes, lanes));
+  }
+
+  static Finding ofWitness(ClusterConfig config, Path directory, Disk.Space space) {
+    long quotaBytes = config.topology().settings().witnessQuotaBytes();
+    long roomBytes = Math.max(0, space.freeBytes() - DiskReserve.bytesOf(space.totalBytes()));
+    long bytes = Math.min(roomBytes, quotaBytes);
+    int lanes = config.topology().lanes();
+    String text =
+        "%s are free in %s%s: with a site down it lasts %s"
+            .formatted(
+                Finding.gigabytes(space.freeBytes()),
+                directory,
+                bytes < roomBytes ? ", and witness_quota is " + Finding.gigabytes(bytes) : "",
+                atBusiest(config, bytes, lanes));
+    return seconds(config, bytes, lanes) < WITNESS_WANTED_SECONDS
+        ? Finding.warn(WITNESS, text)
+        : Finding.ok(WITNESS, text);
+  }
+
+  /** Does what a node does there: it writes, syncs, renames and deletes. */
+  private static Disk.Space probe(Path directory) throws IOException {
+    Path scratch = Files.createTempDirectory(directory, "doctor");
+    Disk disk = DirectoryDisk.archive(scratch);
+    try {
+      SmallFiles.write(disk, "probe", new byte[Disk.BLOCK_BYTES]);
+      return disk.space();
+    } finally {
+      for (String name : disk.list()) {
+        disk.delete(name);
+      }
+      Files.delete(scratch);
+    }
+  }
+
+  private static String atBusiest(ClusterConfig config, long bytes, double lanes) {
+    return String.format(
+        Locale.ROOT,
+        "at least %s at %,.0f ticks a second",
+        WitnessRoom.roughly(seconds(config, bytes, lanes)),
+        ticksPerSecond(config));
+  }
+
+  /** At worst, each lane needs every tick. */
+  private static long seconds(ClusterConfig config, long bytes, double lanes) {
+    return (long) (bytes / (ticksPerSecond(config) * BYTES_PER_TICK * lanes));
+  }
+
+  private static double ticksPerSecond(ClusterConfig config) {
+    return config.exchange() == null
+        ? USUAL_TICKS_PER_SECOND
+        : config.exchange().market().rates().stream()
+            .mapToDouble(MarketConfig.Rate::ticksPerSecond)
+            .filter(rate -> rate > 0)
+            .max()
+            .orElse(USUAL_TICKS_PER_SECOND);
+  }
+}
