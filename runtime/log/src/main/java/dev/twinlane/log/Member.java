@@ -303,6 +303,9 @@ public final class Member implements Agent {
         List.copyOf(troubles),
         store.writer.syncNs(50),
         store.writer.syncNs(99),
-        new MemberStatus.Growth(Math.min(seat.quotaRoomBytes(), store.reserve.roomBytes()), store.growth.bytesPerSecond(), store.growth.busiestBytesPerSecond()));
+        new MemberStatus.Growth(
+            Math.min(seat.quotaRoomBytes(), store.reserve.roomBytes()),
+            store.growth.bytesPerSecond(),
+            store.growth.busiestBytesPerSecond()));
   }
 }

@@ -118,7 +118,19 @@ final class Sample {
   Sample member(String node, int lane, String role, long commit, String halt) {
     members.removeIf(member -> member.node().equals(node) && member.status().lane() == lane);
     MemberStatus status =
-        new MemberStatus(lane, role, 1, 1, commit, commit, 0, "", List.of(), 200_000, 900_000, new MemberStatus.Growth(0, 0, 0));
+        new MemberStatus(
+            lane,
+            role,
+            1,
+            1,
+            commit,
+            commit,
+            0,
+            "",
+            List.of(),
+            200_000,
+            900_000,
+            new MemberStatus.Growth(0, 0, 0));
     members.add(new Conditions.Member(node, status, halt));
     return this;
   }

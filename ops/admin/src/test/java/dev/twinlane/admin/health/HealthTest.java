@@ -234,6 +234,18 @@ class HealthTest {
   }
 
   private static MemberStatus member(String role, String waiting, List<Trouble> troubles) {
-    return new MemberStatus(0, role, 1, 1, 9, 9, 0, waiting, troubles, 0, 0, new MemberStatus.Growth(6L << 30, 1 << 20, 10 << 20));
+    return new MemberStatus(
+        0,
+        role,
+        1,
+        1,
+        9,
+        9,
+        0,
+        waiting,
+        troubles,
+        0,
+        0,
+        new MemberStatus.Growth(6L << 30, 1 << 20, 10 << 20));
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.setup.Setup;
 import dev.twinlane.evidence.Conditions.IdleSync;
+import dev.twinlane.io.Disk.Space;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.wire.Settings;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ChecksTest {
   private static final long MS = 1_000_000;
+  private static final long GB = 1L << 30;
   private static final Settings SETTINGS = Settings.DEFAULTS.withFailureTimeoutMs(100);
 
   @TempDir Path directory;
@@ -82,6 +84,28 @@ class ChecksTest {
     assertThat(data).isEmptyDirectory();
     Files.createFile(directory.resolve("archive"));
     assertThat(DiskCheck.of(config, "north.log")).map(Finding::verdict).containsExactly(FAIL);
+  }
+
+  @Test
+  void aLogNodesArchiveIsTriedAndItsRoomIsJudged() throws IOException {
+    ClusterConfig config = configure();
+    Path archive = Files.createDirectory(directory.resolve("archive"));
+    assertThat(DiskCheck.of(config, "north.log")).anyMatch(f -> f.subject().equals("archive"));
+    assertThat(archive).isEmptyDirectory();
+    assertThat(RoomCheck.judgeArchive(config, archive, new Space(100 * GB, GB)).verdict())
+        .isEqualTo(WARN);
+    assertThat(RoomCheck.judgeArchive(config, archive, new Space(100 * GB, 50 * GB)).text())
+        .endsWith("it holds at least 3 h at 200,000 ticks a second");
+  }
+
+  @Test
+  void theWitnessIsJudgedByHowLongItsDiskLasts() throws IOException {
+    ClusterConfig config = configure();
+    Finding large = RoomCheck.ofWitness(config, directory, new Space(100 * GB, 64 * GB));
+    assertThat(large.verdict()).isEqualTo(OK);
+    assertThat(large.text()).contains("with a site down it lasts at least 2 h");
+    assertThat(RoomCheck.ofWitness(config, directory, new Space(100 * GB, 2 * GB)).verdict())
+        .isEqualTo(WARN);
   }
 
   private static List<Finding.Verdict> verdicts(Path own, int days) throws IOException {

@@ -5,7 +5,6 @@ import dev.twinlane.admin.health.Alert;
 import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.host.Certificates;
-import dev.twinlane.io.Names;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.server.Telemetry;

@@ -1,10 +1,9 @@
 package dev.twinlane.desk.monitor;
 
-import dev.twinlane.admin.health.WitnessRoom;
 import dev.twinlane.admin.health.Alert;
 import dev.twinlane.admin.health.AlertKind;
+import dev.twinlane.admin.health.WitnessRoom;
 import dev.twinlane.io.Names;
-import dev.twinlane.log.Witness;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -35,7 +35,9 @@ public final class Archive {
     }
   }
 
-  /** Returns what an archive keeps free for the trail, jars, data sets and a log on the same disk. */
+  /**
+   * Returns what an archive keeps free for the trail, jars, data sets and a log on the same disk.
+   */
   public static long marginBytes(long totalBytes) {
     return Math.min(totalBytes / 4, 4 * DiskReserve.MAX_BYTES);
   }
