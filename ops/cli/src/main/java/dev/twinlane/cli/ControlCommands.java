@@ -1,5 +1,7 @@
 package dev.twinlane.cli;
 
+import dev.twinlane.desk.client.ApiClients;
+import dev.twinlane.desk.ControlRoutes;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.cli.fleet.NamedStrategyCommand;
@@ -57,7 +59,7 @@ final class ControlCommands {
   @Command(
       name = "site-gone",
       description = "Declares a site gone, so that no log is kept for it until it returns.")
-  static final class SiteGone extends ActionCommand {
+  static final class SiteGone extends DeskCommand {
     @Parameters(paramLabel = "SITE", description = "north or south.")
     Site site = Site.NORTH;
 
@@ -66,14 +68,8 @@ final class ControlCommands {
     }
 
     @Override
-    protected int run(Operator operator) throws IOException {
-      operator.commandAllLanes(new Entry.SiteGone(site), timeout());
-      out.println(
-          site.label()
-              + " is declared gone. When it returns, it is rebuilt from "
-              + site.other().label()
-              + ".");
-      return 0;
+    protected int run(ApiClients doors) throws IOException {
+      return act(doors, "/api/site-gone", new ControlRoutes.SiteGone(site.label(), timeoutSeconds));
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.twinlane.cli;
 
+import java.util.List;
+import dev.twinlane.node.admin.PendingHalts;
 import dev.twinlane.desk.HaltRoutes;
 import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.client.HaltCall;
@@ -58,7 +60,7 @@ final class HaltCommands {
     protected int run(ApiClients doors) throws IOException {
       HaltRoutes.Halt halt =
           new HaltRoutes.Halt(
-              scope.strategy(), cancelOrders, reason, UUID.randomUUID().toString(), timeoutSeconds);
+              scope.strategy(), cancelOrders, PendingHalts.fitReason(reason), UUID.randomUUID().toString(), timeoutSeconds);
       return print(HaltRoutes.reply(new HaltCall(halt, patience()).send(doors), cancelOrders));
     }
   }
@@ -76,7 +78,7 @@ final class HaltCommands {
 
     @Override
     protected int run(ApiClients doors) throws IOException {
-      return act(doors, "/api/lift", new HaltRoutes.Release(scope.strategy(), timeoutSeconds));
+      return act(doors, "/api/lift", new HaltRoutes.Lift(scope.strategy(), List.of(), timeoutSeconds));
     }
   }
 }

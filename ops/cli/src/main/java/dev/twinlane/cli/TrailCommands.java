@@ -213,7 +213,7 @@ final class TrailCommands {
       Response answer =
           doors.best().ask(extend("/api/export/" + what + "?", query), null, patience());
       try {
-        return write(answer.body());
+        return write(answer);
       } catch (IOException e) {
         throw new IOException("the export broke off: " + Failures.reason(e), e);
       }
@@ -222,21 +222,31 @@ final class TrailCommands {
     @Override
     protected int run(Audit files) throws IOException {
       Selection selection = files.select(filter(), partial);
-      write(selection::writeCsv);
+      List<String> known = selection.gaps();
+ int exitCode = write(AuditRoutes.csv(selection));
       // Files may be behind their cluster, or hold only some of its lanes.
       err.println("twinlane: these files hold " + selection.extent());
-      selection.gaps().forEach(gap -> err.println("twinlane: " + gap));
-      return 0;
+      selection.gaps().stream().filter(gap -> !known.contains(gap)).forEach(this::warn);
+      return exitCode;
+    }
+
+    private int write(Response csv) throws IOException {
+      save(csv.body());
+      csv.gaps().forEach(this::warn);
+      return csv.good() ? 0 : 1;
+    }
+
+    private void warn(String gap) {
+      err.println("twinlane: INCOMPLETE: " + gap);
     }
 
     private Filter filter() {
       return Filter.parse(what, strategies, outcome, day, from, to);
     }
 
-    private int write(Response.Body csv) throws IOException {
+    private void save(Response.Body csv) throws IOException {
       if (file == null) {
-        csv.writeTo(new CheckedOutput(out));
-        return 0;
+        csv.writeTo(new CheckedOutput(out)); return;
       }
       Path draft = Path.of(file + "." + ProcessHandle.current().pid() + ".part");
       try {
@@ -245,9 +255,7 @@ final class TrailCommands {
         }
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
       } finally {
-        Files.deleteIfExists(draft);
-      }
-      return 0;
+        Files.deleteIfExists(draft); }
     }
   }
 }

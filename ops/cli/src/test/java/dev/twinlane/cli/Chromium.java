@@ -45,14 +45,10 @@ final class Chromium implements AutoCloseable {
         .findFirst();
   }
 
-  /** Opens a window that shares nothing with the others, and signs in when it is asked to. */
-  Page window(@Nullable Credentials credentials) {
-    Browser.NewPageOptions options = new Browser.NewPageOptions().setViewportSize(1440, 900);
-    if (credentials != null) {
-      options.setHttpCredentials(credentials.name(), credentials.secret());
-    }
-    Page page = browser.newPage(options);
-    page.setDefaultTimeout(PATIENCE_MS);
+  /** Opens a window that shares nothing with the others. */
+ Page window() {
+    Page page = browser.newPage(new Browser.NewPageOptions().setViewportSize(1280, 800));
+page.setDefaultTimeout(PATIENCE_MS);
     page.onRequest(request -> requested.add(request.url()));
     page.onPageError(mishaps::add);
     page.onDialog(

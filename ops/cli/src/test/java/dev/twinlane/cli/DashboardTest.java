@@ -73,8 +73,11 @@ class DashboardTest {
 
   @Test
   void anOperatorFollowsAFailoverAndHaltsTrading() throws Exception {
-    page = chromium.window(Credentials.read(directory.resolve(Credentials.FILE)));
-    page.navigate(url("north.desk"));
+    page = chromium.window();
+    for (String desk : List.of("south.desk", "north.desk")) {
+      signIn(page, desk, Credentials.read(directory.resolve(Credentials.FILE)));
+      awaitText("#user", "admin");
+    }
 
     showsAHealthyCluster();
     sortsAndFilters();
@@ -84,10 +87,12 @@ class DashboardTest {
     handsOverOnlyOnceConfirmed();
     followsTheLossOfItsOwnSite();
     haltsEverythingByKeyboard();
-    liftsTheHalt();
-    claimsNothingWithoutAMajority();
+    liftsOnlyTheHaltThatItShows();
+ liftsTheHalt();
+ claimsNothingWithoutAMajority();
+ signsOut();
 
-    assertThat(chromium.mishaps).isEmpty();
+ assertThat(chromium.mishaps).isEmpty();
     assertThat(chromium.requested)
         .allMatch(url -> url.startsWith(url("north.desk")) || url.startsWith(url("south.desk")));
   }
@@ -138,18 +143,20 @@ class DashboardTest {
   }
 
   private void nobodyElseCanChangeAnything() throws IOException {
-    try (Page stranger = chromium.window(null)) {
+    try (Page stranger = chromium.window()) {
       for (String path : List.of("", "web/main.js", "web/preact.js", "api/board")) {
         assertThat(stranger.request().get(url("north.desk") + path).status()).isEqualTo(401);
       }
     }
     Credentials onlooker =
         Credentials.parse(cluster.run("user add onlooker --role viewer").succeeded()).orElseThrow();
-    try (Page viewer = chromium.window(onlooker)) {
-      viewer.navigate(url("north.desk"));
+    try (Page viewer = chromium.window()) {
+      signIn(viewer, "north.desk", new Credentials("onlooker", "a guess"));
+      assertThat(viewer.getByRole(AriaRole.ALERT)).containsText("the name or secret is wrong");
+      signIn(viewer, "north.desk", onlooker);
       assertThat(viewer.locator("#user")).hasText("onlooker, viewer");
       assertThat(viewer.locator("#strategies tbody tr")).hasCount(3);
-      assertThat(viewer.locator("button:not(thead *, .controls *)")).hasCount(0);
+      assertThat(viewer.locator("button:not(thead *, .controls *, .plain)")).hasCount(0);
       Object statuses =
           viewer.evaluate(
               """
@@ -241,9 +248,17 @@ class DashboardTest {
     assertThat(exchange().nextReportSequence()).as("reports while halted").isEqualTo(reports);
   }
 
+  private void liftsOnlyTheHaltThatItShows() {
+    button("Lift the halt of all strategies").click();
+    awaitText("dialog li", "3 strategies, by admin");
+    cluster.run("halt maker-2 --reason newer").succeeded();
+    confirm("Lift", "STILL HALTED, under a newer halt: maker-2, by admin: newer");
+    awaitText("#trading", "2 of 3");
+  }
+
   private void liftsTheHalt() throws Exception {
     button("Lift the halt of all strategies").click();
-    confirm("Lift", "3 strategies");
+    confirm("Lift", "Lifted the halt of maker-2, by admin: newer");
     awaitText("#trading", "3 of 3");
     awaitReports();
   }
@@ -255,6 +270,20 @@ class DashboardTest {
     button("Halt all strategies").click();
     confirm("Halt", "Halted only in part");
     assertThat(row("maker-2")).containsText("not in the log yet");
+  }
+
+  private void signsOut() {
+    button("Sign out").click();
+    page.locator("dialog button[type=submit]").click();
+    awaitText("h1", "Sign in");
+    assertThat(page.request().get(url("south.desk") + "api/board").status()).isEqualTo(401);
+  }
+
+  private void signIn(Page window, String desk, Credentials credentials) {
+    window.navigate(url(desk));
+    window.getByLabel("Name").fill(credentials.name());
+    window.getByLabel("Secret").fill(credentials.secret());
+    window.keyboard().press("Enter");
   }
 
   private void deploy() throws IOException {

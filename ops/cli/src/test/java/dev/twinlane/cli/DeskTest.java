@@ -57,7 +57,10 @@ class DeskTest {
       as(vic, "strategies other").refused("no strategy is named other");
       as(vic, "halt --all").refused("vic is a viewer");
       as(vic, "handover north").refused("vic is a viewer");
+      as(ann, "site-gone north").refused("north is not gone");
       as(ann, "handover north").succeeded();
+      as(ann, "handover south").refused("north.worker1 is handed over");
+      assertThat(as(vic, "status").out()).doesNotContain("drained  south", "SiteDeclaredGone");
       assertThat(as(vic, "strategies maker --json").succeeded())
           .contains("\"emitter\" : \"south\"");
 

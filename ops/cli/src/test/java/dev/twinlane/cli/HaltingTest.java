@@ -1,5 +1,12 @@
 package dev.twinlane.cli;
 
+import dev.twinlane.desk.client.ApiClients;
+import java.time.Duration;
+import dev.twinlane.desk.client.HaltCall;
+import dev.twinlane.desk.HaltRoutes;
+import java.io.IOException;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -41,6 +48,10 @@ class HaltingTest {
       cluster.run("halt nobody").refused("no strategy is named nobody");
       cluster.run("lift maker").refused("maker is not halted");
 
+      String reason = "x".repeat(200) + "\n\u001b[2J";
+      assertThat(cluster.run("halt maker --reason " + reason).succeeded()).contains("The log holds");
+      assertThat(cluster.run("lift maker").succeeded()).contains("maker, by admin: xxx", "x....");
+
       cluster.stop("witness");
       cluster.stop("south.log");
       cluster.stop("south.worker1");
@@ -67,6 +78,36 @@ class HaltingTest {
       assertThat(cluster.run("lift maker").succeeded()).contains("maker");
       cluster.awaitStatus("halted   wild, late");
       assertThat(cluster.run("lift --all").succeeded()).contains("2 strategies");
+
+      refusesAKeyThatWasLifted();
+      latchesANameAfterABlackout(cluster);
     }
+  }
+
+  private void refusesAKeyThatWasLifted() throws IOException {
+    var halt = new HaltRoutes.Halt("maker", false, "", "panic", 30);
+    Duration patience = Duration.ofSeconds(60);
+    try (ApiClients ways = new ApiClients(directory, null, System.err)) {
+      assertThat(new HaltCall(halt, patience).send(ways).logged()).isTrue();
+      Outcome.of("lift maker --cluster DIR", directory).succeeded();
+
+      assertThatThrownBy(() -> new HaltCall(halt, patience).send(ways)).hasMessageContaining("NOT HALTED");
+    }
+  }
+
+  private void latchesANameAfterABlackout(LocalCluster cluster) throws Exception {
+    List<String> sites = List.of("north.log", "north.worker1", "south.log", "south.worker1");
+    cluster.powerOff("witness");
+    for (String node : sites) {
+      cluster.powerOff(node);
+    }
+    for (String node : sites) {
+      cluster.start(NODE, node);
+    }
+    cluster.await("halt maker --reason dark", "Halted at " + String.join(", ", sites));
+
+    cluster.start(NODE, "witness");
+    cluster.await("strategies maker", "halted by admin: dark");
+    cluster.awaitStatus("2 of 3 known strategies trading");
   }
 }

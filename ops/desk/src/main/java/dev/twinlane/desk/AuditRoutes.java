@@ -1,5 +1,6 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.audit.Selection;
 import dev.twinlane.admin.audit.Audit;
 import dev.twinlane.admin.audit.Explanation;
 import dev.twinlane.admin.audit.Filter;
@@ -35,10 +36,15 @@ public record AuditRoutes(Desk desk) {
         story, () -> ExplanationText.lines(story), !story.outcome().equals(Explanation.UNKNOWN));
   }
 
+  /** A gap that the user asked to pass over is no bad news, but a doubt is. */
+  public static Response csv(Selection rows) {
+    return new Response(200, "text/csv; charset=utf-8", Response.UNKNOWN, rows::writeCsv, rows.doubts().isEmpty(), rows.shortcomings());
+  }
+
   private Reply explain(Request request) throws IOException {
     try {
       OrderIds.Parts order = OrderIds.parse(request.text("id"));
-      return reply(audit().explain(order));
+      return reply(desk.audit().explain(order));
     } catch (UnknownOrderException unknown) {
       throw new Refusal(404, String.valueOf(unknown.getMessage()));
     }
@@ -54,10 +60,7 @@ public record AuditRoutes(Desk desk) {
             request.text("from"),
             request.text("to"));
     boolean partial = request.flag("partial");
-    return Response.stream("text/csv; charset=utf-8", audit().select(filter, partial)::writeCsv);
+    return csv(desk.audit().select(filter, partial));
   }
 
-  private Audit audit() {
-    return Audit.of(desk.operator(), desk.symbols()::name);
   }
-}

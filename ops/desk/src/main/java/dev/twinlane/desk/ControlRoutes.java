@@ -1,5 +1,13 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import java.util.stream.Stream;
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.wire.Topology;
+import dev.twinlane.log.Trouble;
+import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.desk.http.Reply;
@@ -10,25 +18,29 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The actions that move emitters and start snapshots. */
+/** The actions on a whole site, or on one of its workers. */
 public record ControlRoutes(Desk desk) {
   /** {@code target} is a site or a worker. A {@code timeoutSeconds} of 0 means 30. */
   public record Handover(String target, boolean undo, int timeoutSeconds) {}
 
   public record Snapshot(String target, int timeoutSeconds) {}
 
-  List<Route> routes() {
+  public record SiteGone(String site, int timeoutSeconds) {}
+
+ List<Route> routes() {
     return List.of(
         Route.action("/api/handover", Handover.class, this::handover),
-        Route.action("/api/snapshot", Snapshot.class, this::snapshot));
+        Route.action("/api/snapshot", Snapshot.class, this::snapshot),
+ Route.action("/api/site-gone", SiteGone.class, this::siteGone));
   }
 
   private Reply handover(Handover body, String user) throws IOException {
     Duration timeout = Timeouts.of(body.timeoutSeconds, 30);
     Workers workers = Workers.named(body.target, desk.config().topology());
-    desk.operator()
-        .commandAllLanes(
-            new Entry.Handover(workers.site(), workers.worker(), !body.undo, user), timeout);
+    if (!body.undo) {
+ requireTwinsAtWork(workers);
+ }
+ desk.operator().commandAllLanes(new Entry.Handover(workers.site(), workers.worker(), !body.undo, user), timeout);
     if (body.undo) {
       return Reply.message(
           "Emitters may return to " + body.target + ", and will once it is caught up and stable.");
@@ -44,6 +56,16 @@ public record ControlRoutes(Desk desk) {
         "No strategy emits from " + body.target + " until the handover is undone.");
   }
 
+  /** With both of a pair handed over, each emitter would go home, which undoes the first. */
+  private void requireTwinsAtWork(Workers workers) {
+    for (String twin : desk.lookout().fresh().health().drained()) {
+      if (Names.siteOf(twin).orElseThrow() != workers.site() && workers.include(Names.workerOf(twin))) {
+        throw new BadInputException(
+            twin + " is handed over or in maintenance, so the emitters have nowhere to go; undo that first");
+      }
+    }
+  }
+
   /** Returns what has not moved yet, or nothing. */
   private String left(Workers workers) {
     View view = desk.lookout().fresh();
@@ -55,7 +77,7 @@ public record ControlRoutes(Desk desk) {
         view.health().strategies().stream()
             .filter(
                 s ->
-                    workers.host(s)
+                    workers.include(s.worker())
                         && s.state() != StrategyState.RETIRED
                         && !s.waiting().startsWith(Health.SUSPENDED))
             .filter(s -> !s.canSend() || !s.emitter().equals(other))
@@ -69,5 +91,42 @@ public record ControlRoutes(Desk desk) {
     desk.operator()
         .commandAllLanes(new Entry.TakeSnapshots(workers.site(), workers.worker(), user), timeout);
     return Reply.message("Snapshots are ordered on " + body.target + ".");
+  }
+
+  private Reply siteGone(SiteGone body, String user) throws IOException {
+    Duration timeout = Timeouts.of(body.timeoutSeconds, 10);
+    Site site =
+        Stream.of(Site.values()).filter(one -> one.label().equals(body.site)).findAny()
+            .orElseThrow(() -> new BadInputException("site must be north or south"));
+    // Each lane judges for itself, so one could log what another refuses. All are looked at first.
+    long startNs = System.nanoTime();
+    for (String doubt = doubt(site); !doubt.isEmpty(); doubt = doubt(site)) {
+      if (System.nanoTime() - startNs > timeout.toNanos() || Thread.currentThread().isInterrupted()) {
+        throw new IOException("nothing is declared, since " + doubt);
+      }
+    }
+    desk.operator().commandAllLanes(new Entry.SiteGone(site), timeout);
+    return Reply.message(
+        site.label() + " is declared gone. When it returns, it is rebuilt from " + site.other().label() + ".");
+  }
+
+  /** Returns why a site is not yet known to be out of touch, or nothing. Throws if it is at work. */
+  private String doubt(Site site) {
+    Topology topology = desk.config().topology();
+    Survey survey = desk.lookout().fresh().survey();
+    String doubt = "";
+    for (int lane = 0; lane < topology.lanes(); lane++) {
+      String node = topology.logNodes().name(site, lane);
+      String other = topology.logNodes().endpoint(site.other(), lane);
+      LaneStatus own = survey.lanes().get(Names.endpoint(node, lane));
+      LaneStatus survivor = survey.lanes().get(other);
+      boolean heard = survivor != null && !survivor.member().troubles().contains(Trouble.outOfTouch(node));
+      if (own != null && (heard || own.member().role().equals("leader"))) {
+        throw new BadInputException(site.label() + " is not gone: " + node + " takes part in lane " + lane);
+      } else if (survivor == null || heard) {
+        doubt = other + (heard ? " is still in touch with " + node : " does not answer");
+      }
+    }
+    return doubt;
   }
 }

@@ -1,5 +1,6 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.audit.Audit;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.desk.http.ActionLog;
@@ -93,6 +94,10 @@ public final class Desk implements AutoCloseable {
   public Monitor monitor() {
     sounder.awaitFirst();
     return monitor;
+  }
+
+  Audit audit() {
+    return Audit.of(operator, lookout.fresh().survey(), symbols()::name);
   }
 
   public ActionLog actions() {

@@ -1,5 +1,9 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.desk.http.Admission;
+import org.agrona.CloseHelper;
+import dev.twinlane.desk.http.Dispatcher;
+import dev.twinlane.desk.http.Sessions;
 import dev.twinlane.admin.client.Users;
 import dev.twinlane.desk.http.Refusal;
 import dev.twinlane.desk.http.WebServer;
@@ -26,6 +30,8 @@ public final class DeskServer implements Closeable {
     DeskConfig config = ClusterFiles.read(clusterDirectory).desk(name);
     Users.read(clusterDirectory);
     desk = new Desk(clusterDirectory, name, console);
+    Sessions sessions = new Sessions(desk.data(), text -> console.alarm(name, text));
+    Admission admission = new Admission(desk.config().topology().clusterId(), name, () -> users(clusterDirectory), sessions);
     try {
       server =
           new WebServer(
@@ -33,9 +39,7 @@ public final class DeskServer implements Closeable {
               config.usesTls()
                   ? WebTls.server(clusterDirectory.resolve(ClusterFiles.CERTIFICATES), name)
                   : null,
-              desk.config().topology().clusterId(),
-              credentials -> users(clusterDirectory).authenticate(credentials),
-              desk.router());
+              new Dispatcher(admission, Pages::forStrangers, desk.router()));
     } catch (IOException | RuntimeException e) {
       desk.close();
       throw e;
@@ -70,7 +74,6 @@ public final class DeskServer implements Closeable {
 
   @Override
   public void close() {
-    server.close();
-    desk.close();
+    CloseHelper.closeAll(server, desk);
   }
 }

@@ -1,5 +1,7 @@
 package dev.twinlane.desk;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.twinlane.admin.client.Lifting;
 import dev.twinlane.admin.client.HaltOutcome;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.desk.http.Reply;
@@ -25,6 +27,11 @@ public record HaltRoutes(Desk desk) {
 
   public record Release(String strategy, int timeoutSeconds) {}
 
+  /** {@code seen} has each lane's position when the user looked. A later halt is left standing. */
+  public record Lift(String strategy, List<Long> seen, int timeoutSeconds) {}
+
+  record Lifted(String message, @JsonUnwrapped Lifting lifting) {}
+
   /** Puts an outcome into words. */
   public static Reply reply(HaltOutcome outcome, boolean cancelOrders) {
     List<String> lines = new ArrayList<>(outcome.describe());
@@ -43,7 +50,7 @@ public record HaltRoutes(Desk desk) {
   List<Route> routes() {
     return List.of(
         Route.action("/api/halt", Halt.class, this::halt).asUrgent(),
-        Route.action("/api/lift", Release.class, this::lift),
+        Route.action("/api/lift", Lift.class, this::lift),
         Route.action("/api/resume", Release.class, this::resume));
   }
 
@@ -65,12 +72,11 @@ public record HaltRoutes(Desk desk) {
     return reply(desk.operator().halt(order, timeout), body.cancelOrders);
   }
 
-  private Reply lift(Release body, String user) throws IOException {
-    List<String> freed =
-        desk.operator().lift(named(body.strategy), user, Timeouts.of(body.timeoutSeconds, 30));
-    String who = freed.size() == 1 ? freed.get(0) : freed.size() + " strategies";
-    return Reply.message(
-        freed.isEmpty() ? "No strategy was halted." : "Lifted the halt of " + who + ".");
+  private Reply lift(Lift body, String user) throws IOException {
+    Lifting lifting =
+        Lifting.run(desk.operator(), () -> desk.lookout().fresh().survey(), named(body.strategy), body.seen, user, Timeouts.of(body.timeoutSeconds, 30));
+    Lifted answer = new Lifted(String.join(" ", lifting.describe()), lifting);
+    return new Reply(answer, lifting::describe, lifting.standing().isEmpty());
   }
 
   private Reply resume(Release body, String user) throws IOException {

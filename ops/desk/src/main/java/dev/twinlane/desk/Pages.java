@@ -1,5 +1,7 @@
 package dev.twinlane.desk;
 
+import java.util.Optional;
+import java.util.Set;
 import dev.twinlane.desk.http.Refusal;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.desk.http.Route;
@@ -31,12 +33,23 @@ final class Pages {
           "uplot.js", "/" + WEB_JARS.fullPath("uplot", "dist/uPlot.esm.js"),
           "uplot.css", "/" + WEB_JARS.fullPath("uplot", "dist/uPlot.min.css"));
 
-  private Pages() {}
+  private static final Set<String> SIGN_IN_FILES = Set.of("/web/sign-in.js", "/web/api.js", "/web/page.css", "/web/icon.svg");
+
+ private Pages() {}
 
   static List<Route> routes() {
     return List.of(
         Route.get("/", request -> file("index.html")),
         Route.get("/web/{file}", request -> file(request.text("file"))));
+  }
+
+  /** Returns the sign-in page, or one of its files. */
+  static Optional<Response> forStrangers(String path) throws IOException {
+    if (path.equals("/")) {
+      Response page = file("sign-in.html");
+      return Optional.of(new Response(401, page.contentType(), page.length(), page.body(), false, List.of()));
+    }
+    return SIGN_IN_FILES.contains(path) ? Optional.of(file(path.substring("/web/".length()))) : Optional.empty();
   }
 
   private static Response file(String name) throws IOException {

@@ -40,7 +40,7 @@ record RecentOrders(Desk desk) {
     Filter filter =
         Filter.parse(
             "orders", request.text("strategy"), request.text("outcome"), "", from.toString(), "");
-    Selection selection = Audit.of(desk.operator(), desk.symbols()::name).select(filter, true);
+    Selection selection = desk.audit().select(filter, true);
     int[] places = SOURCES.stream().mapToInt(selection.columns()::indexOf).toArray();
     // Times are all as long, and so sort as text. IDs order the intents of one cause.
     Comparator<@Nullable Object[]> age =
@@ -55,7 +55,7 @@ record RecentOrders(Desk desk) {
             newest.remove();
           }
         });
-    Listing listing = new Listing(COLUMNS, selection.gaps());
+    Listing listing = new Listing(COLUMNS, selection.shortcomings());
     newest.stream()
         .sorted(age)
         .forEach(row -> listing.add(Arrays.stream(places).mapToObj(place -> row[place]).toArray()));

@@ -43,9 +43,9 @@ final class Stocktaking {
     for (int lane = 0; lane < desk.config().topology().lanes(); lane++) {
       int here = lane;
       boolean concerned = name.isEmpty() || chosen.stream().allMatch(one -> one.lane() == here);
-      if (concerned && !taken.view.survey().hasLeader(lane)) {
-        gaps.add("lane " + lane + " has no leader in reach, so its part may be old or missing");
-      }
+      if (concerned) {
+ taken.view.survey().doubt(lane).ifPresent(gaps::add);
+}
     }
     if (chosen.isEmpty() && !name.isEmpty() && gaps.isEmpty()) {
       throw new Refusal(404, "no strategy is named " + name);
@@ -54,6 +54,10 @@ final class Stocktaking {
         chosen.stream().filter(one -> !taken.inventories.containsKey(one.number())).toList();
     if (!missing.isEmpty()) {
       gaps.add("no replica in reach has caught up with " + StatusText.names(missing));
+    }
+    List<StrategyHealth> disputed = chosen.stream().filter(one -> one.hashes().equals("differ")).toList();
+    if (!disputed.isEmpty()) {
+      gaps.add("the replicas differ, and these may be the wrong one's: " + StatusText.names(disputed));
     }
     return new Stock(chosen, taken.inventories, gaps);
   }

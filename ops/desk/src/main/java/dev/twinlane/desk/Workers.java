@@ -23,7 +23,7 @@ record Workers(Site site, int worker) {
             + topology.workersPerSite());
   }
 
-  boolean host(Health.StrategyHealth strategy) {
-    return worker == 0 || worker == strategy.worker();
+  boolean include(int number) {
+ return worker == 0 || worker == number;
   }
 }

@@ -1,5 +1,9 @@
 package dev.twinlane.desk;
 
+import java.util.ArrayList;
+import org.agrona.CloseHelper;
+import java.net.Socket;
+import dev.twinlane.desk.http.Headers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -121,12 +125,12 @@ class AccessTest {
     assertRefused("/api/halt", "{\"strategy\": null}", 400, "strategy");
     assertRefused("/api/halt", "", 400, "bad JSON");
     assertRefused(
-        "/api/halt", " ".repeat(WebServer.MAX_BODY_BYTES + 1), 413, "at most 65536 bytes");
+        "/api/halt", " ".repeat(Route.MAX_JSON_BYTES + 1), 413, "at most 65536 bytes");
     assertRefused("/api/stop", "{}", 404, "nothing at /api/stop");
     assertThat(send(vic, "GET", "/api/status?frsh=true", "").body()).contains("unknown key frsh");
     assertThat(send(vic, "GET", "/api/actions?limit=0", "").body()).contains("from 1 to 10000");
     assertThat(
-            send(request(ann, "GET", "/api/me", "").header(WebServer.CLUSTER_HEADER, "-1"))
+            send(request(ann, "GET", "/api/me", "").header(Headers.CLUSTER, "-1"))
                 .statusCode())
         .isEqualTo(421);
     assertThat(actions()).map(ActionLog.Action::outcome).containsOnly("refused");
@@ -150,6 +154,56 @@ class AccessTest {
     }
 
     assertRefused("/api/halt", "{\"strategy\": \"*\"}", 503, "south.worker2");
+  }
+
+  @Test
+  void silentAndDepartedClientsKeepNobodyFromTheHalt() throws Exception {
+    URI url = URI.create(desk.config().url());
+    String read = "GET /api/status?fresh=true HTTP/1.1\r\nHost: x\r\nAuthorization: " + vic.header() + "\r\n\r\n";
+    List<Socket> silent = new ArrayList<>();
+    try {
+      for (int i = 0; i < 1200; i++) {
+        silent.add(new Socket(url.getHost(), url.getPort()));
+      }
+      for (int i = 0; i < 800; i++) {
+        try (Socket departing = new Socket(url.getHost(), url.getPort())) {
+          departing.setSoLinger(true, 0);
+          departing.getOutputStream().write(read.getBytes(StandardCharsets.UTF_8));
+        }
+      }
+
+      assertRefused("/api/halt", "{\"strategy\": \"*\"}", 503, "no node answers");
+      assertThat(send(vic, "GET", "/metrics", "").statusCode()).isEqualTo(200);
+      assertThat(silent.get(0).getInputStream().read()).as("the oldest was closed").isEqualTo(-1);
+    } finally {
+      CloseHelper.closeAll(silent);
+    }
+  }
+
+  @Test
+  void aSessionOutlastsARestartAndEndsAtASignOutOrARevocation() throws Exception {
+    String first = signIn(ann);
+    String second = signIn(ann);
+    desk.restart();
+    assertThat(withCookie(first, "GET", "/api/me").body()).contains("\"user\":\"ann\"");
+    assertThat(withCookie(first, "POST", "/api/sign-in").statusCode()).isEqualTo(401);
+
+    assertThat(withCookie(first, "POST", "/api/sign-out").statusCode()).isEqualTo(200);
+    assertThat(withCookie(first, "GET", "/api/me").statusCode()).isEqualTo(401);
+    assertThat(withCookie(second, "GET", "/api/me").statusCode()).isEqualTo(200);
+
+    Users.read(desk.directory).without("ann").with(Users.draw("ann"), Users.Role.OPERATOR).write(desk.directory);
+    assertThat(withCookie(second, "GET", "/api/me").statusCode()).isEqualTo(401);
+  }
+
+  private String signIn(Credentials user) throws Exception {
+    String cookie = send(user, "POST", "/api/sign-in", "{}").headers().firstValue("Set-Cookie").orElseThrow();
+    assertThat(cookie).contains("HttpOnly").doesNotContain(user.secret());
+    return cookie.substring(0, cookie.indexOf(';'));
+  }
+
+  private HttpResponse<String> withCookie(String cookie, String method, String path) throws Exception {
+    return send(request(null, method, path, "").header("Cookie", cookie));
   }
 
   @Test

@@ -34,7 +34,7 @@ final class TestDesk implements AutoCloseable {
 
   private final Console console =
       new Console(new PrintStream(output, true, StandardCharsets.UTF_8));
-  private final DeskServer server;
+  private DeskServer server;
 
   TestDesk(Path root, String listen) throws IOException {
     StringBuilder toml =
@@ -62,7 +62,12 @@ final class TestDesk implements AutoCloseable {
     server = new DeskServer(directory, NAME, console);
   }
 
-  void addWorkers() throws IOException {
+  void restart() throws IOException {
+ server.close();
+ server = new DeskServer(directory, NAME, console);
+ }
+
+ void addWorkers() throws IOException {
     String toml = Files.readString(file).replace("workers = [", "workers = [\"127.0.0.1\", ");
     configure(toml + port("north.worker2") + port("south.worker2"));
   }

@@ -106,6 +106,10 @@ public sealed interface Entry {
       return new Halt(id, name, false, operator, reason);
     }
 
+    public Halt as(long newId, String newReason) {
+      return new Halt(newId, strategy, cancelOrders, operator, newReason);
+    }
+
     /** Says who gave it, and why. */
     public String describe() {
       return "by " + operator + (reason.isEmpty() ? "" : ": " + reason);

@@ -52,10 +52,10 @@ final class HaltFaults {
   private void latch(String endpoint, Entry.Halt halt) {
     stage.operator.ask(
         endpoint,
-        new AdminMessage.Latch(halt),
+        new AdminMessage.Latch(halt, false),
         reply -> {
           AdminMessage.Latched latched = (AdminMessage.Latched) reply;
-          if (latched.known() && !latched.logged() && latched.problem().isEmpty()) {
+          if (latched.stage() == AdminMessage.HaltStage.LATCHED && latched.problem().isEmpty()) {
             stage.events.log(endpoint, "halt latched ahead of the log");
             stage.checks.facts().halts().confirmed(endpoint, halt);
           }

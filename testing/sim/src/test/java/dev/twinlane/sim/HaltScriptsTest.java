@@ -1,5 +1,7 @@
 package dev.twinlane.sim;
 
+import java.util.stream.Stream;
+import dev.twinlane.node.admin.AdminMessage.HaltStage;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static dev.twinlane.sim.Script.NORTH_LOG;
@@ -61,8 +63,8 @@ class HaltScriptsTest {
     new HaltFaults(script.stage).give(0, halt, List.of(Names.logNode(loser)));
     script.runMs(100);
     assertSilentFor(script, 1000);
-    assertThat(script.ask(Names.endpoint(Names.logNode(loser), 0), new AdminMessage.Latch(halt)))
-        .isEqualTo(new AdminMessage.Latched(true, true, false, ""));
+    assertThat(script.ask(Names.endpoint(Names.logNode(loser), 0), new AdminMessage.Latch(halt, false)))
+        .isEqualTo(new AdminMessage.Latched(HaltStage.LOGGED, true, false, false, ""));
     script.network.healAll();
     script.awaitHealth();
     assertSilentFor(script, 500);
@@ -139,8 +141,8 @@ class HaltScriptsTest {
     long fromNs = script.nowNs();
     var halt = order(ALL, true);
     script.stage.checks.facts().halts().given(0, halt);
-    assertThat(script.ask(Names.endpoint(SOUTH_WORKER, 0), new AdminMessage.Latch(halt)))
-        .isEqualTo(new AdminMessage.Latched(true, false, true, ""));
+    assertThat(script.ask(Names.endpoint(SOUTH_WORKER, 0), new AdminMessage.Latch(halt, false)))
+        .isEqualTo(new AdminMessage.Latched(HaltStage.LATCHED, true, false, true, ""));
     script.runMs(200);
     long cancelledNs = script.nowNs();
     script.network.healAll();
@@ -193,14 +195,51 @@ class HaltScriptsTest {
   }
 
   @Test
+  void aHaltThatWasLiftedDoesNotPassForOneThatBinds() {
+    Script script = script(1);
+    Entry.Halt halt = order(ALL, false);
+    new HaltFaults(script.stage).give(0, halt, List.of(EVERY_NODE));
+    script.runMs(200);
+    assertThat(stages(script, halt, false)).containsOnly(HaltStage.LOGGED);
+
+    lift(script, "juggler-1", Long.MAX_VALUE);
+    script.runMs(200);
+    assertThat(stages(script, halt, false)).containsOnly(HaltStage.LIFTED);
+    liftAndFinish(script);
+  }
+
+  @Seeds
+  void aHaltByNameIsLatchedBeforeTheLogIsReadBack(long seed) {
+    Script script = script(seed);
+    script.powerOff(2000, Names.WITNESS);
+    script.powerOff(100, EVERY_NODE);
+    script.runMs(1000);
+    Entry.Halt halt = order("juggler-1", false);
+    script.stage.checks.facts().halts().given(0, halt);
+    long fromNs = script.nowNs();
+
+    assertThat(stages(script, halt, true)).containsOnly(HaltStage.LATCHED);
+    script.awaitHealth();
+    script.runMs(1000);
+    assertThat(trading(script, fromNs)).containsExactly(0, 2, 3);
+    liftAndFinish(script);
+  }
+
+  private static List<HaltStage> stages(Script script, Entry.Halt halt, boolean anyName) {
+    return Stream.of(EVERY_NODE)
+        .map(node -> script.ask(Names.endpoint(node, 0), new AdminMessage.Latch(halt, anyName)))
+        .map(answer -> ((AdminMessage.Latched) answer).stage())
+        .toList();
+  }
+
+  @Test
   void wrongHaltChangesNothing() {
     Script script = script(1);
     for (String node : List.of(NORTH_LOG, NORTH_WORKER)) {
       String endpoint = Names.endpoint(node, 0);
-      assertThat(script.ask(endpoint, new AdminMessage.Latch(order("nobody", true))))
-          .isEqualTo(AdminMessage.Latched.UNKNOWN);
+      assertThat(script.ask(endpoint, new AdminMessage.Latch(order("nobody", true), false))).isEqualTo(new AdminMessage.Latched(HaltStage.IGNORED, false, false, false, ""));
       var nameless = new Entry.Halt(9, ALL, false, " ", "");
-      assertThat(script.ask(endpoint, new AdminMessage.Latch(nameless)).toString())
+      assertThat(script.ask(endpoint, new AdminMessage.Latch(nameless, false)).toString())
           .contains("needs its operator's name");
     }
     script.awaitTradingFrom(Site.NORTH);

@@ -1,5 +1,7 @@
 package dev.twinlane.admin.audit;
 
+import java.util.Optional;
+import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.io.Site;
 import dev.twinlane.trail.StoredTrail;
@@ -18,6 +20,7 @@ public final class Audit {
   private final int clusterId;
   private final Map<Integer, List<Trail>> lanes;
   private final IntFunction<String> symbols;
+ private IntFunction<Optional<String>> doubts = lane -> Optional.empty();
 
   Audit(int clusterId, Map<Integer, List<Trail>> lanes, IntFunction<String> symbols) {
     this.clusterId = clusterId;
@@ -25,18 +28,20 @@ public final class Audit {
     this.symbols = symbols;
   }
 
-  /** Asks both sites' running log nodes. */
-  public static Audit of(Operator operator, IntFunction<String> symbols) {
+  /** Asks the running log nodes, but for one that a recent survey missed while the other answered. */
+  public static Audit of(Operator operator, Survey survey, IntFunction<String> symbols) {
     Topology topology = operator.config().topology();
     Map<Integer, List<Trail>> lanes = new TreeMap<>();
     for (int lane = 0; lane < topology.lanes(); lane++) {
       for (Site site : Site.values()) {
-        lanes
-            .computeIfAbsent(lane, first -> new ArrayList<>())
-            .add(new RemoteTrail(operator, topology.logNodes().endpoint(site, lane)));
+        String endpoint = topology.logNodes().endpoint(site, lane);
+        String silence = survey.lane(lane).isPresent() ? survey.unreachable().get(endpoint) : null;
+        lanes.computeIfAbsent(lane, first -> new ArrayList<>()).add(new RemoteTrail(operator, endpoint, silence));
       }
     }
-    return new Audit(topology.clusterId(), lanes, symbols);
+    Audit audit = new Audit(topology.clusterId(), lanes, symbols);
+    audit.doubts = survey::doubt;
+    return audit;
   }
 
   /** Reads files, and changes none. */
@@ -62,7 +67,15 @@ public final class Audit {
           order.text(),
           "it is of lane " + order.lane() + ", and only " + lanes.keySet() + " are here");
     }
-    return new Explainer(order, Dossier.gather(trails, order), symbols).explain();
+    try {
+      return new Explainer(order, Dossier.gather(trails, order), symbols).explain();
+    } catch (UnknownOrderException unknown) {
+      Optional<String> doubt = doubts.apply(order.lane());
+      if (doubt.isPresent()) {
+        throw new IOException("INCOMPLETE: the record in reach lacks that order, but " + doubt.get(), unknown);
+      }
+      throw unknown;
+    }
   }
 
   /**
@@ -73,7 +86,7 @@ public final class Audit {
   public Selection select(Filter filter, boolean partial) throws IOException {
     List<LaneReader> readers = new ArrayList<>();
     for (Map.Entry<Integer, List<Trail>> lane : lanes.entrySet()) {
-      readers.add(new LaneReader(lane.getKey(), lane.getValue()));
+      readers.add(new LaneReader(lane.getKey(), lane.getValue(), doubts.apply(lane.getKey())));
     }
     return new Selection(clusterId, readers, filter, symbols, partial);
   }

@@ -1,5 +1,7 @@
 package dev.twinlane.admin.audit;
 
+import java.util.Optional;
+import dev.twinlane.admin.client.Survey;
 import dev.twinlane.trail.DayIndex;
 import dev.twinlane.trail.StrategyHistory;
 import dev.twinlane.trail.Trail;
@@ -25,12 +27,15 @@ final class LaneReader {
   /** What no site held, in any pass so far. */
   final Set<Trail.Span> gaps = new LinkedHashSet<>();
 
-  private final List<Trail> trails;
+  private Optional<String> doubt;
+
+ private final List<Trail> trails;
   final long end;
 
   /** Fixes where the record ends, and reads the almanac and the registers up to there. */
-  LaneReader(int lane, List<Trail> sites) throws IOException {
-    this.lane = lane;
+  LaneReader(int lane, List<Trail> sites, Optional<String> doubt) throws IOException {
+ this.lane = lane;
+ this.doubt = doubt;
     Map<Trail, Long> ends =
         Answers.gather(sites, trail -> trail.read(REGISTERS, (time, buffer, at) -> {}).end())
             .given();
@@ -42,13 +47,16 @@ final class LaneReader {
           Entry entry = Records.entry(buffer, record);
           long position = Records.position(buffer, record);
           almanac.add(position, timeNs, entry);
+ if (entry instanceof Entry.HistoryLost lost) { this.doubt = Optional.of(Survey.halted(lane, lost.reason())); }
           if (StrategyHistory.strategyOf(entry) >= 0) {
             register(StrategyHistory.strategyOf(entry)).add(position, timeNs, entry);
           }
         });
   }
 
-  StrategyHistory register(int strategy) {
+  Optional<String> doubt() { return doubt; }
+
+ StrategyHistory register(int strategy) {
     return registers.computeIfAbsent(strategy, unseen -> new StrategyHistory());
   }
 

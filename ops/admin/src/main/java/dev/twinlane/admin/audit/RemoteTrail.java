@@ -1,13 +1,17 @@
 package dev.twinlane.admin.audit;
 
+import org.jspecify.annotations.Nullable;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.trail.TrailMessage;
 import java.io.IOException;
 import java.time.Duration;
 
-/** The trail that one lane of a running log node serves. */
-record RemoteTrail(Operator operator, String endpoint) implements Trail {
+/** The trail that one lane of a running log node serves.
+ *
+ * @param silence why it is not worth waiting for, or null
+ */
+record RemoteTrail(Operator operator, String endpoint, @Nullable String silence) implements Trail {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   @Override
@@ -23,7 +27,10 @@ record RemoteTrail(Operator operator, String endpoint) implements Trail {
   }
 
   private <T> T ask(TrailMessage request, Class<T> expected) throws IOException {
-    TrailMessage answer =
+    if (silence != null) {
+ throw new IOException(endpoint + ": " + silence);
+ }
+ TrailMessage answer =
         operator.ask(endpoint, TrailMessage.SERVICE, TrailMessage.CODEC, request, TIMEOUT);
     if (answer instanceof TrailMessage.Failed failed) {
       throw new IOException(endpoint + ": " + failed.reason());

@@ -1,5 +1,7 @@
 package dev.twinlane.admin.audit;
 
+import java.util.ArrayList;
+import java.util.stream.Stream;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Cells;
 import dev.twinlane.trail.StrategyHistory;
@@ -75,19 +77,22 @@ public final class Selection {
 
   /** Says what no site holds. Damage that only reading the rows finds is added then. */
   public List<String> gaps() {
-    return lanes.stream()
-        .flatMap(
-            lane ->
-                lane.gaps.stream()
-                    .map(
-                        gap ->
-                            "lane "
-                                + lane.lane
-                                + " lacks positions "
-                                + gap.first()
-                                + " to "
-                                + gap.last()))
-        .toList();
+    List<String> gaps = new ArrayList<>();
+    for (LaneReader lane : lanes) {
+      lane.gaps.forEach(gap -> gaps.add("lane " + lane.lane + " lacks positions " + gap.first() + " to " + gap.last()));
+      
+    }
+    return gaps;
+  }
+
+  /** Says why the exchange may hold more than the record does, however whole that is. */
+  public List<String> doubts() {
+    return lanes.stream().flatMap(lane -> lane.doubt().stream()).toList();
+  }
+
+  /** Returns the {@link #gaps} and the {@link #doubts}. */
+  public List<String> shortcomings() {
+    return Stream.concat(gaps().stream(), doubts().stream()).toList();
   }
 
   /** Says how far the record goes. */
@@ -151,7 +156,7 @@ public final class Selection {
     List<String> gaps = gaps();
     if (!partial && !gaps.isEmpty()) {
       throw new IOException(
-          "the record has gaps ("
+          "INCOMPLETE: the record has gaps ("
               + String.join("; ", gaps.subList(0, Math.min(5, gaps.size())))
               + "). The archive, or the other site, may fill them; a partial export does without");
     }

@@ -108,6 +108,10 @@ public final class Calls implements AutoCloseable {
           .completeOnTimeout(true, deadlineNs + GRACE_NS - Host.nowNs(), TimeUnit.NANOSECONDS);
     }
 
+    boolean done() {
+      return answer.isDone();
+    }
+
     /** Returns the answer, or says why there is none. */
     public <T> T await(Codec<T> codec) throws IOException {
       try {

@@ -11,9 +11,10 @@ import java.util.Map;
  * @param unreachable by node, why it has not confirmed the halt
  * @param logged whether the log holds it, so that it binds every node whatever happens next
  * @param cancelAsked whether a worker has asked the exchange to cancel resting orders
+ * @param nameUnchecked whether no node could tell yet that there is a strategy of that name
  */
 public record HaltOutcome(
-    List<String> reached, Map<String, String> unreachable, boolean logged, boolean cancelAsked) {
+    List<String> reached, Map<String, String> unreachable, boolean logged, boolean cancelAsked, boolean nameUnchecked) {
   /** Returns whether no node can go on sending, though some may be out of reach. */
   public boolean complete() {
     return logged || unreachable.isEmpty();
@@ -24,6 +25,9 @@ public record HaltOutcome(
     List<String> lines = new ArrayList<>();
     lines.add("Halted at " + String.join(", ", reached) + ".");
     unreachable.forEach((node, why) -> lines.add("NOT REACHED: " + node + " (" + why + ")"));
+    if (nameUnchecked) {
+      lines.add("No node in reach knows that name yet. If it is misspelt, nothing is halted.");
+    }
     if (cancelAsked) {
       lines.add("The exchange was asked to cancel resting orders.");
     }

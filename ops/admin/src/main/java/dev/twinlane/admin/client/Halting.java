@@ -1,47 +1,83 @@
 package dev.twinlane.admin.client;
 
-import dev.twinlane.io.BadInputException;
-import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.admin.AdminMessage.Latched;
-import dev.twinlane.node.admin.PendingHalts;
-import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.wire.Entry.Halt;
-import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.server.ClusterConfig;
+import java.time.Duration;
+import java.io.IOException;
+import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.Map;
+import dev.twinlane.io.Names;
+import dev.twinlane.node.admin.PendingHalts;
+import java.util.function.Predicate;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
+import java.util.UUID;
+import dev.twinlane.node.admin.AdminMessage.HaltStage;
+import dev.twinlane.node.admin.AdminMessage.Latched;
+import dev.twinlane.wire.Entry.Halt;
 
 /** One halt on its way to every worker and log node at once. */
 final class Halting {
-  private static final long PAUSE_NS = 10_000_000;
+  private static final long PAUSE_NS = 5_000_000;
 
   /** How long the nodes that answered get to have the halt logged, however long others took. */
   private static final Duration LEAST_WAIT = Duration.ofMillis(200);
 
   private final Calls calls;
-  private final Halt halt;
-  private final byte[] request;
+  private final ClusterConfig config;
+  private final Map<String, Calls.Call> asked = new LinkedHashMap<>();
   private final Map<String, Latched> answers = new TreeMap<>();
+
+  /** By node, why it has not confirmed the halt. */
   private final Map<String, String> unreachable = new TreeMap<>();
 
-  Halting(Calls calls, Halt halt) {
-    PendingHalts.check(halt);
+  private Halt halt;
+  private boolean anyName;
+
+  Halting(Calls calls, ClusterConfig config, Halt given) {
     this.calls = calls;
-    this.halt = halt;
-    request = AdminMessage.CODEC.toBytes(new AdminMessage.Latch(halt));
+    this.config = config;
+    halt = given.as(given.id(), PendingHalts.fitReason(given.reason()));
+    PendingHalts.check(halt);
   }
 
-  HaltOutcome run(ClusterConfig config, Predicate<String> inReach, Duration timeout)
-      throws IOException {
-    long endNs = System.nanoTime() + timeout.toNanos();
+  HaltOutcome run(Predicate<String> inReach, Duration timeout) throws IOException {
+    long startNs = System.nanoTime();
+    start(endpoints(inReach), timeout);
+    collect(LEAST_WAIT);
+    long endNs = Math.max(startNs + timeout.toNanos(), System.nanoTime() + LEAST_WAIT.toNanos());
+    boolean renewed = false;
+    do {
+      collect(Duration.ZERO);
+      if (!renewed && mayBeOldNews()) {
+        // A log node that is cut off may have read this halt, and not its lifting. A new one binds.
+        renewed = true;
+        halt = halt.as(UUID.randomUUID().getLeastSignificantBits(), halt.reason());
+        answers.clear();
+        start(endpoints(inReach), timeout);
+      } else if (logged() || unknownForSure() || lifted()) {
+        break;
+      }
+      // Only a lane's leader knows every name. After a blackout, no node knows any.
+      anyName = !lanes().stream().allMatch(this::led);
+      start(toAskAgain(), timeout);
+    } while (waitUntil(endNs));
+    // The log makes the halt bind the rest, so a silent node holds up nobody for long.
+    collect(LEAST_WAIT);
+    asked.keySet().stream()
+        .filter(endpoint -> !answers.containsKey(endpoint))
+        .forEach(endpoint -> unreachable.putIfAbsent(Names.nodeOf(endpoint), "no answer in time"));
+    return outcome();
+  }
+
+  /** Lists the workers first, since they are the ones that send. */
+  private List<String> endpoints(Predicate<String> inReach) {
     List<String> endpoints = new ArrayList<>();
     for (String endpoint : config.endpoints().keySet()) {
       String node = Names.nodeOf(endpoint);
@@ -49,77 +85,132 @@ final class Halting {
         continue;
       }
       if (inReach.test(node)) {
-        // Workers first, since they are the ones that send.
         endpoints.add(Names.isLogNode(node) ? endpoints.size() : 0, endpoint);
       } else {
         unreachable.put(node, "not asked");
       }
     }
-    ask(endpoints, timeout, unreachable);
-    if (answers.values().stream().noneMatch(Latched::known)) {
-      if (unreachable.isEmpty()) {
-        throw new BadInputException("no strategy is named " + halt.strategy());
-      }
-      String what =
-          answers.isEmpty() ? "no node answers" : "no node in reach knows " + halt.strategy();
-      throw new IOException("the halt is not confirmed: " + what + " " + unreachable);
+    return endpoints;
+  }
+
+  private HaltOutcome outcome() throws IOException {
+    if (lifted()) {
+      throw new BadInputException(
+          "NOT HALTED: this halt was given before, with the same key, and has been lifted."
+              + " Give it with a new key, or with none");
+    } else if (unknownForSure()) {
+      throw new BadInputException("no strategy is named " + halt.strategy());
+    } else if (answers.isEmpty()) {
+      throw new IOException("the halt is not confirmed: no node answers " + unreachable);
     }
-    int lanes = config.topology().lanes();
-    endNs = Math.max(endNs, System.nanoTime() + LEAST_WAIT.toNanos());
-    while (!logged(lanes) && System.nanoTime() < endNs && !Thread.currentThread().isInterrupted()) {
-      LockSupport.parkNanos(PAUSE_NS);
-      ask(awaitingLog(), LEAST_WAIT, new TreeMap<>());
-    }
+    List<Integer> lanes = lanes();
+    answers.forEach(
+        (endpoint, answer) -> {
+          if (answer.stage() == HaltStage.IGNORED
+              && lanes.contains(Names.laneOf(endpoint))
+              && !led(Names.laneOf(endpoint))) {
+            unreachable.putIfAbsent(Names.nodeOf(endpoint), "it does not know the name yet");
+          }
+        });
     Set<String> reached = new TreeSet<>();
     answers.keySet().forEach(endpoint -> reached.add(Names.nodeOf(endpoint)));
     reached.removeAll(unreachable.keySet());
     return new HaltOutcome(
         List.copyOf(reached),
         unreachable,
-        logged(lanes),
-        answers.values().stream().anyMatch(Latched::cancelAsked));
+        logged(),
+        answers.values().stream().anyMatch(Latched::cancelAsked),
+        answers.values().stream().noneMatch(Latched::known));
   }
 
-  private void ask(List<String> endpoints, Duration timeout, Map<String, String> failures) {
-    Map<String, Calls.Call> asked = new LinkedHashMap<>();
+  private void start(List<String> endpoints, Duration timeout) {
+    byte[] request = AdminMessage.CODEC.toBytes(new AdminMessage.Latch(halt, anyName));
     endpoints.forEach(to -> asked.put(to, calls.start(to, AdminMessage.SERVICE, request, timeout)));
-    asked.forEach(
-        (endpoint, call) -> {
-          String problem;
-          try {
-            AdminMessage answer = call.await(AdminMessage.CODEC);
-            if (answer instanceof Latched latched) {
-              answers.put(endpoint, latched);
-              problem = latched.problem();
-            } else {
-              problem =
-                  answer instanceof AdminMessage.Answer no ? no.refusal() : "it answered " + answer;
-            }
-          } catch (IOException e) {
-            problem = String.valueOf(e.getMessage());
-          }
-          if (!problem.isEmpty()) {
-            failures.putIfAbsent(Names.nodeOf(endpoint), problem);
-          }
-        });
   }
 
-  private List<String> awaitingLog() {
-    return answers.entrySet().stream()
-        .filter(answer -> answer.getValue().known() && !answer.getValue().logged())
-        .map(Map.Entry::getKey)
-        .filter(endpoint -> Names.isLogNode(Names.nodeOf(endpoint)))
+  /** Takes the answers that come within {@code wait}. */
+  private void collect(Duration wait) {
+    long endNs = System.nanoTime() + wait.toNanos();
+    do {
+      for (String endpoint : List.copyOf(asked.keySet())) {
+        if (asked.get(endpoint).done()) {
+          take(endpoint, asked.remove(endpoint));
+        }
+      }
+    } while (!asked.isEmpty() && waitUntil(endNs));
+  }
+
+  private void take(String endpoint, Calls.Call call) {
+    String problem;
+    try {
+      AdminMessage answer = call.await(AdminMessage.CODEC);
+      if (answer instanceof Latched latched) {
+        answers.put(endpoint, latched);
+        problem = latched.problem();
+      } else {
+        problem = answer instanceof AdminMessage.Answer no ? no.refusal() : "it answered " + answer;
+      }
+    } catch (IOException e) {
+      problem = String.valueOf(e.getMessage());
+    }
+    if (!problem.isEmpty()) {
+      unreachable.putIfAbsent(Names.nodeOf(endpoint), problem);
+    }
+  }
+
+  /** Pauses briefly, and returns whether there is time left. */
+  private static boolean waitUntil(long endNs) {
+    boolean timeLeft = System.nanoTime() < endNs && !Thread.currentThread().isInterrupted();
+    LockSupport.parkNanos(timeLeft ? PAUSE_NS : 0);
+    return timeLeft;
+  }
+
+  /** Returns the log nodes that have more to tell, and whoever must now take the name on trust. */
+  private List<String> toAskAgain() {
+    List<Integer> lanes = lanes();
+    return answers.keySet().stream()
+        .filter(endpoint -> lanes.contains(Names.laneOf(endpoint)) && !asked.containsKey(endpoint))
+        .filter(
+            endpoint ->
+                answers.get(endpoint).stage() == HaltStage.IGNORED
+                    ? anyName
+                    : Names.isLogNode(Names.nodeOf(endpoint)))
         .toList();
   }
 
-  /** Returns whether every lane that the halt concerns has logged it. */
-  private boolean logged(int lanes) {
-    long logged =
-        answers.entrySet().stream()
-            .filter(answer -> answer.getValue().logged())
-            .map(answer -> Names.laneOf(answer.getKey()))
-            .distinct()
-            .count();
-    return logged >= (halt.strategy().equals(Halt.ALL) ? lanes : 1);
+  /** Returns the lanes that the halt may concern: those that know the name, or else all. */
+  private List<Integer> lanes() {
+    List<Integer> all = IntStream.range(0, config.topology().lanes()).boxed().toList();
+    List<Integer> knowing = all.stream().filter(lane -> any(lane, Latched::known)).toList();
+    return knowing.isEmpty() || halt.strategy().equals(Halt.ALL) ? all : knowing;
+  }
+
+  private boolean logged() {
+    return lanes().stream()
+        .allMatch(lane -> any(lane, one -> one.known() && one.stage() == HaltStage.LOGGED));
+  }
+
+  private boolean lifted() {
+    return lanes().stream().anyMatch(lane -> any(lane, one -> one.stage() == HaltStage.LIFTED && (one.leads() || !led(lane))));
+  }
+
+  private boolean mayBeOldNews() {
+    return !lifted()
+        && lanes().stream()
+            .anyMatch(lane -> !led(lane) && any(lane, one -> one.stage() == HaltStage.LOGGED));
+  }
+
+  private boolean unknownForSure() {
+    return answers.values().stream().noneMatch(Latched::known)
+        && lanes().stream().allMatch(this::led);
+  }
+
+  private boolean led(int lane) {
+    return any(lane, Latched::leads);
+  }
+
+  private boolean any(int lane, Predicate<Latched> test) {
+    return answers.entrySet().stream()
+        .anyMatch(answer -> Names.laneOf(answer.getKey()) == lane && test.test(answer.getValue()));
   }
 }

@@ -226,12 +226,7 @@ public final class Operator implements AutoCloseable {
   /** Likewise, as if only some nodes were in reach. */
   public HaltOutcome haltAt(Predicate<String> nodes, Entry.Halt order, Duration timeout)
       throws IOException {
-    return new Halting(calls, order).run(config(), nodes, timeout);
-  }
-
-  /** Ends the halt of a strategy, or of all, and returns the names freed. It needs a majority. */
-  public List<String> lift(String strategy, String who, Duration timeout) throws IOException {
-    return Lifting.lift(this, strategy, who, timeout);
+    return new Halting(calls, config(), order).run(nodes, timeout);
   }
 
   /** Tells a recovering log node or the witness that its disk is current. */
@@ -249,8 +244,10 @@ public final class Operator implements AutoCloseable {
         refusals.add(refused.getMessage()); // the other lanes may still need it
       }
     }
-    if (!refusals.isEmpty()) {
+    if (refusals.size() == endpoints.size()) {
       throw new BadInputException(String.join("; ", refusals));
+    } else if (!refusals.isEmpty()) {
+      throw new IOException("its other lanes took your word, but " + String.join("; ", refusals));
     }
   }
 

@@ -56,12 +56,16 @@ public record Survey(
   public Optional<String> doubt(int lane) {
     String halt = lane(lane).map(LaneStatus::halt).orElse("");
     if (!halt.isEmpty()) {
-      return Optional.of(
-          "lane " + lane + " is halted, so only the venue knows its orders and fills: " + halt);
+      return Optional.of(halted(lane, halt));
     }
     return hasLeader(lane)
         ? Optional.empty()
         : Optional.of(
             "lane " + lane + " has no leader in reach, so its part may be old or missing");
+  }
+
+  /** Says what it means for a lane's books that it has lost history. */
+  public static String halted(int lane, String reason) {
+    return "lane " + lane + " is halted, so only the venue knows its orders and fills: " + reason;
   }
 }

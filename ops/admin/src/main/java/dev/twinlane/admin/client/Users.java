@@ -119,7 +119,8 @@ public record Users(List<User> users) {
     return Optional.ofNullable(found);
   }
 
-  private static String hash(String secret) {
+  /** Returns a secret's SHA-256, in hex. */
+ public static String hash(String secret) {
     try {
       return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes(secret)));
     } catch (GeneralSecurityException e) {

@@ -127,6 +127,18 @@ class AuditTest {
   }
 
   @Test
+  void aRecordThatEndsInLostHistoryIsExportedButNotAsWhole() throws IOException {
+    trade(3);
+    lane.settle();
+    assertThat(audit(List.of(archive)).select(everything(), false).doubts()).isEmpty();
+    lane.add(new Entry.HistoryLost("reports are missing"));
+    lane.settle();
+
+    assertThat(export(everything(), data, archive)).isNotEmpty();
+    assertThat(audit(List.of(data, archive)).select(everything(), false).doubts()).singleElement().asString().contains("lane 0 is halted", "reports are missing");
+  }
+
+  @Test
   void aHaltIsMentionedOnlyIfItStoodDuringTheOrdersLife() throws IOException {
     Order held = order(lane.ticks(1), 0);
     held.maxAgeNs = World.SECOND_NS;

@@ -72,7 +72,8 @@ public final class HaltCall {
         List.copyOf(reached),
         unreachable,
         first.logged() || second.logged(),
-        first.cancelAsked() || second.cancelAsked());
+        first.cancelAsked() || second.cancelAsked(),
+ first.nameUnchecked() && second.nameUnchecked());
   }
 
   private boolean complete() {

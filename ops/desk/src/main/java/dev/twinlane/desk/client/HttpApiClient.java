@@ -1,5 +1,7 @@
 package dev.twinlane.desk.client;
 
+import dev.twinlane.desk.http.Route;
+import dev.twinlane.desk.http.Headers;
 import dev.twinlane.admin.client.Credentials;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.desk.http.WebServer;
@@ -36,11 +38,11 @@ record HttpApiClient(Path directory, ClusterConfig config, String name, Credenti
     http.setInstanceFollowRedirects(false);
     http.setRequestProperty("Authorization", credentials.header());
     http.setRequestProperty(
-        WebServer.CLUSTER_HEADER, Integer.toString(config.topology().clusterId()));
+        Headers.CLUSTER, Integer.toString(config.topology().clusterId()));
     try {
       if (body != null) {
         http.setDoOutput(true);
-        http.setRequestProperty("Content-Type", Response.JSON);
+        http.setRequestProperty("Content-Type", target.startsWith(Route.UPLOADS) ? Route.BYTES : Response.JSON);
         try (OutputStream out = http.getOutputStream()) {
           out.write(body);
         }
@@ -56,7 +58,7 @@ record HttpApiClient(Path directory, ClusterConfig config, String name, Credenti
                   Objects.requireNonNullElse(answer, InputStream.nullInputStream()),
                   out,
                   http.getContentLengthLong()),
-          Boolean.parseBoolean(http.getHeaderField(WebServer.GOOD_HEADER)));
+          Boolean.parseBoolean(http.getHeaderField(Headers.GOOD)), Headers.gaps(http.getHeaderField(Headers.GAPS)));
     } catch (IOException e) {
       throw new IOException(name + " at " + config.desk(name).url() + ": " + Failures.reason(e), e);
     }

@@ -56,6 +56,6 @@ public record Reply(Object value, Supplier<List<String>> lines, boolean good) {
                   .getBytes(StandardCharsets.UTF_8);
         };
     String type = format == Format.TEXT ? "text/plain; charset=utf-8" : Response.JSON;
-    return new Response(200, type, bytes.length, out -> out.write(bytes), good);
+    return Response.of(200, type, bytes, good);
   }
 }

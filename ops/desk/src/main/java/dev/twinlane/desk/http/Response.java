@@ -1,5 +1,6 @@
 package dev.twinlane.desk.http;
 
+import java.util.List;
 import dev.twinlane.server.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -12,8 +13,9 @@ import java.nio.charset.StandardCharsets;
  *
  * @param length the body's bytes, or {@link #UNKNOWN} for one that is streamed
  * @param good false if the answer is bad news, for which a command exits with 1
+ * @param gaps what may be missing from a body that has no place to say so
  */
-public record Response(int status, String contentType, long length, Body body, boolean good) {
+public record Response(int status, String contentType, long length, Body body, boolean good, List<String> gaps) {
   public static final String JSON = "application/json";
   public static final long UNKNOWN = -1;
 
@@ -30,26 +32,29 @@ public record Response(int status, String contentType, long length, Body body, b
   }
 
   public static Response of(String contentType, byte[] bytes) {
-    return new Response(200, contentType, bytes.length, out -> out.write(bytes), true);
+    return of(200, contentType, bytes, true);
   }
 
-  public static Response stream(String contentType, Body body) {
-    return new Response(200, contentType, UNKNOWN, body, true);
+  public static Response of(int status, String contentType, byte[] bytes, boolean good) {
+    return new Response(status, contentType, bytes.length, out -> out.write(bytes), good, List.of());
   }
 
   static Response problem(int status, String reason) throws IOException {
-    Response plain = json(new Problem(reason));
-    return new Response(status, JSON, plain.length, plain.body, false);
+    return of(status, JSON, Json.compact(new Problem(reason)), false);
   }
 
   /** Returns the whole body. */
   public String text() {
+    return new String(bytes(), StandardCharsets.UTF_8);
+  }
+
+  byte[] bytes() {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try {
       body.writeTo(bytes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return bytes.toString(StandardCharsets.UTF_8);
+    return bytes.toByteArray();
   }
 }

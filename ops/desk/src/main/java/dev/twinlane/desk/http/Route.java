@@ -18,12 +18,25 @@ import java.util.stream.Stream;
  *
  * @param path such as {@code /api/orders/{id}}
  * @param keys the query keys that it takes; any other is refused
- * @param urgent whether the action is done even if its record cannot be written first
+ * @param maxBodyBytes the most that a request may bring
  */
 public record Route(
-    String method, String path, List<String> keys, boolean urgent, Handler handler) {
+    String method, String path, List<String> keys, Kind kind, int maxBodyBytes, Handler handler) {
   public static final String GET = "GET";
   public static final String POST = "POST";
+  public static final String UPLOADS = "/api/uploads/";
+  public static final String BYTES = "application/octet-stream";
+  public static final int MAX_JSON_BYTES = 64 << 10;
+
+  /** How the desk treats a request. Each kind has threads of its own. */
+  public enum Kind {
+    READ,
+    ACTION,
+    /** An action that never waits for another, and is done even if it cannot be recorded first. */
+    URGENT,
+    /** It brings bytes that change nothing until an action names them, and is not recorded. */
+    UPLOAD
+  }
 
   /** Answers a request. */
   public interface Handler {
@@ -41,14 +54,14 @@ public record Route(
   }
 
   public static Route get(String path, Handler handler, String... keys) {
-    return new Route(GET, path, List.of(keys), false, handler);
+    return new Route(GET, path, List.of(keys), Kind.READ, MAX_JSON_BYTES, handler);
   }
 
   /** Makes a read that people can have as text. */
   public static Route report(String path, Reporter reporter, String... keys) {
     List<String> all = Stream.concat(Stream.of(keys), Stream.of(Reply.FORMAT)).toList();
     return new Route(
-        GET, path, all, false, request -> reporter.report(request).as(Reply.Format.of(request)));
+        GET, path, all, Kind.READ, MAX_JSON_BYTES, request -> reporter.report(request).as(Reply.Format.of(request)));
   }
 
   /** Makes an action whose body is a record. A key that is left out is empty, 0 or false. */
@@ -56,16 +69,24 @@ public record Route(
     return new Route(
         POST,
         path,
-        List.of(Reply.FORMAT),
-        false,
+        List.of(Reply.FORMAT), Kind.ACTION, MAX_JSON_BYTES,
         request ->
             action
                 .run(Json.parse(request.body(), body), request.user().name())
                 .as(Reply.Format.of(request)));
   }
 
+  /** Makes a route under {@link #UPLOADS}, for operators, whose body is raw bytes. */
+  public static Route upload(String name, int maxBytes, Handler handler, String... keys) {
+    return new Route(POST, UPLOADS + name, List.of(keys), Kind.UPLOAD, maxBytes, handler);
+  }
+
   public Route asUrgent() {
-    return new Route(method, path, keys, true, handler);
+    return new Route(method, path, keys, Kind.URGENT, maxBodyBytes, handler);
+  }
+
+  public Route withBodyOfUpTo(int bytes) {
+    return new Route(method, path, keys, kind, bytes, handler);
   }
 
   /** Returns the values of the path's {@code {names}}, if {@code given} is this route's. */

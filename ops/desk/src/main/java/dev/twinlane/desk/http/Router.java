@@ -34,20 +34,18 @@ public final class Router {
       throws IOException {
     try {
       String path = Objects.requireNonNullElse(target.getPath(), "");
-      Route route = find(method, path);
+      Route route = find(user, method, path);
       Map<String, String> values = query(route, target.getRawQuery());
       values.putAll(route.match(path).orElseThrow());
       Request request = new Request(user, values, body);
       Reply.Format.of(request);
-      if (method.equals(Route.GET)) {
+      if (route.kind() == Route.Kind.READ || route.kind() == Route.Kind.UPLOAD) {
         return route.handler().handle(request);
-      } else if (user.role() != Users.Role.OPERATOR) {
-        throw new Refusal(403, user.name() + " is a viewer, and can change nothing");
       }
       String action = path.substring(path.lastIndexOf('/') + 1);
       String asked = new String(body, StandardCharsets.UTF_8);
       return actions.record(
-          new ActionLog.Wish(user.name(), action, asked, route.urgent()),
+          new ActionLog.Wish(user.name(), action, asked, route.kind() == Route.Kind.URGENT),
           () -> route.handler().handle(request),
           Response::text);
     } catch (Refusal refusal) {
@@ -57,20 +55,25 @@ public final class Router {
     } catch (IOException | RuntimeException failure) {
       if (Failures.isBug(failure)) {
         onBug.accept(failure);
+        return Response.problem(500, "the desk failed at this request; its output says how");
       }
-      return Response.problem(Failures.isBug(failure) ? 500 : 503, Failures.reason(failure));
+      return Response.problem(503, Failures.reason(failure));
     }
   }
 
-  private Route find(String method, String path) {
+  /** Returns the route, or throws a {@link Refusal} if there is none that this user may take. */
+ Route find(Users.User user, String method, String path) {
     List<Route> here = routes.stream().filter(route -> route.match(path).isPresent()).toList();
     if (here.isEmpty()) {
       throw new Refusal(404, "there is nothing at " + path);
     }
-    return here.stream()
-        .filter(route -> route.method().equals(method))
+    Route found = here.stream().filter(route -> route.method().equals(method))
         .findFirst()
         .orElseThrow(() -> new Refusal(405, path + " takes " + here.get(0).method()));
+    if (found.kind() != Route.Kind.READ && user.role() != Users.Role.OPERATOR) {
+      throw new Refusal(403, user.name() + " is a viewer, and can change nothing");
+    }
+    return found;
   }
 
   private static Map<String, String> query(Route route, @Nullable String query) {

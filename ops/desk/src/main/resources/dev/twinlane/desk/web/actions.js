@@ -1,7 +1,7 @@
 // What an operator can do, and the dialog that stands before each action.
 import { Component, h } from "./preact.js";
 import { Refusal, act } from "./api.js";
-import { counted } from "./format.js";
+import { counted, tally } from "./format.js";
 import { badge, otherDesks } from "./parts.js";
 
 // A strategy's name, or null for all.
@@ -65,7 +65,7 @@ export const halt = (strategy) => ({
       "label",
       null,
       "Reason (optional)",
-      h("input", { type: "text", name: "reason", maxLength: 200, autocomplete: "off" }),
+      h("input", { type: "text", name: "reason", autocomplete: "off" }),
     ),
   ],
   path: "/api/halt",
@@ -77,13 +77,21 @@ export const halt = (strategy) => ({
   outcome: haltOutcome,
 });
 
-export const lift = (strategy) => ({
+/** It lifts only the halts on the board that it lists, however long its dialog stays open. */
+export const lift = (strategy, board) => ({
   title: `Lift the halt of ${named(strategy)}`,
   verb: "Lift",
-  effect: "Trading starts again at once.",
+  effect: "Trading starts again at once. A halt that is not listed here stays.",
+  fields: () => {
+    const halted = board.strategies.filter(
+      ({ name, state }) => state === "halted" && (strategy ?? name) === name,
+    );
+    const item = ([halt, count]) => h("li", null, `${counted(count, "strategy", "strategies")}, ${halt}`);
+    return h("ul", null, [...tally(halted, "detail")].map(item));
+  },
   path: "/api/lift",
-  body: () => which(strategy),
-  outcome: message,
+  body: () => ({ ...which(strategy), seen: board.lanes.map((lane) => lane.position ?? 0) }),
+  outcome: ({ message, standing }) => line(Object.keys(standing).length ? "warning" : "good", message),
 });
 
 export const resume = (strategy) => ({
@@ -113,6 +121,15 @@ export const takeBack = (target) => ({
   body: () => ({ target, undo: true }),
   outcome: message,
 });
+
+export const signOut = {
+  title: "Sign out",
+  verb: "Sign out",
+  effect: "Trading goes on. You stay signed in at the other desk.",
+  path: "/api/sign-out",
+  body: () => ({}),
+  outcome: () => location.reload(),
+};
 
 function failureText(failure, board) {
   if (failure instanceof Refusal) {

@@ -21,9 +21,15 @@ async function request(path, options, patienceMs) {
   return body;
 }
 
-export function act(path, body) {
-  const headers = { "Content-Type": "application/json" };
+export function act(path, body, moreHeaders) {
+  const headers = { "Content-Type": "application/json", ...moreHeaders };
   return request(path, { method: "POST", headers, body: JSON.stringify(body) }, ACTION_PATIENCE_MS);
+}
+
+/** The desk answers with a cookie, so the page never keeps the secret. */
+export function signIn(name, secret) {
+  const bytes = new TextEncoder().encode(`${name}:${secret}`);
+  return act("/api/sign-in", {}, { Authorization: `Basic ${btoa(String.fromCharCode(...bytes))}` });
 }
 
 /** The latest answer of one route, which is asked once a second. */
@@ -53,8 +59,6 @@ export class Feed {
         this.failure = failure;
       }
       onChange();
-      // Asking again would have the browser prompt for a secret every second.
-      if (this.failure?.status === 401) return;
       await pause;
     }
   }

@@ -33,3 +33,10 @@ export const duration = orNone((ms) => {
   if (ms < 120_000) return `${(ms / 1000).toFixed(ms < 10_000 ? 1 : 0)} s`;
   return ms < 7_200_000 ? `${(ms / 60_000).toFixed(0)} min` : `${whole(ms / 3_600_000)} h`;
 });
+
+/** Counts the strategies that share each value of a key. */
+export function tally(strategies, key) {
+  const counts = new Map();
+  strategies.forEach((strategy) => counts.set(strategy[key], (counts.get(strategy[key]) ?? 0) + 1));
+  return counts;
+}

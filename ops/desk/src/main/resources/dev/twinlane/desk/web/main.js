@@ -1,7 +1,7 @@
 // The page: it follows the desk's routes, says how fresh they are, and lays out the panels.
 import { h, render } from "./preact.js";
 import { Feed, Refusal } from "./api.js";
-import { Confirmation, halt, lift } from "./actions.js";
+import { Confirmation, halt, lift, signOut } from "./actions.js";
 import { charts } from "./charts.js";
 import { duration } from "./format.js";
 import { Timeline, alertList } from "./lists.js";
@@ -55,9 +55,10 @@ function header(board, ageMs, problem, confirm) {
       h("span", { id: "freshness" }, board ? freshness : badge("unknown", "Connecting")),
       board &&
         h("span", { class: "soft" }, `from ${board.desk}, ${(ageMs / 1000).toFixed(1)} s old`),
+      board && actionButton(setPending, signOut, "Sign out…", { class: "plain" }),
       otherDesks(board),
       h("span", { id: "user", class: "soft" }, board && `${board.user}, ${board.role}`),
-      halted && actionButton(confirm, lift(null), "Lift all halts…"),
+      halted && actionButton(confirm, lift(null, board), "Lift all halts…"),
       actionButton(confirm, halt(null), "Halt all…", { class: "danger" }),
     ),
     problem &&
@@ -91,7 +92,7 @@ function panels(board, stale, confirm) {
         h(Timeline, { answer: current(feeds.events) }),
       ),
     ),
-    h(StrategyTable, { strategies: board.strategies, confirm }),
+    h(StrategyTable, { board, confirm }),
   );
 }
 

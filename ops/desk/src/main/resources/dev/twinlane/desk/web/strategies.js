@@ -106,7 +106,7 @@ function matches(strategy, words) {
   return words.every((word) => text.includes(word));
 }
 
-function row(strategy, confirm) {
+function row(strategy, board, confirm) {
   const [name, ...cells] = COLUMNS.map((column) => column.cell(strategy));
   const [action, text] = ACTIONS[strategy.state] ?? [halt, "Halt…"];
   return h(
@@ -117,7 +117,7 @@ function row(strategy, confirm) {
     h(
       "td",
       null,
-      strategy.state !== "retired" && actionButton(confirm, action(strategy.name), text),
+      strategy.state !== "retired" && actionButton(confirm, action(strategy.name, board), text),
     ),
   );
 }
@@ -195,12 +195,13 @@ export class StrategyTable extends Component {
     );
   }
 
-  render({ strategies, confirm }) {
+  render({ board, confirm }) {
+    const { strategies } = board;
     const listed = this.#list(strategies);
     const page = Math.min(this.state.page, Math.max(0, Math.ceil(listed.length / PAGE_ROWS) - 1));
     const rows = listed
       .slice(page * PAGE_ROWS, (page + 1) * PAGE_ROWS)
-      .map((strategy) => row(strategy, confirm));
+      .map((strategy) => row(strategy, board, confirm));
     const head = h(
       "tr",
       null,

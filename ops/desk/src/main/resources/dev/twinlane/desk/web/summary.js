@@ -1,6 +1,6 @@
 // The tiles at the top: what trades where, whether a site can be lost, latency, profit.
 import { h } from "./preact.js";
-import { NONE, capital, counted, duration, profit, short, whole } from "./format.js";
+import { NONE, capital, counted, duration, profit, short, tally, whole } from "./format.js";
 import { badge, note, otherDesks } from "./parts.js";
 
 const RECENT_POINTS = 10;
@@ -14,12 +14,6 @@ function tile(id, tone, title, figure, ...details) {
     h("p", { class: "figure" }, figure),
     ...details,
   );
-}
-
-function tally(strategies, key) {
-  const counts = new Map();
-  strategies.forEach((strategy) => counts.set(strategy[key], (counts.get(strategy[key]) ?? 0) + 1));
-  return counts;
 }
 
 function trading(board, stale) {

@@ -11,13 +11,13 @@ class HaltCallTest {
   @Test
   void theTwoSidesOfASplitAddUpToAWholeHalt() {
     HaltOutcome north =
-        new HaltOutcome(List.of("north.log"), Map.of("south.log", "silent"), false, true);
+        new HaltOutcome(List.of("north.log"), Map.of("south.log", "silent"), false, true, false);
     HaltOutcome south =
-        new HaltOutcome(List.of("south.log"), Map.of("north.log", "silent"), false, false);
+        new HaltOutcome(List.of("south.log"), Map.of("north.log", "silent"), false, false, false);
 
     assertThat(north.complete()).isFalse();
     assertThat(HaltCall.add(north, south))
-        .isEqualTo(new HaltOutcome(List.of("north.log", "south.log"), Map.of(), false, true));
+        .isEqualTo(new HaltOutcome(List.of("north.log", "south.log"), Map.of(), false, true, false));
     assertThat(HaltCall.add(north, north).complete()).isFalse();
   }
 }

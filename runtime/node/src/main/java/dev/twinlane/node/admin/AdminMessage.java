@@ -141,20 +141,32 @@ public sealed interface AdminMessage {
 
   record Rehearsed(Replica.Rehearsal outcome) implements AdminMessage {}
 
-  /** Has a worker or a log node obey a halt at once. It needs no leader. */
-  record Latch(Entry.Halt halt) implements AdminMessage {}
+  /**
+   * Has a worker or a log node obey a halt at once. It needs no leader.
+   *
+   * @param anyName whether to latch it even if the node knows no strategy of that name
+   */
+  record Latch(Entry.Halt halt, boolean anyName) implements AdminMessage {}
 
   /**
    * Answers a {@link Latch} once it is durable.
    *
-   * @param known whether it knows a strategy that the halt names. If not, it has done nothing
-   * @param logged whether it has seen the halt in the log
+   * @param known whether it knows a strategy that the halt names
+   * @param leads whether it leads its lane, and so knows every strategy and every lifting
    * @param cancelAsked whether it has asked the exchange to cancel resting orders
    * @param problem why the halt holds in memory only, or empty
    */
-  record Latched(boolean known, boolean logged, boolean cancelAsked, String problem)
-      implements AdminMessage {
-    public static final Latched UNKNOWN = new Latched(false, false, false, "");
+  record Latched(HaltStage stage, boolean known, boolean leads, boolean cancelAsked, String problem)
+      implements AdminMessage {}
+
+  /** How far a halt has got, as one node sees it. */
+  enum HaltStage {
+    /** The node knows no such strategy, and has done nothing. */
+    IGNORED,
+    LATCHED,
+    LOGGED,
+    /** The log held it before, and some of what it names has been freed since. */
+    LIFTED
   }
 
   /** Tells a recovering log node or witness that its disk is current. */

@@ -25,7 +25,7 @@ public final class PendingHalts {
   private static final int MOST = 4096;
   private static final Codec<Stored> CODEC = new Codec<>(Stored.class, 1, List.of(Stored.class));
   private static final Pattern OPERATOR = Pattern.compile("\\P{C}{1,64}");
-  private static final Pattern REASON = Pattern.compile("\\P{C}{0,120}");
+  private static final int REASON_LENGTH = 120;
 
   record Stored(List<Halt> halts) {}
 
@@ -54,9 +54,17 @@ public final class PendingHalts {
       throw new BadInputException(
           "a halt needs its operator's name, of up to 64 printable characters");
     }
-    if (!REASON.matcher(halt.reason()).matches()) {
-      throw new BadInputException("a halt's reason has up to 120 printable characters");
+    if (!fitReason(halt.reason()).equals(halt.reason())) {
+ throw new BadInputException("a halt's reason has up to " + REASON_LENGTH + " printable characters");
     }
+  }
+
+  /** Returns as much of any text as the log takes for a halt's reason. */
+  public static String fitReason(String text) {
+    String line = text.replaceAll("\\p{C}+", " ");
+    return line.codePointCount(0, line.length()) <= REASON_LENGTH
+        ? line
+        : line.substring(0, line.offsetByCodePoints(0, REASON_LENGTH - 3)) + "...";
   }
 
   /** Returns the halts, oldest first. The list is live. */

@@ -1,5 +1,10 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.node.lane.state.StrategyRecord;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import dev.twinlane.node.admin.AdminMessage.Latched;
+import dev.twinlane.node.admin.AdminMessage.HaltStage;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
@@ -29,6 +34,7 @@ final class HaltRelay implements LinkHandler {
   private final int lane;
   private final Dialer witness;
   private final PendingHalts latches;
+  private final Supplier<LaneState> state;
   private final Consumer<Control> workers;
   private final Consumer<Halt> proposer;
   private final long repeatNs;
@@ -43,30 +49,32 @@ final class HaltRelay implements LinkHandler {
       Environment environment,
       int lane,
       long repeatNs,
-      Consumer<Control> workers,
+ Supplier<LaneState> state,
+ Consumer<Control> workers,
       Consumer<Halt> proposer) {
     latches = new PendingHalts(environment);
     this.lane = lane;
     witness = new Dialer(environment, Names.WITNESS, HaltCourier.SERVICE, this);
     this.repeatNs = repeatNs;
-    this.workers = workers;
+    this.state = state;
+ this.workers = workers;
     this.proposer = proposer;
   }
 
-  void onRequest(Halt halt, LaneState state, Consumer<AdminMessage> answer) {
+  void onRequest(AdminMessage.Latch request, boolean leads, Consumer<AdminMessage> answer) {
+    Halt halt = request.halt();
     PendingHalts.check(halt);
-    if (!halt.strategy().equals(Halt.ALL)
-        && state.strategies().stream().noneMatch(hosted -> halt.covers(hosted.deployment.name()))) {
-      answer.accept(AdminMessage.Latched.UNKNOWN);
+    boolean known = halt.strategy().equals(Halt.ALL) || named(halt).findAny().isPresent();
+    if (!known && !request.anyName()) {
+      answer.accept(new Latched(HaltStage.IGNORED, false, leads, false, ""));
     } else if (isLogged(halt)) {
-      answer.accept(new AdminMessage.Latched(true, true, false, ""));
+      answer.accept(new Latched(stage(halt), known, leads, false, ""));
     } else {
       if (latches.add(halt)) {
         workers.accept(new Control.Latch(halt));
         offer(halt);
       }
-      latches.save(
-          problem -> answer.accept(new AdminMessage.Latched(true, isLogged(halt), false, problem)));
+      latches.save(problem -> answer.accept(new Latched(stage(halt), known, leads, false, problem)));
     }
   }
 
@@ -111,10 +119,10 @@ final class HaltRelay implements LinkHandler {
       if (latches.pending().contains(halt)) {
         loggedElsewhere.add(halt);
       }
-    } else if (latches.isLogged(halt)) {
-      HaltCourier.send(link, new HaltCourier.Parcel(lane, halt, true));
-    } else {
+    } else if (!latches.isLogged(halt)) {
       proposer.accept(halt);
+    } else if (stands(halt)) {
+      HaltCourier.send(link, new HaltCourier.Parcel(lane, halt, true));
     }
   }
 
@@ -125,5 +133,22 @@ final class HaltRelay implements LinkHandler {
 
   private boolean isLogged(Halt halt) {
     return latches.isLogged(halt) || loggedElsewhere.contains(halt);
+  }
+
+  private HaltStage stage(Halt halt) {
+    if (latches.isLogged(halt)) {
+      return stands(halt) ? HaltStage.LOGGED : HaltStage.LIFTED;
+    }
+    return loggedElsewhere.contains(halt) ? HaltStage.LOGGED : HaltStage.LATCHED;
+  }
+
+  /** Returns whether the log has all that a halt names halted, by it or by a later one. */
+  private boolean stands(Halt halt) {
+    return (!halt.strategy().equals(Halt.ALL) || state.get().halts.all().stands())
+        && named(halt).allMatch(hosted -> hosted.hold.stands());
+  }
+
+  private Stream<StrategyRecord> named(Halt halt) {
+    return state.get().strategies().stream().filter(hosted -> halt.covers(hosted.deployment.name()));
   }
 }

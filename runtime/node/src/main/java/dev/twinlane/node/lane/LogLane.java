@@ -117,6 +117,7 @@ public final class LogLane implements Agent {
             environment,
             lane,
             topology.settings().renewalNs(),
+            () -> state,
             message -> controls.send(0, message),
             this::propose);
     streams = new WorkerStreams(site, log, topology.settings().streamFramesPerSecond());
@@ -265,7 +266,7 @@ public final class LogLane implements Agent {
               ? new AdminMessage.Answer("it knows no such strategy", true)
               : hosted.describe());
     } else if (request instanceof AdminMessage.Latch latch) {
-      halts.onRequest(latch.halt(), state, answer -> AdminMessage.CODEC.send(link, answer));
+      halts.onRequest(latch, leadership != null, answer -> AdminMessage.CODEC.send(link, answer));
     } else if (request instanceof AdminMessage.Vouch) {
       AdminMessage.CODEC.send(link, new AdminMessage.Answer(log.vouch(), false));
     } else if (request instanceof AdminMessage.StandAside wish) {

@@ -1,5 +1,6 @@
 package dev.twinlane.node.worker;
 
+import dev.twinlane.node.admin.AdminMessage.HaltStage;
 import dev.twinlane.io.Event;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.PendingHalts;
@@ -21,19 +22,21 @@ final class WorkerHalts {
   }
 
   /** An operator asks. Orders stop before this returns; the answer waits for the disk. */
-  void onRequest(Halt halt, Consumer<AdminMessage> answer) {
+  void onRequest(AdminMessage.Latch request, Consumer<AdminMessage> answer) {
+ Halt halt = request.halt();
     PendingHalts.check(halt);
     List<ReplicaSlot> named =
         replicas.slots().stream().filter(slot -> halt.covers(slot.deployment.name())).toList();
-    if (named.isEmpty() && !halt.strategy().equals(Halt.ALL)) {
-      answer.accept(AdminMessage.Latched.UNKNOWN);
+    boolean known = !named.isEmpty() || halt.strategy().equals(Halt.ALL);
+    if (!known && !request.anyName()) {
+      answer.accept(new AdminMessage.Latched(HaltStage.IGNORED, false, false, false, ""));
       return;
     }
     latch(halt);
     boolean asked = halt.cancelOrders() && cancelResting(named);
     latches.save(
         problem ->
-            answer.accept(new AdminMessage.Latched(true, latches.isLogged(halt), asked, problem)));
+            answer.accept(new AdminMessage.Latched(stage(halt, named), known, false, asked, problem)));
   }
 
   /** The log node passes one on. It may be long lifted, so nothing that rests is cancelled. */
@@ -61,6 +64,13 @@ final class WorkerHalts {
     for (int i = 0; i < latches.pending().size(); i++) {
       means.proposer().propose(latches.pending().get(i));
     }
+  }
+
+  private HaltStage stage(Halt halt, List<ReplicaSlot> named) {
+    if (!latches.isLogged(halt)) {
+      return HaltStage.LATCHED;
+    }
+    return named.stream().allMatch(ReplicaSlot::halted) ? HaltStage.LOGGED : HaltStage.LIFTED;
   }
 
   private boolean latch(Halt halt) {

@@ -73,7 +73,7 @@ public final class WorkerLane implements Agent {
     } else if (request instanceof AdminMessage.Describe describe) {
       WorkerReport.books(replicas.find(describe.strategy()), answer);
     } else if (request instanceof AdminMessage.Latch latch) {
-      brake.onRequest(latch.halt(), answer);
+      brake.onRequest(latch, answer);
     } else if (request instanceof AdminMessage.Prepare prepare) {
       replicas.reviser().prepare(replicas.find(prepare.deployment().strategy()), prepare, answer);
     } else {

@@ -1,5 +1,6 @@
 package dev.twinlane.lab.faults;
 
+import dev.twinlane.admin.client.Lifting;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.io.BadInputException;
@@ -96,7 +97,7 @@ final class OperatorActions {
   /** A lifting that was held up must not end a later halt. */
   private void lift() throws IOException {
     if (haltsInForce.get() == 0) {
-      operator.lift(Entry.Halt.ALL, "lab", ATTEMPT);
+      Lifting.run(operator, () -> operator.survey(ATTEMPT), Entry.Halt.ALL, List.of(), "lab", ATTEMPT);
     }
   }
 

@@ -1,0 +1,240 @@
+package dev.twinlane.desk.http;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.net.URI;
+import dev.twinlane.admin.client.Users;
+import java.net.URISyntaxException;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import org.eclipse.jetty.http.HttpCookie;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.io.Connection;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.Promise;
+
+/**
+ * Takes each HTTP request of an admitted user to the {@link Router}. Reads, exports, actions and
+ * halts each have their own threads, so no number of the others can keep a halt waiting.
+ */
+public final class Dispatcher extends Handler.Abstract {
+  static final int MAX_WAITING = 1024;
+  private static final int MAX_UNDELIVERED = 32;
+
+  private static final Map<String, String> GUARDS =
+      Map.of(
+          "Content-Security-Policy",
+          "default-src 'self'; object-src 'none'; frame-ancestors 'none'; base-uri 'none';"
+              + " form-action 'none'; require-trusted-types-for 'script'; trusted-types 'none'",
+          "Cross-Origin-Resource-Policy",
+          "same-origin",
+          "X-Content-Type-Options",
+          "nosniff",
+          "Cache-Control",
+          "no-store");
+
+  /** An answer of up to this size goes into the socket whether or not the client reads. */
+  private static final int SMALL_BYTES = 64 << 10;
+
+  /** Gives a browser that has not signed in the page for that, and its files. */
+  public interface SignInPage {
+    Optional<Response> at(String path) throws IOException;
+  }
+
+  /** The connections that have yet to bring a whole request. */
+  final ConnectionLimit waiting = new ConnectionLimit(MAX_WAITING);
+
+  /** The connections whose clients have yet to read a large answer. */
+  private final ConnectionLimit undelivered = new ConnectionLimit(MAX_UNDELIVERED);
+
+  private final ExecutorService reads = threads(64, MAX_WAITING);
+  private final ExecutorService exports = threads(8, 0);
+  private final ExecutorService actions = threads(64, MAX_WAITING);
+  private final ExecutorService halts = Executors.newCachedThreadPool();
+  private final Admission admission;
+  private final SignInPage signInPage;
+  private final Router router;
+
+  public Dispatcher(Admission admission, SignInPage signInPage, Router router) {
+    this.admission = admission;
+    this.signInPage = signInPage;
+    this.router = router;
+  }
+
+  @Override
+  public boolean handle(Request request, org.eclipse.jetty.server.Response response, Callback done) {
+    Exchange exchange = new Exchange(request, response, done);
+    exchange.attempt(exchange::admit);
+    return true;
+  }
+
+  /** Answers what the server could not read as a request. */
+  boolean onMalformed(Request request, org.eclipse.jetty.server.Response response, Callback done) throws IOException {
+    String reason = response.getStatus() < 500 ? String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE)) : "the desk could not finish its answer";
+    new Exchange(request, response, done).send(Response.problem(response.getStatus(), reason));
+    return true;
+  }
+
+  @Override
+  protected void doStop() {
+    List.of(reads, exports, actions, halts).forEach(ExecutorService::shutdownNow);
+  }
+
+  private static ExecutorService threads(int most, int queued) {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(most, most, 1, TimeUnit.MINUTES, queued == 0 ? new SynchronousQueue<>() : new ArrayBlockingQueue<>(queued));
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+
+  private interface Step {
+    void run() throws IOException;
+  }
+
+  /** One request, from its headers to the end of its answer. */
+  private final class Exchange {
+    private final Request request;
+    private final org.eclipse.jetty.server.Response response;
+    private final Connection connection;
+    private final Callback done;
+
+    Exchange(Request request, org.eclipse.jetty.server.Response response, Callback served) {
+      this.request = request;
+      this.response = response;
+      connection = request.getConnectionMetaData().getConnection();
+      done = Callback.from(() -> {
+                undelivered.remove(connection);
+                waiting.add(connection);
+              }, served);
+    }
+
+    void attempt(Step step) {
+      try {
+        try {
+          step.run();
+        } catch (Refusal refusal) {
+          send(Response.problem(refusal.status(), String.valueOf(refusal.getMessage())));
+        }
+      } catch (IOException | RuntimeException e) {
+        done.failed(e);
+      }
+    }
+
+    void admit() throws IOException {
+      String path = Objects.requireNonNullElse(request.getHttpURI().getDecodedPath(), "");
+      Users.User user = admission.user(request).orElse(null);
+      boolean post = request.getMethod().equals(Route.POST);
+      if (user == null) {
+        turnAway(path);
+      } else if (post && (path.equals(Admission.SIGN_IN) || path.equals(Admission.SIGN_OUT))) {
+        Admission.checkOrigin(request, Response.JSON);
+        HttpCookie cookie = path.equals(Admission.SIGN_IN) ? admission.signIn(request, user) : admission.signOut(request);
+        org.eclipse.jetty.server.Response.addCookie(response, cookie);
+        send(Response.json(Map.of("user", user.name())));
+      } else {
+        Route route = router.find(user, request.getMethod(), path);
+        if (post) {
+          Admission.checkOrigin(request, route.kind() == Route.Kind.UPLOAD ? Route.BYTES : Response.JSON);
+        }
+        readBody(user, route);
+      }
+    }
+
+    /** A browser that was challenged would show a prompt of its own, and never sign out again. */
+    private void turnAway(String path) throws IOException {
+      boolean browser = request.getHeaders().contains("Sec-Fetch-Mode");
+      Optional<Response> page = browser ? signInPage.at(path) : Optional.empty();
+      if (!browser) {
+        response.getHeaders().put("WWW-Authenticate", "Basic realm=\"Twinlane\", charset=\"UTF-8\"");
+      }
+      send(page.isPresent() ? page.get() : Response.problem(401, "the name or secret is wrong or missing"));
+    }
+
+    private void readBody(Users.User user, Route route) {
+      Refusal tooLarge = new Refusal(413, "a request may have at most " + route.maxBodyBytes() + " bytes");
+      if (request.getLength() > route.maxBodyBytes()) {
+        throw tooLarge;
+      }
+      ExecutorService threads =
+          switch (route.kind()) {
+            case READ -> reads;
+            case ACTION, UPLOAD -> actions;
+            case URGENT -> halts;
+          };
+      Content.Source.asByteArrayAsync(request, route.maxBodyBytes(),
+          Promise.Invocable.from(InvocationType.BLOCKING, (byte[] body, Throwable failure) ->
+              attempt(() -> {
+                if (failure != null) {
+                  throw failure instanceof IllegalStateException ? tooLarge : new Refusal(400, "the request broke off");
+                }
+                waiting.remove(connection);
+                // The route has its own timeout, which may be longer than a connection may idle.
+                request.addIdleTimeoutListener(timeout -> false);
+                on(threads, () -> deliver(router.answer(user, request.getMethod(), target(), body)));
+              })));
+    }
+
+    private URI target() {
+      try {
+        return new URI(request.getHttpURI().getPathQuery());
+      } catch (URISyntaxException e) {
+        throw new Refusal(400, "the address is malformed: " + e.getReason());
+      }
+    }
+
+    private void on(ExecutorService threads, Step step) {
+      try {
+        threads.execute(() -> attempt(step));
+      } catch (RejectedExecutionException full) {
+        throw new Refusal(503, "the desk is busy with other requests of this kind; try again");
+      }
+    }
+
+    private void deliver(Response answer) {
+      if (answer.length() == Response.UNKNOWN) {
+        on(exports, () -> stream(answer));
+      } else {
+        send(answer);
+      }
+    }
+
+    /** A body that fails is not closed, or the client would take the part for the whole. */
+    private void stream(Response answer) throws IOException {
+      describe(answer);
+      answer.body().writeTo(Content.Sink.asOutputStream(response));
+      done.succeeded();
+    }
+
+    void send(Response answer) {
+      describe(answer);
+      if (answer.length() > SMALL_BYTES) {
+        undelivered.add(connection);
+      }
+      response.write(true, ByteBuffer.wrap(answer.bytes()), done);
+    }
+
+    private void describe(Response answer) {
+      response.setStatus(answer.status());
+      HttpFields.Mutable headers = response.getHeaders();
+      GUARDS.forEach(headers::put);
+      headers.put("Content-Type", answer.contentType());
+      headers.put(Headers.GOOD, Boolean.toString(answer.good()));
+      if (!answer.gaps().isEmpty()) {
+        headers.put(Headers.GAPS, Headers.encode(answer.gaps()));
+      }
+    }
+  }
+}
