@@ -1,12 +1,11 @@
 package dev.twinlane.cli;
 
-import dev.twinlane.desk.client.ApiClients;
-import dev.twinlane.desk.ControlRoutes;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.cli.fleet.NamedStrategyCommand;
+import dev.twinlane.desk.ControlRoutes;
+import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.io.Site;
-import dev.twinlane.wire.Entry;
 import java.io.IOException;
 import java.io.PrintStream;
 import picocli.CommandLine.Command;

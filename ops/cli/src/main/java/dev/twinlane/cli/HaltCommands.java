@@ -1,14 +1,14 @@
 package dev.twinlane.cli;
 
-import java.util.List;
-import dev.twinlane.node.admin.PendingHalts;
 import dev.twinlane.desk.HaltRoutes;
 import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.client.HaltCall;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.admin.PendingHalts;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -60,7 +60,11 @@ final class HaltCommands {
     protected int run(ApiClients doors) throws IOException {
       HaltRoutes.Halt halt =
           new HaltRoutes.Halt(
-              scope.strategy(), cancelOrders, PendingHalts.fitReason(reason), UUID.randomUUID().toString(), timeoutSeconds);
+              scope.strategy(),
+              cancelOrders,
+              PendingHalts.fitReason(reason),
+              UUID.randomUUID().toString(),
+              timeoutSeconds);
       return print(HaltRoutes.reply(new HaltCall(halt, patience()).send(doors), cancelOrders));
     }
   }
@@ -78,7 +82,8 @@ final class HaltCommands {
 
     @Override
     protected int run(ApiClients doors) throws IOException {
-      return act(doors, "/api/lift", new HaltRoutes.Lift(scope.strategy(), List.of(), timeoutSeconds));
+      return act(
+          doors, "/api/lift", new HaltRoutes.Lift(scope.strategy(), List.of(), timeoutSeconds));
     }
   }
 }

@@ -223,7 +223,7 @@ final class TrailCommands {
     protected int run(Audit files) throws IOException {
       Selection selection = files.select(filter(), partial);
       List<String> known = selection.gaps();
- int exitCode = write(AuditRoutes.csv(selection));
+      int exitCode = write(AuditRoutes.csv(selection));
       // Files may be behind their cluster, or hold only some of its lanes.
       err.println("twinlane: these files hold " + selection.extent());
       selection.gaps().stream().filter(gap -> !known.contains(gap)).forEach(this::warn);
@@ -246,7 +246,8 @@ final class TrailCommands {
 
     private void save(Response.Body csv) throws IOException {
       if (file == null) {
-        csv.writeTo(new CheckedOutput(out)); return;
+        csv.writeTo(new CheckedOutput(out));
+        return;
       }
       Path draft = Path.of(file + "." + ProcessHandle.current().pid() + ".part");
       try {
@@ -255,7 +256,8 @@ final class TrailCommands {
         }
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
       } finally {
-        Files.deleteIfExists(draft); }
+        Files.deleteIfExists(draft);
+      }
     }
   }
 }

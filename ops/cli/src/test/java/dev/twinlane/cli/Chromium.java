@@ -5,7 +5,6 @@ import com.microsoft.playwright.BrowserType;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Playwright;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
-import dev.twinlane.admin.client.Credentials;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The system's Chromium, headless. It notes all that a sound page would never do. */
 final class Chromium implements AutoCloseable {
@@ -46,9 +44,9 @@ final class Chromium implements AutoCloseable {
   }
 
   /** Opens a window that shares nothing with the others. */
- Page window() {
+  Page window() {
     Page page = browser.newPage(new Browser.NewPageOptions().setViewportSize(1280, 800));
-page.setDefaultTimeout(PATIENCE_MS);
+    page.setDefaultTimeout(PATIENCE_MS);
     page.onRequest(request -> requested.add(request.url()));
     page.onPageError(mishaps::add);
     page.onDialog(

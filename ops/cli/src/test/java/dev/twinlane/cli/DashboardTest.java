@@ -88,11 +88,11 @@ class DashboardTest {
     followsTheLossOfItsOwnSite();
     haltsEverythingByKeyboard();
     liftsOnlyTheHaltThatItShows();
- liftsTheHalt();
- claimsNothingWithoutAMajority();
- signsOut();
+    liftsTheHalt();
+    claimsNothingWithoutAMajority();
+    signsOut();
 
- assertThat(chromium.mishaps).isEmpty();
+    assertThat(chromium.mishaps).isEmpty();
     assertThat(chromium.requested)
         .allMatch(url -> url.startsWith(url("north.desk")) || url.startsWith(url("south.desk")));
   }

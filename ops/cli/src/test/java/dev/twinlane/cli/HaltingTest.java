@@ -1,15 +1,16 @@
 package dev.twinlane.cli;
 
-import dev.twinlane.desk.client.ApiClients;
-import java.time.Duration;
-import dev.twinlane.desk.client.HaltCall;
-import dev.twinlane.desk.HaltRoutes;
-import java.io.IOException;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.twinlane.desk.HaltRoutes;
+import dev.twinlane.desk.client.ApiClients;
+import dev.twinlane.desk.client.HaltCall;
+import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,7 +50,8 @@ class HaltingTest {
       cluster.run("lift maker").refused("maker is not halted");
 
       String reason = "x".repeat(200) + "\n\u001b[2J";
-      assertThat(cluster.run("halt maker --reason " + reason).succeeded()).contains("The log holds");
+      assertThat(cluster.run("halt maker --reason " + reason).succeeded())
+          .contains("The log holds");
       assertThat(cluster.run("lift maker").succeeded()).contains("maker, by admin: xxx", "x....");
 
       cluster.stop("witness");
@@ -87,11 +89,13 @@ class HaltingTest {
   private void refusesAKeyThatWasLifted() throws IOException {
     var halt = new HaltRoutes.Halt("maker", false, "", "panic", 30);
     Duration patience = Duration.ofSeconds(60);
-    try (ApiClients ways = new ApiClients(directory, null, System.err)) {
+    PrintStream alarms = System.err;
+    try (ApiClients ways = new ApiClients(directory, null, alarms)) {
       assertThat(new HaltCall(halt, patience).send(ways).logged()).isTrue();
       Outcome.of("lift maker --cluster DIR", directory).succeeded();
 
-      assertThatThrownBy(() -> new HaltCall(halt, patience).send(ways)).hasMessageContaining("NOT HALTED");
+      assertThatThrownBy(() -> new HaltCall(halt, patience).send(ways))
+          .hasMessageContaining("NOT HALTED");
     }
   }
 

@@ -1,9 +1,8 @@
 package dev.twinlane.desk;
 
-import dev.twinlane.admin.audit.Selection;
-import dev.twinlane.admin.audit.Audit;
 import dev.twinlane.admin.audit.Explanation;
 import dev.twinlane.admin.audit.Filter;
+import dev.twinlane.admin.audit.Selection;
 import dev.twinlane.admin.audit.UnknownOrderException;
 import dev.twinlane.desk.http.Refusal;
 import dev.twinlane.desk.http.Reply;
@@ -38,7 +37,13 @@ public record AuditRoutes(Desk desk) {
 
   /** A gap that the user asked to pass over is no bad news, but a doubt is. */
   public static Response csv(Selection rows) {
-    return new Response(200, "text/csv; charset=utf-8", Response.UNKNOWN, rows::writeCsv, rows.doubts().isEmpty(), rows.shortcomings());
+    return new Response(
+        200,
+        "text/csv; charset=utf-8",
+        Response.UNKNOWN,
+        rows::writeCsv,
+        rows.doubts().isEmpty(),
+        rows.shortcomings());
   }
 
   private Reply explain(Request request) throws IOException {
@@ -62,5 +67,4 @@ public record AuditRoutes(Desk desk) {
     boolean partial = request.flag("partial");
     return csv(desk.audit().select(filter, partial));
   }
-
-  }
+}

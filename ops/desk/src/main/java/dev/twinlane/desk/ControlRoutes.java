@@ -1,22 +1,22 @@
 package dev.twinlane.desk;
 
-import dev.twinlane.io.BadInputException;
-import dev.twinlane.io.Names;
-import dev.twinlane.io.Site;
-import java.util.stream.Stream;
 import dev.twinlane.admin.client.Survey;
-import dev.twinlane.wire.Topology;
-import dev.twinlane.log.Trouble;
-import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Route;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.Trouble;
+import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The actions on a whole site, or on one of its workers. */
 public record ControlRoutes(Desk desk) {
@@ -27,20 +27,22 @@ public record ControlRoutes(Desk desk) {
 
   public record SiteGone(String site, int timeoutSeconds) {}
 
- List<Route> routes() {
+  List<Route> routes() {
     return List.of(
         Route.action("/api/handover", Handover.class, this::handover),
         Route.action("/api/snapshot", Snapshot.class, this::snapshot),
- Route.action("/api/site-gone", SiteGone.class, this::siteGone));
+        Route.action("/api/site-gone", SiteGone.class, this::siteGone));
   }
 
   private Reply handover(Handover body, String user) throws IOException {
     Duration timeout = Timeouts.of(body.timeoutSeconds, 30);
     Workers workers = Workers.named(body.target, desk.config().topology());
     if (!body.undo) {
- requireTwinsAtWork(workers);
- }
- desk.operator().commandAllLanes(new Entry.Handover(workers.site(), workers.worker(), !body.undo, user), timeout);
+      requireTwinsAtWork(workers);
+    }
+    desk.operator()
+        .commandAllLanes(
+            new Entry.Handover(workers.site(), workers.worker(), !body.undo, user), timeout);
     if (body.undo) {
       return Reply.message(
           "Emitters may return to " + body.target + ", and will once it is caught up and stable.");
@@ -59,9 +61,11 @@ public record ControlRoutes(Desk desk) {
   /** With both of a pair handed over, each emitter would go home, which undoes the first. */
   private void requireTwinsAtWork(Workers workers) {
     for (String twin : desk.lookout().fresh().health().drained()) {
-      if (Names.siteOf(twin).orElseThrow() != workers.site() && workers.include(Names.workerOf(twin))) {
+      if (Names.siteOf(twin).orElseThrow() != workers.site()
+          && workers.include(Names.workerOf(twin))) {
         throw new BadInputException(
-            twin + " is handed over or in maintenance, so the emitters have nowhere to go; undo that first");
+            twin
+                + " is handed over or in maintenance, so the emitters have nowhere to go; undo that first");
       }
     }
   }
@@ -96,21 +100,29 @@ public record ControlRoutes(Desk desk) {
   private Reply siteGone(SiteGone body, String user) throws IOException {
     Duration timeout = Timeouts.of(body.timeoutSeconds, 10);
     Site site =
-        Stream.of(Site.values()).filter(one -> one.label().equals(body.site)).findAny()
+        Stream.of(Site.values())
+            .filter(one -> one.label().equals(body.site))
+            .findAny()
             .orElseThrow(() -> new BadInputException("site must be north or south"));
     // Each lane judges for itself, so one could log what another refuses. All are looked at first.
     long startNs = System.nanoTime();
     for (String doubt = doubt(site); !doubt.isEmpty(); doubt = doubt(site)) {
-      if (System.nanoTime() - startNs > timeout.toNanos() || Thread.currentThread().isInterrupted()) {
+      if (System.nanoTime() - startNs > timeout.toNanos()
+          || Thread.currentThread().isInterrupted()) {
         throw new IOException("nothing is declared, since " + doubt);
       }
     }
     desk.operator().commandAllLanes(new Entry.SiteGone(site), timeout);
     return Reply.message(
-        site.label() + " is declared gone. When it returns, it is rebuilt from " + site.other().label() + ".");
+        site.label()
+            + " is declared gone. When it returns, it is rebuilt from "
+            + site.other().label()
+            + ".");
   }
 
-  /** Returns why a site is not yet known to be out of touch, or nothing. Throws if it is at work. */
+  /**
+   * Returns why a site is not yet known to be out of touch, or nothing. Throws if it is at work.
+   */
   private String doubt(Site site) {
     Topology topology = desk.config().topology();
     Survey survey = desk.lookout().fresh().survey();
@@ -120,9 +132,11 @@ public record ControlRoutes(Desk desk) {
       String other = topology.logNodes().endpoint(site.other(), lane);
       LaneStatus own = survey.lanes().get(Names.endpoint(node, lane));
       LaneStatus survivor = survey.lanes().get(other);
-      boolean heard = survivor != null && !survivor.member().troubles().contains(Trouble.outOfTouch(node));
+      boolean heard =
+          survivor != null && !survivor.member().troubles().contains(Trouble.outOfTouch(node));
       if (own != null && (heard || own.member().role().equals("leader"))) {
-        throw new BadInputException(site.label() + " is not gone: " + node + " takes part in lane " + lane);
+        throw new BadInputException(
+            site.label() + " is not gone: " + node + " takes part in lane " + lane);
       } else if (survivor == null || heard) {
         doubt = other + (heard ? " is still in touch with " + node : " does not answer");
       }

@@ -1,11 +1,10 @@
 package dev.twinlane.desk;
 
-import dev.twinlane.desk.http.Admission;
-import org.agrona.CloseHelper;
-import dev.twinlane.desk.http.Dispatcher;
-import dev.twinlane.desk.http.Sessions;
 import dev.twinlane.admin.client.Users;
+import dev.twinlane.desk.http.Admission;
+import dev.twinlane.desk.http.Dispatcher;
 import dev.twinlane.desk.http.Refusal;
+import dev.twinlane.desk.http.Sessions;
 import dev.twinlane.desk.http.WebServer;
 import dev.twinlane.host.Console;
 import dev.twinlane.host.Failures;
@@ -18,6 +17,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicReference;
+import org.agrona.CloseHelper;
 
 /** A desk that listens. */
 public final class DeskServer implements Closeable {
@@ -31,7 +31,9 @@ public final class DeskServer implements Closeable {
     Users.read(clusterDirectory);
     desk = new Desk(clusterDirectory, name, console);
     Sessions sessions = new Sessions(desk.data(), text -> console.alarm(name, text));
-    Admission admission = new Admission(desk.config().topology().clusterId(), name, () -> users(clusterDirectory), sessions);
+    Admission admission =
+        new Admission(
+            desk.config().topology().clusterId(), name, () -> users(clusterDirectory), sessions);
     try {
       server =
           new WebServer(

@@ -1,8 +1,8 @@
 package dev.twinlane.desk;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import dev.twinlane.admin.client.Lifting;
 import dev.twinlane.admin.client.HaltOutcome;
+import dev.twinlane.admin.client.Lifting;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Route;
@@ -74,7 +74,13 @@ public record HaltRoutes(Desk desk) {
 
   private Reply lift(Lift body, String user) throws IOException {
     Lifting lifting =
-        Lifting.run(desk.operator(), () -> desk.lookout().fresh().survey(), named(body.strategy), body.seen, user, Timeouts.of(body.timeoutSeconds, 30));
+        Lifting.run(
+            desk.operator(),
+            () -> desk.lookout().fresh().survey(),
+            named(body.strategy),
+            body.seen,
+            user,
+            Timeouts.of(body.timeoutSeconds, 30));
     Lifted answer = new Lifted(String.join(" ", lifting.describe()), lifting);
     return new Reply(answer, lifting::describe, lifting.standing().isEmpty());
   }

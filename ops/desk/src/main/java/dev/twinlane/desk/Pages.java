@@ -1,7 +1,5 @@
 package dev.twinlane.desk;
 
-import java.util.Optional;
-import java.util.Set;
 import dev.twinlane.desk.http.Refusal;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.desk.http.Route;
@@ -9,6 +7,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.webjars.WebJarVersionLocator;
@@ -33,9 +33,10 @@ final class Pages {
           "uplot.js", "/" + WEB_JARS.fullPath("uplot", "dist/uPlot.esm.js"),
           "uplot.css", "/" + WEB_JARS.fullPath("uplot", "dist/uPlot.min.css"));
 
-  private static final Set<String> SIGN_IN_FILES = Set.of("/web/sign-in.js", "/web/api.js", "/web/page.css", "/web/icon.svg");
+  private static final Set<String> SIGN_IN_FILES =
+      Set.of("/web/sign-in.js", "/web/api.js", "/web/page.css", "/web/icon.svg");
 
- private Pages() {}
+  private Pages() {}
 
   static List<Route> routes() {
     return List.of(
@@ -47,9 +48,12 @@ final class Pages {
   static Optional<Response> forStrangers(String path) throws IOException {
     if (path.equals("/")) {
       Response page = file("sign-in.html");
-      return Optional.of(new Response(401, page.contentType(), page.length(), page.body(), false, List.of()));
+      return Optional.of(
+          new Response(401, page.contentType(), page.length(), page.body(), false, List.of()));
     }
-    return SIGN_IN_FILES.contains(path) ? Optional.of(file(path.substring("/web/".length()))) : Optional.empty();
+    return SIGN_IN_FILES.contains(path)
+        ? Optional.of(file(path.substring("/web/".length())))
+        : Optional.empty();
   }
 
   private static Response file(String name) throws IOException {

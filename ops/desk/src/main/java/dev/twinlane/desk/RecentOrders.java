@@ -1,6 +1,5 @@
 package dev.twinlane.desk;
 
-import dev.twinlane.admin.audit.Audit;
 import dev.twinlane.admin.audit.Filter;
 import dev.twinlane.admin.audit.Selection;
 import dev.twinlane.desk.http.Reply;

@@ -44,8 +44,8 @@ final class Stocktaking {
       int here = lane;
       boolean concerned = name.isEmpty() || chosen.stream().allMatch(one -> one.lane() == here);
       if (concerned) {
- taken.view.survey().doubt(lane).ifPresent(gaps::add);
-}
+        taken.view.survey().doubt(lane).ifPresent(gaps::add);
+      }
     }
     if (chosen.isEmpty() && !name.isEmpty() && gaps.isEmpty()) {
       throw new Refusal(404, "no strategy is named " + name);
@@ -55,9 +55,11 @@ final class Stocktaking {
     if (!missing.isEmpty()) {
       gaps.add("no replica in reach has caught up with " + StatusText.names(missing));
     }
-    List<StrategyHealth> disputed = chosen.stream().filter(one -> one.hashes().equals("differ")).toList();
+    List<StrategyHealth> disputed =
+        chosen.stream().filter(one -> one.hashes().equals("differ")).toList();
     if (!disputed.isEmpty()) {
-      gaps.add("the replicas differ, and these may be the wrong one's: " + StatusText.names(disputed));
+      gaps.add(
+          "the replicas differ, and these may be the wrong one's: " + StatusText.names(disputed));
     }
     return new Stock(chosen, taken.inventories, gaps);
   }

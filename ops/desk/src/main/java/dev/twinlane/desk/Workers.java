@@ -1,6 +1,5 @@
 package dev.twinlane.desk;
 
-import dev.twinlane.admin.health.Health;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -24,6 +23,6 @@ record Workers(Site site, int worker) {
   }
 
   boolean include(int number) {
- return worker == 0 || worker == number;
+    return worker == 0 || worker == number;
   }
 }

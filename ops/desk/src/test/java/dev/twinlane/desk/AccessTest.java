@@ -1,9 +1,5 @@
 package dev.twinlane.desk;
 
-import java.util.ArrayList;
-import org.agrona.CloseHelper;
-import java.net.Socket;
-import dev.twinlane.desk.http.Headers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,11 +7,12 @@ import dev.twinlane.admin.client.Credentials;
 import dev.twinlane.admin.client.Users;
 import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.http.ActionLog;
+import dev.twinlane.desk.http.Headers;
 import dev.twinlane.desk.http.Route;
-import dev.twinlane.desk.http.WebServer;
 import dev.twinlane.server.Json;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -24,8 +21,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,14 +123,11 @@ class AccessTest {
     assertRefused("/api/halt", "{}", 400, "a name, or * for all");
     assertRefused("/api/halt", "{\"strategy\": null}", 400, "strategy");
     assertRefused("/api/halt", "", 400, "bad JSON");
-    assertRefused(
-        "/api/halt", " ".repeat(Route.MAX_JSON_BYTES + 1), 413, "at most 65536 bytes");
+    assertRefused("/api/halt", " ".repeat(Route.MAX_JSON_BYTES + 1), 413, "at most 65536 bytes");
     assertRefused("/api/stop", "{}", 404, "nothing at /api/stop");
     assertThat(send(vic, "GET", "/api/status?frsh=true", "").body()).contains("unknown key frsh");
     assertThat(send(vic, "GET", "/api/actions?limit=0", "").body()).contains("from 1 to 10000");
-    assertThat(
-            send(request(ann, "GET", "/api/me", "").header(Headers.CLUSTER, "-1"))
-                .statusCode())
+    assertThat(send(request(ann, "GET", "/api/me", "").header(Headers.CLUSTER, "-1")).statusCode())
         .isEqualTo(421);
     assertThat(actions()).map(ActionLog.Action::outcome).containsOnly("refused");
   }
@@ -159,7 +155,10 @@ class AccessTest {
   @Test
   void silentAndDepartedClientsKeepNobodyFromTheHalt() throws Exception {
     URI url = URI.create(desk.config().url());
-    String read = "GET /api/status?fresh=true HTTP/1.1\r\nHost: x\r\nAuthorization: " + vic.header() + "\r\n\r\n";
+    String read =
+        "GET /api/status?fresh=true HTTP/1.1\r\nHost: x\r\nAuthorization: "
+            + vic.header()
+            + "\r\n\r\n";
     List<Socket> silent = new ArrayList<>();
     try {
       for (int i = 0; i < 1200; i++) {
@@ -192,17 +191,22 @@ class AccessTest {
     assertThat(withCookie(first, "GET", "/api/me").statusCode()).isEqualTo(401);
     assertThat(withCookie(second, "GET", "/api/me").statusCode()).isEqualTo(200);
 
-    Users.read(desk.directory).without("ann").with(Users.draw("ann"), Users.Role.OPERATOR).write(desk.directory);
+    Users.read(desk.directory)
+        .without("ann")
+        .with(Users.draw("ann"), Users.Role.OPERATOR)
+        .write(desk.directory);
     assertThat(withCookie(second, "GET", "/api/me").statusCode()).isEqualTo(401);
   }
 
   private String signIn(Credentials user) throws Exception {
-    String cookie = send(user, "POST", "/api/sign-in", "{}").headers().firstValue("Set-Cookie").orElseThrow();
+    String cookie =
+        send(user, "POST", "/api/sign-in", "{}").headers().firstValue("Set-Cookie").orElseThrow();
     assertThat(cookie).contains("HttpOnly").doesNotContain(user.secret());
     return cookie.substring(0, cookie.indexOf(';'));
   }
 
-  private HttpResponse<String> withCookie(String cookie, String method, String path) throws Exception {
+  private HttpResponse<String> withCookie(String cookie, String method, String path)
+      throws Exception {
     return send(request(null, method, path, "").header("Cookie", cookie));
   }
 

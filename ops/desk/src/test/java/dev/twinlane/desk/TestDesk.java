@@ -63,11 +63,11 @@ final class TestDesk implements AutoCloseable {
   }
 
   void restart() throws IOException {
- server.close();
- server = new DeskServer(directory, NAME, console);
- }
+    server.close();
+    server = new DeskServer(directory, NAME, console);
+  }
 
- void addWorkers() throws IOException {
+  void addWorkers() throws IOException {
     String toml = Files.readString(file).replace("workers = [", "workers = [\"127.0.0.1\", ");
     configure(toml + port("north.worker2") + port("south.worker2"));
   }

@@ -1,7 +1,5 @@
 package dev.twinlane.sim;
 
-import java.util.stream.Stream;
-import dev.twinlane.node.admin.AdminMessage.HaltStage;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static dev.twinlane.sim.Script.NORTH_LOG;
@@ -14,11 +12,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.AdminMessage.HaltStage;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** One lane, led from South, whose strategies trade from North until an operator halts them. */
@@ -63,7 +63,9 @@ class HaltScriptsTest {
     new HaltFaults(script.stage).give(0, halt, List.of(Names.logNode(loser)));
     script.runMs(100);
     assertSilentFor(script, 1000);
-    assertThat(script.ask(Names.endpoint(Names.logNode(loser), 0), new AdminMessage.Latch(halt, false)))
+    assertThat(
+            script.ask(
+                Names.endpoint(Names.logNode(loser), 0), new AdminMessage.Latch(halt, false)))
         .isEqualTo(new AdminMessage.Latched(HaltStage.LOGGED, true, false, false, ""));
     script.network.healAll();
     script.awaitHealth();
@@ -237,7 +239,8 @@ class HaltScriptsTest {
     Script script = script(1);
     for (String node : List.of(NORTH_LOG, NORTH_WORKER)) {
       String endpoint = Names.endpoint(node, 0);
-      assertThat(script.ask(endpoint, new AdminMessage.Latch(order("nobody", true), false))).isEqualTo(new AdminMessage.Latched(HaltStage.IGNORED, false, false, false, ""));
+      assertThat(script.ask(endpoint, new AdminMessage.Latch(order("nobody", true), false)))
+          .isEqualTo(new AdminMessage.Latched(HaltStage.IGNORED, false, false, false, ""));
       var nameless = new Entry.Halt(9, ALL, false, " ", "");
       assertThat(script.ask(endpoint, new AdminMessage.Latch(nameless, false)).toString())
           .contains("needs its operator's name");

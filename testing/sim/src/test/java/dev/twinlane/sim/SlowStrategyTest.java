@@ -11,8 +11,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.sim.check.OrderCheck;
 import dev.twinlane.wire.Report;
 import java.util.List;
+import java.util.Map;
 
 /** A strategy's code turns slow. */
 class SlowStrategyTest {
@@ -70,7 +72,12 @@ class SlowStrategyTest {
     script.awaitTradingFrom(Site.NORTH);
     script.finish();
 
-    long intents = script.tap.intents(Report.Type.CANCELLED_UNSENT).stream().distinct().count();
+    long intents =
+        script.tap.reports(Report.Type.CANCELLED_UNSENT).stream()
+            .map(heard -> Map.entry(OrderCheck.describe(heard.report().order), 1L + heard.legs()))
+            .distinct()
+            .mapToLong(Map.Entry::getValue)
+            .sum();
     assertThat(script.lane(SOUTH_LOG).strategies().get(SLOW).cancelledUnsent())
         .as("cancellations in the log")
         .isGreaterThan(20)

@@ -67,7 +67,7 @@ final class Tap implements Observer {
   }
 
   /** A report that reached a lane, from the exchange or from a worker. */
-  record Heard(long timeNs, String endpoint, Report report) {}
+  record Heard(long timeNs, String endpoint, Report report, int legs) {}
 
   final List<Seen> sent = new ArrayList<>();
   final List<Seen> arrived = new ArrayList<>();
@@ -154,7 +154,8 @@ final class Tap implements Observer {
       (frame.arriving ? arrived : sent)
           .add(new Seen(world.nowNs(), site, submission.epoch, submission.order));
     } else if (!malformedExpected && frame.arriving && frame.carriesReport()) {
-      reports.add(new Heard(world.nowNs(), frame.route.to(), frame.report()));
+      reports.add(
+          new Heard(world.nowNs(), frame.route.to(), frame.report(), Report.legs(frame.length)));
     }
     if (!traps.isEmpty()) {
       traps.removeIf(trap -> trap.test(frame));

@@ -1,8 +1,7 @@
 package dev.twinlane.admin.audit;
 
-import java.util.Optional;
-import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.Survey;
 import dev.twinlane.io.Site;
 import dev.twinlane.trail.StoredTrail;
 import dev.twinlane.trail.Trail;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 
@@ -20,7 +20,7 @@ public final class Audit {
   private final int clusterId;
   private final Map<Integer, List<Trail>> lanes;
   private final IntFunction<String> symbols;
- private IntFunction<Optional<String>> doubts = lane -> Optional.empty();
+  private IntFunction<Optional<String>> doubts = lane -> Optional.empty();
 
   Audit(int clusterId, Map<Integer, List<Trail>> lanes, IntFunction<String> symbols) {
     this.clusterId = clusterId;
@@ -28,7 +28,9 @@ public final class Audit {
     this.symbols = symbols;
   }
 
-  /** Asks the running log nodes, but for one that a recent survey missed while the other answered. */
+  /**
+   * Asks the running log nodes, but for one that a recent survey missed while the other answered.
+   */
   public static Audit of(Operator operator, Survey survey, IntFunction<String> symbols) {
     Topology topology = operator.config().topology();
     Map<Integer, List<Trail>> lanes = new TreeMap<>();
@@ -36,7 +38,9 @@ public final class Audit {
       for (Site site : Site.values()) {
         String endpoint = topology.logNodes().endpoint(site, lane);
         String silence = survey.lane(lane).isPresent() ? survey.unreachable().get(endpoint) : null;
-        lanes.computeIfAbsent(lane, first -> new ArrayList<>()).add(new RemoteTrail(operator, endpoint, silence));
+        lanes
+            .computeIfAbsent(lane, first -> new ArrayList<>())
+            .add(new RemoteTrail(operator, endpoint, silence));
       }
     }
     Audit audit = new Audit(topology.clusterId(), lanes, symbols);
@@ -72,7 +76,8 @@ public final class Audit {
     } catch (UnknownOrderException unknown) {
       Optional<String> doubt = doubts.apply(order.lane());
       if (doubt.isPresent()) {
-        throw new IOException("INCOMPLETE: the record in reach lacks that order, but " + doubt.get(), unknown);
+        throw new IOException(
+            "INCOMPLETE: the record in reach lacks that order, but " + doubt.get(), unknown);
       }
       throw unknown;
     }

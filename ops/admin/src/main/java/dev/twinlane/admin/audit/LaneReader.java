@@ -1,6 +1,5 @@
 package dev.twinlane.admin.audit;
 
-import java.util.Optional;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.trail.DayIndex;
 import dev.twinlane.trail.StrategyHistory;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -29,13 +29,13 @@ final class LaneReader {
 
   private Optional<String> doubt;
 
- private final List<Trail> trails;
+  private final List<Trail> trails;
   final long end;
 
   /** Fixes where the record ends, and reads the almanac and the registers up to there. */
   LaneReader(int lane, List<Trail> sites, Optional<String> doubt) throws IOException {
- this.lane = lane;
- this.doubt = doubt;
+    this.lane = lane;
+    this.doubt = doubt;
     Map<Trail, Long> ends =
         Answers.gather(sites, trail -> trail.read(REGISTERS, (time, buffer, at) -> {}).end())
             .given();
@@ -47,16 +47,20 @@ final class LaneReader {
           Entry entry = Records.entry(buffer, record);
           long position = Records.position(buffer, record);
           almanac.add(position, timeNs, entry);
- if (entry instanceof Entry.HistoryLost lost) { this.doubt = Optional.of(Survey.halted(lane, lost.reason())); }
+          if (entry instanceof Entry.HistoryLost lost) {
+            this.doubt = Optional.of(Survey.halted(lane, lost.reason()));
+          }
           if (StrategyHistory.strategyOf(entry) >= 0) {
             register(StrategyHistory.strategyOf(entry)).add(position, timeNs, entry);
           }
         });
   }
 
-  Optional<String> doubt() { return doubt; }
+  Optional<String> doubt() {
+    return doubt;
+  }
 
- StrategyHistory register(int strategy) {
+  StrategyHistory register(int strategy) {
     return registers.computeIfAbsent(strategy, unseen -> new StrategyHistory());
   }
 

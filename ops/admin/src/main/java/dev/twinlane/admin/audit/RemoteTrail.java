@@ -1,13 +1,14 @@
 package dev.twinlane.admin.audit;
 
-import org.jspecify.annotations.Nullable;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.trail.TrailMessage;
 import java.io.IOException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
-/** The trail that one lane of a running log node serves.
+/**
+ * The trail that one lane of a running log node serves.
  *
  * @param silence why it is not worth waiting for, or null
  */
@@ -28,9 +29,9 @@ record RemoteTrail(Operator operator, String endpoint, @Nullable String silence)
 
   private <T> T ask(TrailMessage request, Class<T> expected) throws IOException {
     if (silence != null) {
- throw new IOException(endpoint + ": " + silence);
- }
- TrailMessage answer =
+      throw new IOException(endpoint + ": " + silence);
+    }
+    TrailMessage answer =
         operator.ask(endpoint, TrailMessage.SERVICE, TrailMessage.CODEC, request, TIMEOUT);
     if (answer instanceof TrailMessage.Failed failed) {
       throw new IOException(endpoint + ": " + failed.reason());

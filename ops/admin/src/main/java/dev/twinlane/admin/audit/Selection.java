@@ -1,7 +1,5 @@
 package dev.twinlane.admin.audit;
 
-import java.util.ArrayList;
-import java.util.stream.Stream;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Cells;
 import dev.twinlane.trail.StrategyHistory;
@@ -13,6 +11,7 @@ import dev.twinlane.wire.Report;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -79,8 +79,10 @@ public final class Selection {
   public List<String> gaps() {
     List<String> gaps = new ArrayList<>();
     for (LaneReader lane : lanes) {
-      lane.gaps.forEach(gap -> gaps.add("lane " + lane.lane + " lacks positions " + gap.first() + " to " + gap.last()));
-      
+      lane.gaps.forEach(
+          gap ->
+              gaps.add(
+                  "lane " + lane.lane + " lacks positions " + gap.first() + " to " + gap.last()));
     }
     return gaps;
   }

@@ -14,7 +14,11 @@ import java.util.Map;
  * @param nameUnchecked whether no node could tell yet that there is a strategy of that name
  */
 public record HaltOutcome(
-    List<String> reached, Map<String, String> unreachable, boolean logged, boolean cancelAsked, boolean nameUnchecked) {
+    List<String> reached,
+    Map<String, String> unreachable,
+    boolean logged,
+    boolean cancelAsked,
+    boolean nameUnchecked) {
   /** Returns whether no node can go on sending, though some may be out of reach. */
   public boolean complete() {
     return logged || unreachable.isEmpty();

@@ -1,26 +1,26 @@
 package dev.twinlane.admin.client;
 
-import dev.twinlane.node.admin.AdminMessage;
-import java.util.ArrayList;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Names;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.AdminMessage.HaltStage;
+import dev.twinlane.node.admin.AdminMessage.Latched;
+import dev.twinlane.node.admin.PendingHalts;
 import dev.twinlane.server.ClusterConfig;
-import java.time.Duration;
+import dev.twinlane.wire.Entry.Halt;
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.Map;
-import dev.twinlane.io.Names;
-import dev.twinlane.node.admin.PendingHalts;
-import java.util.function.Predicate;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
-import dev.twinlane.node.admin.AdminMessage.HaltStage;
-import dev.twinlane.node.admin.AdminMessage.Latched;
-import dev.twinlane.wire.Entry.Halt;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** One halt on its way to every worker and log node at once. */
 final class Halting {
@@ -132,11 +132,14 @@ final class Halting {
   private void collect(Duration wait) {
     long endNs = System.nanoTime() + wait.toNanos();
     do {
-      for (String endpoint : List.copyOf(asked.keySet())) {
-        if (asked.get(endpoint).done()) {
-          take(endpoint, asked.remove(endpoint));
-        }
-      }
+      Map.copyOf(asked)
+          .forEach(
+              (endpoint, call) -> {
+                if (call.done()) {
+                  asked.remove(endpoint);
+                  take(endpoint, call);
+                }
+              });
     } while (!asked.isEmpty() && waitUntil(endNs));
   }
 
@@ -168,14 +171,18 @@ final class Halting {
   /** Returns the log nodes that have more to tell, and whoever must now take the name on trust. */
   private List<String> toAskAgain() {
     List<Integer> lanes = lanes();
-    return answers.keySet().stream()
-        .filter(endpoint -> lanes.contains(Names.laneOf(endpoint)) && !asked.containsKey(endpoint))
-        .filter(
-            endpoint ->
-                answers.get(endpoint).stage() == HaltStage.IGNORED
-                    ? anyName
-                    : Names.isLogNode(Names.nodeOf(endpoint)))
-        .toList();
+    List<String> again = new ArrayList<>();
+    answers.forEach(
+        (endpoint, answer) -> {
+          boolean wanted =
+              answer.stage() == HaltStage.IGNORED
+                  ? anyName
+                  : Names.isLogNode(Names.nodeOf(endpoint));
+          if (wanted && lanes.contains(Names.laneOf(endpoint)) && !asked.containsKey(endpoint)) {
+            again.add(endpoint);
+          }
+        });
+    return again;
   }
 
   /** Returns the lanes that the halt may concern: those that know the name, or else all. */
@@ -191,7 +198,10 @@ final class Halting {
   }
 
   private boolean lifted() {
-    return lanes().stream().anyMatch(lane -> any(lane, one -> one.stage() == HaltStage.LIFTED && (one.leads() || !led(lane))));
+    return lanes().stream()
+        .anyMatch(
+            lane ->
+                any(lane, one -> one.stage() == HaltStage.LIFTED && (one.leads() || !led(lane))));
   }
 
   private boolean mayBeOldNews() {

@@ -1,20 +1,20 @@
 package dev.twinlane.admin.client;
 
-import dev.twinlane.node.admin.AdminMessage;
-import java.util.ArrayList;
 import dev.twinlane.io.BadInputException;
-import java.util.stream.Collectors;
-import java.time.Duration;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import java.util.TreeMap;
-import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What came of lifting halts. Each map has, by who gave a halt and why, the strategies under it.
@@ -28,12 +28,18 @@ public record Lifting(Map<String, List<String>> lifted, Map<String, List<String>
    * @param seen for each lane, how far the operator has seen the log. Empty means as far as it goes
    */
   public static Lifting run(
-      Operator operator, Supplier<Survey> surveys, String strategy, List<Long> seen, String who, Duration timeout)
+      Operator operator,
+      Supplier<Survey> surveys,
+      String strategy,
+      List<Long> seen,
+      String who,
+      Duration timeout)
       throws IOException {
     boolean all = strategy.equals(Entry.Halt.ALL);
     int lanes = operator.config().topology().lanes();
     if (!seen.isEmpty() && seen.size() != lanes) {
-      throw new BadInputException("seen must have one position for each of the " + lanes + " lanes");
+      throw new BadInputException(
+          "seen must have one position for each of the " + lanes + " lanes");
     }
     Survey before = surveys.get();
     before.requireLeaders(lanes);
@@ -59,9 +65,11 @@ public record Lifting(Map<String, List<String>> lifted, Map<String, List<String>
   /** Returns lines for people. */
   public List<String> describe() {
     List<String> lines = new ArrayList<>();
-    lifted.forEach((halt, names) -> lines.add("Lifted the halt of " + count(names) + ", " + halt + "."));
+    lifted.forEach(
+        (halt, names) -> lines.add("Lifted the halt of " + count(names) + ", " + halt + "."));
     standing.forEach(
-        (halt, names) -> lines.add("STILL HALTED, under a newer halt: " + count(names) + ", " + halt + "."));
+        (halt, names) ->
+            lines.add("STILL HALTED, under a newer halt: " + count(names) + ", " + halt + "."));
     return lines.isEmpty() ? List.of("No strategy was halted.") : lines;
   }
 
@@ -80,6 +88,10 @@ public record Lifting(Map<String, List<String>> lifted, Map<String, List<String>
   private static Map<String, List<String>> byHalt(Stream<StrategyStatus> strategies) {
     return strategies
         .filter(one -> !one.halt().isEmpty())
-        .collect(Collectors.groupingBy(StrategyStatus::halt, TreeMap::new, Collectors.mapping(StrategyStatus::name, Collectors.toList())));
+        .collect(
+            Collectors.groupingBy(
+                StrategyStatus::halt,
+                TreeMap::new,
+                Collectors.mapping(StrategyStatus::name, Collectors.toList())));
   }
 }

@@ -120,7 +120,7 @@ public record Users(List<User> users) {
   }
 
   /** Returns a secret's SHA-256, in hex. */
- public static String hash(String secret) {
+  public static String hash(String secret) {
     try {
       return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes(secret)));
     } catch (GeneralSecurityException e) {

@@ -135,7 +135,10 @@ class AuditTest {
     lane.settle();
 
     assertThat(export(everything(), data, archive)).isNotEmpty();
-    assertThat(audit(List.of(data, archive)).select(everything(), false).doubts()).singleElement().asString().contains("lane 0 is halted", "reports are missing");
+    assertThat(audit(List.of(data, archive)).select(everything(), false).doubts())
+        .singleElement()
+        .asString()
+        .contains("lane 0 is halted", "reports are missing");
   }
 
   @Test

@@ -20,7 +20,10 @@ public interface ApiClient extends Closeable {
    */
   Response send(String target, byte @Nullable [] body, Duration timeout) throws IOException;
 
-  /** Likewise, but throws unless the answer is a 200: {@link BadInputException} for a refusal. The body is a record, or the bytes of an upload. */
+  /**
+   * Likewise, but throws unless the answer is a 200: {@link BadInputException} for a refusal. The
+   * body is a record, or the bytes of an upload.
+   */
   default Response ask(String target, @Nullable Object body, Duration timeout) throws IOException {
     byte[] bytes = body == null ? null : body instanceof byte[] raw ? raw : Json.compact(body);
     Response response = send(target, bytes, timeout);

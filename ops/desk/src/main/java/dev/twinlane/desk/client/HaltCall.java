@@ -73,7 +73,7 @@ public final class HaltCall {
         unreachable,
         first.logged() || second.logged(),
         first.cancelAsked() || second.cancelAsked(),
- first.nameUnchecked() && second.nameUnchecked());
+        first.nameUnchecked() && second.nameUnchecked());
   }
 
   private boolean complete() {

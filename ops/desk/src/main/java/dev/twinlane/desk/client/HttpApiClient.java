@@ -1,10 +1,9 @@
 package dev.twinlane.desk.client;
 
-import dev.twinlane.desk.http.Route;
-import dev.twinlane.desk.http.Headers;
 import dev.twinlane.admin.client.Credentials;
+import dev.twinlane.desk.http.Headers;
 import dev.twinlane.desk.http.Response;
-import dev.twinlane.desk.http.WebServer;
+import dev.twinlane.desk.http.Route;
 import dev.twinlane.host.Failures;
 import dev.twinlane.host.WebTls;
 import dev.twinlane.server.ClusterConfig;
@@ -37,12 +36,12 @@ record HttpApiClient(Path directory, ClusterConfig config, String name, Credenti
     http.setReadTimeout((int) timeout.toMillis());
     http.setInstanceFollowRedirects(false);
     http.setRequestProperty("Authorization", credentials.header());
-    http.setRequestProperty(
-        Headers.CLUSTER, Integer.toString(config.topology().clusterId()));
+    http.setRequestProperty(Headers.CLUSTER, Integer.toString(config.topology().clusterId()));
     try {
       if (body != null) {
         http.setDoOutput(true);
-        http.setRequestProperty("Content-Type", target.startsWith(Route.UPLOADS) ? Route.BYTES : Response.JSON);
+        http.setRequestProperty(
+            "Content-Type", target.startsWith(Route.UPLOADS) ? Route.BYTES : Response.JSON);
         try (OutputStream out = http.getOutputStream()) {
           out.write(body);
         }
@@ -58,7 +57,8 @@ record HttpApiClient(Path directory, ClusterConfig config, String name, Credenti
                   Objects.requireNonNullElse(answer, InputStream.nullInputStream()),
                   out,
                   http.getContentLengthLong()),
-          Boolean.parseBoolean(http.getHeaderField(Headers.GOOD)), Headers.gaps(http.getHeaderField(Headers.GAPS)));
+          Boolean.parseBoolean(http.getHeaderField(Headers.GOOD)),
+          Headers.gaps(http.getHeaderField(Headers.GAPS)));
     } catch (IOException e) {
       throw new IOException(name + " at " + config.desk(name).url() + ": " + Failures.reason(e), e);
     }

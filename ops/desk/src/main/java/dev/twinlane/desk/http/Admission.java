@@ -1,10 +1,10 @@
 package dev.twinlane.desk.http;
 
 import dev.twinlane.admin.client.Credentials;
+import dev.twinlane.admin.client.Users;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
-import dev.twinlane.admin.client.Users;
 import org.eclipse.jetty.http.HttpCookie;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.server.Request;
@@ -37,7 +37,9 @@ public final class Admission {
     if (authorization != null) {
       return Credentials.ofHeader(authorization).flatMap(given -> users.get().authenticate(given));
     }
-    return token(request).flatMap(sessions::find).filter(user -> users.get().users().contains(user));
+    return token(request)
+        .flatMap(sessions::find)
+        .filter(user -> users.get().users().contains(user));
   }
 
   /** Returns the cookie of a new session. A session cannot be renewed without the secret. */
@@ -62,7 +64,8 @@ public final class Admission {
     HttpFields headers = request.getHeaders();
     String origin = headers.get("Origin");
     String type = Objects.requireNonNullElse(headers.get("Content-Type"), "");
-    if (origin != null && !origin.replaceFirst("^https?://", "").equalsIgnoreCase(headers.get("Host"))) {
+    if (origin != null
+        && !origin.replaceFirst("^https?://", "").equalsIgnoreCase(headers.get("Host"))) {
       throw new Refusal(403, "a page from another site may not act here");
     } else if (!type.split(";", -1)[0].strip().equalsIgnoreCase(contentType)) {
       throw new Refusal(415, "an action needs Content-Type: " + contentType);

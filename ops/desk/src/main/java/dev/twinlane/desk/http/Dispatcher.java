@@ -1,21 +1,21 @@
 package dev.twinlane.desk.http;
 
-import java.nio.ByteBuffer;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import dev.twinlane.admin.client.Users;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
-import java.net.URI;
-import dev.twinlane.admin.client.Users;
-import java.net.URISyntaxException;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.http.HttpCookie;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.io.Connection;
@@ -75,15 +75,20 @@ public final class Dispatcher extends Handler.Abstract {
   }
 
   @Override
-  public boolean handle(Request request, org.eclipse.jetty.server.Response response, Callback done) {
+  public boolean handle(
+      Request request, org.eclipse.jetty.server.Response response, Callback done) {
     Exchange exchange = new Exchange(request, response, done);
     exchange.attempt(exchange::admit);
     return true;
   }
 
   /** Answers what the server could not read as a request. */
-  boolean onMalformed(Request request, org.eclipse.jetty.server.Response response, Callback done) throws IOException {
-    String reason = response.getStatus() < 500 ? String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE)) : "the desk could not finish its answer";
+  boolean onMalformed(Request request, org.eclipse.jetty.server.Response response, Callback done)
+      throws IOException {
+    String reason =
+        response.getStatus() < 500
+            ? String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE))
+            : "the desk could not finish its answer";
     new Exchange(request, response, done).send(Response.problem(response.getStatus(), reason));
     return true;
   }
@@ -95,7 +100,12 @@ public final class Dispatcher extends Handler.Abstract {
 
   private static ExecutorService threads(int most, int queued) {
     ThreadPoolExecutor pool =
-        new ThreadPoolExecutor(most, most, 1, TimeUnit.MINUTES, queued == 0 ? new SynchronousQueue<>() : new ArrayBlockingQueue<>(queued));
+        new ThreadPoolExecutor(
+            most,
+            most,
+            1,
+            TimeUnit.MINUTES,
+            queued == 0 ? new SynchronousQueue<>() : new ArrayBlockingQueue<>(queued));
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }
@@ -115,10 +125,13 @@ public final class Dispatcher extends Handler.Abstract {
       this.request = request;
       this.response = response;
       connection = request.getConnectionMetaData().getConnection();
-      done = Callback.from(() -> {
+      done =
+          Callback.from(
+              () -> {
                 undelivered.remove(connection);
                 waiting.add(connection);
-              }, served);
+              },
+              served);
     }
 
     void attempt(Step step) {
@@ -141,13 +154,17 @@ public final class Dispatcher extends Handler.Abstract {
         turnAway(path);
       } else if (post && (path.equals(Admission.SIGN_IN) || path.equals(Admission.SIGN_OUT))) {
         Admission.checkOrigin(request, Response.JSON);
-        HttpCookie cookie = path.equals(Admission.SIGN_IN) ? admission.signIn(request, user) : admission.signOut(request);
+        HttpCookie cookie =
+            path.equals(Admission.SIGN_IN)
+                ? admission.signIn(request, user)
+                : admission.signOut(request);
         org.eclipse.jetty.server.Response.addCookie(response, cookie);
         send(Response.json(Map.of("user", user.name())));
       } else {
         Route route = router.find(user, request.getMethod(), path);
         if (post) {
-          Admission.checkOrigin(request, route.kind() == Route.Kind.UPLOAD ? Route.BYTES : Response.JSON);
+          Admission.checkOrigin(
+              request, route.kind() == Route.Kind.UPLOAD ? Route.BYTES : Response.JSON);
         }
         readBody(user, route);
       }
@@ -158,13 +175,19 @@ public final class Dispatcher extends Handler.Abstract {
       boolean browser = request.getHeaders().contains("Sec-Fetch-Mode");
       Optional<Response> page = browser ? signInPage.at(path) : Optional.empty();
       if (!browser) {
-        response.getHeaders().put("WWW-Authenticate", "Basic realm=\"Twinlane\", charset=\"UTF-8\"");
+        response
+            .getHeaders()
+            .put("WWW-Authenticate", "Basic realm=\"Twinlane\", charset=\"UTF-8\"");
       }
-      send(page.isPresent() ? page.get() : Response.problem(401, "the name or secret is wrong or missing"));
+      send(
+          page.isPresent()
+              ? page.get()
+              : Response.problem(401, "the name or secret is wrong or missing"));
     }
 
     private void readBody(Users.User user, Route route) {
-      Refusal tooLarge = new Refusal(413, "a request may have at most " + route.maxBodyBytes() + " bytes");
+      Refusal tooLarge =
+          new Refusal(413, "a request may have at most " + route.maxBodyBytes() + " bytes");
       if (request.getLength() > route.maxBodyBytes()) {
         throw tooLarge;
       }
@@ -174,17 +197,28 @@ public final class Dispatcher extends Handler.Abstract {
             case ACTION, UPLOAD -> actions;
             case URGENT -> halts;
           };
-      Content.Source.asByteArrayAsync(request, route.maxBodyBytes(),
-          Promise.Invocable.from(InvocationType.BLOCKING, (byte[] body, Throwable failure) ->
-              attempt(() -> {
-                if (failure != null) {
-                  throw failure instanceof IllegalStateException ? tooLarge : new Refusal(400, "the request broke off");
-                }
-                waiting.remove(connection);
-                // The route has its own timeout, which may be longer than a connection may idle.
-                request.addIdleTimeoutListener(timeout -> false);
-                on(threads, () -> deliver(router.answer(user, request.getMethod(), target(), body)));
-              })));
+      Content.Source.asByteArrayAsync(
+          request,
+          route.maxBodyBytes(),
+          Promise.Invocable.from(
+              InvocationType.BLOCKING,
+              (byte[] body, Throwable failure) ->
+                  attempt(
+                      () -> {
+                        if (failure != null) {
+                          throw failure instanceof IllegalStateException
+                              ? tooLarge
+                              : new Refusal(400, "the request broke off");
+                        }
+                        waiting.remove(connection);
+                        // The route has its own timeout, which may be longer than a connection may
+                        // idle.
+                        request.addIdleTimeoutListener(timeout -> false);
+                        on(
+                            threads,
+                            () ->
+                                deliver(router.answer(user, request.getMethod(), target(), body)));
+                      })));
     }
 
     private URI target() {

@@ -1,10 +1,10 @@
 package dev.twinlane.desk.http;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.charset.StandardCharsets;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The API's own HTTP headers. */
 public final class Headers {
@@ -22,10 +22,13 @@ public final class Headers {
   private Headers() {}
 
   static String encode(List<String> gaps) {
-    return URLEncoder.encode(String.join("\n", gaps.stream().limit(MOST_GAPS).toList()), StandardCharsets.UTF_8);
+    return URLEncoder.encode(
+        String.join("\n", gaps.stream().limit(MOST_GAPS).toList()), StandardCharsets.UTF_8);
   }
 
   public static List<String> gaps(@Nullable String header) {
-    return header == null ? List.of() : URLDecoder.decode(header, StandardCharsets.UTF_8).lines().toList();
+    return header == null
+        ? List.of()
+        : URLDecoder.decode(header, StandardCharsets.UTF_8).lines().toList();
   }
 }

@@ -1,12 +1,12 @@
 package dev.twinlane.desk.http;
 
-import java.util.List;
 import dev.twinlane.server.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /**
  * An answer.
@@ -15,7 +15,8 @@ import java.nio.charset.StandardCharsets;
  * @param good false if the answer is bad news, for which a command exits with 1
  * @param gaps what may be missing from a body that has no place to say so
  */
-public record Response(int status, String contentType, long length, Body body, boolean good, List<String> gaps) {
+public record Response(
+    int status, String contentType, long length, Body body, boolean good, List<String> gaps) {
   public static final String JSON = "application/json";
   public static final long UNKNOWN = -1;
 
@@ -36,7 +37,8 @@ public record Response(int status, String contentType, long length, Body body, b
   }
 
   public static Response of(int status, String contentType, byte[] bytes, boolean good) {
-    return new Response(status, contentType, bytes.length, out -> out.write(bytes), good, List.of());
+    return new Response(
+        status, contentType, bytes.length, out -> out.write(bytes), good, List.of());
   }
 
   static Response problem(int status, String reason) throws IOException {

@@ -61,7 +61,12 @@ public record Route(
   public static Route report(String path, Reporter reporter, String... keys) {
     List<String> all = Stream.concat(Stream.of(keys), Stream.of(Reply.FORMAT)).toList();
     return new Route(
-        GET, path, all, Kind.READ, MAX_JSON_BYTES, request -> reporter.report(request).as(Reply.Format.of(request)));
+        GET,
+        path,
+        all,
+        Kind.READ,
+        MAX_JSON_BYTES,
+        request -> reporter.report(request).as(Reply.Format.of(request)));
   }
 
   /** Makes an action whose body is a record. A key that is left out is empty, 0 or false. */
@@ -69,7 +74,9 @@ public record Route(
     return new Route(
         POST,
         path,
-        List.of(Reply.FORMAT), Kind.ACTION, MAX_JSON_BYTES,
+        List.of(Reply.FORMAT),
+        Kind.ACTION,
+        MAX_JSON_BYTES,
         request ->
             action
                 .run(Json.parse(request.body(), body), request.user().name())

@@ -62,14 +62,16 @@ public final class Router {
   }
 
   /** Returns the route, or throws a {@link Refusal} if there is none that this user may take. */
- Route find(Users.User user, String method, String path) {
+  Route find(Users.User user, String method, String path) {
     List<Route> here = routes.stream().filter(route -> route.match(path).isPresent()).toList();
     if (here.isEmpty()) {
       throw new Refusal(404, "there is nothing at " + path);
     }
-    Route found = here.stream().filter(route -> route.method().equals(method))
-        .findFirst()
-        .orElseThrow(() -> new Refusal(405, path + " takes " + here.get(0).method()));
+    Route found =
+        here.stream()
+            .filter(route -> route.method().equals(method))
+            .findFirst()
+            .orElseThrow(() -> new Refusal(405, path + " takes " + here.get(0).method()));
     if (found.kind() != Route.Kind.READ && user.role() != Users.Role.OPERATOR) {
       throw new Refusal(403, user.name() + " is a viewer, and can change nothing");
     }

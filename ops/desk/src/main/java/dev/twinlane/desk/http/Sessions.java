@@ -1,20 +1,19 @@
 package dev.twinlane.desk.http;
 
-import dev.twinlane.io.BadInputException;
-import java.util.function.Consumer;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.time.Duration;
+import dev.twinlane.admin.client.Users;
 import dev.twinlane.host.Failures;
-import java.nio.file.Files;
-import java.io.IOException;
+import dev.twinlane.host.WholeFiles;
+import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.nio.file.Path;
-import dev.twinlane.admin.client.Users;
-import dev.twinlane.host.WholeFiles;
-import java.security.SecureRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 
 /**
  * The browsers that have signed in at one desk. They are kept on its disk, by the hash of their

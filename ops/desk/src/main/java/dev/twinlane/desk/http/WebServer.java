@@ -1,18 +1,18 @@
 package dev.twinlane.desk.http;
 
-import org.eclipse.jetty.server.AbstractConnectionFactory;
+import dev.twinlane.host.Address;
 import java.io.Closeable;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import dev.twinlane.host.Address;
 import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Listens for HTTP, and has a {@link Dispatcher} answer. A client that waits holds no thread. */
 public final class WebServer implements Closeable {
@@ -22,7 +22,8 @@ public final class WebServer implements Closeable {
   private final Server server = new Server();
 
   /** Starts to listen, with TLS if {@code tls} is given. */
-  public WebServer(Address listen, @Nullable SSLContext tls, Dispatcher dispatcher) throws IOException {
+  public WebServer(Address listen, @Nullable SSLContext tls, Dispatcher dispatcher)
+      throws IOException {
     HttpConfiguration config = new HttpConfiguration();
     config.setRequestHeaderSize(MAX_HEADER_BYTES);
     config.setSendServerVersion(false);
@@ -35,7 +36,8 @@ public final class WebServer implements Closeable {
       // The client checks the name. It may have come through a tunnel, under another.
       config.addCustomizer(new SecureRequestCustomizer(false));
     }
-    ServerConnector connector = new ServerConnector(server, 1, 1, AbstractConnectionFactory.getFactories(secure, http));
+    ServerConnector connector =
+        new ServerConnector(server, 1, 1, AbstractConnectionFactory.getFactories(secure, http));
     connector.setHost(listen.host());
     connector.setPort(listen.port());
     connector.setIdleTimeout(IDLE_MS);

@@ -17,7 +17,8 @@ class HaltCallTest {
 
     assertThat(north.complete()).isFalse();
     assertThat(HaltCall.add(north, south))
-        .isEqualTo(new HaltOutcome(List.of("north.log", "south.log"), Map.of(), false, true, false));
+        .isEqualTo(
+            new HaltOutcome(List.of("north.log", "south.log"), Map.of(), false, true, false));
     assertThat(HaltCall.add(north, north).complete()).isFalse();
   }
 }

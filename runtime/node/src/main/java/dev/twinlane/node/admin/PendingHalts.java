@@ -55,7 +55,8 @@ public final class PendingHalts {
           "a halt needs its operator's name, of up to 64 printable characters");
     }
     if (!fitReason(halt.reason()).equals(halt.reason())) {
- throw new BadInputException("a halt's reason has up to " + REASON_LENGTH + " printable characters");
+      throw new BadInputException(
+          "a halt's reason has up to " + REASON_LENGTH + " printable characters");
     }
   }
 

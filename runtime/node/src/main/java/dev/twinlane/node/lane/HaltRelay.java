@@ -1,19 +1,17 @@
 package dev.twinlane.node.lane;
 
-import dev.twinlane.node.lane.state.StrategyRecord;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import dev.twinlane.node.admin.AdminMessage.Latched;
-import dev.twinlane.node.admin.AdminMessage.HaltStage;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.AdminMessage.HaltStage;
+import dev.twinlane.node.admin.AdminMessage.Latched;
 import dev.twinlane.node.admin.PendingHalts;
 import dev.twinlane.node.lane.state.Halts;
 import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.node.link.HaltCourier;
 import dev.twinlane.wire.Entry.Halt;
@@ -22,6 +20,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
 /**
@@ -49,15 +49,15 @@ final class HaltRelay implements LinkHandler {
       Environment environment,
       int lane,
       long repeatNs,
- Supplier<LaneState> state,
- Consumer<Control> workers,
+      Supplier<LaneState> state,
+      Consumer<Control> workers,
       Consumer<Halt> proposer) {
     latches = new PendingHalts(environment);
     this.lane = lane;
     witness = new Dialer(environment, Names.WITNESS, HaltCourier.SERVICE, this);
     this.repeatNs = repeatNs;
     this.state = state;
- this.workers = workers;
+    this.workers = workers;
     this.proposer = proposer;
   }
 
@@ -74,7 +74,8 @@ final class HaltRelay implements LinkHandler {
         workers.accept(new Control.Latch(halt));
         offer(halt);
       }
-      latches.save(problem -> answer.accept(new Latched(stage(halt), known, leads, false, problem)));
+      latches.save(
+          problem -> answer.accept(new Latched(stage(halt), known, leads, false, problem)));
     }
   }
 
@@ -149,6 +150,7 @@ final class HaltRelay implements LinkHandler {
   }
 
   private Stream<StrategyRecord> named(Halt halt) {
-    return state.get().strategies().stream().filter(hosted -> halt.covers(hosted.deployment.name()));
+    return state.get().strategies().stream()
+        .filter(hosted -> halt.covers(hosted.deployment.name()));
   }
 }

@@ -1,8 +1,8 @@
 package dev.twinlane.node.worker;
 
-import dev.twinlane.node.admin.AdminMessage.HaltStage;
 import dev.twinlane.io.Event;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.AdminMessage.HaltStage;
 import dev.twinlane.node.admin.PendingHalts;
 import dev.twinlane.node.venue.Venue;
 import dev.twinlane.wire.Entry.Halt;
@@ -23,7 +23,7 @@ final class WorkerHalts {
 
   /** An operator asks. Orders stop before this returns; the answer waits for the disk. */
   void onRequest(AdminMessage.Latch request, Consumer<AdminMessage> answer) {
- Halt halt = request.halt();
+    Halt halt = request.halt();
     PendingHalts.check(halt);
     List<ReplicaSlot> named =
         replicas.slots().stream().filter(slot -> halt.covers(slot.deployment.name())).toList();
@@ -36,7 +36,8 @@ final class WorkerHalts {
     boolean asked = halt.cancelOrders() && cancelResting(named);
     latches.save(
         problem ->
-            answer.accept(new AdminMessage.Latched(stage(halt, named), known, false, asked, problem)));
+            answer.accept(
+                new AdminMessage.Latched(stage(halt, named), known, false, asked, problem)));
   }
 
   /** The log node passes one on. It may be long lifted, so nothing that rests is cancelled. */

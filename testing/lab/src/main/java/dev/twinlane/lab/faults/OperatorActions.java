@@ -97,7 +97,8 @@ final class OperatorActions {
   /** A lifting that was held up must not end a later halt. */
   private void lift() throws IOException {
     if (haltsInForce.get() == 0) {
-      Lifting.run(operator, () -> operator.survey(ATTEMPT), Entry.Halt.ALL, List.of(), "lab", ATTEMPT);
+      Lifting.run(
+          operator, () -> operator.survey(ATTEMPT), Entry.Halt.ALL, List.of(), "lab", ATTEMPT);
     }
   }
 
