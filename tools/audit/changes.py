@@ -14,9 +14,8 @@ from .record import Change, Record, Row, seconds
 
 # What each command may log, once each.
 ACTIONS = {
-    **dict.fromkeys(
-        ("set", "upgrade", "attach", "subscribe", "set-positions", "retire"), ("REVISE",)
-    ),
+    **dict.fromkeys(("set", "upgrade", "attach", "subscribe", "retire"), ("REVISE",)),
+    "set-positions": ("SET_POSITIONS",),
     "pause": ("PAUSE", "CANCEL_ORDERS"),
     "resume": ("RESUME",),
 }

@@ -150,7 +150,7 @@ def _draw_steps(
         "subscribe": (probe, "--add", symbol),
         "set-positions": (probe, f"{symbol}={mark}@10"),
         "pause": (anyone, *rng.choice([(), ("--cancel-orders",)])),
-        "retire": (anyone,),
+        "retire": (anyone, "--keep-positions"),
         "move": (anyone, worker),
         "drain": (worker,),
         "rebalance": (),

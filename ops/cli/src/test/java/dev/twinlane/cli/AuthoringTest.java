@@ -65,6 +65,20 @@ class AuthoringTest {
   }
 
   @Test
+  void aBacktestNumbersSymbolsAsTheyAreNamed() throws IOException {
+    Files.writeString(
+        directory.resolve("two.csv"),
+        "time,symbol,price,size\n9:30,A,10,1\n9:30,B,50,1\n9:31,B,51,1\n");
+    String backtest =
+        "backtest --class dev.twinlane.examples.Twap --data DIR/two.csv --out DIR/two --jar "
+            + EXAMPLES;
+
+    assertThat(run(backtest + " --symbols A,B").succeeded()).contains("0 is A, 1 is B");
+    assertThat(rows("two/pnl.csv")).extracting(row -> row.get(0)).containsExactly("A", "B");
+    assertThat(run(backtest).succeeded()).contains("0 is B, 1 is A");
+  }
+
+  @Test
   void aReplayStopsAtAnyPosition() throws IOException {
     String replay = "replay " + NAMES.get(0) + " --cluster DIR/run --out DIR/part --to ";
     List<String> checkpoint = liveHashes(NAMES.get(0)).get(2);
@@ -143,6 +157,7 @@ class AuthoringTest {
           backtest --jar JAR TWAP --data DIR/ticks.csv --symbols X | no ticks of 'X'
           backtest --jar JAR TWAP --data DIR/ticks.csv --latency-us 0 | --latency-us
           backtest --jar JAR TWAP --data DIR/ticks.csv --param seed=x | does not start
+          backtest --jar JAR TWAP --data DIR/ticks.csv --param sead=1 | has no parameter sead
           replay nobody --out DIR/none | give --cluster
           replay nobody --cluster DIR/run --out DIR/none | its names include
           """)

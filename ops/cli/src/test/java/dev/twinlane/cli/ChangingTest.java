@@ -94,6 +94,10 @@ class ChangingTest {
     assertThat(cluster.run("status").out()).contains("paused   thrower");
     cluster.run("upgrade thrower" + jar("clock", "System.nanoTime();")).refused("reads a clock");
     cluster.run("upgrade sound --jar DIR/looper.jar").refused("dry run onUpgrade threw");
+    cluster.run("set sound --param lots=5 --dry-run").refused("has no parameter lots; it reads");
+    run("subscribe sound --add 3,2");
+    assertThat(run("show sound")).contains("S0,S3,S2");
+    run("subscribe sound --drop 3,2");
     cluster.run("set sound --param lot=many").refused("must be a whole number");
     assertThat(run("upgrade looper --dry-run" + fixed)).contains("state kept [ticks]");
     assertThat(run("show looper")).contains("FAULTED");
@@ -107,6 +111,8 @@ class ChangingTest {
     run("attach sound --data lots=DIR/lots.bin");
     cluster.await("show sound", " 9, cost");
     run("subscribe looper --add 1,2 --drop 0");
+    assertThat(run("set-positions looper 1=-200@12.5 --dry-run"))
+        .contains("S1 -200, cost -2500.00");
     run("set-positions looper 1=-300@12.5");
     cluster.run("set-positions looper 7=1@1").refused("never subscribed");
 
@@ -131,7 +137,9 @@ class ChangingTest {
     cluster.start(NODE, "north.log");
     cluster.start(NODE, "north.worker1");
     cluster.awaitStatus("READY: 3 of 3 known strategies trading (3 from north, 0 from south), 3");
-    assertThat(run("retire looper")).contains("no open orders", " 3, cost", "-300, cost -3750.00");
+    cluster.run("retire looper").refused("holds 3 S0, -300 S1");
+    assertThat(run("retire looper --keep-positions"))
+        .contains("no open orders", " 3, cost", "-300, cost -3750.00");
     cluster.run("set looper --param lot=1").refused("it is retired");
     assertThat(run("status"))
         .contains("retired  looper")

@@ -10,6 +10,9 @@ public interface Context extends Configuration {
    */
   long timeNs();
 
+  /** Returns when the present trading day opened, even for a strategy that was deployed later. */
+  long openTimeNs();
+
   boolean isMarketOpen();
 
   /** Returns the trading day, from 1. It changes at an open, and is 0 before the first one seen. */

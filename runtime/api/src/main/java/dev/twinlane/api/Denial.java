@@ -21,9 +21,9 @@ public enum Denial {
   PRICE,
   /** The order is worth more than the deployment's limit. */
   NOTIONAL,
-  /** A buy lies too far above the symbol's last price, or a sell too far below it. */
+  /** A buy lies too far above the offer, or a sell too far below the bid. */
   PRICE_BAND,
-  /** A market order cannot be valued before its symbol's first tick. */
+  /** The order cannot be valued, because its symbol has had no fitting quote or trade. */
   NO_MARKET_PRICE,
   /** Too many new orders and replaces were saved lately. */
   RATE,
@@ -37,5 +37,7 @@ public enum Denial {
   /** The order to cancel or replace is not open. */
   UNKNOWN_ORDER,
   /** A cancel of the order already awaits its answer. */
-  ALREADY_CANCELLING
+  ALREADY_CANCELLING,
+  /** The position would cost more than the books can hold: 9.2 * 10^18 in units of price. */
+  COST
 }

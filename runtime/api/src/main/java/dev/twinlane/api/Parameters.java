@@ -3,6 +3,7 @@ package dev.twinlane.api;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,16 +27,25 @@ public final class Parameters {
           3_600_000_000_000L);
 
   private final Map<String, String> values;
+  private final Consumer<String> onRead;
 
   public Parameters(Map<String, String> values) {
+    this(values, name -> {});
+  }
+
+  /** {@code onRead} hears each name that is asked for, by which the runtime finds misspelt ones. */
+  public Parameters(Map<String, String> values, Consumer<String> onRead) {
     this.values = Map.copyOf(values);
+    this.onRead = onRead;
   }
 
   public boolean has(String name) {
+    onRead.accept(name);
     return values.containsKey(name);
   }
 
   public String text(String name, String otherwise) {
+    onRead.accept(name);
     return values.getOrDefault(name, otherwise);
   }
 
@@ -97,6 +107,7 @@ public final class Parameters {
   }
 
   private <T> T parse(String name, T otherwise, Function<String, T> parser, String expected) {
+    onRead.accept(name);
     String value = values.get(name);
     try {
       return value == null ? otherwise : parser.apply(value.strip());

@@ -8,7 +8,7 @@ package dev.twinlane.api;
  * run one at a time. Their arguments are reused, and are valid only during the call.
  *
  * <p>If a callback throws, all that it wrote or sent is discarded and the strategy gets no more
- * events until it is upgraded.
+ * events until an operator upgrades or resumes it.
  */
 public interface Strategy {
   /**
@@ -37,7 +37,8 @@ public interface Strategy {
 
   /**
    * A trading day began. Positions, state and timers carry over, and every report of the day before
-   * has come. A strategy deployed during the day hears this soon after it starts.
+   * has come. A strategy deployed during the day hears this soon after it starts, at the present
+   * time; {@link Context#openTimeNs} has that of the open.
    */
   default void onOpen(Context context) {}
 
@@ -81,7 +82,9 @@ public interface Strategy {
   /** An order was cancelled, at the strategy's request or by the exchange unasked. */
   default void onCancelled(Context context, OrderEvent event) {}
 
-  /** A request grew too old to send, or its trading day ended. The exchange never saw it. */
+  /**
+   * A request grew too old to send, a halt caught it, or its day ended. The exchange never saw it.
+   */
   default void onCancelledUnsent(Context context, OrderEvent event) {}
 
   /** The feed lost items, so remembered prices may be out of date. */

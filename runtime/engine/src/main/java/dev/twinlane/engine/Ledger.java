@@ -1,6 +1,7 @@
 package dev.twinlane.engine;
 
 import dev.twinlane.engine.orders.Intents;
+import dev.twinlane.engine.orders.MarketPrices;
 import dev.twinlane.engine.orders.OpenOrders;
 import dev.twinlane.engine.orders.Positions;
 import dev.twinlane.state.Memory;
@@ -8,9 +9,15 @@ import dev.twinlane.wire.Deployment;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
-/** The runtime's part of a replica's memory. The strategy's own state follows it. */
+/**
+ * The runtime's part of a replica's memory: a head, which the strategy's own state follows, and a
+ * tail behind that. The tail stays zero until the first {@link Entry.Rules}. A zero word adds
+ * nothing to a hash, so until then the memory hashes as it did in the release that had no tail.
+ */
 public final class Ledger {
   final Memory memory;
   public final SubscribedSymbols subscription;
@@ -18,31 +25,48 @@ public final class Ledger {
   final Timers timers;
   public final Positions positions;
 
-  /** By symbol, the last price as of {@link Runner#flush}, or 0. */
-  final Region prices;
+  public final MarketPrices prices;
 
   public final Intents intents;
   public final OpenOrders orders;
 
   private final List<Region> regions = new ArrayList<>();
-  private long usedBytes;
+  private long headAt;
+  private long tailAt;
 
   Ledger(Deployment deployment, Memory memory) {
     Deployment.Limits limits = deployment.limits();
     this.memory = memory;
     subscription = new SubscribedSymbols(deployment);
-    standing = new ReplicaFields(take(ReplicaFields.WORDS));
-    usedBytes += DeploymentRecord.words(deployment) * Long.BYTES;
+    tailAt = tailOffset(deployment);
+    standing = new ReplicaFields(take(ReplicaFields.WORDS), takeFromTail(ReplicaFields.TAIL_WORDS));
+    headAt += DeploymentRecord.words(deployment) * Long.BYTES;
     timers = new Timers(take(Timers.WORDS));
     int symbols = deployment.symbols().length;
-    positions = new Positions(take(Positions.words(symbols)));
-    prices = take(symbols);
+    positions =
+        new Positions(
+            take(Positions.words(symbols)), takeFromTail(Positions.tailWords(symbols)), standing);
+    prices =
+        new MarketPrices(take(symbols), takeFromTail(MarketPrices.tailWords(symbols)), standing);
     intents =
         new Intents(take(Intents.words(limits.outboxIntents())), deployment.strategy(), standing);
     orders = new OpenOrders(take(OpenOrders.words(limits.openOrders())), positions);
   }
 
-  static long bytes(Deployment deployment) {
+  /** Returns where the tail starts, which is where a memory of the first release ends. */
+  public static long tailOffset(Deployment deployment) {
+    return headBytes(deployment) + (deployment.stateBytes() & -Long.BYTES);
+  }
+
+  static long tailBytes(Deployment deployment) {
+    int symbols = deployment.symbols().length;
+    return Long.BYTES
+        * (ReplicaFields.TAIL_WORDS
+            + Positions.tailWords(symbols)
+            + MarketPrices.tailWords(symbols));
+  }
+
+  static long headBytes(Deployment deployment) {
     Deployment.Limits limits = deployment.limits();
     return Long.BYTES
         * (ReplicaFields.WORDS
@@ -61,7 +85,53 @@ public final class Ledger {
     }
   }
 
-  /** Puts other start-of-day positions in the place of those booked so far. */
+  /** Follows a version of the rules from here on, unless it follows a later one. */
+  void adopt(int version, List<Deployment.Carried> carried) {
+    boolean first = !standing.followsRevisedRules();
+    if (standing.raise(ReplicaFields.Field.RULES, version) && first) {
+      // No snapshot holds the quotes so far, so a twin that resumed from one does not know them.
+      prices.forgetQuotes();
+      long day = standing.get(ReplicaFields.Field.DAY);
+      boolean allToday = day == 1 && carried.isEmpty();
+      for (int symbol = 0; symbol < subscription.symbolCount(); symbol++) {
+        positions.startCounting(symbol, allToday, prices.last(symbol));
+      }
+      carried.forEach(
+          held -> positions.addFilled(subscription.symbol(held.symbol()), -held.quantity()));
+      standing.set(ReplicaFields.Field.DAYS_FILLS_UNKNOWN, day == 0 || allToday ? 0 : 1);
+    }
+  }
+
+  void beginDay() {
+    for (int symbol = 0; symbol < subscription.symbolCount(); symbol++) {
+      positions.beginDay(symbol, prices.last(symbol));
+    }
+    standing.set(ReplicaFields.Field.DAYS_FILLS_UNKNOWN, 0);
+  }
+
+  /**
+   * Makes these the positions with which the day began, and every other zero. While the market is
+   * closed they are for the day to come, which has no fills yet.
+   */
+  void setStartOfDay(List<Deployment.Carried> typed) {
+    boolean open = standing.get(ReplicaFields.Field.MARKET_OPEN) != 0;
+    if (open && standing.get(ReplicaFields.Field.DAYS_FILLS_UNKNOWN) != 0) {
+      throw new IllegalStateException(
+          "today's fills began under the former release; set positions after the close");
+    }
+    Map<Integer, Deployment.Carried> byId =
+        typed.stream().collect(Collectors.toMap(Deployment.Carried::symbol, held -> held));
+    for (int symbol = 0; symbol < subscription.symbolCount(); symbol++) {
+      int id = subscription.symbolId(symbol);
+      Deployment.Carried held = byId.getOrDefault(id, new Deployment.Carried(id, 0, 0));
+      if (!open) {
+        positions.foldFills(symbol, prices.last(symbol));
+      }
+      positions.setStartOfDay(symbol, held.quantity(), held.price());
+    }
+  }
+
+  /** Books start-of-day positions as trades, which is how version 0 of the rules changes them. */
   void carry(List<Deployment.Carried> before, List<Deployment.Carried> after) {
     Set<Deployment.Carried> unchanged = new HashSet<>(before);
     unchanged.retainAll(new HashSet<>(after));
@@ -70,12 +140,21 @@ public final class Ledger {
   }
 
   private void book(Deployment.Carried held, int sign) {
-    positions.book(subscription.symbol(held.symbol()), sign * held.quantity(), held.price());
+    positions.trade(subscription.symbol(held.symbol()), sign * held.quantity(), held.price());
   }
 
   private Region take(long words) {
-    Region region = new Region(memory, usedBytes, words);
-    usedBytes += words * Long.BYTES;
+    headAt += words * Long.BYTES;
+    return regionBefore(headAt, words);
+  }
+
+  private Region takeFromTail(long words) {
+    tailAt += words * Long.BYTES;
+    return regionBefore(tailAt, words);
+  }
+
+  private Region regionBefore(long end, long words) {
+    Region region = new Region(memory, end - words * Long.BYTES, words);
     regions.add(region);
     return region;
   }

@@ -9,7 +9,6 @@ import dev.twinlane.wire.Ticks;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -30,6 +29,7 @@ public final class LocalLane {
     this.replica = replica;
     replayer = new Replayer(List.of(replica), listener);
     nextClockNs = clockFrom(timeNs + 1);
+    append(new Entry.Rules(Entry.Rules.LATEST, timeNs));
     append(new Entry.Grant(replica.strategy(), Site.NORTH, 1));
     Report fenced = new Report();
     fenced.type = Report.Type.FENCED;
@@ -38,14 +38,14 @@ public final class LocalLane {
     append(fenced);
   }
 
-  /** Returns a deployment that subscribes to the symbols from 0 up to {@code symbols}. */
+  /** Returns a deployment that subscribes to the feed's {@code symbols}, in that order. */
   public static Deployment deployment(
       String className,
       Map<String, String> parameters,
-      int symbols,
+      int[] symbols,
       long stateBytes,
       Deployment.Limits limits) {
-    int[] all = IntStream.range(0, symbols).toArray();
+
     return new Deployment(
         0,
         className,
@@ -55,7 +55,7 @@ public final class LocalLane {
         "",
         className,
         new TreeMap<>(parameters),
-        all,
+        symbols,
         stateBytes,
         limits);
   }

@@ -53,6 +53,13 @@ public final class Region implements LongArray {
     memory.putLong(at(index), value);
   }
 
+  /** Writes only if the value is new, so that a pass over all symbols spends few of its writes. */
+  public void update(long index, long value) {
+    if (get(index) != value) {
+      set(index, value);
+    }
+  }
+
   void touch(long index, Touches touches) {
     touches.add(memory, at(index));
   }

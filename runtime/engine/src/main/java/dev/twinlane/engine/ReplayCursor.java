@@ -15,7 +15,6 @@ public final class ReplayCursor implements Tick {
   public final Replayer.Listener listener;
   final Order scratch = new Order();
 
-  LastPrices prices = new LastPrices(0);
   public long position;
   public Order.Cause cause = Order.Cause.COMMAND;
   public long causeTimeNs;

@@ -4,8 +4,8 @@ import dev.twinlane.engine.sandbox.Meter;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Records;
+import dev.twinlane.wire.ReplicaEntries;
 import dev.twinlane.wire.Report;
-import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Ticks;
 import java.util.Arrays;
 import java.util.List;
@@ -37,12 +37,7 @@ public final class Replayer {
   }
 
   private static final int CLOCK = Entry.CODEC.tagOf(Entry.Clock.class);
-  private static final int SESSION = Entry.CODEC.tagOf(Entry.Session.class);
-  private static final int FEED_GAP = Entry.CODEC.tagOf(Entry.FeedGap.class);
-  private static final int GRANT = Entry.CODEC.tagOf(Entry.Grant.class);
-  private static final int CHANGE = Entry.CODEC.tagOf(Entry.Change.class);
-  private static final int HALT = Entry.CODEC.tagOf(Entry.Halt.class);
-  private static final int LIFT = Entry.CODEC.tagOf(Entry.Lift.class);
+
   private static final int CHECKPOINT = Entry.CODEC.tagOf(Entry.Checkpoint.class);
 
   private final ReplayCursor cursor;
@@ -63,7 +58,7 @@ public final class Replayer {
         new ReplayCursor(replicas.stream().mapToLong(Replica::position).min().orElse(0), listener);
     runners = replicas.stream().map(Replica::runner).toArray(Runner[]::new);
     subscribers = new Subscribers(replicas);
-    cursor.prices = subscribers.prices;
+
     for (Replica replica : replicas) {
       if (byStrategy.put(replica.strategy(), replica) != null) {
         throw new IllegalArgumentException("strategy " + replica.strategy() + " is listed twice");
@@ -92,11 +87,8 @@ public final class Replayer {
       applyClock(buffer.getLong(Records.body(record) + 1));
     } else if (tag == CHECKPOINT) {
       cursor.listener.onCheckpoint(position);
-    } else if (tag == SESSION || tag == FEED_GAP || tag == GRANT || tag == CHANGE) {
-      applyRare(Records.entry(buffer, record));
-    } else if (tag == HALT || tag == LIFT) {
-      Entry entry = Records.entry(buffer, record);
-      Arrays.stream(runners).filter(Runner::isNew).forEach(runner -> runner.haltOrLift(entry));
+    } else {
+      applyRare(buffer, record);
     }
   }
 
@@ -170,23 +162,16 @@ public final class Replayer {
     }
   }
 
-  private void applyRare(Entry entry) {
-    if (entry instanceof Entry.Grant grant) {
-      Replica replica = awaiting(grant.strategy());
+  private void applyRare(DirectBuffer buffer, int record) {
+    int addressee = ReplicaEntries.addressee(buffer, record);
+    if (addressee == ReplicaEntries.ALL) {
+      Entry entry = Records.entry(buffer, record);
+      Arrays.stream(runners).filter(Runner::isNew).forEach(runner -> runner.apply(entry));
+    } else {
+      Replica replica = awaiting(addressee);
       if (replica != null) {
-        replica.bookkeeper().grant();
+        replica.runner().apply(Records.entry(buffer, record));
       }
-    } else if (entry instanceof Entry.Change change) {
-      Replica replica = awaiting(change.deployment().strategy());
-      if (replica != null) {
-        replica.apply(change);
-      }
-    } else if (entry instanceof Entry.Session session) {
-      cursor.causedBy(Order.Cause.COMMAND, session.timeNs());
-      int day = Sequences.day(session.feedSequence());
-      Arrays.stream(runners).filter(Runner::isNew).forEach(r -> r.session(day, session.open()));
-    } else if (entry instanceof Entry.FeedGap gap) {
-      Arrays.stream(runners).filter(Runner::isNew).forEach(r -> r.feedGap(gap.to() - gap.from()));
     }
   }
 

@@ -7,6 +7,7 @@ import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.Outbox;
 import dev.twinlane.engine.orders.Positions;
+import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.state.Memory;
@@ -16,6 +17,7 @@ import dev.twinlane.wire.Entry;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -28,6 +30,8 @@ public final class Replica implements Stateful {
   private final Runner runner;
   private final Bookkeeper bookkeeper;
   private List<NamedState> state = List.of();
+  private final Strategy code;
+  private Set<String> readParameters = Set.of();
   private Entry.@Nullable Change stoppedBy;
 
   /**
@@ -35,11 +39,13 @@ public final class Replica implements Stateful {
    *
    * @param problem why it would fault the strategy, or empty
    * @param fate which state it keeps, adds and drops
+   * @param holdings the positions that it would leave, if it sets them
    */
-  public record Rehearsal(String problem, String fate) {}
+  public record Rehearsal(String problem, String fate, List<Holding> holdings) {}
 
   Replica(Deployment deployment, long position, Strategy code, Memory memory) {
     this.deployment = deployment;
+    this.code = code;
     ledger = new Ledger(deployment, memory);
     runner = new Runner(this, deployment, ledger, code, position);
     bookkeeper = new Bookkeeper(this, runner, ledger);
@@ -63,7 +69,7 @@ public final class Replica implements Stateful {
       throw new BadInputException(name + " needs limits above zero, not " + limits);
     }
     limits.guards().check();
-    long runtimeBytes = Ledger.bytes(deployment);
+    long runtimeBytes = Ledger.headBytes(deployment) + Ledger.tailBytes(deployment);
     long mostBytes = Memory.MAX_BYTES - runtimeBytes;
     if (deployment.stateBytes() < 0 || deployment.stateBytes() > mostBytes) {
       throw new BadInputException(name + " needs from 0 to " + mostBytes + " bytes of state");
@@ -90,7 +96,39 @@ public final class Replica implements Stateful {
     } else {
       replica.ledger.standing.set(ReplicaFields.Field.STARTED, 1);
     }
+    replica.endStart();
     return replica;
+  }
+
+  /** Notes that the code has had the callbacks in which it usually reads its parameters. */
+  void endStart() {
+    readParameters = ledger.subscription.takeReadParameters();
+  }
+
+  /** Throws {@link BadInputException} if the code of a started replica ignores a parameter. */
+  public void checkParameters() {
+    String problem = unusedParameters(Set.of());
+    if (!problem.isEmpty()) {
+      throw new BadInputException(problem);
+    }
+  }
+
+  /**
+   * Names the parameters, other than those excused, that the code has not read and that it does not
+   * spell either, as it would to read them in a later callback. Returns empty if there are none.
+   */
+  String unusedParameters(Set<String> excused) {
+    List<String> unused =
+        deployment.parameters().keySet().stream()
+            .filter(name -> !excused.contains(name) && !readParameters.contains(name))
+            .filter(name -> !StrategyCode.maySpell(code, name))
+            .toList();
+    if (unused.isEmpty()) {
+      return "";
+    }
+    String known =
+        readParameters.isEmpty() ? "" : "; it reads " + String.join(", ", readParameters);
+    return deployment.className() + " has no parameter " + String.join(", ", unused) + known;
   }
 
   /** Starts a strategy that has no data sets. */
@@ -123,7 +161,10 @@ public final class Replica implements Stateful {
     return resume(deployment, position, code, Map.of(), memory);
   }
 
-  /** Continues from a snapshot. Throws {@link MalformedException} if it has another layout. */
+  /**
+   * Continues from a snapshot, whose memory it takes over. Throws {@link MalformedException} if
+   * that has another layout.
+   */
   public static Replica resume(
       Deployment deployment,
       long position,
@@ -131,8 +172,10 @@ public final class Replica implements Stateful {
       Map<String, DataSet> data,
       Memory memory) {
     MalformedException.check(
-        memory.bytes() >= memoryBytes(deployment), "a snapshot is too small for its deployment");
-    Replica replica = new Replica(deployment, position, code, memory);
+        memory.bytes() >= Ledger.tailOffset(deployment),
+        "a snapshot is too small for its deployment");
+    Replica replica =
+        new Replica(deployment, position, code, grown(memory, memoryBytes(deployment)));
     boolean faulted = !replica.fault().isEmpty();
     MalformedException.check(
         replica.ledger.standing.get(ReplicaFields.Field.LAYOUT_VERSION) == ReplicaFields.LAYOUT,
@@ -141,7 +184,20 @@ public final class Replica implements Stateful {
         .declare(data)
         .filter(bug -> !faulted)
         .ifPresent(bug -> replica.runner.fault("declare", bug));
+    replica.endStart();
     return replica;
+  }
+
+  /** A snapshot of an earlier release lacks the ledger's tail, which is all zeros. */
+  private static Memory grown(Memory memory, long bytes) {
+    if (memory.bytes() >= bytes) {
+      return memory;
+    }
+    Memory larger = new Memory(bytes);
+    long words = memory.bytes() / Long.BYTES;
+    Region.copy(new Region(memory, 0, words), new Region(larger, 0, words));
+    memory.free();
+    return larger;
   }
 
   /**
@@ -160,21 +216,21 @@ public final class Replica implements Stateful {
    */
   public Replica revise(Artifacts materials) {
     Entry.Change change = stoppedBy().orElseThrow();
-    Revision revision = new Revision(this, change.deployment(), position() + 1, materials);
+    Revision revision = new Revision(this, change.action(), change.deployment(), materials);
     stoppedBy = null;
-    return revision.keep(change.action());
+    return revision.keep();
   }
 
   /** Tries a change on the present state, which stays as it is. Slow, like {@link #revise}. */
-  public Rehearsal rehearse(Deployment next, Artifacts materials) {
-    return new Revision(this, next, position() + 1, materials).discard();
+  public Rehearsal rehearse(Entry.Change.Action action, Deployment next, Artifacts materials) {
+    return new Revision(this, action, next, materials).discard();
   }
 
   void apply(Entry.Change change) {
     switch (change.action()) {
       case PAUSE -> runner.pause(true);
       case CANCEL_ORDERS -> runner.cancelOrders();
-      case REVISE, RESUME -> {
+      case REVISE, RESUME, SET_POSITIONS -> {
         stoppedBy = change;
         ReplayCursor cursor = runner.cursor();
         runner.standAt(cursor.position - 1);
@@ -249,12 +305,17 @@ public final class Replica implements Stateful {
   /** Returns what its fills add up to in each symbol, which leaves out start-of-day positions. */
   public Map<Integer, Long> positions() {
     Map<Integer, Long> positions = new TreeMap<>();
+    boolean revised = ledger.standing.followsRevisedRules();
     for (int symbol = 0; symbol < ledger.subscription.symbolCount(); symbol++) {
-      positions.put(ledger.subscription.symbolId(symbol), ledger.positions.held(symbol));
+      positions.put(
+          ledger.subscription.symbolId(symbol),
+          revised ? ledger.positions.filled(symbol) : ledger.positions.held(symbol));
     }
-    deployment
-        .carried()
-        .forEach(held -> positions.merge(held.symbol(), -held.quantity(), Long::sum));
+    if (!revised) {
+      deployment
+          .carried()
+          .forEach(held -> positions.merge(held.symbol(), -held.quantity(), Long::sum));
+    }
     return positions;
   }
 

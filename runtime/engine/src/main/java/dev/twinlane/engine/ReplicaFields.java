@@ -6,7 +6,10 @@ import java.util.Arrays;
 
 /** A replica's single values: its time, session, epochs, last IDs, fault and contradiction. */
 public final class ReplicaFields {
-  /** The fields. Changing a replica's layout in any way needs a new {@link #LAYOUT}. */
+  /**
+   * The fields. Those from {@link #RULES} on lie in the {@link Ledger}'s tail, which has room for
+   * more. Any other change of a replica's layout needs a new {@link #LAYOUT}.
+   */
   public enum Field {
     LAYOUT_VERSION,
     TIME_NS,
@@ -34,32 +37,54 @@ public final class ReplicaFields {
     BREACHES_PAID_NS,
     DENIALS,
     LAST_DENIAL,
-    LAST_DENIAL_NS
+    LAST_DENIAL_NS,
+    /** The version of the {@link Entry.Rules} in force. */
+    RULES,
+    /** When the present trading day opened. */
+    OPENED_NS,
+    /** 1 while fills of the present day may have come before the rules that keep them apart. */
+    DAYS_FILLS_UNKNOWN
   }
 
   static final int LAYOUT = 4;
 
   private static final int TEXT_WORDS = 32;
-  private static final int FAULT = Field.values().length;
+  private static final int HEAD_FIELDS = Field.RULES.ordinal();
+  private static final int FAULT = HEAD_FIELDS;
   private static final int CONTRADICTION = FAULT + TEXT_WORDS;
   static final int WORDS = CONTRADICTION + TEXT_WORDS;
 
+  static final int TAIL_WORDS = 32;
+
   private final Region words;
+  private final Region tail;
   private String fault;
   private String contradiction;
 
-  ReplicaFields(Region words) {
+  ReplicaFields(Region words, Region tail) {
     this.words = words;
+    this.tail = tail;
     fault = readText(FAULT);
     contradiction = readText(CONTRADICTION);
   }
 
   public long get(Field field) {
-    return words.get(field.ordinal());
+    int index = field.ordinal();
+    return index < HEAD_FIELDS ? words.get(index) : tail.get(index - HEAD_FIELDS);
   }
 
   public void set(Field field, long value) {
-    words.set(field.ordinal(), value);
+    int index = field.ordinal();
+    if (index < HEAD_FIELDS) {
+      words.set(index, value);
+    } else {
+      tail.set(index - HEAD_FIELDS, value);
+    }
+  }
+
+  /** Returns whether version 1 of the {@link Entry.Rules}, or a later one, is in force. */
+  public boolean followsRevisedRules() {
+    return get(Field.RULES) >= 1;
   }
 
   /** Raises a field to {@code value}, and returns whether it was lower. */

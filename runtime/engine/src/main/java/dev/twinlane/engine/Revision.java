@@ -5,7 +5,9 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -15,6 +17,7 @@ import java.util.Optional;
  */
 final class Revision {
   private final Replica old;
+  private final Entry.Change.Action action;
   private final Deployment next;
   private final Artifacts materials;
   private final FormerState former;
@@ -29,10 +32,11 @@ final class Revision {
   private Optional<Throwable> bug = Optional.empty();
 
   /** Does all the work but the last writes. Slow. */
-  Revision(Replica old, Deployment next, long position, Artifacts materials) {
+  Revision(Replica old, Entry.Change.Action action, Deployment next, Artifacts materials) {
     this.old = old;
     this.next = next;
-    this.position = position;
+    this.action = action;
+    position = old.position() + 1;
     this.materials = materials;
     made = old;
     started = old.ledger().standing.get(ReplicaFields.Field.STARTED) != 0;
@@ -47,13 +51,14 @@ final class Revision {
       step = "loading";
       bug = Optional.of(new IllegalStateException("the class cannot be used", unusable));
     }
+    made.endStart();
   }
 
   /** Returns false, having changed nothing, if the state would not lie where it does. */
   private boolean tryInPlace() {
     if (next.stateBytes() != old.deployment().stateBytes()
         || next.symbols().length != old.deployment().symbols().length
-        || Ledger.bytes(next) != Ledger.bytes(old.deployment())) {
+        || Ledger.headBytes(next) != Ledger.headBytes(old.deployment())) {
       return false;
     }
     Memory memory = old.memory();
@@ -88,28 +93,49 @@ final class Revision {
 
   /** Books the new start-of-day positions, and runs the strategy's hook. */
   private Optional<Throwable> settleIn(long writableBytes) {
-    step = !started ? "onStart" : upgrade ? "onUpgrade" : "onReconfigure";
+    String hook = !started ? "onStart" : upgrade ? "onUpgrade" : "onReconfigure";
     Runner runner = made.runner();
     return runner.prepare(
         writableBytes,
         (code, context) -> {
-          made.ledger().carry(old.deployment().carried(), next.carried());
+          if (!made.ledger().standing.followsRevisedRules()) {
+            step = hook;
+            made.ledger().carry(old.deployment().carried(), next.carried());
+          } else if (setsPositions()) {
+            step = "setting positions";
+            made.ledger().setStartOfDay(next.carried());
+          }
+          step = hook;
           if (!started) {
             code.onStart(context);
           } else if (upgrade) {
             code.onUpgrade(context, former);
-          } else if (!next.isSameAs(old.deployment())) {
+          } else if (setsPositions() || !next.isSameAs(old.deployment())) {
             code.onReconfigure(context);
           }
         });
+  }
+
+  /** A parameter that stays as it was is excused, so that new code may stop reading it. */
+  private String unusedParameters() {
+    Map<String, String> unchanged = new HashMap<>(next.parameters());
+    unchanged.entrySet().retainAll(old.deployment().parameters().entrySet());
+    return made.unusedParameters(unchanged.keySet());
+  }
+
+  private boolean setsPositions() {
+    return action == Entry.Change.Action.SET_POSITIONS
+        || !next.carried().equals(old.deployment().carried());
   }
 
   /** Ends the attempt with no trace, and says how it went. */
   Replica.Rehearsal discard() {
     Replica.Rehearsal outcome =
         new Replica.Rehearsal(
-            bug.map(thrown -> step + " " + Runner.describe(thrown)).orElse(""),
-            former.fate(made.state()));
+            bug.map(thrown -> step + " " + Runner.describe(thrown))
+                .orElseGet(this::unusedParameters),
+            former.fate(made.state()),
+            setsPositions() ? made.holdings() : List.of());
     if (sharesMemory()) {
       old.ledger().memory.rollBack();
     } else {
@@ -119,7 +145,7 @@ final class Revision {
   }
 
   /** Returns the replica that goes on: the new one, or after a bug the old one, faulted. */
-  Replica keep(Entry.Change.Action action) {
+  Replica keep() {
     if (bug.isPresent()) {
       Replica.Rehearsal unused = discard();
       old.runner().standAt(position);

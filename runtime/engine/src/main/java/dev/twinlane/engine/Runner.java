@@ -5,6 +5,7 @@ import dev.twinlane.api.Denial;
 import dev.twinlane.api.Prefetch;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.orders.MarketPrices;
 import dev.twinlane.engine.orders.OrderDesk;
 import dev.twinlane.engine.sandbox.BudgetExceeded;
 import dev.twinlane.engine.sandbox.Meter;
@@ -13,6 +14,7 @@ import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Sequences;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ public final class Runner {
   private final Strategy code;
   private final Ledger ledger;
   private final Memory memory;
+  private final MarketPrices prices;
   private final OrderDesk desk;
   private final Context context;
 
@@ -63,6 +66,7 @@ public final class Runner {
     this.code = code;
     this.ledger = ledger;
     memory = ledger.memory;
+    prices = ledger.prices;
     desk = new OrderDesk(this, ledger, deployment.limits());
     context = new StrategyContext(this, ledger, desk);
     cursor = new ReplayCursor(position, new Replayer.Listener() {});
@@ -117,7 +121,6 @@ public final class Runner {
 
   void join(ReplayCursor next) {
     if (replica.stoppedBy().isEmpty()) {
-      flushPrices();
       joinedAt = position();
       cursor = next;
     }
@@ -129,9 +132,26 @@ public final class Runner {
 
   /** Leaves its replayer for a cursor that never moves, so that no entry is new to it. */
   void standAt(long position) {
-    flushPrices();
     cursor = new ReplayCursor(position, new Replayer.Listener() {});
     joinedAt = position;
+  }
+
+  /** Applies one of the rare entries that are addressed to this replica. */
+  void apply(Entry entry) {
+    if (entry instanceof Entry.Grant) {
+      replica.bookkeeper().grant();
+    } else if (entry instanceof Entry.Change change) {
+      replica.apply(change);
+    } else if (entry instanceof Entry.Session session) {
+      session(session);
+    } else if (entry instanceof Entry.FeedGap gap) {
+      feedGap(gap.to() - gap.from());
+    } else if (entry instanceof Entry.Rules rules) {
+      advanceTime(rules.timeNs());
+      ledger.adopt(rules.version(), replica.deployment().carried());
+    } else {
+      haltOrLift(entry);
+    }
   }
 
   void pause(boolean paused) {
@@ -139,7 +159,7 @@ public final class Runner {
     bar = standingBar();
   }
 
-  void haltOrLift(Entry entry) {
+  private void haltOrLift(Entry entry) {
     String name = replica.deployment().name();
     if (entry instanceof Entry.Halt halt && halt.covers(name)) {
       ledger.standing.set(ReplicaFields.Field.HALTED_AT, cursor.position);
@@ -188,7 +208,11 @@ public final class Runner {
   /** Delivers the cursor's tick, and returns whether the strategy got it. */
   boolean tick() {
     ReplayCursor tick = cursor;
-    if (tick.position <= joinedAt || faulted) {
+    if (tick.position <= joinedAt) {
+      return false;
+    }
+    prices.note(tick.symbol, tick.firstTickWord, tick.secondTickWord);
+    if (faulted) {
       return false;
     }
     advanceTime(tick.causeTimeNs);
@@ -231,14 +255,18 @@ public final class Runner {
     announceIntents();
   }
 
-  void session(int day, boolean open) {
-    advanceTime(cursor.causeTimeNs);
-    if (ledger.standing.raise(ReplicaFields.Field.DAY, day)) {
-      for (int symbol = 0; symbol < ledger.subscription.symbolCount(); symbol++) {
-        ledger.positions.beginDay(symbol, lastPrice(symbol));
-      }
+  private void session(Entry.Session session) {
+    advanceTime(session.timeNs());
+    boolean revised = ledger.standing.followsRevisedRules();
+    // A strategy that is deployed during the day hears of the open hours after it.
+    cursor.causedBy(Order.Cause.COMMAND, revised ? timeNs : session.timeNs());
+    if (ledger.standing.raise(ReplicaFields.Field.DAY, Sequences.day(session.feedSequence()))) {
+      ledger.beginDay();
     }
-    ledger.standing.set(ReplicaFields.Field.MARKET_OPEN, open ? 1 : 0);
+    ledger.standing.set(ReplicaFields.Field.MARKET_OPEN, session.open() ? 1 : 0);
+    if (revised && session.open()) {
+      ledger.standing.set(ReplicaFields.Field.OPENED_NS, session.timeNs());
+    }
     tellSession();
   }
 
@@ -255,7 +283,7 @@ public final class Runner {
     }
   }
 
-  void feedGap(long missedItems) {
+  private void feedGap(long missedItems) {
     cursor.causedBy(Order.Cause.COMMAND, timeNs);
     run(Callback.FEED_GAP, missedItems);
   }
@@ -319,7 +347,7 @@ public final class Runner {
     fault(callback, bug);
   }
 
-  void fault(String callback, Throwable bug) {
+  public void fault(String callback, Throwable bug) {
     faulted = true;
     faultCause = bug;
     ledger.standing.setFault(callback + " at position " + cursor.position + " " + describe(bug));
@@ -346,29 +374,7 @@ public final class Runner {
 
   void flush() {
     ledger.standing.raise(ReplicaFields.Field.TIME_NS, timeNs);
-    flushPrices();
-  }
-
-  private void flushPrices() {
-    for (int symbol = 0; symbol < ledger.subscription.symbolCount(); symbol++) {
-      long price = unflushedPrice(symbol);
-      if (price != 0 && price != ledger.prices.get(symbol)) {
-        ledger.prices.set(symbol, price);
-      }
-    }
-  }
-
-  /** Returns the price of the last tick that it was due in a symbol, or 0. */
-  public long lastPrice(int symbol) {
-    long price = unflushedPrice(symbol);
-    return price != 0 ? price : ledger.prices.get(symbol);
-  }
-
-  private long unflushedPrice(int symbol) {
-    // Which dropped symbols a replayer sees depends on its other replicas.
-    return ledger.subscription.isSubscribed(symbol)
-        ? cursor.prices.after(joinedAt, ledger.subscription.symbolId(symbol))
-        : 0;
+    prices.flush();
   }
 
   public void countIntent() {

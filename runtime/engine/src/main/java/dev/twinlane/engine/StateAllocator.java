@@ -26,7 +26,7 @@ final class StateAllocator extends Configured implements Setup {
     super(ledger.subscription);
     this.data = data;
     memory = ledger.memory;
-    firstOffset = Ledger.bytes(deployment);
+    firstOffset = Ledger.headBytes(deployment);
     allowedBytes = deployment.stateBytes();
   }
 

@@ -29,6 +29,11 @@ final class StrategyContext extends Configured implements Context {
   }
 
   @Override
+  public long openTimeNs() {
+    return ledger.standing.get(ReplicaFields.Field.OPENED_NS);
+  }
+
+  @Override
   public boolean isMarketOpen() {
     return runner.isMarketOpen();
   }
@@ -60,11 +65,13 @@ final class StrategyContext extends Configured implements Context {
 
   @Override
   public long dayPnl(int symbol, long markPrice) {
+    ledger.positions.checkMark(symbol, markPrice);
     return ledger.positions.dayPnl(symbol, markPrice);
   }
 
   @Override
   public long unrealizedPnl(int symbol, long markPrice) {
+    ledger.positions.checkMark(symbol, markPrice);
     return ledger.positions.held(symbol) * markPrice - ledger.positions.cost(symbol);
   }
 

@@ -6,17 +6,21 @@ import dev.twinlane.wire.Deployment;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.agrona.collections.Long2LongHashMap;
 
 /** A deployment's parameters, and its symbols under both their names: index and feed number. */
 public final class SubscribedSymbols implements Configuration {
   private final Parameters parameters;
   private final int[] symbolIds;
+  private final Set<String> read = new TreeSet<>();
+  private boolean notesReads = true;
   private final BitSet dropped = new BitSet();
   private final Long2LongHashMap symbols = new Long2LongHashMap(-1);
 
   SubscribedSymbols(Deployment deployment) {
-    parameters = new Parameters(deployment.parameters());
+    parameters = new Parameters(deployment.parameters(), this::noteRead);
     symbolIds = Arrays.stream(deployment.symbols()).distinct().toArray();
     for (int symbol = 0; symbol < symbolIds.length; symbol++) {
       symbols.put(symbolIds[symbol], symbol);
@@ -47,5 +51,17 @@ public final class SubscribedSymbols implements Configuration {
   /** Returns the index of a feed number, or -1 if it is not subscribed. */
   public int symbol(int symbolId) {
     return (int) symbols.get(symbolId);
+  }
+
+  /** Returns the parameters that the code has asked for so far, and takes no note of later ones. */
+  Set<String> takeReadParameters() {
+    notesReads = false;
+    return read;
+  }
+
+  private void noteRead(String name) {
+    if (notesReads) {
+      read.add(name);
+    }
   }
 }

@@ -13,8 +13,6 @@ final class Subscribers {
   private final Runner[] runners;
   private final int[] symbols;
 
-  final LastPrices prices;
-
   Subscribers(List<Replica> replicas) {
     record Subscriber(int symbolId, Runner runner, int symbol) {}
     List<Subscriber> all = new ArrayList<>();
@@ -30,7 +28,7 @@ final class Subscribers {
     runners = all.stream().map(Subscriber::runner).toArray(Runner[]::new);
     symbols = all.stream().mapToInt(Subscriber::symbol).toArray();
     starts = new int[all.isEmpty() ? 0 : all.get(all.size() - 1).symbolId() + 2];
-    prices = new LastPrices(starts.length);
+
     all.forEach(subscriber -> starts[subscriber.symbolId() + 1]++);
     for (int id = 1; id < starts.length; id++) {
       starts[id] += starts[id - 1];
@@ -54,7 +52,7 @@ final class Subscribers {
     if (id + 1 >= starts.length) {
       return 0;
     }
-    prices.note(id, tick);
+
     int delivered = 0;
     for (int i = starts[id], end = starts[id + 1]; i < end; i++) {
       tick.symbol = symbols[i];

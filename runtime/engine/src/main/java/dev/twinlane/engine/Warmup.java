@@ -60,6 +60,7 @@ public final class Warmup {
   }
 
   private long trade(int[] symbols, BooleanSupplier hasTime) {
+    apply(new Entry.Rules(Entry.Rules.LATEST, timeNs));
     apply(new Entry.Session(0, timeNs, true));
     for (int run = 0; run < RUNS && symbols.length > 0 && hasTime.getAsBoolean(); run++) {
       timeNs += RUN_NS;

@@ -227,20 +227,24 @@ class ChangeTest implements Replayer.Listener {
     long hash = replica.hash();
     Replica.Rehearsal upgrade =
         replica.rehearse(
-            deployment.with(draft -> draft.className = "Second"), new Artifacts(Second::new, data));
+            Entry.Change.Action.REVISE,
+            deployment.with(draft -> draft.className = "Second"),
+            new Artifacts(Second::new, data));
     Replica.Rehearsal good =
         replica.rehearse(
+            Entry.Change.Action.REVISE,
             deployment.with(draft -> draft.parameters.put("divisor", "2")),
             new Artifacts(code, data));
     Replica.Rehearsal bad =
         replica.rehearse(
+            Entry.Change.Action.REVISE,
             deployment.with(draft -> draft.parameters.put("divisor", "0")),
             new Artifacts(code, data));
 
     assertThat(upgrade)
         .isEqualTo(
             new Replica.Rehearsal(
-                "", "state kept [ring, map, table], new [ticks], dropped [ticks]"));
+                "", "state kept [ring, map, table], new [ticks], dropped [ticks]", List.of()));
     assertThat(good.problem()).isEmpty();
     assertThat(bad.problem()).isEqualTo("onReconfigure threw java.lang.ArithmeticException");
     assertThat(replica.hash()).isEqualTo(hash);

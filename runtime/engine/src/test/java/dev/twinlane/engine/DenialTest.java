@@ -67,6 +67,7 @@ class DenialTest {
 
   @Test
   void aGroupIsDeniedWhole() {
+    rig.priceSecond(5);
     assertThat(denial(c -> c.order(Side.BUY, 0, 1, 5).linkedWith(Side.SELL, 1, 101, 5).send()))
         .isEqualTo(Denial.QUANTITY);
     rig.buy(100);

@@ -27,6 +27,7 @@ class OutcomeTest {
   @Test
   void marketAndImmediateOrdersReachTheOutboxAsSuch() {
     Rig rig = new Rig();
+    rig.priceSecond(70);
     rig.tick(
         context -> {
           context.marketOrder(Side.BUY, 0, 5).linkedWith(Side.SELL, 1, 5, 70).send();
@@ -191,6 +192,7 @@ class OutcomeTest {
 
   @Test
   void cancellingTheFirstLegRemovesItsWholeGroupBeforeTheStrategyHears() {
+    rig.priceSecond(100);
     sendGroup();
     sendGroup();
     List<Integer> openOrdersSeen = new ArrayList<>();
@@ -203,6 +205,7 @@ class OutcomeTest {
 
   @Test
   void onceTheExchangeTakesTheFirstLegTheRestNeverExpire() {
+    rig.priceSecond(100);
     for (Report.Type outcome : List.of(ACCEPTED, REJECTED)) {
       sendGroup();
       int first = rig.outbox().size() - 3;

@@ -8,6 +8,7 @@ import dev.twinlane.api.OrderEvent;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Tick;
+import dev.twinlane.api.TickKind;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -51,8 +52,10 @@ final class Rig implements Replayer.Listener {
   Rig(Deployment.Limits limits, Guards guards) {
     replica =
         Replica.start(
-            TestLog.deployment(STRATEGY, limits.with(guards), SYMBOL_IDS), 1, new Scripted());
+            TestLog.deployment(STRATEGY, limits.with(guards), SYMBOL_IDS), 0, new Scripted());
     replayer = new Replayer(List.of(replica), this);
+    log.position = 0;
+    apply(log.entry(new Entry.Rules(Entry.Rules.LATEST, 0)));
   }
 
   /** Runs some code in the strategy's next tick. A failed assertion there shows as a fault. */
@@ -67,6 +70,17 @@ final class Rig implements Replayer.Listener {
     tick(context -> answer.add(question.apply(context)));
     assertThat(replica.fault()).isEmpty();
     return answer.get(0);
+  }
+
+  /** Publishes a trade in the strategy's second symbol, on which it does nothing. */
+  void priceSecond(long price) {
+    market(TickKind.TRADE, 1, price, 300);
+  }
+
+  /** Publishes a tick on which the strategy does nothing. */
+  void market(TickKind kind, int symbol, long price, long size) {
+    onTick = context -> {};
+    apply(log.tick(kind, SYMBOL_IDS[symbol], price, size));
   }
 
   Order buy(long quantity) {

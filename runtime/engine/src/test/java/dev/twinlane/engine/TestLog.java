@@ -75,6 +75,11 @@ final class TestLog {
     return append(Ticks.at(0, quotes.size()), quotes.size());
   }
 
+  DirectBuffer tick(TickKind kind, int symbol, long price, long size) {
+    long firstWord = Ticks.firstWord(kind, symbol, price);
+    return append(Ticks.putSingle(buffer, Records.body(0), ++timeNs, firstWord, size), 1);
+  }
+
   DirectBuffer entry(Entry entry) {
     return append(Entry.CODEC.encode(entry, buffer, Records.body(0)), 1);
   }

@@ -15,6 +15,7 @@ class ValuationTest {
 
   @Test
   void longAndShortPositionsAreValuedAtTheirMarks() {
+    rig.priceSecond(2_000);
     trade(Side.BUY, 0, 100, 1_000);
     trade(Side.SELL, 0, 40, 1_100);
     trade(Side.SELL, 1, 10, 2_000);
@@ -29,10 +30,10 @@ class ValuationTest {
 
   @Test
   void aPositionWithNoMarkIsValuedAtCostAndCounted() {
-    trade(Side.SELL, 1, 10, 2_000);
+    trade(Side.BUY, 1, 10, 2_000);
 
     assertThat(Valuation.of(rig.replica))
-        .isEqualTo(new Valuation(Rig.STRATEGY, 0, -10, 0, 20_000, 0, 0, 0, 1));
+        .isEqualTo(new Valuation(Rig.STRATEGY, 0, 10, 20_000, 0, 0, 0, 0, 1));
   }
 
   @Test

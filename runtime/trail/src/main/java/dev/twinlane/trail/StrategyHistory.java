@@ -44,8 +44,8 @@ public final class StrategyHistory {
       versions.put(
           position, new Version(position, timeNs, 0, first.operator(), first.deployment()));
     } else if (entry instanceof Entry.Change next
-        && (next.action() == Entry.Change.Action.REVISE
-            || next.action() == Entry.Change.Action.RESUME)) {
+        && next.action() != Entry.Change.Action.PAUSE
+        && next.action() != Entry.Change.Action.CANCEL_ORDERS) {
       versions.put(
           position,
           new Version(position, timeNs, next.number(), next.operator(), next.deployment()));

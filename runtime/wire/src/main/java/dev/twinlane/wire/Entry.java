@@ -35,7 +35,8 @@ public sealed interface Entry {
               Change.class,
               Halt.class,
               Lift.class,
-              TrustAlone.class));
+              TrustAlone.class,
+              Rules.class));
 
   /** Moves log time on and fires timers. It also records where both inputs continue. */
   record Clock(long timeNs, long nextFeedSequence, long nextReportSequence) implements Entry {}
@@ -45,6 +46,18 @@ public sealed interface Entry {
    * stands behind every report of the day before.
    */
   record Session(long feedSequence, long timeNs, boolean open) implements Entry {}
+
+  /**
+   * From here on replicas follow this version of the rules of replay. Before the first such entry
+   * they follow version 0, so a log that an earlier release wrote gives the results that it gave
+   * then. A leader logs it when its term begins, and behind each deployment.
+   *
+   * @param timeNs log time, which a strategy that has just been deployed has yet to learn
+   */
+  record Rules(int version, long timeNs) implements Entry {
+    /** The version that this release logs. */
+    public static final int LATEST = 1;
+  }
 
   /** The feed could not supply its items from {@code from} up to but excluding {@code to}. */
   record FeedGap(long from, long to) implements Entry {}
@@ -81,7 +94,9 @@ public sealed interface Entry {
       /** Denies all further requests but cancels. */
       PAUSE,
       /** Cancels the orders that are open. */
-      CANCEL_ORDERS
+      CANCEL_ORDERS,
+      /** Takes up the deployment, and its start-of-day positions even if they are as before. */
+      SET_POSITIONS
     }
   }
 

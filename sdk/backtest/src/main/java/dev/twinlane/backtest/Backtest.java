@@ -45,8 +45,8 @@ public final class Backtest {
   }
 
   /**
-   * Runs a newly started replica that subscribes to all the market's symbols, in order. It writes
-   * the files into {@code directory}, and returns lines for a person.
+   * Runs a newly started replica that subscribes to all the market's symbols. It writes the files
+   * into {@code directory}, and returns lines for a person.
    */
   public static List<String> run(
       RecordedMarket market, Replica replica, long latencyNs, Path directory) throws IOException {

@@ -160,7 +160,8 @@ class BacktestTest {
   private List<String> run(Strategy strategy, String data, long latencyNs) throws IOException {
     RecordedMarket market =
         MarketFile.read(Files.writeString(directory.resolve("X.csv"), data), FileOptions.NONE);
-    Deployment deployment = LocalLane.deployment("S", Map.of(), 1, 0, Deployment.Limits.DEFAULTS);
+    Deployment deployment =
+        LocalLane.deployment("S", Map.of(), new int[] {0}, 0, Deployment.Limits.DEFAULTS);
     return Backtest.run(market, Replica.start(deployment, 1, strategy), latencyNs, directory);
   }
 }

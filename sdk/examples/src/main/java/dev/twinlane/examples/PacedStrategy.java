@@ -47,7 +47,7 @@ abstract class PacedStrategy implements Strategy {
 
   @Override
   public void onOpen(Context context) {
-    budget.open(context.timeNs(), model.phase());
+    budget.open(context.openTimeNs(), model.phase());
   }
 
   @Override

@@ -48,9 +48,11 @@ final class DeliveryBenchmark {
           ToyMarket.start(i, KINDS[i % 4], symbols, "7.5", modelBytes, Deployment.Limits.DEFAULTS));
     }
     replayer = new Replayer(replicas, new Replayer.Listener() {});
-    int length = Entry.CODEC.encode(new Entry.Session(0, 1, true), runs, Records.body(0));
-    Records.putHeader(runs, 0, 2, length);
-    replayer.apply(runs, 0);
+    for (Entry entry :
+        List.of(new Entry.Rules(Entry.Rules.LATEST, 1), new Entry.Session(0, 1, true))) {
+      Records.putHeader(runs, 0, position++, Entry.CODEC.encode(entry, runs, Records.body(0)));
+      replayer.apply(runs, 0);
+    }
     for (int tick = 0; tick < RUNS * RUN_TICKS; ) {
       // A log-uniform draw is close to Zipf's law with exponent 1.
       int symbol = (int) Math.pow(SYMBOLS, random.nextDouble()) - 1;

@@ -117,6 +117,7 @@ final class ToyMarket implements Replayer.Listener {
   }
 
   void session(boolean open) {
+    log(new Entry.Rules(Entry.Rules.LATEST, nowNs));
     log(new Entry.Session(0, nowNs, open));
   }
 

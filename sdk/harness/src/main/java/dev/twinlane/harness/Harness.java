@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -62,6 +63,9 @@ public final class Harness implements AutoCloseable {
     data = Map.copyOf(setup.data);
     nowNs = Duration.between(Instant.EPOCH, setup.time).toNanos();
     replica = Replica.start(setup.deployment(), 1, ClassPath.load(type), data);
+    if (replica.fault().isEmpty()) {
+      replica.checkParameters();
+    }
     lane = new LocalLane(replica, new Replayer.Listener() {}, nowNs);
   }
 
@@ -384,7 +388,7 @@ public final class Harness implements AutoCloseable {
       return LocalLane.deployment(
           type.getName(),
           parameters,
-          symbols.size(),
+          IntStream.range(0, symbols.size()).toArray(),
           stateBytes,
           new Deployment.Limits(
               usual.maxAgeNs(),

@@ -86,6 +86,7 @@ class HarnessTest {
 
   @Test
   void fillsAndTimersReachTheStrategy() {
+    market.bid("B", 12.3, 1).expectOrder("SELL 1 B at market");
     SentOrder buy = market.trade("A", 12.34, 1).expectOrder("BUY 10 A at 12.34");
 
     market.fill(buy, 4, 12.3).expectOrder("SELL 4 B at 12.3");
@@ -99,6 +100,7 @@ class HarnessTest {
 
   @Test
   void aFailoverSendsTheFreshAndTheMustSendAndCancelsTheStale() {
+    market.bid("B", 5, 1).expectOrder("SELL 1 B at market");
     SentOrder first = market.trade("A", 5, 1).expectOrder("BUY 10 A at 5");
 
     market.loseSite().fill(first).trade("A", 6, 1).advance(Duration.ofMillis(600));

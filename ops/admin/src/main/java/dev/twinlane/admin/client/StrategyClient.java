@@ -2,11 +2,13 @@ package dev.twinlane.admin.client;
 
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
@@ -22,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The steps by which an operator deploys or changes one strategy. Each is safe to repeat, and
@@ -29,6 +32,7 @@ import java.util.function.Predicate;
  */
 public final class StrategyClient {
   private static final Duration ATTEMPT = Duration.ofSeconds(2);
+  private static final int POSITIONS_NAMED = 5;
   private static final long PAUSE_NS = 20_000_000L;
 
   /** A worker that fetches data or copies state more slowly than this is not waited for. */
@@ -145,7 +149,7 @@ public final class StrategyClient {
 
   /** Waits until the workers in reach have loaded all that a deployment names. */
   public void prepare(Deployment next) throws IOException {
-    AdminMessage request = new AdminMessage.Prepare(next, false);
+    AdminMessage request = new AdminMessage.Prepare(next, Optional.empty());
     List<String> endpoints = workersInReach();
     // Both are set fetching before either is waited for.
     for (String endpoint : endpoints) {
@@ -157,12 +161,13 @@ public final class StrategyClient {
   }
 
   /** Tries a change on the present state, at the site that is not emitting if that is ready. */
-  public Replica.Rehearsal rehearse(Deployment next) throws IOException {
+  public Replica.Rehearsal rehearse(Entry.Change.Action action, Deployment next)
+      throws IOException {
     Duration patience = patience(next.stateBytes());
     return operator
         .insist(
             someWorkers(),
-            new AdminMessage.Prepare(next, true),
+            new AdminMessage.Prepare(next, Optional.of(action)),
             AdminMessage.Rehearsed.class,
             patience,
             patience)
@@ -232,6 +237,53 @@ public final class StrategyClient {
     return now.paused() || needsReset(await(now, books -> true))
         ? change(now, Entry.Change.Action.RESUME, now.deployment(), who)
         : now;
+  }
+
+  /**
+   * Ends a strategy for good, and returns its last books. Unless {@code keepPositions}, one that
+   * holds shares is refused, since nothing could close them afterwards.
+   */
+  public AdminMessage.Books retire(String who, boolean keepPositions) throws IOException {
+    AdminMessage.Description now = describeLatest();
+    if (!now.deployment().retired()) {
+      if (!keepPositions) {
+        now = stopFlat(now, who);
+      }
+      now = change(now, Entry.Change.Action.REVISE, now.deployment().with(Draft::retire), who);
+    }
+    return await(now, books -> books.openOrders() == 0);
+  }
+
+  private AdminMessage.Description stopFlat(AdminMessage.Description before, String who)
+      throws IOException {
+    Deployment deployment = before.deployment();
+    String advice = ". Close that first, or pass --keep-positions to leave it open for good";
+    String held = held(await(before, books -> true));
+    if (!held.isEmpty()) {
+      throw new BadInputException(deployment.name() + " holds " + held + advice);
+    }
+    // It is flat now, but a resting order can fill, or a new one be sent, before it is retired.
+    AdminMessage.Description now =
+        before.paused() ? before : change(before, Entry.Change.Action.PAUSE, deployment, who);
+    now = change(now, Entry.Change.Action.CANCEL_ORDERS, deployment, who);
+    held = held(await(now, books -> books.openOrders() == 0));
+    if (!held.isEmpty()) {
+      throw new IOException(
+          deployment.name() + " is paused but not retired, since it came to hold " + held + advice);
+    }
+    return now;
+  }
+
+  private String held(AdminMessage.Books books) {
+    SymbolNames symbols = SymbolNames.orNumbers(operator.config().exchange());
+    List<Holding> open = books.holdings().stream().filter(held -> held.quantity() != 0).toList();
+    return open.stream()
+            .limit(POSITIONS_NAMED)
+            .map(held -> held.quantity() + " " + symbols.name(held.symbolId()))
+            .collect(Collectors.joining(", "))
+        + (open.size() > POSITIONS_NAMED
+            ? " and " + (open.size() - POSITIONS_NAMED) + " more"
+            : "");
   }
 
   private static boolean needsReset(AdminMessage.Books books) {

@@ -29,13 +29,9 @@ public final class SymbolNames {
     }
   }
 
-  /** Returns the numbers, sorted and without repeats. */
+  /** Returns the numbers, in the order given and without repeats. */
   public int[] numbers(String option, List<String> symbols) {
-    return symbols.stream()
-        .mapToInt(symbol -> number(option, symbol))
-        .distinct()
-        .sorted()
-        .toArray();
+    return symbols.stream().mapToInt(symbol -> number(option, symbol)).distinct().toArray();
   }
 
   public int number(String option, String given) {

@@ -20,11 +20,14 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,6 +39,8 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     description = "Runs a jar's strategy over a market data file, and writes its trades and P&L.")
 public final class BacktestCommand implements Callable<Integer> {
+  private static final int SYMBOLS_SHOWN = 8;
+
   @Option(names = "--jar", required = true, paramLabel = "JAR", description = "The strategy's jar.")
   Path jarFile = Path.of("");
 
@@ -53,7 +58,8 @@ public final class BacktestCommand implements Callable<Integer> {
       names = "--symbols",
       split = ",",
       paramLabel = "SYMBOL",
-      description = "Its symbols (default: all in the file).")
+      description =
+          "Its symbols, in the order of their indexes (default: all in the file, busiest first).")
   List<String> symbols = new ArrayList<>();
 
   @Option(
@@ -140,11 +146,13 @@ public final class BacktestCommand implements Callable<Integer> {
     market.notes().forEach(out::println);
     Deployment deployment =
         LocalLane.deployment(
-            code.getClass().getName(), terms.parameters, market.symbolCount(), stateBytes, limits);
+            code.getClass().getName(), terms.parameters, inNamedOrder(market), stateBytes, limits);
     Replica replica = Replica.start(deployment, 1, code, data);
     if (!replica.fault().isEmpty()) {
       throw new BadInputException(deployment.className() + " does not start: " + replica.fault());
     }
+    replica.checkParameters();
+    printSymbols(market, deployment.symbols());
     Backtest.run(market, replica, latencyUs * 1000, directory).forEach(out::println);
     double runSeconds = (double) (System.nanoTime() - readNs) / 1e9;
     out.println("Files   trades.csv, pnl.csv and pnl.svg in " + directory);
@@ -158,6 +166,27 @@ public final class BacktestCommand implements Callable<Integer> {
         runSeconds,
         (double) market.tickCount() / runSeconds);
     return 0;
+  }
+
+  /** Returns the market's numbers of the strategy's symbols. */
+  private int[] inNamedOrder(RecordedMarket market) {
+    List<String> names = symbols.isEmpty() ? market.symbols() : symbols;
+    Map<String, Integer> numbers = new HashMap<>();
+    market.symbols().forEach(name -> numbers.put(name, numbers.size()));
+    for (String name : names) {
+      if (!numbers.containsKey(name)) {
+        throw new BadInputException(dataFile + " has no ticks of " + name);
+      }
+    }
+    return names.stream().distinct().mapToInt(numbers::get).toArray();
+  }
+
+  private void printSymbols(RecordedMarket market, int[] numbers) {
+    String shown =
+        IntStream.range(0, Math.min(numbers.length, SYMBOLS_SHOWN))
+            .mapToObj(index -> index + " is " + market.symbols().get(numbers[index]))
+            .collect(Collectors.joining(", "));
+    out.println("Symbols " + shown + (numbers.length > SYMBOLS_SHOWN ? ", ..." : ""));
   }
 
   private Strategy load(byte[] jar) {

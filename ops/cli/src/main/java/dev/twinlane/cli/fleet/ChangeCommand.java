@@ -27,9 +27,10 @@ abstract class ChangeCommand extends NamedStrategyCommand {
   }
 
   /** Has the workers load a deployment and one of them try it. Refuses one that would fault. */
-  final Replica.Rehearsal rehearse(StrategyClient client, Deployment next) throws IOException {
+  final Replica.Rehearsal rehearse(
+      StrategyClient client, Entry.Change.Action action, Deployment next) throws IOException {
     client.prepare(next);
-    Replica.Rehearsal rehearsal = client.rehearse(next);
+    Replica.Rehearsal rehearsal = client.rehearse(action, next);
     if (!rehearsal.problem().isEmpty()) {
       throw new BadInputException(
           name + " is unchanged, since in a dry run " + rehearsal.problem());

@@ -3,6 +3,7 @@ package dev.twinlane.cli.fleet;
 import dev.twinlane.admin.client.DataFile;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.StrategyClient;
+import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.wire.Deployment;
@@ -36,6 +37,10 @@ abstract class ReviseCommand extends ChangeCommand {
 
   abstract void edit(Draft draft, Operator operator);
 
+  Entry.Change.Action action() {
+    return Entry.Change.Action.REVISE;
+  }
+
   final void attach(Draft draft, Uploads uploads) {
     oneSite = uploads.oneSite;
     uploads
@@ -53,11 +58,17 @@ abstract class ReviseCommand extends ChangeCommand {
     Deployment next = now.deployment().with(draft -> edit(draft, operator));
     next.checkFollows(now.deployment());
     client.store(jars, data, oneSite);
-    if (next.isSameAs(now.deployment())) {
+    // The same start-of-day positions mean something new on each day.
+    if (action() == Entry.Change.Action.REVISE && next.isSameAs(now.deployment())) {
       return report(client, now, "needs no change, and is as asked");
     }
-    Replica.Rehearsal rehearsal = rehearse(client, next);
+    Replica.Rehearsal rehearsal = rehearse(client, action(), next);
     out.println("The dry run passed: " + rehearsal.fate() + ".");
-    return dryRun ? 0 : report(client, commit(client, now, Entry.Change.Action.REVISE, next), done);
+    if (action() == Entry.Change.Action.SET_POSITIONS) {
+      boolean flat = rehearsal.holdings().stream().allMatch(held -> held.quantity() == 0);
+      out.println(flat ? "That leaves no position." : "With today's fills, that gives:");
+      ShowCommand.printHoldings(out, rehearsal.holdings(), new SymbolNames(operator));
+    }
+    return dryRun ? 0 : report(client, commit(client, now, action(), next), done);
   }
 }

@@ -8,6 +8,7 @@ import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Draft;
+import dev.twinlane.wire.Entry;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -94,7 +95,7 @@ public final class ReviseCommands {
       name = "set-positions",
       sortOptions = false,
       description =
-          "Sets a strategy's start-of-day positions, in place of all earlier ones. Its fills add to them.")
+          "Sets a strategy's start-of-day positions, in place of all earlier ones. Today's fills add to them.")
   public static final class Positions extends ReviseCommand {
     private static final Pattern FORM =
         Pattern.compile("(.+)=([-+]?\\d{1,10})@(\\d{1,9}(?:\\.\\d{1,4})?)");
@@ -119,6 +120,11 @@ public final class ReviseCommands {
               .map(text -> parse(text, symbols))
               .filter(held -> held.quantity() != 0)
               .toList());
+    }
+
+    @Override
+    Entry.Change.Action action() {
+      return Entry.Change.Action.SET_POSITIONS;
     }
 
     private static Deployment.Carried parse(String text, SymbolNames symbols) {

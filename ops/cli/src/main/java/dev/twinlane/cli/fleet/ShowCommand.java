@@ -11,6 +11,7 @@ import dev.twinlane.wire.Deployment;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -60,7 +61,7 @@ public final class ShowCommand extends OperatorCommand {
     }
     line(out, "denied", books.denials().describe());
     line(out, "orders", books.openOrders() + " open at position " + books.position());
-    printHoldings(out, books, symbols);
+    printHoldings(out, books.holdings(), symbols);
     return 0;
   }
 
@@ -80,8 +81,8 @@ public final class ShowCommand extends OperatorCommand {
         limits.guards().runawayDenials());
   }
 
-  static void printHoldings(PrintStream out, AdminMessage.Books books, SymbolNames symbols) {
-    for (Holding held : books.holdings()) {
+  static void printHoldings(PrintStream out, List<Holding> holdings, SymbolNames symbols) {
+    for (Holding held : holdings) {
       if (held.quantity() != 0 || held.realizedPnl() != 0) {
         line(
             out,

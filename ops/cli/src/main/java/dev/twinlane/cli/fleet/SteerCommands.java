@@ -4,7 +4,6 @@ import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -71,21 +70,22 @@ public final class SteerCommands {
       name = "retire",
       sortOptions = false,
       description =
-          "Ends a strategy for good: cancels its orders and frees its state. Its positions stay.")
+          "Ends a strategy for good: cancels its orders and frees its state. It must hold no position.")
   public static final class Retire extends ChangeCommand {
+    @Option(
+        names = "--keep-positions",
+        description = "Retires it even if it holds shares, which no strategy can close afterwards.")
+    boolean keepPositions;
+
     public Retire(PrintStream out) {
       super(out);
     }
 
     @Override
     protected int run(Operator operator, StrategyClient client) throws IOException {
-      AdminMessage.Description now = client.describeLatest();
-      if (!now.deployment().retired()) {
-        now = commit(client, now, Entry.Change.Action.REVISE, now.deployment().with(Draft::retire));
-      }
-      AdminMessage.Books last = client.await(now, books -> books.openOrders() == 0);
+      AdminMessage.Books last = client.retire(author.name, keepPositions);
       out.println(name + " is retired, and has no open orders.");
-      ShowCommand.printHoldings(out, last, new SymbolNames(operator));
+      ShowCommand.printHoldings(out, last.holdings(), new SymbolNames(operator));
       return 0;
     }
   }

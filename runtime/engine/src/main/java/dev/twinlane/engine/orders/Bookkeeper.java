@@ -139,8 +139,11 @@ public final class Bookkeeper {
     update.order.copyFrom(report.order);
     boolean open = findRoot(update);
     if (fill && update.symbol >= 0) {
-      ledger.positions.book(
-          update.symbol, report.order.side.sign() * report.fillQuantity, report.fillPrice);
+      long shares = report.order.side.sign() * report.fillQuantity;
+      if (!ledger.positions.fill(update.symbol, shares, report.fillPrice)) {
+        runner.fault(
+            "booking a fill", new IllegalStateException("a cost or profit is out of range"));
+      }
       update.order.quantity = report.fillQuantity;
       update.order.price = report.fillPrice;
     }

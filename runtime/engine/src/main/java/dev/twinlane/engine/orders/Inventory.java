@@ -37,7 +37,7 @@ public record Inventory(
     for (int symbol = 0; symbol < holdings.size(); symbol++) {
       Holding held = holdings.get(symbol);
       if (held.quantity() != 0 || held.realizedPnl() != 0) {
-        positions.add(new Marked(held, replica.runner().lastPrice(symbol)));
+        positions.add(new Marked(held, replica.ledger().prices.last(symbol)));
       }
     }
     List<Open> orders = new ArrayList<>();

@@ -2,10 +2,12 @@ package dev.twinlane.engine.orders;
 
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.Region;
+import dev.twinlane.engine.ReplicaFields;
 
 /**
  * For each symbol, the shares held, the profit on them, and the most that could still fill on each
- * side.
+ * side. The present day's fills are also booked apart, so that the position with which the day
+ * began can be replaced.
  */
 public final class Positions {
   // A row starts with the shares held, and the working quantity of each side.
@@ -14,10 +16,34 @@ public final class Positions {
   private static final int PNL_AT_OPEN = 5;
   private static final int ROW_WORDS = 6;
 
-  private final Region words;
+  // A row in the tail starts with what all fills add up to.
+  private static final int TODAY_HELD = 1;
+  private static final int TODAY_COST = 2;
 
-  public Positions(Region words) {
+  /** All that was realized before today, and what today's fills realize among themselves. */
+  private static final int TODAY_REALIZED = 3;
+
+  private static final int START_COST = 4;
+
+  /** The fraction of {@link #START_COST} that today's fills have moved into realized profit. */
+  private static final int START_RELEASED = 5;
+
+  private static final int MARK_AT_OPEN = 6;
+  private static final int TAIL_ROW_WORDS = 7;
+
+  private final Region words;
+  private final Region tail;
+  private final ReplicaFields fields;
+  private final CostBasis basis = new CostBasis();
+
+  public Positions(Region words, Region tail, ReplicaFields fields) {
     this.words = words;
+    this.tail = tail;
+    this.fields = fields;
+  }
+
+  public static long tailWords(int symbols) {
+    return (long) symbols * TAIL_ROW_WORDS;
   }
 
   public static long words(int symbols) {
@@ -43,10 +69,79 @@ public final class Positions {
     return realized(symbol) + unrealized - words.get(row(symbol) + PNL_AT_OPEN);
   }
 
+  /** Throws if the open position's profit at a price is beyond what a {@code long} can say. */
+  public void checkMark(int symbol, long markPrice) {
+    if (fields.followsRevisedRules()
+        && !CostBasis.fits((double) held(symbol) * markPrice - (double) cost(symbol))) {
+      throw new IllegalArgumentException(
+          "the profit at the price " + markPrice + " is out of range");
+    }
+  }
+
   public void beginDay(int symbol, long lastPrice) {
-    long gained = dayPnl(symbol, lastPrice);
-    if (gained != 0) {
-      words.add(row(symbol) + PNL_AT_OPEN, gained);
+    long at = row(symbol) + PNL_AT_OPEN;
+    words.update(at, words.get(at) + dayPnl(symbol, lastPrice));
+    if (fields.followsRevisedRules()) {
+      foldFills(symbol, lastPrice);
+    }
+  }
+
+  /** Makes the whole position the one with which the day began. */
+  public void foldFills(int symbol, long markPrice) {
+    saveToday(symbol, basis.of(0, 0, realized(symbol)));
+    tail.update(tailRow(symbol) + START_COST, cost(symbol));
+    tail.update(tailRow(symbol) + START_RELEASED, 0);
+    tail.update(tailRow(symbol) + MARK_AT_OPEN, markPrice);
+  }
+
+  /** Fills in the tail of a replica that has had none. */
+  public void startCounting(int symbol, boolean allFilledToday, long markPrice) {
+    addFilled(symbol, held(symbol));
+    if (allFilledToday) {
+      saveToday(symbol, whole(symbol));
+    } else {
+      foldFills(symbol, markPrice);
+    }
+  }
+
+  /** Returns what all fills add up to, under the revised rules. */
+  public long filled(int symbol) {
+    return tail.get(tailRow(symbol));
+  }
+
+  public void addFilled(int symbol, long shares) {
+    tail.update(tailRow(symbol), filled(symbol) + shares);
+  }
+
+  /**
+   * Replaces the position with which the day began. If only its price changes, cost and profit
+   * become what they would have been. Otherwise today's fills close each other first, since their
+   * order is no longer known, and what is left of them meets the new position.
+   */
+  public void setStartOfDay(int symbol, long shares, long price) {
+    long at = tailRow(symbol);
+    long addedShares = shares - (held(symbol) - tail.get(at + TODAY_HELD));
+    long addedCost = shares * price - tail.get(at + START_COST);
+    if (addedShares == 0) {
+      double released = tail.getDouble(at + START_RELEASED);
+      long closedCost = released == 1 ? addedCost : Math.round((double) addedCost * released);
+      whole(symbol).cost += addedCost - closedCost;
+      basis.realized -= closedCost;
+    } else {
+      double closed = (double) Math.abs(today(symbol).closedBy(shares));
+      tail.setDouble(at + START_RELEASED, closed / (double) Math.max(1, Math.abs(shares)));
+      basis.trade(shares, price);
+      if (basis.overflowed) {
+        throw new IllegalArgumentException("a position's cost would be out of range");
+      }
+    }
+    save(symbol, basis);
+    tail.update(at + START_COST, shares * price);
+    long mark = tail.get(at + MARK_AT_OPEN);
+    if (mark != 0) {
+      // What the new position had gained by the open is no profit of today's.
+      long pnlAt = row(symbol) + PNL_AT_OPEN;
+      words.update(pnlAt, words.get(pnlAt) + addedShares * mark - addedCost);
     }
   }
 
@@ -54,17 +149,55 @@ public final class Positions {
     return held(symbol) == 0 ? 0 : cost(symbol) / held(symbol);
   }
 
-  /** Books a purchase, or a sale if {@code shares} is negative. */
-  public void book(int symbol, long shares, long price) {
-    long held = held(symbol);
-    long cost = cost(symbol);
-    // The part of the position that the trade closes, which has the position's sign.
-    long closed = Math.max(Math.min(held, 0), Math.min(Math.max(held, 0), -shares));
-    long size = Math.max(1, Math.abs(held));
-    long released = cost / size * Math.abs(closed) + cost % size * Math.abs(closed) / size;
-    words.set(row(symbol), held + shares);
-    words.set(row(symbol) + COST, cost - released + (shares + closed) * price);
-    words.add(row(symbol) + REALIZED, closed * price - released);
+  /** Books a fill, a sale if {@code shares} is negative. Returns whether the money is in range. */
+  boolean fill(int symbol, long shares, long price) {
+    if (!fields.followsRevisedRules()) {
+      trade(symbol, shares, price);
+      return true;
+    }
+    addFilled(symbol, shares);
+    today(symbol).trade(shares, price);
+    saveToday(symbol, basis);
+    long closed = whole(symbol).closedBy(shares);
+    if (closed != 0) {
+      long at = tailRow(symbol) + START_RELEASED;
+      double kept = (double) (basis.held - closed) / (double) basis.held;
+      tail.setDouble(at, 1 - (1 - tail.getDouble(at)) * kept);
+    }
+    basis.trade(shares, price);
+    save(symbol, basis);
+    return !basis.overflowed;
+  }
+
+  /** Books a trade by version 0 of the rules. */
+  public void trade(int symbol, long shares, long price) {
+    whole(symbol).tradeUnchecked(shares, price);
+    // Even a write that changes nothing counts towards the budget of a change.
+    words.set(row(symbol), basis.held);
+    words.set(row(symbol) + COST, basis.cost);
+    words.set(row(symbol) + REALIZED, basis.realized);
+  }
+
+  private CostBasis whole(int symbol) {
+    return basis.of(held(symbol), cost(symbol), realized(symbol));
+  }
+
+  private void save(int symbol, CostBasis whole) {
+    words.update(row(symbol), whole.held);
+    words.update(row(symbol) + COST, whole.cost);
+    words.update(row(symbol) + REALIZED, whole.realized);
+  }
+
+  private CostBasis today(int symbol) {
+    long at = tailRow(symbol);
+    return basis.of(
+        tail.get(at + TODAY_HELD), tail.get(at + TODAY_COST), tail.get(at + TODAY_REALIZED));
+  }
+
+  private void saveToday(int symbol, CostBasis today) {
+    tail.update(tailRow(symbol) + TODAY_HELD, today.held);
+    tail.update(tailRow(symbol) + TODAY_COST, today.cost);
+    tail.update(tailRow(symbol) + TODAY_REALIZED, today.realized);
   }
 
   public long working(int symbol, Side side) {
@@ -77,5 +210,9 @@ public final class Positions {
 
   private static long row(int symbol) {
     return (long) symbol * ROW_WORDS;
+  }
+
+  private static long tailRow(int symbol) {
+    return (long) symbol * TAIL_ROW_WORDS;
   }
 }

@@ -54,18 +54,23 @@ final class RiskLimits {
     if (quantity <= 0 || quantity > limits.maxOrderQuantity()) {
       return Denial.QUANTITY;
     }
-    long last = runner.lastPrice(symbol);
-    if (atMarket && last == 0) {
+    boolean revised = ledger.standing.followsRevisedRules();
+    long market =
+        revised ? marketPrice(symbol, side, quantity, atMarket) : ledger.prices.last(symbol);
+    if (atMarket && market == 0) {
       return Denial.NO_MARKET_PRICE;
     }
     if (!atMarket && (price <= 0 || price > Ticks.MAX_PRICE)) {
       return Denial.PRICE;
     }
-    if (!atMarket && outsideBand(symbol, side, price, last)) {
+    if (revised && market == 0 && !mayGoUnpriced(side, quantity, price)) {
+      return Denial.NO_MARKET_PRICE;
+    }
+    if (!atMarket && outsideBand(symbol, side, price, market)) {
       return Denial.PRICE_BAND;
     }
     // A low limit does not make a sale any smaller: it fills at the market's price.
-    long worth = atMarket || side == Side.SELL ? Math.max(price, last) : price;
+    long worth = atMarket || side == Side.SELL ? Math.max(price, market) : price;
     if (quantity > limits.guards().maxNotional() * Prices.UNIT / worth) {
       return Denial.NOTIONAL;
     }
@@ -73,7 +78,42 @@ final class RiskLimits {
         side.sign() * ledger.positions.held(symbol)
             + ledger.positions.working(symbol, side)
             + alongside;
-    return exposure > limits.maxPosition() - quantity ? Denial.POSITION : Denial.NONE;
+    if (exposure > limits.maxPosition() - quantity) {
+      return Denial.POSITION;
+    }
+    return revised && !costFits(symbol, side, exposure + quantity, worth)
+        ? Denial.COST
+        : Denial.NONE;
+  }
+
+  /** Returns the price that an order is judged by, or 0 if none can be trusted. */
+  private long marketPrice(int symbol, Side side, long quantity, boolean atMarket) {
+    if (!ledger.subscription.isSubscribed(symbol)) {
+      // Its prices are old, but a position in it must be closed somehow.
+      return quantity > -side.sign() * ledger.positions.held(symbol)
+          ? 0
+          : ledger.prices.last(symbol);
+    }
+    long facing = ledger.prices.facing(symbol, side);
+    // A buy's own side lies below the offer, and a sale's above the bid: the stricter test.
+    return facing != 0 || atMarket ? facing : ledger.prices.facing(symbol, side.opposite());
+  }
+
+  /**
+   * With no market price, a sale may be worth any amount. A buy is worth its limit at most, and all
+   * of that may be paid too much. So it may be worth what the band lets the largest order overpay.
+   */
+  private boolean mayGoUnpriced(Side side, long quantity, long price) {
+    double mostOverpaid =
+        (double) limits.guards().maxNotional() * Prices.UNIT * limits.guards().priceBandBps() / BPS;
+    return side == Side.BUY && (double) quantity * price <= mostOverpaid;
+  }
+
+  /** Returns whether the books could hold the cost of {@code reach} shares on one side. */
+  private boolean costFits(int symbol, Side side, long reach, long price) {
+    long held = Math.max(0, side.sign() * ledger.positions.held(symbol));
+    double cost = held == 0 ? 0 : (double) Math.abs(ledger.positions.cost(symbol));
+    return reach <= 0 || CostBasis.fits(cost + (double) (reach - held) * price);
   }
 
   /**

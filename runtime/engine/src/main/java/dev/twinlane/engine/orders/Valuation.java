@@ -37,7 +37,7 @@ public record Valuation(
     for (int symbol = 0; symbol < subscription.symbolCount(); symbol++) {
       realizedPnl += positions.realized(symbol);
       long held = positions.held(symbol);
-      long mark = replica.runner().lastPrice(symbol);
+      long mark = replica.ledger().prices.last(symbol);
       dayPnl += positions.dayPnl(symbol, mark);
       if (held != 0) {
         long value = mark == 0 ? positions.cost(symbol) : held * mark;

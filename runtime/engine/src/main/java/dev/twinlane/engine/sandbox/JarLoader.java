@@ -7,7 +7,7 @@ import dev.twinlane.api.Strategy;
  * API and the {@link Meter}.
  */
 final class JarLoader extends ClassLoader {
-  private final Program program;
+  final Program program;
 
   JarLoader(Program program) {
     super("strategy", ClassLoader.getPlatformClassLoader());

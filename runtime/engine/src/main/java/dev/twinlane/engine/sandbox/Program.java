@@ -1,5 +1,6 @@
 package dev.twinlane.engine.sandbox;
 
+import dev.twinlane.api.Setup;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
@@ -12,6 +13,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -102,6 +105,33 @@ final class Program {
       throw new ClassFormatError(name + ".class has no superclass");
     }
     return type;
+  }
+
+  /**
+   * Returns whether a text is among the code's constants, other than names of state, or could be
+   * joined from them.
+   */
+  boolean spells(String text) {
+    return reached.values().stream()
+        .flatMap(type -> type.methods.stream())
+        .flatMap(method -> Arrays.stream(method.instructions.toArray()))
+        .anyMatch(instruction -> spells(instruction, text));
+  }
+
+  private static boolean spells(AbstractInsnNode instruction, String text) {
+    if (instruction instanceof InvokeDynamicInsnNode join
+        && join.name.equals("makeConcatWithConstants")
+        && join.bsmArgs.length > 0
+        && join.bsmArgs[0] instanceof String recipe) {
+      // A recipe marks each variable part with the character 1.
+      List<String> fixed = List.of(recipe.split("\u0001", -1));
+      return fixed.stream().anyMatch(part -> !part.isEmpty())
+          && text.matches(fixed.stream().map(Pattern::quote).collect(Collectors.joining(".*")));
+    }
+    boolean namesState =
+        instruction.getNext() instanceof MethodInsnNode call
+            && call.owner.equals(Type.getInternalName(Setup.class));
+    return !namesState && instruction instanceof LdcInsnNode load && text.equals(load.cst);
   }
 
   boolean mayRecurse(ClassNode type, MethodNode method) {

@@ -56,13 +56,22 @@ public final class StrategyCode {
     }
   }
 
-  /** Starts a replica on trial, and throws {@link BadInputException} if it would fault at once. */
+  /**
+   * Starts a replica on trial, and throws {@link BadInputException} if it would fault at once or
+   * has no use for a parameter.
+   */
   public void checkStarts(Deployment deployment, Map<String, DataSet> data) {
     Replica replica = Replica.start(deployment, 1, create(deployment.className()), data);
     replica.memory().free();
     if (!replica.fault().isEmpty()) {
       throw new BadInputException(deployment.className() + " does not start: " + replica.fault());
     }
+    replica.checkParameters();
+  }
+
+  /** Returns whether a strategy's code may hold a text. Code that came from no jar may hold any. */
+  public static boolean maySpell(Strategy code, String text) {
+    return !(code.getClass().getClassLoader() instanceof JarLoader jar) || jar.program.spells(text);
   }
 
   /** Checks a strategy that has no data sets. */

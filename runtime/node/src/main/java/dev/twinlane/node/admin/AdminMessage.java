@@ -14,6 +14,7 @@ import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * What an operator asks of an endpoint, and the answers. Each request gets one answer, and a client
@@ -134,10 +135,11 @@ public sealed interface AdminMessage {
    * Has a worker fetch and load what a deployment names, ahead of its entry. Until it has all, the
    * answer says to retry.
    *
-   * @param rehearse whether to try the change on the replica too, and answer with {@link
-   *     Rehearsed}. The replica stands still meanwhile, and keeps no trace
+   * @param rehearse a change to try on the replica too, which is answered with {@link Rehearsed}.
+   *     The replica stands still meanwhile, and keeps no trace
    */
-  record Prepare(Deployment deployment, boolean rehearse) implements AdminMessage {}
+  record Prepare(Deployment deployment, Optional<Entry.Change.Action> rehearse)
+      implements AdminMessage {}
 
   record Rehearsed(Replica.Rehearsal outcome) implements AdminMessage {}
 

@@ -24,7 +24,7 @@ record CommandNotes(Environment environment, BooleanSupplier leading) {
     switch (change.action()) {
       case PAUSE -> tell(Event.Kind.PAUSE, text);
       case RESUME -> tell(Event.Kind.RESUME, text);
-      case REVISE, CANCEL_ORDERS -> environment.note(text);
+      case REVISE, CANCEL_ORDERS, SET_POSITIONS -> environment.note(text);
     }
   }
 

@@ -54,13 +54,18 @@ final class Sequencer {
     timeNs = state.timeNs;
     clockNs = state.timeNs;
     state.strategies().forEach(hosted -> symbols.add(hosted.current().subscribed()));
+    if (!state.strategies().isEmpty()) {
+      // The last leader may have been of an earlier release.
+      addRulesAndOpen();
+    }
   }
 
   /**
    * Logs deployments. From here on their ticks are logged.
    *
    * <p>A new replica sees nothing from before its deployment, so a halt of all is repeated for it,
-   * and then the open. Both share its batch, or a change of leader could keep it and lose them.
+   * and then the rules and the open. They share its batch, or a change of leader could keep it and
+   * lose them.
    */
   void deploy(List<Entry.Deploy> deploys, Optional<Entry.Halt> haltOfAll) {
     for (int i = 0; i < deploys.size(); i++) {
@@ -70,12 +75,17 @@ final class Sequencer {
       symbols.add(deployment.subscribed());
       haltOfAll.ifPresent(halt -> appender.addLeavingOpen(halt.repeatedFor(deployment.name())));
       if (appender.full() || i == deploys.size() - 1) {
-        if (session != null && session.open()) {
-          appender.addLeavingOpen(session);
-        }
-        appender.flush();
+        addRulesAndOpen();
       }
     }
+  }
+
+  private void addRulesAndOpen() {
+    appender.addLeavingOpen(new Entry.Rules(Entry.Rules.LATEST, timeNs));
+    if (session != null && session.open()) {
+      appender.addLeavingOpen(session);
+    }
+    appender.flush();
   }
 
   /** Logs any other command. */

@@ -58,8 +58,8 @@ final class Reviser {
     Artifacts materials = library.find(next);
     if (materials == null) {
       answer.accept(new AdminMessage.Answer("it is fetching the jar or the data", true));
-    } else if (request.rehearse()) {
-      errands.add(() -> rehearse(slot, next, materials, answer));
+    } else if (request.rehearse().isPresent()) {
+      errands.add(() -> rehearse(slot, request.rehearse().get(), next, materials, answer));
     } else {
       background.submit(() -> tryCode(materials), answer);
     }
@@ -109,6 +109,7 @@ final class Reviser {
 
   private boolean rehearse(
       @Nullable ReplicaSlot slot,
+      Entry.Change.Action action,
       Deployment next,
       Artifacts materials,
       Consumer<AdminMessage> answer) {
@@ -134,9 +135,9 @@ final class Reviser {
     sideline(slot);
     lend(
         slot,
-        () -> replica.rehearse(next, materials),
+        () -> replica.rehearse(action, next, materials),
         ended,
-        problem -> ended.accept(new Replica.Rehearsal(problem, "")));
+        problem -> ended.accept(new Replica.Rehearsal(problem, "", List.of())));
     return true;
   }
 

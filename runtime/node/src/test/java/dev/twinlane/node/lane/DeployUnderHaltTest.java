@@ -47,6 +47,7 @@ class DeployUnderHaltTest {
         .containsExactly(
             Entry.CODEC.tagOf(Entry.Deploy.class),
             Entry.CODEC.tagOf(Halt.class),
+            Entry.CODEC.tagOf(Entry.Rules.class),
             Entry.CODEC.tagOf(Entry.Session.class));
   }
 

@@ -43,7 +43,7 @@ public final class ChangeCheck {
         switch (change.action()) {
           case PAUSE -> true;
           case RESUME -> false;
-          case REVISE, CANCEL_ORDERS -> before.paused;
+          case REVISE, CANCEL_ORDERS, SET_POSITIONS -> before.paused;
         };
     histories
         .computeIfAbsent(strategy, unused -> new TreeMap<>())

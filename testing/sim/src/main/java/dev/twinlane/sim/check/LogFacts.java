@@ -42,7 +42,7 @@ public final class LogFacts {
   /** For each lane that had no strategy when it first heard the exchange, the day that it was. */
   private final Map<Integer, Integer> firstDays = new HashMap<>();
 
-  private final Map<Integer, Long> lastDeploys = new HashMap<>();
+  private final Map<Integer, Long> lastRules = new HashMap<>();
   private final ChangeCheck changes;
   private final HaltCheck halts;
   private final LimitCheck limits;
@@ -210,16 +210,11 @@ public final class LogFacts {
     }
   }
 
-  /**
-   * The one input that may be repeated is the open, straight after a deployment that missed it, or
-   * after the halt that is repeated for that deployment.
-   */
+  /** The one input that may be repeated is the open, straight after the rules. */
   private void checkFeed(int lane, long position, Entry entry) {
-    if (entry instanceof Entry.Deploy) {
-      lastDeploys.put(lane, position);
-    } else if (entry instanceof Entry.Halt halt && !halt.strategy().equals(Entry.Halt.ALL)) {
-      lastDeploys.replace(lane, position - 1, position);
-    } else if (entry instanceof Entry.Clock clock && !lastDeploys.containsKey(lane)) {
+    if (entry instanceof Entry.Rules) {
+      lastRules.put(lane, position);
+    } else if (entry instanceof Entry.Clock clock && !lastRules.containsKey(lane)) {
       firstDays.put(lane, Sequences.day(clock.nextReportSequence()));
     } else if (entry instanceof Entry.FeedGap gap) {
       advance(nextFeedSequences, lane, gap.from(), position);
@@ -230,7 +225,7 @@ public final class LogFacts {
       if (!reopens && !follows(lane, last, session)) {
         throw violation("lane", lane, "has", session, "after", String.valueOf(last));
       }
-      if (!reopens || lastDeploys.getOrDefault(lane, -1L) != position - 1) {
+      if (!reopens || lastRules.getOrDefault(lane, -1L) != position - 1) {
         advance(nextFeedSequences, lane, session.feedSequence(), position);
       }
     }

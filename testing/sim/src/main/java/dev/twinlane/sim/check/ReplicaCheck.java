@@ -4,6 +4,7 @@ import static dev.twinlane.sim.Events.violation;
 
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Artifacts;
+import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -141,7 +142,7 @@ public final class ReplicaCheck {
             .findAny()
             .orElse(null);
     Memory memory = replica.memory();
-    long lastWord = memory.bytes() - Long.BYTES;
+    long lastWord = Ledger.tailOffset(replica.deployment()) - Long.BYTES;
     boolean hasSpareWord = !replica.deployment().retired();
     List<Object> who = List.of(endpoint, strategy);
     boolean isNew = position > furthest.getOrDefault(who, 0L);

@@ -8,9 +8,8 @@ import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.link.Streaming;
-import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
-import dev.twinlane.wire.Report;
+import dev.twinlane.wire.ReplicaEntries;
 import dev.twinlane.wire.Ticks;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -23,14 +22,6 @@ import org.jspecify.annotations.Nullable;
  * Sends one worker the committed records that some of its strategies need, as its credit allows.
  */
 final class Subscription {
-  private static final int CHECKPOINT_TAG = Entry.CODEC.tagOf(Entry.Checkpoint.class);
-  private static final int CLOCK_TAG = Entry.CODEC.tagOf(Entry.Clock.class);
-  private static final int SESSION_TAG = Entry.CODEC.tagOf(Entry.Session.class);
-  private static final int FEED_GAP_TAG = Entry.CODEC.tagOf(Entry.FeedGap.class);
-  private static final int CHANGE_TAG = Entry.CODEC.tagOf(Entry.Change.class);
-  private static final int HALT_TAG = Entry.CODEC.tagOf(Entry.Halt.class);
-  private static final int LIFT_TAG = Entry.CODEC.tagOf(Entry.Lift.class);
-  private static final int GRANT_TAG = Entry.CODEC.tagOf(Entry.Grant.class);
 
   /** How much log one poll reads, so that a worker far behind does not hold up the lane. */
   static final int SLICE_BYTES = 128 << 10;
@@ -211,7 +202,8 @@ final class Subscription {
 
   /** Adds a record that holds no ticks, if its strategies need it. */
   void addIfWanted(DirectBuffer buffer, int record) {
-    if (wanted(Records.tag(buffer, record), buffer, record)) {
+    int addressee = ReplicaEntries.addressee(buffer, record);
+    if (addressee == ReplicaEntries.ALL || strategies.contains(addressee)) {
       chunk.putBytes(length, buffer, record, Records.length(buffer, record));
       length += Records.length(buffer, record);
     }
@@ -221,20 +213,6 @@ final class Subscription {
   void addSorted(DirectBuffer buffer, int record, TickSorter sorter, int taker) {
     int run = Records.body(record);
     endRun(buffer, record, sorter.copy(taker, buffer, run, chunk, Records.body(length)));
-  }
-
-  private boolean wanted(int tag, DirectBuffer buffer, int record) {
-    if (tag == Report.TAG) {
-      return strategies.contains(Report.strategy(buffer, Records.body(record)));
-    } else if (tag == GRANT_TAG) {
-      return strategies.contains(((Entry.Grant) Records.entry(buffer, record)).strategy());
-    } else if (tag == HALT_TAG || tag == LIFT_TAG) {
-      return true;
-    } else if (tag == CHANGE_TAG) {
-      return strategies.contains(
-          ((Entry.Change) Records.entry(buffer, record)).deployment().strategy());
-    }
-    return tag == CLOCK_TAG || tag == CHECKPOINT_TAG || tag == SESSION_TAG || tag == FEED_GAP_TAG;
   }
 
   private void endRun(DirectBuffer buffer, int record, int kept) {

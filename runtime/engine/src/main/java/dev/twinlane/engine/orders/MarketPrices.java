@@ -1,0 +1,79 @@
+package dev.twinlane.engine.orders;
+
+import dev.twinlane.api.Side;
+import dev.twinlane.api.TickKind;
+import dev.twinlane.engine.Region;
+import dev.twinlane.engine.ReplicaFields;
+import dev.twinlane.wire.Ticks;
+import java.util.Arrays;
+
+/**
+ * The latest prices of a strategy's symbols. They reach its memory only when that must be hashed or
+ * saved, which spares a hashed write for each delivery.
+ */
+public final class MarketPrices {
+  // A row starts with a price for each kind of tick. That of an empty side is 0.
+  private static final int KINDS = TickKind.values().length;
+  private static final int LAST = KINDS;
+  private static final int WIDTH = KINDS + 1;
+
+  private final Region savedLast;
+  private final Region savedQuotes;
+  private final ReplicaFields fields;
+  private final long[] rows;
+
+  public MarketPrices(Region savedLast, Region savedQuotes, ReplicaFields fields) {
+    this.savedLast = savedLast;
+    this.savedQuotes = savedQuotes;
+    this.fields = fields;
+    rows = new long[WIDTH * (int) savedLast.length()];
+    for (int symbol = 0; symbol < savedLast.length(); symbol++) {
+      rows[symbol * WIDTH + LAST] = savedLast.get(symbol);
+      for (int kind = 0; kind < KINDS; kind++) {
+        rows[symbol * WIDTH + kind] = savedQuotes.get((long) symbol * KINDS + kind);
+      }
+    }
+  }
+
+  public static long tailWords(int symbols) {
+    return (long) symbols * KINDS;
+  }
+
+  /** Notes a tick, whose words are as {@link Ticks} has them. */
+  public void note(int symbol, long firstWord, long secondWord) {
+    long price = Ticks.size(secondWord) == 0 ? 0 : Ticks.price(firstWord);
+    rows[symbol * WIDTH + Ticks.kind(firstWord).ordinal()] = price;
+    if (price != 0) {
+      rows[symbol * WIDTH + LAST] = price;
+    }
+  }
+
+  /** Returns the price of the last tick of any kind that had one, or 0. */
+  public long last(int symbol) {
+    return rows[symbol * WIDTH + LAST];
+  }
+
+  /** Returns the quote that an order on this side would meet, or else the last trade, or else 0. */
+  long facing(int symbol, Side side) {
+    long quote = rows[symbol * WIDTH + (side == Side.BUY ? TickKind.ASK : TickKind.BID).ordinal()];
+    return quote != 0 ? quote : rows[symbol * WIDTH + TickKind.TRADE.ordinal()];
+  }
+
+  /** Forgets all but the last prices. */
+  public void forgetQuotes() {
+    for (int row = 0; row < rows.length; row += WIDTH) {
+      Arrays.fill(rows, row, row + KINDS, 0);
+    }
+  }
+
+  /** Brings the memory up to date. */
+  public void flush() {
+    int kinds = fields.followsRevisedRules() ? KINDS : 0;
+    for (int symbol = 0; symbol < savedLast.length(); symbol++) {
+      savedLast.update(symbol, last(symbol));
+      for (int kind = 0; kind < kinds; kind++) {
+        savedQuotes.update((long) symbol * KINDS + kind, rows[symbol * WIDTH + kind]);
+      }
+    }
+  }
+}
