@@ -213,7 +213,7 @@ inline settle() {
   :: d_step { role[c] != FOLLOWER && term[c] > term[n] -> seeTerm(n, term[c]) } \
   :: d_step { term[n] > term[c] -> seeTerm(c, term[n]) } \
   :: d_step { role[c] == LEADER && term[c] >= term[n] -> append(n, term[c], lg[c]) } \
-  :: d_step { role[c] == LEADER && term[c] >= term[n] && LEN(lg[c]) == 2 -> append(n, term[c], CUT(lg[c], 1)) }
+  :: d_step { role[c] == LEADER && term[c] >= term[n] && LEN(lg[c]) == 2 -> l = CUT(lg[c], 1); append(n, term[c], l) }
 
 /* What site c does, whose other site is f: stand, lead, write, send late, pull, take the relay.
  * The sites are alike, so site 0 stands first. */

@@ -1,5 +1,6 @@
 package dev.twinlane.host;
 
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -22,6 +23,10 @@ final class Sockets {
   private static final int MAX_READ_BYTES = 128 << 10;
 
   private static final int READS_PER_ROUND = 2;
+
+  /** Keeps a slow link's queue where its sender sees it, and can put a heartbeat ahead of data. */
+  private static final long MAX_UNSENT_BYTES = 256 << 10;
+
   private static final int PAGE_BYTES = 8192;
   private static final int CHUNK_ORDER = 8;
   private static final int CACHED_BUFFERS = 64;
@@ -60,6 +65,7 @@ final class Sockets {
             new AdaptiveRecvByteBufAllocator(
                 MAX_READ_BYTES / 4, MAX_READ_BYTES / 4, MAX_READ_BYTES));
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
     channel
         .config()
         .<AdaptiveRecvByteBufAllocator>getRecvByteBufAllocator()

@@ -8,6 +8,12 @@ import org.jspecify.annotations.Nullable;
  * is in touch with the better, so a site stands the moment it has a pre-vote, with no random wait.
  */
 final class Election {
+  /**
+   * How long a leader waits for a majority to answer again. No commit rests on its stepping down,
+   * and after a stall of the only link left, an election would cost more than the stall.
+   */
+  private static final long QUORUM_PATIENCE_NS = 1_000_000_000L;
+
   private final Member member;
   private final Ballot ballot;
   private final Limits limits;
@@ -18,6 +24,8 @@ final class Election {
 
   private @Nullable Peer votedFor;
   private boolean standing;
+  private boolean invited;
+  private boolean otherWasSlower;
   private String whyStanding = "";
   private long standAgainAtNs;
   private long supportedNs;
@@ -39,12 +47,16 @@ final class Election {
     // The witness gives up on a leader a little early, so that its pre-vote is already at the other
     // site when that site's own patience ends.
     boolean backsThird = backs(third) && third.heardWithin(limits.timeoutNs * 7 / 10);
+    boolean handedOver =
+        member.site == null
+            ? third.has(Flags.HANDOVER) && inTerm(third)
+            : member.nowNs < handoverEndsNs;
     return Flags.when(standing, Flags.CANDIDATE)
         | Flags.when(member.leader != null, Flags.LEADER)
         | Flags.when(member.leader == null && !member.shuns(peer) && !backsThird, Flags.OPEN)
         | Flags.when(votedFor == peer && ballot.durable(), Flags.GRANTED)
         | Flags.when(votedFor != peer && ballot.spent(), Flags.SPENT)
-        | Flags.when(member.nowNs < handoverEndsNs, Flags.HANDOVER);
+        | Flags.when(handedOver, Flags.HANDOVER);
   }
 
   void poll() {
@@ -63,6 +75,7 @@ final class Election {
       standing = false;
       supportedNs = member.nowNs;
       member.leader = new Leader(member);
+      member.handover.onElected(otherWasSlower);
       member.event("leading term " + ballot.term() + ": " + whyStanding);
     } else {
       campaign();
@@ -103,23 +116,24 @@ final class Election {
     if (other.active() || (witness.active() && !shunned)) {
       supportedNs = member.nowNs;
       if (leader.readyToHandOver()) {
-        resign("handing over to " + other.node + ", as " + whyHandingOver());
+        resign("handing over to " + other.node + ", as " + leader.whyHandingOver());
         handoverEndsNs = member.nowNs + 5 * limits.timeoutNs;
       }
     } else if (shunned) {
       resign("the tie-break chose " + other.node);
-    } else if (member.nowNs - supportedNs > limits.timeoutNs) {
+    } else if (member.nowNs - supportedNs > Math.max(limits.timeoutNs, QUORUM_PATIENCE_NS)) {
       resign("no majority is in touch");
     }
   }
 
   private void campaign() {
     boolean catchUp = false;
-    if (other.has(Flags.HANDOVER) && wouldVote(other)) {
+    boolean otherIsThere = other.active() || (witness.active() && witness.has(Flags.HEARS_THIRD));
+    if (handsOver(other) || handsOver(witness)) {
       stand();
-    } else if (backs(other) || (member.nowNs < handoverEndsNs && other.active()) || yields()) {
+    } else if (backs(other) || (member.nowNs < handoverEndsNs && otherIsThere) || yields()) {
       standing = false;
-    } else if (!witness.active() || witness.has(Flags.OPEN)) {
+    } else if (!witness.active() || witnessIsOpen()) {
       if (standing ? turnedDown() : wouldVote(other) || wouldVote(witness)) {
         stand();
       } else if (witness.active() && witness.isAhead() && !wouldVote(other)) {
@@ -130,7 +144,21 @@ final class Election {
     member.puller.poll(catchUp);
   }
 
+  /**
+   * A leader that wakes from a stall may hear the other site stand before it hears that the witness
+   * has voted. With its longer log it would stand too, and cost the lane a second election.
+   */
+  private boolean witnessIsOpen() {
+    return witness.has(Flags.OPEN) && (inTerm(witness) || !other.has(Flags.CANDIDATE));
+  }
+
+  private boolean handsOver(Peer peer) {
+    return peer.has(Flags.HANDOVER) && wouldVote(peer);
+  }
+
   private void stand() {
+    invited = handsOver(other) || handsOver(witness);
+    otherWasSlower = other.active() && other.has(Flags.FIT) && (invited || other.late());
     whyStanding = whyStanding();
     member.observe(ballot.term() + 1);
     ballot.spend();
@@ -139,7 +167,7 @@ final class Election {
   }
 
   private String whyStanding() {
-    if (other.has(Flags.HANDOVER) && other.active()) {
+    if (invited) {
       return other.node + " handed the lane over";
     } else if (witness.active() && witness.has(Flags.CHOSEN)) {
       return "the sites cannot hear each other, and the witness chose this one";
@@ -147,6 +175,8 @@ final class Election {
       return other.node + " is out of touch";
     } else if (!other.active()) {
       return other.node + " is recovering";
+    } else if (other.late()) {
+      return other.node + " answers late";
     } else if (other.has(Flags.STALLED)) {
       return "the disk of " + other.node + " is stalled";
     } else if (isBetterThan(other)) {
@@ -155,13 +185,6 @@ final class Election {
     return member.fit() && !other.has(Flags.FIT)
         ? "nobody leads, and " + other.node + " is unfit to"
         : "nobody leads, and this is the lane's preferred site";
-  }
-
-  private String whyHandingOver() {
-    if (member.fit()) {
-      return "it is the lane's preferred site and is well again";
-    }
-    return member.stalled() ? "the disk here is stalled" : "this site is unfit to lead";
   }
 
   /** Returns whether a vote that this term cannot bring is to be had in the next. */
@@ -173,8 +196,10 @@ final class Election {
   }
 
   private boolean yields() {
-    if (!other.active()
+    if ((standing && invited)
+        || !other.active()
         || other.has(Flags.STALLED)
+        || other.late()
         || (witness.active() && witness.has(Flags.CHOSEN))) {
       return false;
     }
@@ -192,6 +217,7 @@ final class Election {
     return peer.active()
         && inTerm(peer)
         && !member.shuns(peer)
+        && !peer.late()
         && (peer.has(Flags.LEADER) || (peer.has(Flags.CANDIDATE) && votedFor == peer));
   }
 

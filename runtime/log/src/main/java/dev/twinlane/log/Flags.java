@@ -29,7 +29,7 @@ final class Flags {
   static final int FIT = 1 << 9;
   static final int STALLED = 1 << 10;
 
-  /** The sender led this term, and asks the other site to stand at once. */
+  /** This term's leader asks the other site to stand at once. The witness repeats it. */
   static final int HANDOVER = 1 << 11;
 
   /** The tie-break chose the receiver. */

@@ -5,17 +5,24 @@ import dev.twinlane.io.Milestone;
 import dev.twinlane.log.store.LogStore;
 import org.jspecify.annotations.Nullable;
 
-/** Takes the leader's batches, acknowledges them once durable, and decides commits on its own. */
+/**
+ * Takes the leader's batches, says what it holds durably, and decides commits on its own.
+ *
+ * <p>A member commits what it holds itself together with any one other, and takes any member's word
+ * for a commit. So no one disk or link is needed. It never counts the two others by themselves: the
+ * first says that it holds an entry and loses its disk; its next life hears the second, which then
+ * gets the entry and says so; this member commits and crashes before its own sync; and the first
+ * ends its recovery with no answer having shown it the entry.
+ */
 final class Follower {
   private final Member member;
   private final LogStore store;
+  private final Claims[] claims = {new Claims(), new Claims()};
   private @Nullable Peer leader;
 
-  // All of these come from one life of one leader in the current term.
+  /** Up to here, this log is known to be that of the current term's leader. */
   private long matched;
-  private long acknowledged;
-  private long leaderDurable;
-  private long leaderCommit;
+
   private long leaderFloor;
 
   Follower(Member member) {
@@ -23,25 +30,37 @@ final class Follower {
     this.store = member.store;
   }
 
-  void onAppend(Peer from, BatchFrame shipment) {
-    long resumeFrom = shipment.previousPosition() + 1;
+  /** Returns the peer that has acted as this term's leader on its present link. */
+  @Nullable Peer leader() {
+    return leader;
+  }
+
+  /** Returns how much of the leader's log a peer has said that it holds durably. */
+  long heldBy(Peer peer) {
+    return claimsOf(peer).held;
+  }
+
+  /** Takes batches from the leader, or from the witness's {@link Relay}. */
+  void onAppend(Peer from, BatchFrame frame) {
+    long resumeFrom = frame.previousPosition() + 1;
     if (member.listensTo(from)) {
       checkNotLeading();
-      member.skipTo(shipment);
-      follow(from, shipment.durable(), shipment.commit(), shipment.floor());
-      if (shipment.batchBytes() == 0 || !member.full()) {
-        boolean gap = shipment.previousPosition() > store.last();
-        member.environment.passed(Milestone.REPLICATED, shipment.lastPosition());
-        long agreed = store.adopt(shipment);
+      member.skipTo(frame);
+      follow(from, frame.durable(), frame.commit(), frame.floor());
+      if (frame.batchBytes() == 0 || !member.full()) {
+        boolean gap = frame.previousPosition() > store.last();
+        member.environment.passed(Milestone.REPLICATED, frame.lastPosition());
+        long agreed = store.adopt(frame);
         if (agreed != LogStore.MISMATCH) {
           matched = Math.max(matched, agreed);
+          claimsOf(from).sent = agreed;
           advance();
           return;
         }
         resumeFrom = (gap ? store.last() : store.commit()) + 1;
       }
     }
-    from.send(Frames.ACK, 0, shipment.id(), resumeFrom);
+    from.send(Frames.REFUSAL, frame.id(), resumeFrom, 0);
   }
 
   void onAnnounce(Peer from, long durable, long commit, long floor) {
@@ -52,41 +71,57 @@ final class Follower {
     }
   }
 
+  /** Takes the other follower's word. */
+  void onAck(Peer from, long held, long commit) {
+    if (member.listensTo(from)) {
+      claimsOf(from).take(held, commit);
+      advance();
+    }
+  }
+
   /** Acts on whatever has become durable or known. */
   void advance() {
-    Peer from = leader;
-    if (from == null || !member.ballot.durable() || !member.listensTo(from)) {
+    if (matched == 0 || member.recovering()) {
       return;
     }
-    long held = Math.min(matched, store.durable());
-    if (held > acknowledged) {
-      acknowledged = held;
-      from.send(Frames.ACK, held, 0, 0);
-    }
-    // Durable here and at the leader is a majority. As in Raft, that commits only an entry of the
+    long held = member.ballot.durable() ? Math.min(matched, store.durable()) : 0;
+    // Durable here and at one other is a majority. As in Raft, that commits only an entry of the
     // current term, and with it all before it.
-    long atBoth = Math.min(held, leaderDurable);
-    if (member.site != null
-        && atBoth > store.commit()
-        && store.termAt(atBoth) == member.ballot.term()) {
-      store.commit(atBoth);
+    long atTwo = Math.min(held, Math.max(claims[0].held, claims[1].held));
+    if (atTwo > store.commit() && store.termAt(atTwo) == member.ballot.term()) {
+      store.commit(atTwo);
     }
-    store.commit(Math.min(held, leaderCommit));
+    store.commit(Math.min(matched, Math.max(claims[0].commit, claims[1].commit)));
     store.raiseFloor(leaderFloor);
+    tell(member.peers[0], held);
+    tell(member.peers[1], held);
+  }
+
+  /** A site tells the witness only about what it got from there. */
+  private void tell(Peer peer, long held) {
+    Claims said = claimsOf(peer);
+    long of = peer.site == null ? said.sent : matched;
+    long commit = Math.min(store.commit(), of);
+    boolean cannotDecide = commit > Math.max(said.toldCommit, Math.max(said.held, said.commit));
+    if (member.listensTo(peer) && (Math.min(held, of) > said.toldHeld || cannotDecide)) {
+      said.toldHeld = held;
+      said.toldCommit = commit;
+      peer.send(Frames.ACK, held, commit, 0);
+    }
   }
 
   void forget() {
     leader = null;
     matched = 0;
-    acknowledged = 0;
-    leaderDurable = 0;
-    leaderCommit = 0;
     leaderFloor = 0;
+    claims[0].clear();
+    claims[1].clear();
   }
 
   void forget(Peer peer) {
+    claimsOf(peer).clear();
     if (peer == leader) {
-      forget();
+      leader = null;
     }
   }
 
@@ -95,14 +130,38 @@ final class Follower {
   }
 
   private void follow(Peer from, long durable, long commit, long floor) {
-    if (from != leader) {
-      forget();
+    member.ballot.spend();
+    member.election.resign("another site leads");
+    if (from.site != null) {
       leader = from;
-      member.ballot.spend();
-      member.election.resign("another site leads");
     }
-    leaderDurable = durable;
-    leaderCommit = commit;
-    leaderFloor = floor;
+    claimsOf(from).take(durable, commit);
+    leaderFloor = Math.max(leaderFloor, floor);
+  }
+
+  private Claims claimsOf(Peer peer) {
+    return claims[peer == member.peers[0] ? 0 : 1];
+  }
+
+  /** What has passed between this member and one life of a peer in the current term. */
+  private static final class Claims {
+    long held;
+    long commit;
+    long sent;
+    long toldHeld;
+    long toldCommit;
+
+    void take(long theirHeld, long theirCommit) {
+      held = Math.max(held, theirHeld);
+      commit = Math.max(commit, theirCommit);
+    }
+
+    void clear() {
+      held = 0;
+      commit = 0;
+      sent = 0;
+      toldHeld = 0;
+      toldCommit = 0;
+    }
   }
 }

@@ -15,10 +15,10 @@ final class Frames {
   /** Term, durable position, commit position, floor. */
   static final int ANNOUNCE = 1;
 
-  /** Term, durable matching position, and for a refusal its attempt and where to resume. */
+  /** Term, how much of the leader's log is durable at the sender, commit position. */
   static final int ACK = 2;
 
-  /** A {@link BatchFrame} from the leader. */
+  /** A {@link BatchFrame} from the leader, or passed on by the witness. */
   static final int APPEND = 3;
 
   /** A {@link BatchFrame} that answers a {@link PeerMessage.Pull}. */
@@ -27,11 +27,21 @@ final class Frames {
   /** A {@link BatchFrame} that answers a {@link PeerMessage.Mend}. */
   static final int MENDING = 5;
 
-  /** The owner's bytes, with no numbers. */
+  /** The sender's life, a serial number and the owner's bytes: see {@link Forwarder}. */
   static final int FORWARD = 6;
+
+  /** Term, the refused frame's attempt, where to resume. */
+  static final int REFUSAL = 7;
+
+  /**
+   * Follows each periodic heartbeat. Term, stamp, the receiver's last stamp, how long that was
+   * held, the sender's disk time, its time from tick to commit, the third member's, and its life.
+   */
+  static final int TIMES = 8;
 
   static final int FIRST_CONTROL = 16;
   static final int SHORT_BYTES = offsetOf(4);
+  static final int TIMES_BYTES = offsetOf(8);
 
   private Frames() {}
 

@@ -3,13 +3,18 @@ package dev.twinlane.log;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Milestone;
 import dev.twinlane.log.store.LogStore;
+import dev.twinlane.log.timing.Lag;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** One term of leadership: replication, commit at the leader, and the wish to hand over. */
+/**
+ * One term of leadership: replication, and commit at the leader.
+ *
+ * <p>While both sites keep up, the witness could only be sent what it would drop. It is fed as soon
+ * as a batch has waited too long for either site's disk or for the link between them.
+ */
 final class Leader {
-  /** How many failure timeouts the preferred site must be well before it gets the lane back. */
-  private static final int STABLE_TIMEOUTS = 10;
+  private static final long LEAST_HEDGE_NS = 4_000_000;
 
   private final Member member;
   private final LogStore store;
@@ -21,8 +26,8 @@ final class Leader {
   private final Backlog uncommitted = new Backlog();
   private final long termStart;
   private long witnessNeededUntilNs;
-  private long otherUnwellNs;
-  private boolean handingOver;
+  private final Lag atBothSites = new Lag();
+  private String whyHandingOver = "";
 
   Leader(Member member) {
     this.member = member;
@@ -33,8 +38,8 @@ final class Leader {
     this.toOther = new Replicator(member, other);
     this.toWitness = new Replicator(member, witness);
     this.termStart = store.last() + 1;
-    this.otherUnwellNs = member.nowNs;
     store.append(member.ballot.term(), new UnsafeBuffer(new byte[0]), 0, 0, 1);
+    atBothSites.ask(termStart, member.nowNs);
   }
 
   /** Returns whether the term's first batch is committed, and with it all earlier ones. */
@@ -43,14 +48,19 @@ final class Leader {
   }
 
   boolean hasRoom() {
-    return !handingOver && uncommitted.bytes() < 2L * limits.windowBytes;
+    return whyHandingOver.isEmpty() && uncommitted.bytes() < 2L * limits.windowBytes && !member.full();
   }
 
   /**
    * The link is ordered, so the other site has the whole log when it reads that it should stand.
    */
   boolean readyToHandOver() {
-    return handingOver && toOther.sentAll();
+    return !whyHandingOver.isEmpty()
+        && (toOther.sentAll() || (other.late() && witnessNeeded() && toWitness.sentAll()));
+  }
+
+  String whyHandingOver() {
+    return whyHandingOver;
   }
 
   /** Sends first, and lets the local sync run while the batch travels. */
@@ -58,73 +68,91 @@ final class Leader {
     int size = store.append(member.ballot.term(), payload, offset, length, entryCount);
     member.environment.passed(Milestone.SEQUENCED, store.last());
     uncommitted.add(store.last(), size);
+    atBothSites.ask(store.last(), member.nowNs);
     toOther.ship();
     other.flush();
     store.writer.write();
     if (witnessNeeded()) {
       toWitness.ship();
+      witness.flush();
     }
   }
 
   void onDurable() {
+    decide();
     toOther.announce();
     other.flush();
-    decide();
+    if (witnessNeeded()) {
+      toWitness.announce();
+    }
   }
 
-  void onAck(Peer peer, long matched, long attempt, long resumeFrom) {
-    MalformedException.check(matched <= store.last(), "an acknowledgement is past the log's end");
-    feederOf(peer).onAck(matched, attempt, resumeFrom);
+  void onAck(Peer peer, long held, long commit) {
+    MalformedException.check(
+        Math.max(held, commit) <= store.last(), "an acknowledgement is past the log's end");
+    replicatorOf(peer).onAck(held);
+    long before = store.commit();
+    store.commit(commit);
     decide();
+    if (peer == witness && held > Math.min(store.durable(), toOther.matched())) {
+      witnessNeededUntilNs = Math.max(witnessNeededUntilNs, member.nowNs + Limits.HEDGE_HOLD_NS);
+    }
+    if (store.commit() > Math.max(before, toOther.matched())) {
+      toOther.announce();
+    }
+  }
+
+  void onRefusal(Peer peer, long attempt, long resumeFrom) {
+    replicatorOf(peer).onRefusal(attempt, resumeFrom);
   }
 
   void forget(Peer peer) {
-    feederOf(peer).restart();
+    replicatorOf(peer).restart();
   }
 
   long poll() {
     long nowNs = member.nowNs;
-    long lagNs = toOther.measureLagNs();
-    boolean otherTakesPart = other.active() && other.has(Flags.ACCEPTS);
-    if (!otherTakesPart || lagNs > limits.heartbeatNs) {
-      witnessNeededUntilNs = nowNs + limits.timeoutNs;
+    long hedgeNs =
+        Math.max(Math.min(LEAST_HEDGE_NS, limits.heartbeatNs), witness.roundTrips.bestNs() / 4);
+    long waitNs = atBothSites.waitNs(nowNs);
+    if (!other.active() || !other.has(Flags.ACCEPTS) || waitNs >= hedgeNs) {
+      witnessNeededUntilNs = Math.max(witnessNeededUntilNs, nowNs + limits.timeoutNs);
     }
     if (member.seat.peerGoneThrough() > 0 && !other.active()) {
-      store.raiseFloor(Math.min(store.commit(), member.seat.peerGoneThrough()));
+      store.raiseFloor(member.seat.peerGoneThrough());
     }
     boolean more = toOther.poll(true);
     more |= toWitness.poll(witnessNeeded());
-    boolean otherCouldLead =
-        otherTakesPart && other.has(Flags.FIT) && !(witness.active() && witness.has(Flags.CHOSEN));
-    if (!otherCouldLead || lagNs > limits.timeoutNs) {
-      otherUnwellNs = nowNs;
+    whyHandingOver = member.handover.reason(toOther.measureLagNs());
+    if (more || readyToHandOver()) {
+      return nowNs;
     }
-    boolean goHome =
-        other.site == member.preferred
-            && nowNs - otherUnwellNs > STABLE_TIMEOUTS * limits.timeoutNs;
-    handingOver = goHome || (!member.fit() && otherCouldLead && lagNs < 10 * limits.timeoutNs);
-    return more || readyToHandOver() ? nowNs : Long.MAX_VALUE;
+    return witnessNeeded() || store.floor() == store.last()
+        ? Long.MAX_VALUE
+        : nowNs + hedgeNs - waitNs;
   }
 
-  /** While the other site keeps up, the witness could only be sent what it would drop. */
   private boolean witnessNeeded() {
     return member.nowNs < witnessNeededUntilNs;
   }
 
+  /** Like a {@link Follower}, it counts only majorities that it is part of. */
   private void decide() {
     long atTwo = Math.min(store.durable(), Math.max(toOther.matched(), toWitness.matched()));
     if (atTwo >= termStart) {
       store.commit(atTwo);
-      uncommitted.releaseThrough(store.commit());
     }
-    // Only an entry of this term makes the other site's log outrank every log that lacks the floor.
-    long atBothSites = Math.min(store.commit(), toOther.matched());
-    if (atBothSites >= termStart) {
-      store.raiseFloor(atBothSites);
+    uncommitted.releaseThrough(store.commit());
+    long atBoth = Math.min(store.durable(), toOther.matched());
+    atBothSites.answer(atBoth, member.nowNs);
+    // The witness drops what is below the floor. Were that to end in an older term, a site could
+    // hold it, lose an election to a log with a later last term, and have it overwritten.
+    if (atBoth >= termStart) {
+      store.raiseFloor(atBoth);
     }
   }
 
-  private Replicator feederOf(Peer peer) {
+  private Replicator replicatorOf(Peer peer) {
     return peer == other ? toOther : toWitness;
   }
 }

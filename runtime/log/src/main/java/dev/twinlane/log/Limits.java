@@ -4,6 +4,9 @@ import dev.twinlane.io.Disk;
 
 /** Times and sizes, all derived from the {@link LogConfig}. */
 public final class Limits {
+  /** How long a detour by the witness is kept up once it has helped: stalls seldom come alone. */
+  static final long HEDGE_HOLD_NS = 1_000_000_000L;
+
   public final long timeoutNs;
   final long heartbeatNs;
   public final int segmentBytes;
@@ -21,6 +24,9 @@ public final class Limits {
   /** The most that is sent to one peer ahead of that peer's syncs, or for one pull. */
   final int windowBytes;
 
+  /** With this much in a link's queue, no batches are added to it. */
+  final int queuedBytes;
+
   Limits(long timeoutNs, int segmentBytes, int memoryBytes, int lanesPerDisk) {
     this.lanesPerDisk = lanesPerDisk;
     this.timeoutNs = timeoutNs;
@@ -30,6 +36,12 @@ public final class Limits {
     this.chunkBytes = Math.max(1 << 10, Math.min(memoryBytes / 8, 256 << 10));
     this.transferBytes = blocks(Math.max(16 << 10, Math.min(memoryBytes / 8, 1 << 20)));
     this.windowBytes = Math.max(64 << 10, Math.min(memoryBytes / 8, 8 << 20));
+    this.queuedBytes = Math.max(64 << 10, chunkBytes);
+  }
+
+  /** Returns the next time on the grid that lets one wake-up serve all that is periodic. */
+  long nextHeartbeatNs(long nowNs) {
+    return nowNs - nowNs % heartbeatNs + heartbeatNs;
   }
 
   /** Rounds up to whole disk blocks. */

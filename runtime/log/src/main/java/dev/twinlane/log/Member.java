@@ -25,6 +25,9 @@ public final class Member implements Agent {
   final int lane;
   final Site preferred;
 
+  /** Tells this life of the member from its others. */
+  final long life;
+
   /** Null at the witness. */
   final @Nullable Site site;
 
@@ -41,6 +44,13 @@ public final class Member implements Agent {
   final Repair repair;
   final Recovery recovery;
   final Election election;
+  final Timings timings;
+  final Handover handover;
+  final Forwarder forwarder;
+
+  /** Null at a site. */
+  final @Nullable Relay relay;
+
   @Nullable Leader leader;
 
   /** The time of the latest poll. */
@@ -67,9 +77,10 @@ public final class Member implements Agent {
     this.nowNs = environment.nowNs();
     this.ballot = new Ballot(store.disk, store.prefix, config.clusterId(), store.writer);
     this.summaries = new Summaries(store);
+    this.life = environment.random().nextLong();
     PeerMessage.Hello hello =
         new PeerMessage.Hello(
-            PeerMessage.VERSION, config.clusterId(), lane, environment.random().nextLong());
+            PeerMessage.VERSION, config.clusterId(), lane, life);
     this.peers =
         new Peer[] {
           new Peer(this, config.logNodes(), site == null ? Site.NORTH : site.other(), hello),
@@ -83,6 +94,10 @@ public final class Member implements Agent {
     this.repair = new Repair(this);
     this.exitCheck = new PreArchiveCheck(this);
     this.election = new Election(this);
+    this.timings = new Timings(this);
+    this.handover = new Handover(this);
+    this.forwarder = new Forwarder(this);
+    this.relay = site == null ? new Relay(this) : null;
     this.recovery = new Recovery(this);
     store.onDurable = this::onDurable;
     connect();
@@ -120,18 +135,25 @@ public final class Member implements Agent {
     return peers[link.peer().equals(peers[0].node) ? 0 : 1].session;
   }
 
+  /** Returns the member that is neither this one nor a peer. */
+  Peer thirdOf(Peer peer) {
+    return peers[peer == peers[0] ? 1 : 0];
+  }
+
   PullServer supplierOf(Peer peer) {
     return suppliers[peer == peers[0] ? 0 : 1];
   }
 
   @Override
   public long poll(long timeNs) {
-    long pauseNs = timeNs - nowNs - 2 * limits.heartbeatNs;
+    long pauseNs = Math.max(0, timeNs - nowNs - limits.heartbeatNs);
     nowNs = timeNs;
-    if (pauseNs > 0) {
+    if (pauseNs > limits.heartbeatNs) {
       peers[0].excuse(pauseNs);
       peers[1].excuse(pauseNs);
+      handover.onPause(pauseNs);
     }
+    timings.poll(pauseNs);
     if (recovering()) {
       recovery.poll();
     } else {
@@ -148,6 +170,9 @@ public final class Member implements Agent {
     }
     if (leader != null) {
       dueNs = Math.min(dueNs, leader.poll());
+    }
+    if (relay != null && relay.poll()) {
+      dueNs = nowNs;
     }
     follower.advance();
     repair.poll();
@@ -175,6 +200,7 @@ public final class Member implements Agent {
 
   private void onDurable() {
     environment.passed(Milestone.DURABLE, store.durable());
+    timings.onDurable();
     if (leader != null) {
       leader.onDurable();
     } else {
@@ -188,6 +214,7 @@ public final class Member implements Agent {
       election.resign("another member is in term " + term);
       election.onNewTerm();
       follower.forget();
+      rewindRelay();
       ballot.raiseTerm(term);
     }
     return term == ballot.term();
@@ -199,8 +226,15 @@ public final class Member implements Agent {
     election.forget(peer);
     puller.forget(peer);
     supplierOf(peer).forget();
+    rewindRelay();
     if (leader != null) {
       leader.forget(peer);
+    }
+  }
+
+  private void rewindRelay() {
+    if (relay != null) {
+      relay.rewind();
     }
   }
 
@@ -244,8 +278,13 @@ public final class Member implements Agent {
     return store.writer.stalled(nowNs);
   }
 
+  /** Returns whether nothing forbids this site to lead, however slow it is. */
+  boolean willing() {
+    return seat.fit() && !store.reserve.low();
+  }
+
   boolean fit() {
-    return seat.fit() && !stalled() && !store.reserve.low();
+    return willing() && !stalled();
   }
 
   /** Returns whether this is a site that cannot account for the log below its first position. */
@@ -306,6 +345,7 @@ public final class Member implements Agent {
         new MemberStatus.Growth(
             Math.min(seat.quotaRoomBytes(), store.reserve.roomBytes()),
             store.growth.bytesPerSecond(),
-            store.growth.busiestBytesPerSecond()));
+            store.growth.busiestBytesPerSecond()),
+        timings.report());
   }
 }

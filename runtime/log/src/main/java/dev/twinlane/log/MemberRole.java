@@ -11,6 +11,11 @@ public interface MemberRole {
     return false;
   }
 
+  /** See {@link ReplicatedLog#setInputDelayNs}. */
+  default long inputDelayNs() {
+    return 0;
+  }
+
   /** See {@link ReplicatedLog.Owner#useful}. */
   default boolean useful() {
     return false;

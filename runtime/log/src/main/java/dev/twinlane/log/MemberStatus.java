@@ -1,5 +1,6 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.timing.Delay;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -10,6 +11,7 @@ import java.util.stream.Stream;
  * @param waiting why the member is not serving, or empty
  * @param troubles what needs attention now, such as the witness nearing its quota
  * @param syncP50Ns the median time of a write and its sync, since the process started
+ * @param delays what it has lately measured of its disk, links, inputs and process
  */
 public record MemberStatus(
     int lane,
@@ -23,7 +25,8 @@ public record MemberStatus(
     List<Trouble> troubles,
     long syncP50Ns,
     long syncP99Ns,
-    Growth growth) {
+    Growth growth,
+    List<Delay> delays) {
   /**
    * How the log grows.
    *
@@ -49,6 +52,7 @@ public record MemberStatus(
         all,
         syncP50Ns,
         syncP99Ns,
-        growth);
+        growth,
+        delays);
   }
 }

@@ -5,6 +5,8 @@ import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.LogNodes;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.timing.DelayWindow;
+import dev.twinlane.log.timing.RoundTrip;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +24,15 @@ public final class Peer implements LinkHandler {
   long term;
   long lastTerm;
   long last;
+  long diskNs;
+  long life;
+  final DelayWindow roundTrips = new DelayWindow();
 
   private final Member member;
-  private final UnsafeBuffer frame = new UnsafeBuffer(new byte[Frames.SHORT_BYTES]);
+  private final UnsafeBuffer frame = new UnsafeBuffer(new byte[Frames.TIMES_BYTES]);
+  private final RoundTrip roundTrip;
+  private long deliveryNs;
+  private long thirdDeliveryNs = Timings.NEVER_NS;
   private int flags;
   private long heardNs = NEVER_NS;
   private long beatAtNs;
@@ -34,6 +42,7 @@ public final class Peer implements LinkHandler {
   Peer(Member member, LogNodes logNodes, @Nullable Site site, PeerMessage.Hello hello) {
     this.member = member;
     this.site = site;
+    this.roundTrip = new RoundTrip(member.limits.heartbeatNs);
     this.node = site == null ? Names.WITNESS : logNodes.name(site, member.lane);
     this.session = new Session(member.environment, node, hello, member.limits, this);
   }
@@ -56,6 +65,35 @@ public final class Peer implements LinkHandler {
     return inTouch() && !has(Flags.RECOVERING);
   }
 
+  /** Returns whether the peer answers, but far later than the third member does. */
+  boolean late() {
+    Peer third = member.thirdOf(this);
+    return third.active() && roundTripNs() > member.limits.timeoutNs + 2 * third.roundTripNs();
+  }
+
+  long roundTripNs() {
+    return session.link() == null ? Timings.NEVER_NS : roundTrip.ns(member.nowNs);
+  }
+
+  /** Returns how long it would take to send the peer a batch and hear that it is durable. */
+  long copyNs() {
+    return active() ? roundTripNs() + diskNs : Timings.NEVER_NS;
+  }
+
+  /** Returns a site's time from tick to commit. News that is overdue makes it longer. */
+  long deliveryNs() {
+    return active() && has(Flags.FIT) ? deliveryNs + overdueNs() : Timings.NEVER_NS;
+  }
+
+  /** Returns the other site's {@link #deliveryNs}, as the witness reports it. */
+  long thirdDeliveryNs() {
+    return thirdDeliveryNs + overdueNs();
+  }
+
+  private long overdueNs() {
+    return Math.max(0, member.nowNs - heardNs - member.limits.heartbeatNs);
+  }
+
   boolean isAhead() {
     return member.store.isBehind(lastTerm, last);
   }
@@ -70,6 +108,7 @@ public final class Peer implements LinkHandler {
   /** Does not blame the peer for time in which this member was not listening. */
   void excuse(long pauseNs) {
     heardNs = Math.min(member.nowNs, heardNs + pauseNs);
+    roundTrip.excuse(pauseNs);
   }
 
   /** Sends a heartbeat if one is due or has news. Returns when the next is due. */
@@ -82,11 +121,28 @@ public final class Peer implements LinkHandler {
       saidTerm = ownTerm;
     }
     if (due) {
-      // A common grid lets one wake-up serve both peers.
-      beatAtNs =
-          member.nowNs - member.nowNs % member.limits.heartbeatNs + member.limits.heartbeatNs;
+      sendTimes();
+      beatAtNs = member.limits.nextHeartbeatNs(member.nowNs);
     }
     return beatAtNs;
+  }
+
+  private void sendTimes() {
+    Link link = session.link();
+    if (link != null) {
+      Peer third = member.thirdOf(this);
+      boolean behind = member.relay != null && member.relay.outOfReach(third);
+      frame.putByte(0, (byte) Frames.TIMES);
+      frame.putLong(Frames.offsetOf(0), member.ballot.term());
+      frame.putLong(Frames.offsetOf(1), roundTrip.stamp(member.nowNs));
+      frame.putLong(Frames.offsetOf(2), roundTrip.theirStamp());
+      frame.putLong(Frames.offsetOf(3), roundTrip.heldNs(member.nowNs));
+      frame.putLong(Frames.offsetOf(4), member.timings.diskNs());
+      frame.putLong(Frames.offsetOf(5), member.timings.deliveryNs());
+      frame.putLong(Frames.offsetOf(6), behind ? Timings.NEVER_NS : third.deliveryNs());
+      frame.putLong(Frames.offsetOf(7), member.life);
+      link.send(frame, 0, Frames.TIMES_BYTES);
+    }
   }
 
   /** Sends one of the short {@link Frames}. */
@@ -106,10 +162,13 @@ public final class Peer implements LinkHandler {
     PeerMessage.CODEC.send(session.link(), message);
   }
 
-  /** Returns the link, unless it is down or has a window's worth queued. */
+  /**
+   * Returns the link, unless it is down or has a frame of batches queued. Batches wait in the log
+   * instead, so that heartbeats and votes never queue behind many of them.
+   */
   @Nullable Link linkWithRoom() {
     Link link = session.link();
-    return link != null && link.backlogBytes() < member.limits.windowBytes ? link : null;
+    return link != null && link.backlogBytes() < member.limits.queuedBytes ? link : null;
   }
 
   void flush() {
@@ -117,6 +176,22 @@ public final class Peer implements LinkHandler {
     if (link != null) {
       link.flush();
     }
+  }
+
+  void onTimes(DirectBuffer buffer, int offset) {
+    roundTrip.onHeartbeat(
+        Frames.field(buffer, offset, 1),
+        Frames.field(buffer, offset, 2),
+        span(buffer, offset, 3),
+        heardNs);
+    diskNs = span(buffer, offset, 4);
+    deliveryNs = span(buffer, offset, 5);
+    thirdDeliveryNs = span(buffer, offset, 6);
+    life = buffer.getLong(offset + Frames.offsetOf(7));
+  }
+
+  private static long span(DirectBuffer buffer, int offset, int field) {
+    return Math.min(Frames.field(buffer, offset, field), Timings.NEVER_NS);
   }
 
   void onBeat(long theirTerm, long theirFlags, long theirLastTerm, long theirLast) {
@@ -141,6 +216,7 @@ public final class Peer implements LinkHandler {
   @Override
   public void onClose(Link link) {
     onBeat(0, 0, 0, 0);
+    roundTrip.reset();
     member.forget(this);
   }
 }

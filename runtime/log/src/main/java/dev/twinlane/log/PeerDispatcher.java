@@ -15,18 +15,18 @@ final class PeerDispatcher {
 
   void onFrame(Peer peer, DirectBuffer buffer, int offset, int length) {
     int tag = Codec.tag(buffer, offset);
-    boolean onlySitesSend = tag == Frames.ANNOUNCE || tag == Frames.APPEND || tag == Frames.FORWARD;
-    MalformedException.check(peer.site != null || !onlySitesSend, "the witness acts as a site");
+    MalformedException.check(
+        peer.site != null || tag != Frames.ANNOUNCE, "the witness acts as a site");
     switch (tag) {
-      case Frames.BEAT, Frames.ANNOUNCE, Frames.ACK -> onShort(peer, tag, buffer, offset, length);
+      case Frames.BEAT, Frames.ANNOUNCE, Frames.ACK, Frames.REFUSAL ->
+          onShort(peer, tag, buffer, offset, length);
+      case Frames.TIMES -> {
+        MalformedException.check(length == Frames.TIMES_BYTES, "a frame has the wrong length");
+        peer.onTimes(buffer, offset);
+      }
       case Frames.APPEND, Frames.PULLED, Frames.MENDING ->
           onShipment(peer, tag, shipment.read(buffer, offset, length));
-      case Frames.FORWARD -> {
-        MalformedException.check(length > 1, "a forward is empty");
-        if (member.leading()) {
-          member.seat.onForwarded(buffer, offset + 1, length - 1);
-        }
-      }
+      case Frames.FORWARD -> member.forwarder.onFrame(peer, buffer, offset, length);
       default -> onControl(peer, PeerMessage.CODEC.decode(buffer, offset, length));
     }
   }
@@ -43,8 +43,20 @@ final class PeerDispatcher {
       member.recovery.onAnswer(peer);
     } else if (current && tag == Frames.ANNOUNCE) {
       member.follower.onAnnounce(peer, second, third, fourth);
+    } else if (current && tag == Frames.ACK) {
+      onAck(peer, second, third);
     } else if (current && member.leader != null) {
-      member.leader.onAck(peer, second, third, fourth);
+      member.leader.onRefusal(peer, second, third);
+    } else if (current && member.relay != null) {
+      member.relay.onRefusal();
+    }
+  }
+
+  private void onAck(Peer peer, long held, long commit) {
+    if (member.leader != null) {
+      member.leader.onAck(peer, held, commit);
+    } else {
+      member.follower.onAck(peer, held, commit);
     }
   }
 

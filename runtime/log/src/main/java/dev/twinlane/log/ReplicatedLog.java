@@ -19,7 +19,10 @@ public interface ReplicatedLog extends Agent {
 
   long lastPosition();
 
-  /** Returns the highest position known here to be committed and readable. It never falls. */
+  /**
+   * Returns the highest position known here to be committed and readable. It never falls, but it
+   * may be ahead of this site's disk, so the next life may start with a shorter log.
+   */
   long commitPosition();
 
   /**
@@ -46,7 +49,7 @@ public interface ReplicatedLog extends Agent {
   /** Appends and sends one batch that starts at {@code lastPosition() + 1}. Only while leading. */
   void append(DirectBuffer payload, int offset, int length, int entryCount);
 
-  /** Passes bytes to the other site, if that is the leader. They may be lost. */
+  /** Passes bytes to the other site's owner. They arrive in order and at most once. */
   void forward(DirectBuffer buffer, int offset, int length);
 
   /** Opens a reader whose first batch is the one that holds {@code position}. */
@@ -69,10 +72,16 @@ public interface ReplicatedLog extends Agent {
   byte[] summary();
 
   /**
-   * Says whether this site has its inputs. A leader hands the lane to a fit peer if it is unfit
-   * itself, or if the peer is preferred, caught up and stable. The tie-break picks a fit site.
+   * Says whether this site can lead at all. A leader that cannot hands the lane at once to a peer
+   * that can, and the tie-break picks such a site.
    */
   void setFit(boolean fit);
+
+  /**
+   * Says how late this site's inputs are now. With the log's own delays, that decides which of two
+   * fit sites leads.
+   */
+  void setInputDelayNs(long delayNs);
 
   /**
    * Says up to which position the other site is declared gone, or 0. While it is out of touch, the
@@ -114,7 +123,7 @@ public interface ReplicatedLog extends Agent {
     /** Learns that the archive no longer holds the entries up to a position. */
     default void onExpired(long position) {}
 
-    /** Receives, at the leader, what the other site {@linkplain #forward forwarded}. */
+    /** Receives what the other site {@linkplain #forward forwarded}. */
     void onForwarded(DirectBuffer buffer, int offset, int length);
 
     /**

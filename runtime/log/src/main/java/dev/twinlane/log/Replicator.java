@@ -55,8 +55,14 @@ final class Replicator {
     inFlight.clear();
   }
 
-  void onAck(long position, long refusedAttempt, long resumeFrom) {
+  void onAck(long position) {
     matched = Math.max(matched, position);
+    if (placed && cursor.position() <= matched) {
+      cursor.seek(matched + 1); // It has had them by way of the witness.
+    }
+  }
+
+  void onRefusal(long refusedAttempt, long resumeFrom) {
     if (refusedAttempt == attempt) {
       attempt++;
       inFlight.clear();
@@ -83,7 +89,7 @@ final class Replicator {
   boolean poll(boolean needed) {
     boolean shipped = needed && ship();
     if (member.nowNs >= heartbeatAtNs) {
-      heartbeatAtNs = member.nowNs - member.nowNs % limits.heartbeatNs + limits.heartbeatNs;
+      heartbeatAtNs = limits.nextHeartbeatNs(member.nowNs);
       boolean streaming = needed && peer.has(Flags.ACCEPTS);
       // An empty append makes a witness that is not being fed drop what it no longer needs.
       boolean tidy = !streaming && peer.has(Flags.HOLDS_BATCHES) && member.nowNs >= tidyAtNs;

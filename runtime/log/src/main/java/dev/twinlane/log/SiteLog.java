@@ -11,7 +11,6 @@ import dev.twinlane.log.store.LogStore;
 import java.io.IOException;
 import java.util.List;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A site's member of one lane, as its owner sees it. */
@@ -23,8 +22,8 @@ final class SiteLog implements ReplicatedLog {
   private final LogStore store;
   private final ArchivedLog archived;
   private final Member member;
-  private final ExpandableArrayBuffer forwarded = new ExpandableArrayBuffer();
   private boolean fit = true;
+  private long inputDelayNs;
   private long peerGoneThrough;
 
   SiteLog(Environment environment, LogConfig config, Site site, int lane, Owner owner)
@@ -115,13 +114,7 @@ final class SiteLog implements ReplicatedLog {
 
   @Override
   public void forward(DirectBuffer buffer, int offset, int length) {
-    Peer other = member.peers[0];
-    Link link = other.linkWithRoom();
-    if (link != null && other.has(Flags.LEADER)) {
-      forwarded.putByte(0, (byte) Frames.FORWARD);
-      forwarded.putBytes(1, buffer, offset, length);
-      link.send(forwarded, 0, 1 + length);
-    }
+    member.forwarder.send(buffer, offset, length);
   }
 
   @Override
@@ -147,6 +140,11 @@ final class SiteLog implements ReplicatedLog {
   @Override
   public void setFit(boolean value) {
     fit = value;
+  }
+
+  @Override
+  public void setInputDelayNs(long delayNs) {
+    inputDelayNs = Math.min(delayNs, Timings.NEVER_NS);
   }
 
   @Override
@@ -177,6 +175,11 @@ final class SiteLog implements ReplicatedLog {
     @Override
     public boolean fit() {
       return fit;
+    }
+
+    @Override
+    public long inputDelayNs() {
+      return inputDelayNs;
     }
 
     @Override

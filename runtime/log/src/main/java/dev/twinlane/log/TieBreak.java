@@ -21,6 +21,12 @@ final class TieBreak {
   private static final int HEALED_TIMEOUTS = 5;
   private static final int UNFIT_TIMEOUTS = 3;
 
+  /** TCP resends a lost packet within this. The {@link Relay} covers such a silence. */
+  private static final long LOST_PACKET_NS = 215_000_000L;
+
+  /** A site whose ticks take this much longer than twice the other's cannot trade on them. */
+  private static final long TOO_LATE_NS = 100_000_000L;
+
   /** After a start, the chosen site has this long to dial in before it counts as failed. */
   private static final long START_GRACE_NS = 3_000_000_000L;
 
@@ -85,7 +91,7 @@ final class TieBreak {
 
   private long patienceNs(Reason why) {
     return switch (why) {
-      case SPLIT -> timeoutNs / 2;
+      case SPLIT -> Math.max(timeoutNs / 2, Math.min(5 * timeoutNs, LOST_PACKET_NS - timeoutNs));
       case HEALED -> HEALED_TIMEOUTS * timeoutNs;
       case UNFIT -> UNFIT_TIMEOUTS * timeoutNs;
       case NONE, FAILED -> 0;
@@ -158,6 +164,13 @@ final class TieBreak {
 
   /** Returns 2 if a site can trade, 1 if it only has its inputs, and else 0. */
   private int fitness(Site site) {
+    for (int i = 0; i < lanes.size(); i++) {
+      Peer[] sites = lanes.get(i).peers;
+      long otherNs = sites[site.other().ordinal()].deliveryNs();
+      if (sites[site.ordinal()].deliveryNs() > 2 * otherNs + TOO_LATE_NS) {
+        return 0;
+      }
+    }
     return !inEveryLane(site, Flags.FIT) ? 0 : inEveryLane(site, Flags.USEFUL) ? 2 : 1;
   }
 

@@ -60,13 +60,13 @@ class ElectionTest {
   }
 
   @Test
-  void h7LeaderStuckInASyncLosesTheLaneAndCommitsNothingOfItsOwn() {
+  void h7LeaderStuckInASyncLosesTheLaneAndCommitsOnlyWhatTheOthersHold() {
     cluster.node(SOUTH).stallDisk(true);
-    cluster.runMs(20);
-    long commit = cluster.log(SOUTH).commitPosition();
+
     cluster.await(() -> cluster.leadsAll(NORTH));
 
-    assertThat(cluster.log(SOUTH).commitPosition()).isEqualTo(commit);
+    cluster.node(SOUTH).powerLoss();
+    cluster.node(SOUTH).restart();
     cluster.node(SOUTH).stallDisk(false);
     cluster.awaitHome();
     cluster.checkHistory();
@@ -128,7 +128,7 @@ class ElectionTest {
     cluster.await(() -> cluster.leadsAll(SOUTH));
     cluster.setFit(NORTH, true);
     cluster.world.node(Cluster.WITNESS).powerLoss();
-    cluster.runMs(500);
+    cluster.await(() -> !cluster.leads(SOUTH, 0) && !cluster.leads(SOUTH, 1));
     cluster.world.node(Cluster.WITNESS).restart();
     cluster.await(() -> cluster.leadsAll(SOUTH));
     assertStable(SOUTH);

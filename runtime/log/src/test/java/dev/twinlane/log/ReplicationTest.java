@@ -32,7 +32,7 @@ class ReplicationTest {
       cluster.appendGapNs = 0;
       cluster.runMs(50);
       long commit = cluster.committed();
-      cluster.network.cut(Cluster.SOUTH, Cluster.WITNESS);
+      cluster.network.isolate(Cluster.WITNESS);
       cluster.node(stalled).stallDisk(true);
       cluster.endpoint(SOUTH, 0).call(driver -> driver.append(100));
       cluster.runMs(50);
@@ -75,7 +75,7 @@ class ReplicationTest {
   }
 
   @Test
-  void forwardedBytesReachOnlyTheLeader() {
+  void forwardedBytesReachTheOtherSite() {
     UnsafeBuffer text = new UnsafeBuffer("<lease>".getBytes(StandardCharsets.US_ASCII));
     for (Site site : Site.values()) {
       cluster.endpoint(site, 0).call(driver -> driver.log.forward(text, 1, 5));
@@ -83,7 +83,7 @@ class ReplicationTest {
     cluster.runMs(10);
 
     assertThat(cluster.endpoint(SOUTH, 0).agent().forwarded).containsExactly("lease");
-    assertThat(cluster.endpoint(NORTH, 0).agent().forwarded).isEmpty();
+    assertThat(cluster.endpoint(NORTH, 0).agent().forwarded).containsExactly("lease");
   }
 
   @Test
@@ -152,6 +152,7 @@ class ReplicationTest {
   @Test
   void h14SurvivorGetsWhatOnlyTheWitnessHoldsBeforeItLeads() {
     cluster.network.delay(Cluster.NORTH, Cluster.SOUTH, 80 * MILLISECOND_NS, 0);
+    cluster.network.delay(Cluster.NORTH, Cluster.WITNESS, 80 * MILLISECOND_NS, 0);
     cluster.runMs(500);
     cluster.network.cut(Cluster.NORTH, Cluster.SOUTH);
     cluster.runMs(20);

@@ -137,9 +137,9 @@ public final class LogStore {
     return term > lastTerm() || (term == lastTerm() && position > last());
   }
 
-  /** Raises the commit position, as far as the log is durable here. */
+  /** Raises the commit position. The two other members can take it past what is durable here. */
   public void commit(long position) {
-    long reached = Math.min(position, durable());
+    long reached = Math.min(position, last());
     if (reached > commit) {
       commit = reached;
       environment.passed(Milestone.COMMITTED, reached);
@@ -148,11 +148,11 @@ public final class LogStore {
       terms.removeAt(0);
       terms.removeAt(0);
     }
-    memory.evict(commit);
+    memory.evict(Math.min(commit, durable()));
   }
 
   public void raiseFloor(long position) {
-    floor = Math.max(floor, Math.min(position, commit));
+    floor = Math.max(floor, Math.min(position, Math.min(commit, durable())));
   }
 
   /** Makes a leader's batch. Returns its size. */

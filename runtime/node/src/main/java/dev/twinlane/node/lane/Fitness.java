@@ -39,8 +39,8 @@ final class Fitness {
     String why = "";
     if (aside) {
       why = "it is in maintenance";
-    } else if (!inputs.fit(nowNs)) {
-      why = "the exchange's feed or reports are silent or late";
+    } else if (!inputs.heard(nowNs)) {
+      why = "the exchange's feed or reports are silent";
     } else if (!caughtUp && nowNs - caughtUpNs > readyLagNs) {
       // A leader orders nothing until it has applied its whole log, which a restart can leave long.
       why = "it is behind in applying the log";

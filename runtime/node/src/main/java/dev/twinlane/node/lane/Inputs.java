@@ -9,9 +9,9 @@ public record Inputs(Source feed, Source reports) implements Agent {
     return feed.identity(nowNs) != null && reports.identity(nowNs) != null;
   }
 
-  /** Returns whether a leader here would get its input in time to trade on it. */
-  boolean fit(long nowNs) {
-    return heard(nowNs) && feed.prompt(nowNs) && reports.prompt(nowNs);
+  /** Returns how late the slower of the two is. */
+  long delayNs(long nowNs) {
+    return Math.max(feed.delayNs(nowNs), reports.delayNs(nowNs));
   }
 
   @Override

@@ -137,6 +137,7 @@ public final class LogLane implements Agent {
   public long poll(long nowNs) {
     long deadlineNs = inputs.poll(nowNs);
     log.setFit(fitness.judge(leadership != null, nowNs));
+    log.setInputDelayNs(inputs.delayNs(nowNs));
     crewAble = crew.able(state, nowNs);
     long logDeadlineNs = log.poll(nowNs);
     boolean more = false;

@@ -1,5 +1,6 @@
 package dev.twinlane.node.venue;
 
+import dev.twinlane.log.timing.Lag;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
@@ -18,14 +19,17 @@ public final class SimulatedSource implements Source, LinkHandler {
   private static final int HEARTBEAT_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Heartbeat.class);
   private static final int PING_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Ping.class);
 
+  /** A shorter silence counts as a delay. */
+  private static final long SILENT_NS = 500_000_000L;
+
   private final Dialer dialer;
   private final Settings settings;
+  private final Lag echoes = new Lag();
   private StreamMessage.@Nullable Source identity;
   private Source.@Nullable Consumer consumer;
   private int day = 1;
   private long until;
   private long pingAtNs;
-  private long promptUntilNs = Long.MIN_VALUE;
 
   public SimulatedSource(Environment environment, String service, Settings settings) {
     this.dialer = new Dialer(environment, Names.EXCHANGE, service, this);
@@ -34,7 +38,7 @@ public final class SimulatedSource implements Source, LinkHandler {
 
   @Override
   public StreamMessage.@Nullable Source identity(long nowNs) {
-    return nowNs - dialer.heardNs() <= settings.readyLagNs() ? identity : null;
+    return nowNs - dialer.heardNs() <= Math.max(SILENT_NS, settings.readyLagNs()) ? identity : null;
   }
 
   @Override
@@ -43,8 +47,8 @@ public final class SimulatedSource implements Source, LinkHandler {
   }
 
   @Override
-  public boolean prompt(long nowNs) {
-    return nowNs <= promptUntilNs;
+  public long delayNs(long nowNs) {
+    return echoes.ns(nowNs);
   }
 
   @Override
@@ -76,7 +80,8 @@ public final class SimulatedSource implements Source, LinkHandler {
   public long poll(long nowNs) {
     // Heartbeats wake the agent more often than this is due, so it needs no deadline of its own.
     if (nowNs >= pingAtNs) {
-      pingAtNs = nowNs + settings.renewalNs();
+      pingAtNs = nowNs + settings.failureTimeoutNs() / 8;
+      echoes.ask(nowNs, nowNs);
       StreamMessage.CODEC.send(dialer.link(), new StreamMessage.Ping(nowNs));
     }
     return dialer.poll(nowNs);
@@ -85,6 +90,7 @@ public final class SimulatedSource implements Source, LinkHandler {
   @Override
   public void onOpen(Link link) {
     pingAtNs = 0;
+    echoes.withdrawAbove(0);
     if (consumer != null) {
       subscribe(consumer.next());
     }
@@ -101,7 +107,7 @@ public final class SimulatedSource implements Source, LinkHandler {
       }
     } else if (Codec.tag(buffer, offset) == PING_TAG) {
       var echo = (StreamMessage.Ping) StreamMessage.CODEC.decode(buffer, offset, length);
-      promptUntilNs = echo.sentNs() + settings.renewalNs() + 2 * settings.readyLagNs();
+      echoes.answer(echo.sentNs(), dialer.heardNs());
     } else if (consumer != null) {
       MalformedException.check(identity != null, "an item came before the first heartbeat");
       consumer.onItem(buffer, offset, length);

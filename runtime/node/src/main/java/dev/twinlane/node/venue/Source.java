@@ -11,10 +11,10 @@ public interface Source extends Agent {
   StreamMessage.@Nullable Source identity(long nowNs);
 
   /**
-   * Returns whether it answers quickly. One that is heard may still deliver too late to trade on,
-   * or be deaf to {@link #start} and {@link #allow}.
+   * Returns how long it takes to answer now, which grows for as long as it is silent. One that is
+   * heard may still deliver late, or be deaf to {@link #start} and {@link #allow}.
    */
-  boolean prompt(long nowNs);
+  long delayNs(long nowNs);
 
   /** Returns the trading day that it was in when it was last heard. */
   int day();

@@ -233,8 +233,8 @@ class SequencerTest {
     public void allow(long until) {}
 
     @Override
-    public boolean prompt(long nowNs) {
-      return true;
+    public long delayNs(long nowNs) {
+      return 0;
     }
 
     @Override

@@ -204,6 +204,9 @@ final class SoloLog implements ReplicatedLog {
   }
 
   @Override
+  public void setInputDelayNs(long delayNs) {}
+
+  @Override
   public void setFit(boolean fit) {
     throw new UnsupportedOperationException();
   }

@@ -1,0 +1,67 @@
+package dev.twinlane.log;
+
+import dev.twinlane.io.Link;
+import dev.twinlane.log.store.BatchCursor;
+import dev.twinlane.log.store.LogStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * At the witness, passes the leader's batches on to the other site. The witness is fed only while
+ * something is slow, and if that is the link between the sites, this way round is the faster one.
+ * It serves only from memory: a site that is far behind catches up from the leader.
+ */
+final class Relay {
+  private final Member member;
+  private final LogStore store;
+  private final BatchCursor cursor;
+  private long restUntilNs;
+
+  Relay(Member member) {
+    this.member = member;
+    this.store = member.store;
+    this.cursor = new BatchCursor(store, 1);
+  }
+
+  /** Sends at most one frame. Returns whether more could be sent at once. */
+  boolean poll() {
+    Peer target = target();
+    Link link = target == null ? null : target.linkWithRoom();
+    if (target == null || link == null) {
+      return false;
+    }
+    long has = target.lastTerm == store.lastTerm() ? target.last : member.follower.heldBy(target);
+    cursor.seek(Math.max(cursor.position(), Math.max(has, store.floor()) + 1));
+    if (cursor.position() > store.last() || cursor.needsRead()) {
+      return false;
+    }
+    member.outgoing.load(store, cursor, store.last(), member.limits.chunkBytes);
+    member.outgoing.send(link, Frames.APPEND, member.ballot.term(), 1);
+    return cursor.position() <= store.last();
+  }
+
+  /** Only a log that ends in the current term is surely a part of the leader's. */
+  private @Nullable Peer target() {
+    Peer leader = member.follower.leader();
+    if (leader == null || store.lastTerm() != member.ballot.term() || member.nowNs < restUntilNs) {
+      return null;
+    }
+    Peer other = member.thirdOf(leader);
+    boolean wanted = member.listensTo(other) && other.active() && other.has(Flags.ACCEPTS);
+    return wanted && member.listensTo(leader) ? other : null;
+  }
+
+  /** Returns whether a site lacks more than can be passed on to it. */
+  boolean outOfReach(Peer site) {
+    return site != member.follower.leader() && store.floor() < store.last() && cursor.needsRead();
+  }
+
+  /** Starts again from what the site says that it has. */
+  void rewind() {
+    cursor.seek(1);
+  }
+
+  void onRefusal() {
+    rewind();
+    restUntilNs = member.nowNs + member.limits.timeoutNs;
+  }
+}

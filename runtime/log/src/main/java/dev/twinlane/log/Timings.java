@@ -1,0 +1,86 @@
+package dev.twinlane.log;
+
+import dev.twinlane.log.store.LogStore;
+import dev.twinlane.log.timing.Delay;
+import dev.twinlane.log.timing.DelayWindow;
+import dev.twinlane.log.timing.Lag;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a member measures of its disk, links, inputs and thread, and what it concludes. */
+final class Timings {
+  /** Stands for the delay of a part that cannot be used at all. */
+  static final long NEVER_NS = 60_000_000_000L;
+
+  private final Member member;
+  private final LogStore store;
+  private final Lag disk = new Lag();
+  private final DelayWindow diskWindow = new DelayWindow();
+  private final DelayWindow inputWindow = new DelayWindow();
+  private final DelayWindow processWindow = new DelayWindow();
+  private final DelayWindow deliveryWindow = new DelayWindow();
+  private long sampleAtNs;
+
+  Timings(Member member) {
+    this.member = member;
+    this.store = member.store;
+  }
+
+  /** Takes the time by which this poll is later than any heartbeat allows. */
+  void poll(long lateNs) {
+    long nowNs = member.nowNs;
+    disk.withdrawAbove(store.last());
+    if (store.last() > store.durable()) {
+      disk.ask(store.last(), nowNs);
+    }
+    if (nowNs < sampleAtNs) {
+      return;
+    }
+    sampleAtNs = member.limits.nextHeartbeatNs(nowNs);
+    diskWindow.add(diskNs(), nowNs);
+    processWindow.add(lateNs, nowNs);
+    for (Peer peer : member.peers) {
+      if (peer.session.link() != null) {
+        peer.roundTrips.add(peer.roundTripNs(), nowNs);
+      }
+    }
+    inputWindow.add(member.seat.inputDelayNs(), nowNs);
+    deliveryWindow.add(Math.min(NEVER_NS, member.seat.inputDelayNs() + commitNs()), nowNs);
+  }
+
+  void onDurable() {
+    disk.answer(store.durable(), member.environment.nowNs());
+  }
+
+  long diskNs() {
+    return disk.ns(member.nowNs);
+  }
+
+  /** Returns how long a tick would take to commit if this site led. */
+  long deliveryNs() {
+    boolean able = member.fit() && !member.recovering();
+    return able ? Math.min(NEVER_NS, member.seat.inputDelayNs() + commitNs()) : NEVER_NS;
+  }
+
+  /** A commit waits for the second fastest of the three copies. */
+  long commitNs() {
+    long here = diskNs();
+    long first = member.peers[0].copyNs();
+    long second = member.peers[1].copyNs();
+    return Math.max(Math.min(here, first), Math.min(Math.max(here, first), second));
+  }
+
+  List<Delay> report() {
+    List<Delay> delays = new ArrayList<>();
+    delays.add(diskWindow.report(Delay.Part.DISK, ""));
+    for (Peer peer : member.peers) {
+      delays.add(peer.roundTrips.report(Delay.Part.LINK, peer.node));
+    }
+    delays.add(processWindow.report(Delay.Part.PROCESS, ""));
+    if (member.site != null) {
+      delays.add(inputWindow.report(Delay.Part.INPUT, ""));
+      delays.add(deliveryWindow.report(Delay.Part.DELIVERY, ""));
+    }
+    return List.copyOf(delays);
+  }
+}

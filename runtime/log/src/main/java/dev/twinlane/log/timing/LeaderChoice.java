@@ -1,0 +1,107 @@
+package dev.twinlane.log.timing;
+
+/**
+ * Judges, at a lane's leader, whether the other site would deliver ticks sooner.
+ *
+ * <p>A handover stalls the lane too, so the leader first adds up its <em>regret</em>: how much
+ * later it has delivered than the other site would have, times how long that has lasted. It moves
+ * once the regret exceeds what a move costs. So a large difference moves the lane within tens of
+ * milliseconds, a small one within a second, and one short stall not at all.
+ *
+ * <p>A lane goes back to its preferred site once that has been no worse for a while. The while
+ * grows with every recent visit of the lane here, and so does the regret that sends it back sooner.
+ */
+public final class LeaderChoice {
+  private static final double MILLISECOND_NS = 1e6;
+
+  /** In square milliseconds, like all regret: what one stall of about 30 ms adds up to. */
+  private static final double LEAST_REGRET = 400;
+
+  /** With this much in the leader's favour, the other site counts as worse. */
+  private static final double OTHER_WORSE_REGRET = 50;
+
+  private static final double FORGETTING_NS = 4e9;
+  private static final long MARGIN_NS = 2_000_000;
+  private static final int STABLE_TIMEOUTS = 10;
+  private static final long LONGEST_STABLE_NS = 8_000_000_000L;
+  private static final int MOST_VISITS = 3;
+  private static final long VISIT_REMEMBERED_NS = 30_000_000_000L;
+
+  private final long timeoutNs;
+  private final boolean home;
+  private double regret;
+  private long weighedNs;
+  private long otherWorseNs;
+  private long ledNs;
+  private int visits = -1;
+
+  /**
+   * Makes the judge of one site.
+   *
+   * @param home whether this is the lane's preferred site
+   */
+  public LeaderChoice(long timeoutNs, boolean home) {
+    this.timeoutNs = timeoutNs;
+    this.home = home;
+  }
+
+  /**
+   * Starts a term.
+   *
+   * @param otherWasSlower whether the other site gave the lane up though it was fit
+   */
+  public void onElected(boolean otherWasSlower, long nowNs) {
+    int earlier = nowNs - ledNs > VISIT_REMEMBERED_NS ? -1 : visits;
+    visits = home ? 0 : Math.min(MOST_VISITS, earlier + (otherWasSlower ? 2 : 1));
+    regret = 0;
+    weighedNs = nowNs;
+    otherWorseNs = nowNs;
+  }
+
+  /** Takes both sites' present times from tick to commit. */
+  public void weigh(long ownNs, long otherNs, long nowNs) {
+    long spanNs = Math.max(0, nowNs - weighedNs);
+    weighedNs += spanNs;
+    ledNs = nowNs;
+    long marginNs = MARGIN_NS + Math.min(ownNs, otherNs) / 2;
+    // The lane goes home only within half the margin at which it would leave again.
+    long laterNs = Math.max(0, ownNs - otherNs - marginNs);
+    long soonerNs = Math.max(0, otherNs - ownNs - marginNs / 2);
+    regret -= regret * spanNs / FORGETTING_NS;
+    regret += (laterNs - soonerNs) / MILLISECOND_NS * spanNs / MILLISECOND_NS;
+    if (regret < -OTHER_WORSE_REGRET) {
+      onOtherWorse(nowNs);
+      regret = 0;
+    }
+  }
+
+  /**
+   * Counts a pause of this process. It is over, so only several are a reason to move. The answers
+   * that waited during it look late, and are not weighed.
+   */
+  public void onPause(long pauseNs, long nowNs) {
+    weighedNs = nowNs + timeoutNs / 4;
+    regret += Math.min(square(pauseNs) / 2, LEAST_REGRET / 3);
+  }
+
+  /** Starts again the wait before the lane goes home. */
+  public void onOtherWorse(long nowNs) {
+    otherWorseNs = nowNs;
+  }
+
+  /** Returns whether staying has cost more than a handover that takes so long would. */
+  public boolean otherIsFaster(long handoverNs) {
+    return regret > (LEAST_REGRET + square(handoverNs)) * (1 << Math.max(0, visits));
+  }
+
+  /** Returns whether the other site is the preferred one, and has been well for long enough. */
+  public boolean homeIsWell(long nowNs) {
+    long leastNs = STABLE_TIMEOUTS * timeoutNs;
+    long backedOffNs = Math.min(leastNs << 2 * Math.max(0, visits), LONGEST_STABLE_NS);
+    return !home && nowNs - otherWorseNs > Math.max(leastNs, backedOffNs);
+  }
+
+  private static double square(long ns) {
+    return Math.pow(ns / MILLISECOND_NS, 2);
+  }
+}
