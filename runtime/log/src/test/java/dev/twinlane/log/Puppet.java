@@ -24,21 +24,23 @@ final class Puppet implements Agent, LinkHandler {
   long heardTerm;
   long acknowledged;
   long announced;
+  long appended;
+  long floor;
   long pullId;
 
   private final Session session;
 
-  /** North dials South; the witness listens for it. */
-  Puppet(Environment environment, boolean north) {
+  /** Dials a node at an endpoint, or listens for it if that is empty. */
+  Puppet(Environment environment, String node, String endpoint) {
     PeerMessage.Hello hello =
         new PeerMessage.Hello(PeerMessage.VERSION, 7, 0, environment.random().nextLong());
     session =
         new Session(
-            environment, Cluster.SOUTH, hello, new Limits(Cluster.TIMEOUT_NS, 1, 1, 1), this);
-    if (north) {
-      session.dial("south.log/0", "log-0");
+            environment, node, hello, new Limits(Cluster.TIMEOUT_NS, 1, 1, 1), this);
+    if (!endpoint.isEmpty()) {
+      session.dial(endpoint, "log-0");
     } else {
-      environment.network().listen("log-0", node -> true, session);
+      environment.network().listen("log-0", anyone -> true, session);
     }
   }
 
@@ -90,6 +92,8 @@ final class Puppet implements Agent, LinkHandler {
       heardFlags = (int) Frames.field(buffer, offset, 1);
     } else if (tag == Frames.ANNOUNCE || tag == Frames.APPEND) {
       announced = Math.max(announced, Frames.field(buffer, offset, tag == Frames.APPEND ? 4 : 1));
+      floor = Math.max(floor, Frames.field(buffer, offset, tag == Frames.APPEND ? 6 : 3));
+      appended += tag == Frames.APPEND ? 1 : 0;
     } else if (tag == Frames.ACK) {
       acknowledged = Math.max(acknowledged, Frames.field(buffer, offset, 1));
     } else if (PeerMessage.CODEC.knows(tag)

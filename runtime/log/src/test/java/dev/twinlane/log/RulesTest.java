@@ -15,15 +15,15 @@ import org.junit.jupiter.api.Test;
 
 /** The rules of commit and restart, one at a time: a real South among two puppets. */
 class RulesTest implements ReplicatedLog.Owner {
-  private static final LogConfig CONFIG =
+  static final LogConfig CONFIG =
       new LogConfig(
           7, List.of(Site.SOUTH), 1, Cluster.TIMEOUT_NS, 1 << 14, 1 << 15, 1 << 20, 1, 1 << 20);
 
   private final World world = new World(1);
   private final FakeEndpoint<Puppet> north =
-      world.start("north.log/0", env -> new Puppet(env, true));
+      world.start("north.log/0", env -> new Puppet(env, Cluster.SOUTH, "south.log/0"));
   private final FakeEndpoint<Puppet> witness =
-      world.start("witness", env -> new Puppet(env, false));
+      world.start("witness", env -> new Puppet(env, Cluster.SOUTH, ""));
   private final FakeEndpoint<ReplicatedLog> south =
       world.start("south.log/0", env -> Logs.open(env, CONFIG, Site.SOUTH, 0, this));
   private final FakeNode southNode = south.node();
@@ -77,6 +77,44 @@ class RulesTest implements ReplicatedLog.Owner {
 
     assertThat(south.agent().lastPosition()).isEqualTo(4);
     assertThat(north.agent().announced).isEqualTo(3);
+  }
+
+  @Test
+  void leaderWithoutItsOwnSyncCommitsOnlyOnAnotherMembersWord() {
+    lead(2, 0, 2);
+    electSouth();
+    act(north, puppet -> puppet.send(Frames.ACK, 3, 2, 0, 0));
+    southNode.stallDisk(true);
+    appendAtSouth();
+
+    act(north, puppet -> puppet.send(Frames.ACK, 3, 3, 2, 0));
+    act(witness, puppet -> puppet.send(Frames.ACK, 3, 3, 2, 0));
+    assertThat(commit()).isEqualTo(2);
+    act(north, puppet -> puppet.send(Frames.ACK, 3, 3, 3, 0));
+
+    assertThat(commit()).isEqualTo(3);
+    assertThat(witness.agent().floor).isEqualTo(2);
+  }
+
+  @Test
+  void followerCommitsWhatItHoldsWithTheWitness() {
+    lead(1, 0, 1);
+
+    act(witness, puppet -> puppet.send(Frames.ACK, 1, 1, 0, 0));
+
+    assertThat(commit()).isEqualTo(1);
+  }
+
+  @Test
+  void followerNeitherClaimsNorCommitsATailThatTheLeaderHasNotSent() {
+    lead(1, 0, 1, 1);
+    north.agent().acknowledged = 0;
+
+    lead(2, 0, 1);
+    act(witness, puppet -> puppet.send(Frames.ACK, 2, 2, 2, 0));
+
+    assertThat(north.agent().acknowledged).isEqualTo(1);
+    assertThat(commit()).isEqualTo(1);
   }
 
   @Test
