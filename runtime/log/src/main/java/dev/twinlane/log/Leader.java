@@ -48,7 +48,9 @@ final class Leader {
   }
 
   boolean hasRoom() {
-    return whyHandingOver.isEmpty() && uncommitted.bytes() < 2L * limits.windowBytes && !member.full();
+    return whyHandingOver.isEmpty()
+        && uncommitted.bytes() < 2L * limits.windowBytes
+        && !member.full();
   }
 
   /**

@@ -79,8 +79,7 @@ public final class Member implements Agent {
     this.summaries = new Summaries(store);
     this.life = environment.random().nextLong();
     PeerMessage.Hello hello =
-        new PeerMessage.Hello(
-            PeerMessage.VERSION, config.clusterId(), lane, life);
+        new PeerMessage.Hello(PeerMessage.VERSION, config.clusterId(), lane, life);
     this.peers =
         new Peer[] {
           new Peer(this, config.logNodes(), site == null ? Site.NORTH : site.other(), hello),

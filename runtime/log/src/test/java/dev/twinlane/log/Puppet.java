@@ -34,9 +34,7 @@ final class Puppet implements Agent, LinkHandler {
   Puppet(Environment environment, String node, String endpoint) {
     PeerMessage.Hello hello =
         new PeerMessage.Hello(PeerMessage.VERSION, 7, 0, environment.random().nextLong());
-    session =
-        new Session(
-            environment, node, hello, new Limits(Cluster.TIMEOUT_NS, 1, 1, 1), this);
+    session = new Session(environment, node, hello, new Limits(Cluster.TIMEOUT_NS, 1, 1, 1), this);
     if (!endpoint.isEmpty()) {
       session.dial(endpoint, "log-0");
     } else {

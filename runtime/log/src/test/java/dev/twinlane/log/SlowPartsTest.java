@@ -15,7 +15,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** One slow disk, link or input, in the fake world's time. South leads; the witness is 10 ms off. */
+/**
+ * One slow disk, link or input, in the fake world's time. South leads; the witness is 10 ms off.
+ */
 class SlowPartsTest {
   private final Cluster cluster = Cluster.running(1);
 

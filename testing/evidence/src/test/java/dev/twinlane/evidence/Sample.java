@@ -130,7 +130,8 @@ final class Sample {
             List.of(),
             200_000,
             900_000,
-            new MemberStatus.Growth(0, 0, 0), List.of());
+            new MemberStatus.Growth(0, 0, 0),
+            List.of());
     members.add(new Conditions.Member(node, status, halt));
     return this;
   }

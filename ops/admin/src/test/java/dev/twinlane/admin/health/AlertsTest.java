@@ -153,6 +153,18 @@ class AlertsTest {
   private static MemberStatus member(String role, Trouble... troubles) {
     String waiting = role.equals("recovering") ? "waiting to hear from witness" : "";
     return new MemberStatus(
-        0, role, 1, 1, 9, 9, 0, waiting, List.of(troubles), 0, 0, new MemberStatus.Growth(0, 0, 0), List.of());
+        0,
+        role,
+        1,
+        1,
+        9,
+        9,
+        0,
+        waiting,
+        List.of(troubles),
+        0,
+        0,
+        new MemberStatus.Growth(0, 0, 0),
+        List.of());
   }
 }

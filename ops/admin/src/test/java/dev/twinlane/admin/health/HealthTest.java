@@ -246,6 +246,7 @@ class HealthTest {
         troubles,
         0,
         0,
-        new MemberStatus.Growth(6L << 30, 1 << 20, 10 << 20), List.of());
+        new MemberStatus.Growth(6L << 30, 1 << 20, 10 << 20),
+        List.of());
   }
 }

@@ -97,7 +97,7 @@ public final class LeaderChoice {
   /** Returns whether the other site is the preferred one, and has been well for long enough. */
   public boolean homeIsWell(long nowNs) {
     long leastNs = STABLE_TIMEOUTS * timeoutNs;
-    long backedOffNs = Math.min(leastNs << 2 * Math.max(0, visits), LONGEST_STABLE_NS);
+    long backedOffNs = Math.min(leastNs << (2 * Math.max(0, visits)), LONGEST_STABLE_NS);
     return !home && nowNs - otherWorseNs > Math.max(leastNs, backedOffNs);
   }
 
