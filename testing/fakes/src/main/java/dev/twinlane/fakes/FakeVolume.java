@@ -30,7 +30,7 @@ public final class FakeVolume {
     this.host = host;
   }
 
-  /** Returns whether a failing or full disk, made here, lies behind an exception. */
+  /** Returns whether a failed sync or a full disk, made here, lies behind an exception. */
   public static boolean injected(Throwable failure) {
     return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
         .anyMatch(Fault.class::isInstance);
@@ -124,7 +124,7 @@ public final class FakeVolume {
     }
   }
 
-  static final class Fault extends IOException {
+  private static final class Fault extends IOException {
     private static final long serialVersionUID = 1L;
 
     Fault(String message) {

@@ -116,7 +116,7 @@ final class Inode {
   private void requireReadable(int from, int to) throws IOException {
     int block = unreadableBlocks.nextSetBit(from / BLOCK_BYTES);
     if (from < to && block >= 0 && block * BLOCK_BYTES < to) {
-      throw new FakeVolume.Fault("Input/output error");
+      throw new IOException("Input/output error");
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.twinlane.sim;
 
+import dev.twinlane.fakes.FakeDisk;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.FakeVolume;
@@ -9,15 +10,23 @@ import dev.twinlane.io.Site;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Faults of disks. Those that lose data keep within the {@link LossBudget}. */
 final class DiskFaults {
+  /** Counted when an archive may give up segments before their time. */
+  static final String ARCHIVE_SHORTENED = "archive short of room";
+
+  private static final long UPLOADS_BYTES = 4 << 20;
+
+  private final LongSupplier endNs;
   private final Stage stage;
   private final Dice dice;
   private final LossBudget budget;
   private final String fragileArchive;
 
-  DiskFaults(Stage stage, LossBudget budget) {
+  DiskFaults(Stage stage, LossBudget budget, LongSupplier endNs) {
+    this.endNs = endNs;
     this.stage = stage;
     this.budget = budget;
     dice = stage.dice;
@@ -29,10 +38,13 @@ final class DiskFaults {
         new Fault("wiped disk", (node, ns) -> lose(node, ns, () -> wipe(node))),
         new Fault("old disk", this::rollBack),
         new Fault("flipped bits", (node, ns) -> lose(node, ns, () -> flipBits(node))),
+        new Fault("read errors", (node, ns) -> lose(node, ns, () -> spoilBlocks(node))),
         new Fault("stalled disk", (node, ns) -> toggle(ns, "stall", node::stallDisk)),
         new Fault("slow disk", this::slow),
         new Fault("failing sync", (node, ns) -> toggle(ns, "failing sync", node.data()::failSyncs)),
-        new Fault("full disk", this::fill));
+        new Fault("full disk", this::fill),
+        new Fault("disk that stays full", (node, ns) -> fillByAnother(node)),
+        new Fault("archives that stay full", (node, ns) -> shrinkArchives()));
   }
 
   private boolean slow(FakeNode node, long durationNs) {
@@ -76,9 +88,17 @@ final class DiskFaults {
         });
   }
 
-  /** Favours the start of a file, where headers lie and where a preallocated file has data. */
   private void flipBits(FakeNode node) {
-    for (int flips = (int) dice.anyScale(1, 20); flips > 0; flips--) {
+    damage(node, "a bit flips in", (disk, name, at) -> disk.flipBit(name, at, dice.between(0, 7)));
+  }
+
+  private void spoilBlocks(FakeNode node) {
+    damage(node, "reads fail in", FakeDisk::makeUnreadable);
+  }
+
+  /** Favours the start of a file, where headers lie and where a preallocated file has data. */
+  private void damage(FakeNode node, String what, Harm harm) {
+    for (int places = (int) dice.anyScale(1, 20); places > 0; places--) {
       FakeEndpoint<?> endpoint = dice.pick(stage.cluster.endpoints(node));
       List<Map.Entry<String, Integer>> files =
           endpoint.disk().sizes().entrySet().stream().filter(f -> f.getValue() > 0).toList();
@@ -86,17 +106,52 @@ final class DiskFaults {
         Map.Entry<String, Integer> file = dice.pick(files);
         int size = file.getValue();
         int at = dice.oneIn(2) ? dice.between(0, size - 1) : (int) dice.anyScale(1, size) - 1;
-        endpoint.disk().flipBit(file.getKey(), at, dice.between(0, 7));
-        stage.events.trace(endpoint.name(), "a bit flips in", file.getKey(), "at", at);
+        harm.at(endpoint.disk(), file.getKey(), at);
+        stage.events.trace(endpoint.name(), what, file.getKey(), "at", at);
       }
     }
   }
 
+  private interface Harm {
+    void at(FakeDisk disk, String name, int position);
+  }
+
   private boolean fill(FakeNode node, long durationNs) {
     FakeVolume volume = dice.oneIn(4) ? node.archive() : node.data();
+    if (volume.equals(node.archive())) {
+      stage.events.count(ARCHIVE_SHORTENED);
+    }
     long bytes = volume.usedBytes() + dice.anyScale(1, 64 << 10);
     return toggle(
         durationNs, "full disk", full -> volume.setCapacityBytes(full ? bytes : Long.MAX_VALUE));
+  }
+
+  /** Another program takes the last byte. Only when the faults end does it give some back. */
+  private boolean fillByAnother(FakeNode node) {
+    FakeVolume data = node.data();
+    long foreignBytes = dice.anyScale(2 << 20, 8 << 20);
+    data.setCapacityBytes(data.usedBytes() + foreignBytes);
+    data.setForeignBytes(foreignBytes);
+    return stage.mendAfter(
+        untilFaultsEndNs(), "the other program's files", () -> data.setForeignBytes(0));
+  }
+
+  /** Both sites' archives fill together. Later each gets room for a few uploads, and no more. */
+  private boolean shrinkArchives() {
+    stage.events.count(ARCHIVE_SHORTENED);
+    for (Site site : Site.values()) {
+      FakeVolume archive = stage.world.node(Names.logNode(site)).archive();
+      archive.setCapacityBytes(archive.usedBytes() + dice.anyScale(1, 256 << 10));
+      stage.mendAfter(
+          untilFaultsEndNs(),
+          "the worst of a full archive",
+          () -> archive.setCapacityBytes(archive.usedBytes() + UPLOADS_BYTES));
+    }
+    return true;
+  }
+
+  private long untilFaultsEndNs() {
+    return Math.max(1, endNs.getAsLong() + World.SECOND_NS - stage.world.nowNs());
   }
 
   private boolean toggle(long durationNs, String what, Consumer<Boolean> setting) {

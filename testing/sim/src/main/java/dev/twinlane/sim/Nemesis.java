@@ -55,7 +55,7 @@ final class Nemesis {
     operatorFaults = new OperatorFaults(stage, budget);
     List<Fault> all = new ArrayList<>(new ProcessFaults(stage).all());
     all.addAll(networkFaults.all());
-    all.addAll(new DiskFaults(stage, budget).all());
+    all.addAll(new DiskFaults(stage, budget, () -> endNs).all());
     all.addAll(operatorFaults.all());
     all.addAll(new ChangeFaults(stage).all());
     all.addAll(new HaltFaults(stage).all());

@@ -77,7 +77,7 @@ final class Trial {
 
   private boolean archivesAreWhole(Plan plan) {
     return plan.topology().settings().archiveRetentionMs() == Settings.DEFAULTS.archiveRetentionMs()
-        && !events.counts().containsKey("fault: wall clock jump")
+        && !events.counts().containsKey(DiskFaults.ARCHIVE_SHORTENED)
         && !events.counts().containsKey("archive wiped");
   }
 
