@@ -1,4 +1,6 @@
 package dev.twinlane.sim;
+import java.util.TreeSet;
+import java.util.Set;
 
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.io.Names;
@@ -21,21 +23,53 @@ final class LossBudget {
   private final Stage stage;
   private final Map<String, Loss> lossesByGroup = new TreeMap<>();
 
+  /** The groups whose loss is damage that may not have been found yet. */
+  private final Set<String> unseen = new TreeSet<>();
+
   LossBudget(Stage stage) {
     this.stage = stage;
   }
 
-  /** Returns whether these nodes may all lose their data now. */
+  /** Returns whether these nodes may all suffer damage now that no status need know of. */
   boolean spend(List<FakeNode> nodes) {
-    lossesByGroup.values().removeIf(this::repaired);
-    for (FakeNode node : nodes) {
-      Loss loss = lossesByGroup.get(group(node));
-      if (loss != null && (loss.node != node || loss.pinned)) {
-        return false;
-      }
+    boolean spent = spendOpenly(nodes);
+    if (spent) {
+      nodes.forEach(node -> unseen.add(group(node)));
     }
+    return spent;
+  }
+
+  /** Takes the status's word that these nodes can be lost, unless it cannot know of an earlier loss. */
+  boolean spendOnTheStatus(List<FakeNode> nodes) {
+    forgetRepaired();
+    if (!unseen.isEmpty() || lossesByGroup.values().stream().anyMatch(Loss::pinned)) {
+      return false;
+    }
+    stage.events.count("loss that only the status allows", allows(nodes) ? 0 : 1);
     nodes.forEach(node -> record(node, false));
     return true;
+  }
+
+  /** Returns whether these nodes may all lose their data now, in a way that shows at once. */
+  boolean spendOpenly(List<FakeNode> nodes) {
+    forgetRepaired();
+    boolean allowed = allows(nodes);
+    if (allowed) {
+      nodes.forEach(node -> record(node, false));
+    }
+    return allowed;
+  }
+
+  private boolean allows(List<FakeNode> nodes) {
+    return nodes.stream().allMatch(node -> {
+      Loss loss = lossesByGroup.get(group(node));
+      return loss == null || (loss.node == node && !loss.pinned);
+    });
+  }
+
+  private void forgetRepaired() {
+    lossesByGroup.values().removeIf(this::repaired);
+    unseen.retainAll(lossesByGroup.keySet());
   }
 
   /** Keeps spent nodes lost, whatever they do, or else has their repair start from now. */
@@ -73,19 +107,17 @@ final class LossBudget {
     Site site = stage.siteNear(loss.node);
     int worker = Names.workerOf(name);
     LogFacts facts = stage.checks.facts();
-    // While a site is declared gone, the log may be trimmed past its snapshots.
+    
     return stage.plan.deployments().stream()
         .filter(deployment -> facts.needs(deployment.strategy(), worker))
         .allMatch(
             d ->
-                facts.newestSnapshot(site, worker, d.strategy()) > needed(loss, d.lane())
-                    && facts.trustedSnapshot(site, worker, d.strategy())
-                        >= facts.returnedAt(d.lane()));
+                facts.newestSnapshot(site, worker, d.strategy()) > needed(loss, d.lane()));
   }
 
   private boolean caughtUp(@Nullable AdminMessage status, Loss loss) {
     if (status instanceof AdminMessage.LaneStatus lane) {
-      return recovered(lane.member()) && lane.position() > needed(loss, lane.member().lane());
+      return recovered(lane.member()) && lane.retention().lackingFiles().isEmpty() && lane.position() > needed(loss, lane.member().lane());
     }
     return status instanceof AdminMessage.WitnessStatus witness
         && witness.lanes().stream().allMatch(LossBudget::recovered);

@@ -57,7 +57,8 @@ final class Nemesis {
     all.addAll(networkFaults.all());
     all.addAll(new DiskFaults(stage, budget, () -> endNs).all());
     all.addAll(operatorFaults.all());
-    all.addAll(new ChangeFaults(stage).all());
+    all.addAll(new MachineFaults(stage, budget).all());
+all.addAll(new ChangeFaults(stage).all());
     all.addAll(new HaltFaults(stage).all());
     if (dice.oneIn(4)) {
       enabled.add(named(all, HaltFaults.HALT));
@@ -69,6 +70,9 @@ final class Nemesis {
     if (stage.plan.topology().workersPerSite() > 1 && dice.oneIn(2)) {
       Fault move = named(all, OperatorFaults.MOVE);
       enabled.addAll(List.of(move, move));
+    }
+    if (dice.oneIn(4)) {
+      enabled.add(named(all, MachineFaults.ALLOWED_LOSS));
     }
     if (stage.plan.exchange().days() > 1) {
       ambushes.add(Map.entry(Events.Moment.DAY, dice.pick(all)));

@@ -171,6 +171,13 @@ final class Operator implements Agent {
     wake.run();
   }
 
+  /** Forgets every status and every request under way, and asks all endpoints anew. */
+  void refreshAll() {
+    statusLines.values().stream().filter(line -> !line.idle()).forEach(AdminLine::hangUp);
+    statuses.clear();
+    refresh();
+  }
+
   /** Returns each endpoint's last status, if it gave one in its present life. */
   Map<String, AdminMessage> statuses() {
     return statuses;

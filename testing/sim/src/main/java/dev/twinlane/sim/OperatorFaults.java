@@ -119,7 +119,7 @@ final class OperatorFaults {
   private boolean declareGone(FakeNode node, long durationNs) {
     Site site = stage.siteNear(node);
     List<FakeNode> nodes = stage.cluster.site(site);
-    if (!budget.spend(nodes)) {
+    if (!budget.spendOpenly(nodes)) {
       return false;
     }
     budget.pin(nodes, true);

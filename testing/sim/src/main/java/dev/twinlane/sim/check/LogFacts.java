@@ -90,6 +90,11 @@ public final class LogFacts {
     return hosts[strategy];
   }
 
+  /** Returns the worker that a strategy is on or is moving to. */
+  public int target(int strategy) {
+    return targets[strategy];
+  }
+
   /** Returns whether a worker hosts a strategy, or is about to. */
   public boolean needs(int strategy, int worker) {
     return hosts[strategy] == worker || targets[strategy] == worker;
@@ -123,11 +128,6 @@ public final class LogFacts {
   public long newestSnapshot(Site site, int worker, int strategy) {
     Entry.SnapshotsHeld held = snapshots.get(List.of(site, worker, strategy));
     return held == null || held.trusted() == 0 ? 0 : held.newer();
-  }
-
-  public long trustedSnapshot(Site site, int worker, int strategy) {
-    Entry.SnapshotsHeld held = snapshots.get(List.of(site, worker, strategy));
-    return held == null ? 0 : held.trusted();
   }
 
   void read(int lane, String endpoint, Batch batch) {
