@@ -35,7 +35,9 @@ final class DiskFaults {
 
   List<Fault> all() {
     return List.of(
-        new Fault("wiped disk", (node, ns) -> lose(node, ns, () -> wipe(node))),
+        new Fault(
+            "wiped disk",
+            (node, ns) -> budget.spendOpenly(List.of(node)) && stop(node, ns, () -> wipe(node))),
         new Fault("old disk", this::rollBack),
         new Fault("flipped bits", (node, ns) -> lose(node, ns, () -> flipBits(node))),
         new Fault("read errors", (node, ns) -> lose(node, ns, () -> spoilBlocks(node))),
@@ -53,9 +55,10 @@ final class DiskFaults {
   }
 
   private boolean lose(FakeNode node, long durationNs, Runnable damage) {
-    if (!budget.spend(List.of(node))) {
-      return false;
-    }
+    return budget.spend(List.of(node)) && stop(node, durationNs, damage);
+  }
+
+  private boolean stop(FakeNode node, long durationNs, Runnable damage) {
     stage.keepDown(node, durationNs);
     if (dice.oneIn(2)) {
       node.powerLoss();

@@ -1,6 +1,4 @@
 package dev.twinlane.sim;
-import java.util.TreeSet;
-import java.util.Set;
 
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.io.Names;
@@ -12,7 +10,9 @@ import dev.twinlane.sim.check.LogFacts;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,9 @@ final class LossBudget {
     return spent;
   }
 
-  /** Takes the status's word that these nodes can be lost, unless it cannot know of an earlier loss. */
+  /**
+   * Takes the status's word that these nodes can be lost, unless it cannot know of an earlier loss.
+   */
   boolean spendOnTheStatus(List<FakeNode> nodes) {
     forgetRepaired();
     if (!unseen.isEmpty() || lossesByGroup.values().stream().anyMatch(Loss::pinned)) {
@@ -61,10 +63,12 @@ final class LossBudget {
   }
 
   private boolean allows(List<FakeNode> nodes) {
-    return nodes.stream().allMatch(node -> {
-      Loss loss = lossesByGroup.get(group(node));
-      return loss == null || (loss.node == node && !loss.pinned);
-    });
+    return nodes.stream()
+        .allMatch(
+            node -> {
+              Loss loss = lossesByGroup.get(group(node));
+              return loss == null || (loss.node == node && !loss.pinned);
+            });
   }
 
   private void forgetRepaired() {
@@ -107,17 +111,17 @@ final class LossBudget {
     Site site = stage.siteNear(loss.node);
     int worker = Names.workerOf(name);
     LogFacts facts = stage.checks.facts();
-    
+
     return stage.plan.deployments().stream()
         .filter(deployment -> facts.needs(deployment.strategy(), worker))
-        .allMatch(
-            d ->
-                facts.newestSnapshot(site, worker, d.strategy()) > needed(loss, d.lane()));
+        .allMatch(d -> facts.newestSnapshot(site, worker, d.strategy()) > needed(loss, d.lane()));
   }
 
   private boolean caughtUp(@Nullable AdminMessage status, Loss loss) {
     if (status instanceof AdminMessage.LaneStatus lane) {
-      return recovered(lane.member()) && lane.retention().lackingFiles().isEmpty() && lane.position() > needed(loss, lane.member().lane());
+      return recovered(lane.member())
+          && lane.retention().lackingFiles().isEmpty()
+          && lane.position() > needed(loss, lane.member().lane());
     }
     return status instanceof AdminMessage.WitnessStatus witness
         && witness.lanes().stream().allMatch(LossBudget::recovered);

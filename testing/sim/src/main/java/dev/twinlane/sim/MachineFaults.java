@@ -75,7 +75,8 @@ final class MachineFaults {
 
   /** Counts what may have made a status out of date since it was given. */
   private long upheavals() {
-    return List.of("restart", "entry Deploy", "entry Change", "entry Moved", "entry SiteGone").stream()
+    return List.of("restart", "entry Deploy", "entry Change", "entry Moved", "entry SiteGone")
+        .stream()
         .mapToLong(event -> stage.events.counts().getOrDefault(event, 0L))
         .sum();
   }

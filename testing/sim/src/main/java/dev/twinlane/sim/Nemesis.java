@@ -58,7 +58,7 @@ final class Nemesis {
     all.addAll(new DiskFaults(stage, budget, () -> endNs).all());
     all.addAll(operatorFaults.all());
     all.addAll(new MachineFaults(stage, budget).all());
-all.addAll(new ChangeFaults(stage).all());
+    all.addAll(new ChangeFaults(stage).all());
     all.addAll(new HaltFaults(stage).all());
     if (dice.oneIn(4)) {
       enabled.add(named(all, HaltFaults.HALT));
