@@ -15,11 +15,13 @@ from . import runner
 from .drawn import drawn
 from .operated import across, maintained, operated
 from .scenario import Scenario
+from .sweep import swept, untimed
 from .systematic import systematic
 
 CORES_PER_LAB = 4
 PEAK_TICKS_PER_SECOND = 40_000
 SHORT_TICKS_PER_SECOND = 10_000
+SWEEP_TICKS_PER_SECOND = 20_000
 SHORT_SET = (
     "isolate-north-keep-exchange", "cut-north-and-south", "cut-south-to-north", "wipe-north",
     "rollback-south", "corrupt-north.log", "pause-at-send-south", "kill-exchange",
@@ -51,6 +53,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--out", type=Path, required=True, help="where results and failed runs are kept")
     add("--short", action="store_true", help="the fixed set that CI runs")
     add("--systematic", action="store_true", help="each single fault on each target")
+    add("--sweep", action="store_true", help="each link, disk and process from 5 ms to 1 s slow")
     add("--seeds", type=lambda text: _pair("..", text), metavar="A..B", help="random scenarios")
     add("--operated", type=lambda text: _pair("..", text), metavar="A..B",
         help="random scenarios in which operators give commands")  # fmt: skip
@@ -77,6 +80,9 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
         scenarios += [s for s in systematic(slow, SHORT_TICKS_PER_SECOND) if s.name in SHORT_SET]
         scenarios += [drawn(seed, slow, SHORT_TICKS_PER_SECOND) for seed in SHORT_SEEDS]
         scenarios = [replace(scenario, grace=SHORT_GRACE_S) for scenario in scenarios]
+        scenarios += untimed(slow, SHORT_TICKS_PER_SECOND // 5)
+    if options.sweep:
+        scenarios += swept({"failure_timeout": "40ms"}, SWEEP_TICKS_PER_SECOND)
     if options.systematic:
         scenarios += systematic({"failure_timeout": "40ms"}, PEAK_TICKS_PER_SECOND)
         scenarios += maintained({"failure_timeout": "40ms"}, SHORT_TICKS_PER_SECOND)
@@ -122,7 +128,9 @@ def main() -> int:
         if options.command == "run":
             scenarios = _chosen(options)
             if not scenarios:
-                parser.error("no scenario: give --short, --systematic, --seeds or --operated")
+                parser.error(
+                    "no scenario: give --short, --systematic, --sweep, --seeds or --operated"
+                )
             jobs = options.jobs or max(1, _cores() // CORES_PER_LAB)
             results = runner.run_all(scenarios, options.out, jobs)
             print(runner.summary(results))

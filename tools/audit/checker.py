@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterator
 
-from . import changes, days, halts, limits, safety, timing, trail
+from . import availability, changes, days, halts, limits, safety, sweep, timing, trail
 from .faults import SITES
 from .operators import READS
 from .record import Record
@@ -23,6 +23,8 @@ CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
     "P6": (safety.recovers_first, safety.one_leader),
     "P7": (timing.nothing_stale,),
     "P8": (safety.fills_count_once,),
+    "P9": (availability.healthy_way_is_used, availability.outages_are_told),
+    "sweep": (sweep.waits_are_short,),
     "commands": (changes.one_history, changes.answers_are_true, changes.deploys_are_true),
     "changes": (changes.probes_show_each_change,),
     "pause": (changes.stopped_means_stopped,),
@@ -61,7 +63,7 @@ def breaches(record: Record) -> dict[str, str]:
 
 def times(record: Record) -> dict[str, float]:
     """Returns how long stopping, failing over and resuming took, in seconds."""
-    measured = {}
+    measured = sweep.figures(record)
     stops = [time for _, time in timing.stop_times(record)]
     if stops:
         measured["stop"] = max(stops)
@@ -70,7 +72,7 @@ def times(record: Record) -> dict[str, float]:
         end = min(max(fault.over for fault in record.faults), record.duration)
         measured["during"] = timing.longest_wait(record, start, end)
         measured["after"] = timing.longest_wait(record, end, record.duration)
-    return {name: round(time, 3) for name, time in measured.items()}
+    return {name: round(time, 4) for name, time in measured.items()}
 
 
 def hazards(record: Record) -> dict[str, int]:
@@ -107,6 +109,10 @@ def hazards(record: Record) -> dict[str, int]:
         "strategies moved": len(seats) - len(record.workers),
         "slow replicas set aside": record.sidings,
         "intents": len(record.intents),
+        "intents with a healthy way": sum(
+            wait.way <= availability.GOOD_TIME_S for wait in availability.waits(record)
+        ),
+        "answers of desks": len(record.looks),
         "takeovers": fences - len(record.workers),
         "cancelled unsent": sum(i["outcome"] == "cancelled-unsent" for i in record.intents),
         "stale-epoch orders": sum(o["result"] == "stale-epoch" for o in record.orders()),

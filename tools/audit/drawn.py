@@ -14,6 +14,7 @@ WEIGHTS = {
     "kill": 4, "reboot": 3, "wipe": 3, "rollback": 3, "corrupt": 3, "pause": 3,
     "pause-at-send": 2, "isolate": 3, "cut": 5, "delay": 2, "slow": 1, "clock-jump": 1,
     "disk-full": 2, "disk-stall": 2, "snapshot": 1, "handover": 2, "vouch": 1, "site-gone": 1,
+    "hiccup": 2, "slow-disk": 2, "stutter": 2,
 }  # fmt: skip
 # The last faults end this long before the close, so that the run shows trading resume.
 CALM_END_S = 8.0
@@ -100,8 +101,9 @@ def _draw_fault(
     length = rng.choice([rng.uniform(0.05, 0.6), rng.uniform(0.6, 3), rng.uniform(3, 6)])
     end = math.inf if do in INSTANT else min(start + length, last)
     peer = rng.choice([n for n in anyone if not covers(target, n) and not covers(n, target)])
+    slowness = rng.choice([0.02, 0.08, 0.3, 1.0, 2.5])
     amounts = {
-        "delay": rng.choice([0.02, 0.08, 0.3, 1.0, 2.5]),
+        **dict.fromkeys(("delay", "hiccup", "slow-disk", "stutter"), slowness),
         "slow": rng.choice([10, 100, 1000]),
         "clock-jump": rng.choice([-3600, -2, 2, 3600]),
         "rollback": rng.uniform(0.2, start),
@@ -112,10 +114,11 @@ def _draw_fault(
         target,
         start,
         end,
-        peer=peer if do in ("cut", "delay") else "",
+        peer=peer if do in ("cut", "delay", "hiccup") else "",
         keep=keep if do == "isolate" else (),
-        one_way=do == "cut" and rng.random() < 0.5,
+        one_way=do in ("cut", "hiccup") and rng.random() < 0.5,
         amount=amounts.get(do, 0),
+        every=slowness * rng.choice([1.1, 2, 10]) if do in ("hiccup", "stutter") else 0,
     )
 
 

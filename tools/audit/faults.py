@@ -20,6 +20,8 @@ INSTANT = frozenset({"snapshot", "vouch", "site-gone"})
 STOP_LIMIT_S = 3.0
 # The links' own delay, scheduling, and the error in a fault's recorded times.
 ALLOWANCE_S = 0.1
+# A process may run for this long after its stop was recorded.
+STOP_ERROR_S = 0.01
 
 
 def members(log: str) -> tuple[str, ...]:
@@ -40,8 +42,9 @@ class Fault:
     peer: str = ""
     keep: tuple[str, ...] = ()
     one_way: bool = False
-    # Seconds for `delay`, `clock-jump` and `rollback` (its copy_at); the factor for `slow`.
+    # Its `add`, `by` or `copy_at` in seconds, or the factor of `slow`.
     amount: float = 0
+    every: float = 0
 
     @property
     def over(self) -> float:
@@ -70,9 +73,30 @@ class Fault:
             return not any(covers(kept, outsider) for kept in self.keep)
         return False
 
-    def holds_orders_of(self, sender: str) -> bool:
+    def adds(self, sender: str, receiver: str) -> float:
+        """The most that it adds to the way from one node to another."""
+        if self.silences(sender, receiver):
+            return math.inf
+        backward = self.do == "hiccup" and not self.one_way and self.lies_on(receiver, sender)
+        return self.amount if backward or self.lies_on(sender, receiver) else 0
+
+    def parts_the_sites(self) -> bool:
+        """Whether it slows or silences the link between the log nodes, and nothing else of them."""
+        ends = ("north.log", "south.log", "north.log2", "south.log2")
+        across = any(self.adds(a, b) for a in ends for b in ends if a[:5] != b[:5])
+        return across and any(self.adds(end, "witness") == 0 for end in ends if self.hits(end))
+
+    def delays_orders_of(self, sender: str) -> float:
+        if self.do in ("slow-disk", "stutter"):
+            stalls = self.hits("exchange") or (self.do == "stutter" and self.hits(sender))
+            return self.amount if stalls else 0
+        return self.adds(sender, "exchange") if self.do in ("delay", "hiccup") else 0
+
+    def holds_orders_of(self, sender: str, cause: float) -> bool:
+        """A stopped sender holds only an order that it had before it stopped."""
         blocked = (self.do in DISK_BLOCKS or self.do == "pause") and self.hits("exchange")
-        return blocked or self.stops(sender) or self.silences(sender, "exchange")
+        stopped = self.stops(sender) and cause <= self.start + STOP_ERROR_S
+        return blocked or stopped or self.silences(sender, "exchange")
 
 
 @dataclass(frozen=True)

@@ -90,12 +90,12 @@ def operate(
     cluster: Path,
 ) -> None:
     """Runs each shift as one operator. An overdue step is left out near the close."""
-    if not _await(DEPLOYING, lab, directory):
+    if not awaited(DEPLOYING, lab, directory):
         return
     users = {step.user for shift in shifts for step in shift} - {"", CLOSER}
     with ThreadPoolExecutor() as pool:
         added = {user: pool.submit(_add_user, user, cluster) for user in users}
-        if not _await(OPENING, lab, directory):
+        if not awaited(OPENING, lab, directory):
             return
         opened = time.monotonic()
     credentials = {user: secret.result() for user, secret in added.items()}
@@ -127,7 +127,7 @@ def operate(
     (directory / COMMANDS).write_text("".join(lines), encoding="utf-8")
 
 
-def _await(words: str, lab: subprocess.Popen[bytes], directory: Path) -> bool:
+def awaited(words: str, lab: subprocess.Popen[bytes], directory: Path) -> bool:
     output = directory.with_name(directory.name + ".txt")
     while words not in output.read_text(encoding="utf-8"):
         if lab.poll() is not None:

@@ -14,6 +14,7 @@ from typing import Any
 from .faults import ALLOWANCE_S, Fault, merged
 from .inquiry import FILLS, FINAL, STORY
 from .operators import COMMANDS, EXPORT, Command
+from .watcher import LOOKS, Look
 
 Row = dict[str, str]
 
@@ -98,6 +99,12 @@ class Record:
     # The last line of each action in the desks' and the operator's records.
     actions: list[Row] = field(default_factory=list)
     trail: Trail = field(default_factory=Trail)
+    name: str = ""
+    # By link, such as `north_south`, and the `jitter`.
+    round_trips: dict[str, float] = field(default_factory=dict)
+    failure_timeout: float = 0.04
+    report_delay: float = 0
+    looks: list[Look] = field(default_factory=list)
 
     def orders(self) -> list[Row]:
         return [row for row in self.exchange if row["event"] == "order"]
@@ -116,9 +123,10 @@ class Record:
     def earliest_send(self, order: Row) -> float:
         """The exchange sees only arrivals, so this takes off what faults can have added."""
         sender = self.sender(order)
-        time = seconds(order["time_ns"])
-        holds = [(f.start, f.end + ALLOWANCE_S) for f in self.faults if f.holds_orders_of(sender)]
-        delays = [f for f in self.faults if f.do == "delay" and f.lies_on(sender, "exchange")]
+        time, cause = seconds(order["time_ns"]), seconds(order["cause_time_ns"])
+        holding = (f for f in self.faults if f.holds_orders_of(sender, cause))
+        holds = [(f.start, f.end + ALLOWANCE_S) for f in holding]
+        delays = [f for f in self.faults if f.delays_orders_of(sender)]
         added = sum(f.amount for f in delays)
         # A held order may also be delayed, before or after it is held.
         for start, end in reversed(merged(holds)):
@@ -126,7 +134,7 @@ class Record:
             if start <= time <= end + (added if delayed else 0):
                 time = start
         time -= sum(f.amount for f in delays if f.start <= time <= f.end + added + ALLOWANCE_S)
-        return max(time, seconds(order["cause_time_ns"]))
+        return max(time, cause)
 
 
 def read(directory: Path, grace: float) -> Record:
@@ -156,8 +164,7 @@ def read(directory: Path, grace: float) -> Record:
         raise ValueError("faults.csv and run.json list different faults")
     lanes, per_site = run["log_nodes"]["lanes"], run["log_nodes"]["per_site"]
     numbers = (1 + lane * per_site // lanes for lane in range(lanes))
-    given = directory / COMMANDS
-    commands = given.read_text(encoding="utf-8").splitlines() if given.exists() else []
+    commands = _lines(directory / COMMANDS)
     printed = "\n".join(log.read_text("utf-8", "replace") for log in directory.glob("logs/*.log"))
     changes = _CHANGE.findall(printed) if commands else []
     holds = _HOLD.findall(printed)
@@ -182,7 +189,16 @@ def read(directory: Path, grace: float) -> Record:
         rows("days"),
         _actions(directory),
         _trail(directory, intents),
+        run["name"],
+        {key.removesuffix("_ns"): seconds(ns) for key, ns in run["round_trips"].items()},
+        seconds(run["failure_timeout_ns"]),
+        seconds(run["report_delay_ns"]),
+        [Look(**json.loads(line)) for line in _lines(directory / LOOKS)],
     )
+
+
+def _lines(path: Path) -> list[str]:
+    return path.read_text(encoding="utf-8").splitlines() if path.exists() else []
 
 
 def _rows(path: Path) -> list[Row]:

@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import itertools
 import json
+import re
 import shutil
 import subprocess
 from collections import Counter, defaultdict
@@ -12,7 +14,7 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from statistics import median
 
-from . import checker, inquiry, operators, record
+from . import checker, inquiry, operators, record, watcher
 from .operators import TWINLANE
 from .scenario import Scenario
 
@@ -29,7 +31,7 @@ class Result:
     hazards: dict[str, int] = field(default_factory=dict)
 
     def lines(self) -> str:
-        times = "".join(f"  {name} {time:.2f} s" for name, time in self.times.items())
+        times = "".join(f"  {name} {time:.3f} s" for name, time in self.times.items())
         causes = "".join(f"\n       {name}: {text}" for name, text in self.breaches.items())
         return f"{'FAIL' if self.breaches else 'pass'} {self.name}{times}{causes}"
 
@@ -77,10 +79,12 @@ def play(scenario: Scenario, out: Path, cluster: Path | None = None) -> dict[str
     source.write_text(scenario.toml(), encoding="utf-8")
     how = ("audit", source, "--cluster", cluster) if cluster else ("run", source, "--keep")
     cluster = cluster or directory
-    with open(output, "w", encoding="utf-8") as file:
+    with open(output, "w", encoding="utf-8") as file, ThreadPoolExecutor() as pool:
         lab = subprocess.Popen(
             [TWINLANE, "lab", *how, "--out", directory], stdout=file, stderr=file
         )
+        if cluster == directory:
+            pool.submit(watcher.watch, lab, directory)
         try:
             if scenario.shifts:
                 operators.operate(scenario.shifts, scenario.duration, lab, directory, cluster)
@@ -92,9 +96,12 @@ def play(scenario: Scenario, out: Path, cluster: Path | None = None) -> dict[str
     failures = {}
     if code != 0:
         said = output.read_text(encoding="utf-8").splitlines()
-        reasons = [line for line in said if line.startswith("FAIL")] or said[-1:]
+        broken = (f"{a[:2]}: {b.strip()}" for a, b in itertools.pairwise(said) if "BROKEN" in a)
+        unsettled = (line for line in said if line.startswith(("FAIL:", "The cluster did not")))
+        reasons = [*broken, *unsettled] or said[-1:]
         failures["lab"] = f"exit code {code}: {' '.join(reasons)}"
-    if (directory / "intents.csv").exists() and (problem := inquiry.inquire(directory, cluster)):
+    asks = (directory / "intents.csv").exists() and not scenario.name.startswith(("sweep", "slow"))
+    if asks and (problem := inquiry.inquire(directory, cluster)):
         failures["inquiry"] = problem
     return failures
 
@@ -115,6 +122,8 @@ def _run(scenario: Scenario, out: Path) -> Result:
 def _kind(scenario: Scenario) -> str:
     """Names the row of the summary in which a scenario counts."""
     first, *others = scenario.faults
+    if scenario.name.startswith("sweep"):
+        return re.sub(r"-(steady|fitful|rising|\d+ms).*", "", scenario.name)
     if others or scenario.name.startswith(("quota", "lasting", "maintained", "night")):
         return scenario.name if scenario.name.startswith("all") else scenario.name.split("-")[0]
     if first.keep:

@@ -15,7 +15,11 @@ from .operators import Step
 Table = Mapping[str, Any]
 
 KINDS = ("market-maker", "momentum", "pairs-hedger", "twap")
-AMOUNT_KEYS = {"delay": "add", "clock-jump": "by", "rollback": "copy_at"}
+AMOUNT_KEYS = {
+    **dict.fromkeys(("delay", "hiccup", "slow-disk", "stutter"), "add"),
+    "clock-jump": "by",
+    "rollback": "copy_at",
+}
 
 
 @dataclass(frozen=True)
@@ -119,6 +123,8 @@ def _fault_table(fault: Fault) -> Table:
         table["for"] = millis(fault.end - fault.start)
     optional = {"peer": fault.peer, "keep": fault.keep, "one_way": fault.one_way}
     table.update({key: value for key, value in optional.items() if value})
+    if fault.every:
+        table["every"] = millis(fault.every)
     if fault.do in AMOUNT_KEYS:
         table[AMOUNT_KEYS[fault.do]] = millis(fault.amount)
     elif fault.do == "slow":

@@ -20,7 +20,7 @@ WORKERS = ("north.worker1", "south.worker1")
 TARGETS = (*SITES, *MEMBERS, "exchange", *WORKERS)
 ON_ANY_TARGET = {
     "kill": 0, "reboot": 0, "wipe": 0, "rollback": 1.5, "corrupt": 0, "pause": 0, "isolate": 0,
-    "disk-full": 0, "disk-stall": 0, "clock-jump": -3600,
+    "disk-full": 0, "disk-stall": 0, "slow-disk": 0.7, "clock-jump": -3600,
 }  # fmt: skip
 LINKS = (
     *itertools.combinations((*SITES, "witness", "exchange"), 2),
@@ -75,12 +75,14 @@ def _halts() -> Iterator[tuple[str, list[Fault]]]:
 def _single_faults() -> Iterator[Fault]:
     for (do, amount), target in itertools.product(ON_ANY_TARGET.items(), TARGETS):
         yield _fault(do, target, amount)
+    yield from (replace(_fault("stutter", target, 0.3), every=0.5) for target in TARGETS)
     for target in (*SITES, "north.log", "south.log", *WORKERS):
         yield replace(_fault("isolate", target), keep=("exchange",))
     for one, other in LINKS:
         if (one, other) == ("witness", "exchange"):
             continue
         yield replace(_fault("cut", one), peer=other)
+        yield replace(_fault("hiccup", one, 0.7), peer=other, every=1)
         for sender, receiver in ((one, other), (other, one)):
             yield replace(_fault("cut", sender), peer=receiver, one_way=True)
             yield replace(_fault("delay", sender, 0.7), peer=receiver)

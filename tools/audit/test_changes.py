@@ -4,11 +4,10 @@ from __future__ import annotations
 
 import unittest
 
-from . import checker
 from .faults import Fault
 from .operators import Command
 from .record import Change, Record
-from .test_checker import expire, find, member, sound, two_days
+from .test_checker import broken, expire, find, member, sound, two_days
 
 
 def give(record: Record, at: float, line: str, code: int = 0, action: str = "") -> None:
@@ -41,7 +40,7 @@ def probed(changed_at: int) -> Record:
 
 class ChangesTest(unittest.TestCase):
     def assert_broken(self, record: Record, *promises: str) -> None:
-        self.assertEqual(sorted(promises), sorted(checker.breaches(record)))
+        self.assertEqual(sorted(promises), broken(record))
 
     def test_a_change_counts_from_its_own_position(self) -> None:
         self.assert_broken(probed(10))

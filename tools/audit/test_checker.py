@@ -49,6 +49,11 @@ def sound(*faults: Fault, south_from: float = 99) -> Record:
     return record
 
 
+def broken(record: Record) -> list[str]:
+    """Leaves out P9, which any planted delay breaks too, and which has tests of its own."""
+    return sorted(checker.breaches(record).keys() - {"P9"})
+
+
 def find(rows: list[Row], order_id: str) -> Row:
     return next(row for row in rows if row["order_id"] == order_id)
 
@@ -77,7 +82,7 @@ def member(time: int, endpoint: str, role: str) -> Row:
 
 class CheckerTest(unittest.TestCase):
     def assert_broken(self, record: Record, *promises: str) -> None:
-        self.assertEqual(sorted(promises), sorted(checker.breaches(record)))
+        self.assertEqual(sorted(promises), broken(record))
 
     def test_sound_records_pass(self) -> None:
         self.assert_broken(sound())

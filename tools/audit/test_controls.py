@@ -6,12 +6,11 @@ import json
 import unittest
 from datetime import datetime, timezone
 
-from . import checker
 from .faults import Fault
 from .operators import Command
 from .record import Hold, Record, Row, Trail, seconds
 from .test_changes import give, rest
-from .test_checker import SECOND, expire, find, member, sound, two_days
+from .test_checker import SECOND, broken, expire, find, member, sound, two_days
 
 NORTH = ["north.log", "north.worker1"]
 
@@ -109,7 +108,7 @@ def exported() -> Record:
 
 class Judging(unittest.TestCase):
     def assert_broken(self, record: Record, *promises: str) -> None:
-        self.assertEqual(sorted(promises), sorted(checker.breaches(record)))
+        self.assertEqual(sorted(promises), broken(record))
 
 
 class HaltTest(Judging):

@@ -12,7 +12,7 @@ import java.util.Set;
  * @param endNs when the lab began to undo it, or {@link #NEVER}
  * @param keep the targets whose links an {@code isolate} spared
  * @param oneWay whether a {@code cut} or {@code hiccup} touched only the way from target to peer
- * @param addNs the {@code add} of a {@code delay}, {@code hiccup} or {@code slow-disk}
+ * @param addNs the {@code add} of a {@code delay}, {@code hiccup}, {@code slow-disk} or {@code stutter}
  */
 public record Fault(
     String action,
@@ -115,8 +115,13 @@ public record Fault(
     return silences(from, to) || addedNs(from, to) > 0;
   }
 
-  public long addedToSyncNs(String node) {
-    return action.equals("slow-disk") && hits(node) ? addNs : 0;
+  /** Returns how long each of a node's slow syncs, or each of its stops, holds it up. */
+  public long stallsNs(String node) {
+    return (action.equals("slow-disk") || stutters()) && hits(node) ? addNs : 0;
+  }
+
+  public boolean stutters() {
+    return action.equals("stutter");
   }
 
   /** Returns whether a worker runs, but is slowed or told not to emit. */

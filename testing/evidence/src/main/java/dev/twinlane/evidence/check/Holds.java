@@ -11,6 +11,9 @@ public final class Holds {
   /** What the checker allows for scheduling, and for the error in a fault's recorded times. */
   static final long ALLOWANCE_NS = 100_000_000;
 
+  /** A sender may run for this long after its stop was recorded. */
+  private static final long STOP_NS = 10_000_000;
+
   private final List<Fault> faults;
 
   public Holds(List<Fault> faults) {
@@ -28,7 +31,8 @@ public final class Holds {
       if (fault.startNs() > arrivalNs || fault.endNs() <= notBeforeNs - fault.addNs()) {
         continue;
       }
-      heldNs += fault.addedNs(sender, Names.EXCHANGE) + fault.addedToSyncNs(Names.EXCHANGE);
+      heldNs += fault.addedNs(sender, Names.EXCHANGE) + fault.stallsNs(Names.EXCHANGE);
+ heldNs += fault.stutters() ? fault.stallsNs(sender) : 0;
       if (holds(fault, sender, notBeforeNs)) {
         holds.add(
             new Span(Math.max(fault.startNs(), notBeforeNs), Math.min(fault.endNs(), arrivalNs)));
@@ -44,7 +48,7 @@ public final class Holds {
     if (fault.stops(sender) || (fault.pauses() && fault.hits(Names.EXCHANGE))) {
       // A stopped sender decides nothing, and a paused exchange causes nothing. So only an order
       // from before the fault can be waiting on it.
-      return notBeforeNs <= fault.startNs() + ALLOWANCE_NS;
+      return notBeforeNs <= fault.startNs() + (fault.stops(sender) ? STOP_NS : ALLOWANCE_NS);
     }
     return fault.silences(sender, Names.EXCHANGE) || fault.blocksDisk(Names.EXCHANGE);
   }

@@ -118,8 +118,8 @@ final class Way {
           return CLOSED_NS;
         }
         costNs += legs.stream().mapToLong(leg -> leg.addedNs(fault)).sum();
-        // What comes during one sync waits for that one and then for its own.
-        costNs += 2 * nodes.stream().mapToLong(fault::addedToSyncNs).sum();
+        // What comes during one sync or stop waits for that one and then for its own.
+        costNs += 2 * nodes.stream().mapToLong(fault::stallsNs).sum();
       }
     }
     return costNs;

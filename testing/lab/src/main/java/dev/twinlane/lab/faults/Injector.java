@@ -116,10 +116,27 @@ public final class Injector implements AutoCloseable {
       harmDisk(fault, machine.name(), copies, random);
     }
     command(fault, true);
+    if (fault.action() == Action.STUTTER) {
+      AtomicInteger running = fault.isUndone() ? playing : new AtomicInteger();
+      spawn(fault, running, () -> stutter(fault, begun.startNs(), random));
+    }
     if (fault.isUndone()) {
       end(fault, begun);
       active.remove(fault);
       command(fault, false);
+    }
+  }
+
+  private void stutter(PlannedFault fault, long startNs, RandomGenerator random)
+      throws InterruptedException {
+    long endNs = fault.isUndone() ? startNs + fault.forNs() : Fault.NEVER;
+    PlannedFault pause = fault.as(Action.PAUSE);
+    while (timeline.nowNs() < endNs) {
+      active.add(pause);
+      timeline.sleepUntil(Math.min(endNs, timeline.nowNs() + fault.amountNs()));
+      active.remove(pause);
+      long runsNs = (long) ((fault.everyNs() - fault.amountNs()) * random.nextDouble(0.5, 1.5));
+      timeline.sleepUntil(Math.min(endNs, timeline.nowNs() + runsNs));
     }
   }
 

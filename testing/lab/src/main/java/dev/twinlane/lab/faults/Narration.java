@@ -20,6 +20,7 @@ final class Narration {
           case DELAY -> "the link from %s to %s slows down";
           case HICCUP -> "the link from %s to %s begins to hiccup";
           case SLOW_DISK -> "the disk of %s slows down";
+          case STUTTER -> "%s begins to freeze again and again";
           case SLOW -> "the strategies on %s slow down";
           case SNAPSHOT -> "the strategies on %s are told to take snapshots";
           case CLOCK_JUMP -> "the wall clock of %s jumps";

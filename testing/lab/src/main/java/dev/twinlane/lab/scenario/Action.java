@@ -26,7 +26,8 @@ public enum Action {
   HALT,
   HALT_AND_CANCEL,
   HICCUP("peer", "add", "every", "one_way"),
-  SLOW_DISK("add");
+  SLOW_DISK("add"),
+  STUTTER("add", "every");
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable
   private final List<String> keys;

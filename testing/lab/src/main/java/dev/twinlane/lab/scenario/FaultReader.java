@@ -13,7 +13,7 @@ final class FaultReader {
   private static final List<String> COMMON_KEYS = List.of("at", "do", "target", "for");
   private static final List<String> SITES = List.of("north", "south");
   private static final long MAX_ADDED_DELAY_NS = 60 * Section.SECOND_NS;
-  private static final long MIN_HICCUP_GAP_NS = 1_000_000;
+  private static final long MIN_GAP_NS = 1_000_000;
   private static final int MAX_FAULTS = 1000;
 
   private FaultReader() {}
@@ -44,8 +44,14 @@ final class FaultReader {
     long amountNs =
         switch (action) {
           case ROLLBACK -> table.duration("copy_at", 0, atNs);
-          case DELAY, HICCUP, SLOW_DISK -> table.duration("add", 0, MAX_ADDED_DELAY_NS);
+          case DELAY, HICCUP, SLOW_DISK, STUTTER -> table.duration("add", 0, MAX_ADDED_DELAY_NS);
           case CLOCK_JUMP -> table.duration("by", -Section.MAX_NS, Section.MAX_NS);
+          default -> 0;
+        };
+    long everyNs =
+        switch (action) {
+          case HICCUP -> table.duration("every", MIN_GAP_NS, Section.MAX_NS);
+          case STUTTER -> table.duration("every", amountNs + MIN_GAP_NS, Section.MAX_NS);
           default -> 0;
         };
     return new PlannedFault(
@@ -58,7 +64,7 @@ final class FaultReader {
         table.flag("one_way", false),
         amountNs,
         action == Action.SLOW ? table.number("factor", 1, 1_000_000) : 0,
-        action == Action.HICCUP ? table.duration("every", MIN_HICCUP_GAP_NS, Section.MAX_NS) : 0);
+        everyNs);
   }
 
   private static List<String> targetsOf(Action action, List<String> targets) {

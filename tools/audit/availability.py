@@ -1,0 +1,190 @@
+"""P9: one sick part costs no orders. Each check yields its breaches. Times are in seconds."""
+
+from __future__ import annotations
+
+import bisect
+import math
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+from . import changes, days, halts
+from .faults import ALLOWANCE_S, DISK_BLOCKS, SITES, Fault, phases
+from .record import Record, Row, seconds
+
+# A way that takes longer is not "in good time".
+GOOD_TIME_S = 0.25
+# A strategy whose intents wait this long does not trade, and the operator must be told by then.
+OUTAGE_S = 2.0
+# A part that was sick counts as healthy once the cluster has had no fault for this long.
+RECOVERY_S = 7.0
+TIMEOUTS_PER_FAILOVER = 4
+
+
+@dataclass(frozen=True)
+class Way:
+    """The exchange, one site's log node and workers, and one other member of the log."""
+
+    log: str
+    workers: tuple[str, ...]
+    partner: str
+    idle: float
+
+    def takes(self, faults: Sequence[Fault]) -> float:
+        """The most time from a tick to its order that these faults explain."""
+        return self.idle + sum(map(self._added, faults))
+
+    def _added(self, fault: Fault) -> float:
+        nodes = (self.log, self.partner, "exchange", *self.workers)
+        if fault.do in ("slow", "handover"):
+            return math.inf if any(map(fault.hits, self.workers)) else 0
+        if fault.do in DISK_BLOCKS or any(map(fault.stops, nodes)):
+            return math.inf if any(map(fault.hits, nodes)) else 0
+        if fault.do in ("slow-disk", "stutter"):
+            # A tick may meet one sync or stop that is under way, and then its own.
+            return 2 * fault.amount * sum(map(fault.hits, nodes))
+        legs = (
+            [("exchange", node) for node in (self.log, *self.workers)],
+            [(self.log, self.partner)],
+            [(self.log, worker) for worker in self.workers],
+        )
+        there = sum(max(fault.adds(a, b) for a, b in leg) for leg in legs)
+        return there + sum(max(fault.adds(b, a) for a, b in leg) for leg in legs)
+
+
+def ways(record: Record, strategy: str) -> list[Way]:
+    log = record.logs[record.lanes.get(strategy, 0)]
+    held = (worker for (name, _), worker in record.holders.items() if name == strategy)
+    numbers = sorted({record.workers[strategy], *held})
+    trip = record.round_trips
+    return [
+        Way(
+            f"{site}.{log}",
+            tuple(f"{site}.worker{number}" for number in numbers),
+            partner,
+            trip.get(f"{site}_exchange", 0) + trip.get(link, 0) + 2 * trip.get("jitter", 0),
+        )
+        for site, other in (SITES, SITES[::-1])
+        for partner, link in ((f"{other}.{log}", "north_south"), ("witness", f"{site}_witness"))
+    ]
+
+
+class BestWay:
+    """How long a strategy's quickest healthy way took, at each time."""
+
+    def __init__(self, record: Record, strategy: str) -> None:
+        self._starts: list[float] = []
+        self._takes: list[list[float]] = []
+        options = ways(record, strategy)
+        sick: set[Way] = set()
+        recent: set[Fault] = set()
+        for phase in phases(record.faults):
+            recent |= set(phase.faults)
+            takes = [way.takes(phase.faults) for way in options]
+            sick |= {way for way, time in zip(options, takes) if time > GOOD_TIME_S}
+            # The site that loses a tie-break falls behind, and no fault's record says which.
+            between_sites = {f.parts_the_sites() for f in recent}
+            sick |= set(options) if len(between_sites) > 1 else set()
+            self._starts.append(phase.start)
+            self._takes.append([math.inf if w in sick else t for w, t in zip(options, takes)])
+            recovered = phase.start + RECOVERY_S + record.grace
+            if not phase.faults and recent and recovered < phase.end:
+                sick, recent = set(), set()
+                self._starts.append(recovered)
+                self._takes.append(takes)
+
+    def during(self, start: float, end: float) -> float:
+        """The time of the best way that stayed open throughout, or infinity."""
+        return min(map(max, zip(*self._steps(start, end))))
+
+    def is_steady(self, start: float, end: float) -> bool:
+        return len(self._steps(start, end)) == 1
+
+    def _steps(self, start: float, end: float) -> list[list[float]]:
+        return self._takes[
+            bisect.bisect(self._starts, start) - 1 : bisect.bisect(self._starts, end)
+        ]
+
+
+@dataclass(frozen=True)
+class Wait:
+    """An intent that nothing an operator did, and no night, can have held back."""
+
+    intent: Row
+    # When the exchange made its cause known, when it was due at the latest, and when it was taken.
+    known: float
+    due: float
+    taken: float
+    # The time of the best way that was open from its cause until it was due.
+    way: float
+
+    @property
+    def lasted(self) -> float:
+        return self.taken - self.known
+
+
+def waits(record: Record) -> Iterator[Wait]:
+    arrivals = {order["order_id"]: seconds(order["time_ns"]) for order in record.taken()}
+    best = {strategy: BestWay(record, strategy) for strategy in record.workers}
+    rests = {
+        strategy: [*changes.rests(record, strategy), *halts.rests(record, strategy)]
+        for strategy in record.workers
+    }
+    nights = days.nights(record)
+    failover = TIMEOUTS_PER_FAILOVER * record.failure_timeout
+    for intent in record.intents:
+        strategy, cause = intent["strategy"], seconds(intent["cause_time_ns"])
+        known = cause + (record.report_delay if intent["cause"] == "report" else 0)
+        limit = seconds(intent["max_age_ns"]) if intent["max_age_ns"] else math.inf
+        due = min(cause + limit, known + OUTAGE_S)
+        if any(since < due and cause < until for since, until in (*rests[strategy], *nights)):
+            continue
+        way = best[strategy].during(cause, due)
+        needs = (
+            way + ALLOWANCE_S + (0 if best[strategy].is_steady(cause - failover, due) else failover)
+        )
+        taken = arrivals.get(intent["order_id"], math.inf)
+        yield Wait(intent, known, due, taken, way if known + needs <= due else math.inf)
+
+
+def healthy_way_is_used(record: Record) -> Iterator[str]:
+    full = [look.time for look in record.looks if "WitnessFull" in look.alerts]
+    for wait in (w for w in waits(record) if w.way <= GOOD_TIME_S and w.lasted > OUTAGE_S):
+        if not any(abs(time - wait.known) < OUTAGE_S for time in full):
+            fate = "expired" if wait.taken == math.inf else f"waited {wait.lasted:.2f} s"
+            yield (
+                f"an intent of {wait.intent['strategy']} from {wait.known:.2f} s {fate}, "
+                f"beside a way of {wait.way * 1000:.0f} ms"
+            )
+
+
+def outages_are_told(record: Record) -> Iterator[str]:
+    """A desk's status and its alerts both tell of an outage, by its first answer after 2 s."""
+    for strategy, start, end in _outages(record):
+        last: dict[str, float] = {}
+        for look in (k for k in record.looks if start + OUTAGE_S <= k.time < end - 0.5):
+            last.setdefault(look.desk, look.time)
+        seen = [k for k in record.looks if start <= k.time <= last.get(k.desk, -math.inf)]
+        said = f"{strategy} sent nothing from {start:.2f} s to {end:.2f} s, and after 2 s"
+        if seen and all(strategy in look.trading for look in seen):
+            yield f"{said} the status showed it trading"
+        elif seen and not any(look.alerts for look in seen):
+            yield f"{said} there was no alert"
+
+
+def _outages(record: Record) -> Iterator[tuple[str, float, float]]:
+    """Yields the spans in which a strategy always had an intent waiting, and none was taken."""
+    by_strategy: dict[str, list[Wait]] = defaultdict(list)
+    for wait in waits(record):
+        by_strategy[wait.intent["strategy"]].append(wait)
+    for strategy, own in by_strategy.items():
+        start = end = -math.inf
+        for wait in own:
+            if wait.known > end + 0.5:
+                yield from [(strategy, start, end)] if end > start + OUTAGE_S else []
+                start = wait.known
+            end = max(end, wait.due if wait.taken == math.inf else wait.taken)
+            if wait.taken < math.inf:
+                yield from [(strategy, start, wait.taken)] if wait.taken > start + OUTAGE_S else []
+                start = end = wait.taken
+        yield from [(strategy, start, end)] if end > start + OUTAGE_S else []
