@@ -152,7 +152,7 @@ def summary(results: Sequence[Result]) -> str:
         cells = [_spread(group, name) for name in ("stop", "during", "after")]
         lines.append(f"| {kind} | {len(group)} | {' | '.join(cells)} |")
     lines += ["", "Times are median / worst, in seconds."]
-    lines.append("In all: " + "; ".join(f"{n:,} {name}" for name, n in totals.items()) + ".")
+    lines.append("In all: " + "; ".join(f"{n:,} {name}" for name, n in totals.items() if n) + ".")
     failed = [result for result in results if result.breaches]
     lines += [result.lines() for result in failed]
     lines.append(f"{len(results) - len(failed)} of {len(results)} runs passed.")

@@ -12,7 +12,8 @@ import java.util.Set;
  * @param endNs when the lab began to undo it, or {@link #NEVER}
  * @param keep the targets whose links an {@code isolate} spared
  * @param oneWay whether a {@code cut} or {@code hiccup} touched only the way from target to peer
- * @param addNs the {@code add} of a {@code delay}, {@code hiccup}, {@code slow-disk} or {@code stutter}
+ * @param addNs the {@code add} of a {@code delay}, {@code hiccup}, {@code slow-disk} or {@code
+ *     stutter}
  */
 public record Fault(
     String action,

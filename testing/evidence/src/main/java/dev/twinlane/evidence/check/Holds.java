@@ -32,7 +32,7 @@ public final class Holds {
         continue;
       }
       heldNs += fault.addedNs(sender, Names.EXCHANGE) + fault.stallsNs(Names.EXCHANGE);
- heldNs += fault.stutters() ? fault.stallsNs(sender) : 0;
+      heldNs += fault.stutters() ? fault.stallsNs(sender) : 0;
       if (holds(fault, sender, notBeforeNs)) {
         holds.add(
             new Span(Math.max(fault.startNs(), notBeforeNs), Math.min(fault.endNs(), arrivalNs)));
