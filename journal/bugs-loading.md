@@ -14,3 +14,9 @@ counts as a miss, which the loader repeats. That path was found by reading, and 
 
 **Why the client refuses, and not the log.** The leader knows only that a replica is not ready, and the worker knows why. A load that fails just after
 the check is harmless now, since it is repeated.
+
+# `replay` failed once the first segment had expired
+
+It always read from position 1, and took the failure for "never deployed". No test's log outlived its archive's retention. It now reads from the start of the last
+unbroken stretch of files. If the deployment is not in that, it takes the oldest sound snapshot that the log continues, and finds it by the name
+in each snapshot's first bytes, so that it loads only one in full.

@@ -3,6 +3,8 @@ package dev.twinlane.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.server.ClusterFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,8 +32,8 @@ class AuthoringTest {
         directory.resolve("short.toml"),
         """
         duration = "5s"
-        cluster = { segment_size = "4MB", log_memory = "4MB" }
-        market = { symbols = 6, rates = [{ from = "0s", ticks_per_second = 20000, orders_per_second = 200 }] }
+        cluster = { segment_size = "1MB", log_memory = "4MB", snapshot_interval = "1s" }
+        market = { symbols = 6, rates = [{ from = "0s", ticks_per_second = 40000, orders_per_second = 200 }] }
         strategies = [
           { kind = "market-maker", count = 1, symbols = 3, state = "1MB", home = "north" },
           { kind = "pairs-hedger", count = 1, symbols = 4, home = "south" },
@@ -95,6 +97,28 @@ class AuthoringTest {
           .isEqualTo(to == cause);
     }
     run(replay + 999_999_999).refused("committed only up to position");
+  }
+
+  @Test
+  void aStrategyWhoseDeploymentHasExpiredIsReplayedFromASnapshot() throws IOException {
+    ClusterConfig config = ClusterFiles.read(directory.resolve("run"));
+    Path copy = Files.createDirectory(directory.resolve("expired"));
+    for (Path source : config.logDirectories(1)) {
+      try (Stream<Path> files = Files.list(source)) {
+        for (Path file : files.toList()) {
+          String name = file.getFileName().toString();
+          if (!name.matches(".*-at0*1-.*") && Files.notExists(copy.resolve(name))) {
+            Files.createSymbolicLink(copy.resolve(name), file);
+          }
+        }
+      }
+    }
+    String replay = "replay pairs-hedger-1 --log DIR/expired --out DIR/late";
+    run(replay).refused("no snapshot of it here fits");
+
+    String summary = run(replay + " --snapshots " + config.workerDirectories(1).get(0)).succeeded();
+    assertThat(summary).contains("its snapshot at position");
+    assertThat(liveHashes("pairs-hedger-1")).containsAnyElementsOf(rows("late/hashes.csv"));
   }
 
   /** The lab's replicas ran on this JVM's version. */

@@ -235,6 +235,15 @@ public record ClusterConfig(
         .toList();
   }
 
+  /** Returns those of a lane's directories at the workers of both sites that are here. */
+  public List<Path> workerDirectories(int lane) {
+    return nodeNames(topology).stream()
+        .filter(node -> Names.workerOf(node) > 0)
+        .map(node -> dataDirectory(Names.endpoint(node, lane)))
+        .filter(Files::isDirectory)
+        .toList();
+  }
+
   static String directoryName(String endpoint) {
     int slash = endpoint.indexOf('/');
     return slash < 0 ? "main" : "lane" + endpoint.substring(slash + 1);

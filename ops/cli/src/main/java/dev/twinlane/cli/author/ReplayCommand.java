@@ -44,6 +44,14 @@ public final class ReplayCommand implements Callable<Integer> {
   List<Path> logs = new ArrayList<>();
 
   @Option(
+      names = "--snapshots",
+      paramLabel = "DIR",
+      description =
+          "A worker's directory of the lane, for a strategy whose deployment has expired from the"
+              + " log. Repeatable.")
+  List<Path> snapshots = new ArrayList<>();
+
+  @Option(
       names = "--to",
       paramLabel = "POSITION",
       description = "The last position to apply (default: the last that is committed).")
@@ -83,15 +91,19 @@ public final class ReplayCommand implements Callable<Integer> {
     return true;
   }
 
-  private List<List<Disk>> lanes(@Nullable ClusterConfig config) {
+  private List<StrategyReplay.Lane> lanes(@Nullable ClusterConfig config) {
     if (!logs.isEmpty()) {
-      return List.of(disks(logs));
+      return List.of(new StrategyReplay.Lane(disks(logs), disks(snapshots)));
     }
     if (config == null) {
       throw new BadInputException("give --cluster DIR, or --log DIR for each directory of the log");
     }
     return IntStream.range(0, config.topology().lanes())
-        .mapToObj(lane -> disks(config.logDirectories(lane)))
+        .mapToObj(
+            lane ->
+                new StrategyReplay.Lane(
+                    disks(config.logDirectories(lane)),
+                    disks(snapshots.isEmpty() ? config.workerDirectories(lane) : snapshots)))
         .toList();
   }
 

@@ -7,6 +7,7 @@ import dev.twinlane.log.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +25,14 @@ public final class History {
    *     member reported {@code commitPosition}
    */
   public static Iterable<Batch> read(List<Disk> disks, long commitPosition) {
+    return read(disks, 1, commitPosition);
+  }
+
+  private static Iterable<Batch> read(List<Disk> disks, long from, long commitPosition) {
     return () -> {
       FileWalk walk = new FileWalk();
       try {
-        walk.start(sources(disks), 1, commitPosition);
+        walk.start(sources(disks), from, commitPosition);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -46,10 +51,11 @@ public final class History {
   }
 
   /**
-   * Like {@link #read}, as far as the files themselves show the log to be committed. The
-   * directories may come in any order, and their members may be running.
+   * Like {@link #read}, from the batch that holds {@code from}, and as far as the files themselves
+   * show the log to be committed. The directories may come in any order, and their members may be
+   * running.
    */
-  public static Iterable<Batch> readCommitted(List<Disk> disks) throws IOException {
+  public static Iterable<Batch> readCommitted(List<Disk> disks, long from) throws IOException {
     List<Disk> ordered = new ArrayList<>();
     long commit = 0;
     for (Disk disk : disks) {
@@ -60,7 +66,28 @@ public final class History {
       ordered.add(known > commit ? 0 : ordered.size(), disk);
       commit = Math.max(commit, known);
     }
-    return read(ordered, commit);
+    return read(ordered, from, commit);
+  }
+
+  /**
+   * Returns the lowest position from which the files reach {@code to}, or their end, with none
+   * missing. If they all start later than {@code to}, it returns where they do.
+   */
+  public static long unbrokenFrom(List<Disk> disks, long to) throws IOException {
+    List<LogFile> files = new ArrayList<>();
+    for (Disk disk : disks) {
+      files.addAll(LogFile.list(disk, ""));
+    }
+    files.sort(Comparator.comparingLong(LogFile::first));
+    long from = files.isEmpty() ? 1 : files.get(0).first();
+    long through = from - 1;
+    for (LogFile file : files) {
+      if (file.first() - 1 > through && through < to) {
+        from = file.first();
+      }
+      through = Math.max(through, file.last());
+    }
+    return from;
   }
 
   private static long commitIn(Disk disk, Segments segments) throws IOException {

@@ -14,6 +14,8 @@ final class SnapshotSlot {
   /** An unchanged page is never rewritten, so the file is read back after this many snapshots. */
   static final int WRITES_BETWEEN_CHECKS = 8;
 
+  static final String SUFFIX = ".snapshot";
+
   private final SnapshotStore store;
   private final int strategy;
   private final String name;
@@ -25,7 +27,7 @@ final class SnapshotSlot {
   SnapshotSlot(SnapshotStore store, int strategy, char letter) {
     this.store = store;
     this.strategy = strategy;
-    name = "strategy-" + strategy + "-" + letter + ".snapshot";
+    name = "strategy-" + strategy + "-" + letter + SUFFIX;
   }
 
   /** Returns the header, unless the file is missing, unfinished, foreign or known to be damaged. */

@@ -54,6 +54,16 @@ final class ReplayGroup implements Replayer.Listener {
     return members.values();
   }
 
+  /** Takes in a replica that was restored from a snapshot, before any record is applied. */
+  void add(Replica replica) {
+    IntentLedger intents = new IntentLedger();
+    Order order = new Order();
+    for (long id = 0; replica.outbox().next(id, order); id = order.id) {
+      intents.onIntent(order);
+    }
+    members.put(replica.strategy(), new Member(replica, intents, new TreeMap<>()));
+  }
+
   void apply(DirectBuffer records, int length) {
     for (int record = 0; record < length; record += Records.length(records, record)) {
       long first = Records.position(records, record);

@@ -2,6 +2,7 @@ package dev.twinlane.evidence.replay;
 
 import dev.twinlane.api.StateShape.Kind;
 import dev.twinlane.engine.ArtifactFinder;
+import dev.twinlane.engine.Artifacts;
 import dev.twinlane.engine.NamedState;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.orders.Holding;
@@ -21,14 +22,19 @@ import dev.twinlane.wire.Ticks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays one strategy from a log's files, on the caller's thread, and holds its hashes against
@@ -42,6 +48,14 @@ public final class StrategyReplay {
    * @param lines a summary for a person
    */
   public record Result(Replica replica, boolean agrees, List<String> lines) {}
+
+  /**
+   * Any of one lane's directories.
+   *
+   * @param logs data and archive directories of its log nodes
+   * @param snapshots data directories of its workers
+   */
+  public record Lane(List<Disk> logs, List<Disk> snapshots) {}
 
   private static final int DEPLOY_TAG = Entry.CODEC.tagOf(Entry.Deploy.class);
   private static final int HASHES_TAG = Entry.CODEC.tagOf(Entry.Hashes.class);
@@ -60,6 +74,9 @@ public final class StrategyReplay {
   private final TreeSet<String> otherNames = new TreeSet<>();
   private final TreeMap<Long, Long> recentHashes = new TreeMap<>();
   private final UnsafeBuffer one = new UnsafeBuffer(new byte[0]);
+  private final Set<String> obstacles = new LinkedHashSet<>();
+  private boolean expired;
+  private long snapshotPosition;
   private int strategy = -1;
   private long position;
   private long intents;
@@ -79,39 +96,87 @@ public final class StrategyReplay {
    * Finds the strategy in one of the lanes, replays it up to and including the position {@code to},
    * and writes its orders, hashes, positions and state into {@code directory}.
    *
-   * @param lanes for each lane, any of its data and archive directories
+   * @param lanes all of them in order, or only the strategy's
    * @param to {@code Long.MAX_VALUE} for all that is committed
    */
   public static Result run(
-      List<List<Disk>> lanes, String name, long to, IntFunction<String> symbols, Path directory)
+      List<Lane> lanes, String name, long to, IntFunction<String> symbols, Path directory)
       throws IOException {
     Files.createDirectories(directory);
     String columns = "position,ordinal,kind,symbol,side,quantity,price,cause,cause_time_ns,outcome";
     try (TableWriter orders = table(directory, "orders", columns);
         TableWriter hashes = table(directory, "hashes", "position,hash")) {
       StrategyReplay replay = new StrategyReplay(name, to, symbols, orders, hashes);
-      String unreadable = "";
-      for (List<Disk> disks : lanes) {
-        try {
-          ReplayGroup group = replay.play(disks);
-          if (replay.strategy >= 0) {
-            return replay.finish(group, directory);
-          }
-        } catch (MalformedException e) {
-          unreadable = "; " + e.getMessage();
-          if (replay.strategy >= 0) {
-            throw new BadInputException(
-                "the log cannot be replayed past position " + replay.position + unreadable);
-          }
-        }
+      ReplayGroup group = replay.fromDeployment(lanes);
+      group = group == null ? replay.fromSnapshot(lanes) : group;
+      if (group == null) {
+        throw replay.notFound();
       }
-      throw new BadInputException(
-          "the log on this machine deploys no strategy named "
-              + name
-              + (to == Long.MAX_VALUE ? "" : " up to position " + to)
-              + replay.someOtherNames()
-              + unreadable);
+      return replay.finish(group, directory);
     }
+  }
+
+  private @Nullable ReplayGroup fromDeployment(List<Lane> lanes) throws IOException {
+    for (Lane lane : lanes) {
+      ReplayGroup group = newGroup(new ArtifactFinder(Map.of(), lane.logs)::of);
+      play(group, lane.logs, History.unbrokenFrom(lane.logs, to));
+      if (strategy >= 0) {
+        return group;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable ReplayGroup fromSnapshot(List<Lane> lanes) throws IOException {
+    for (int i = 0; i < lanes.size(); i++) {
+      Lane lane = lanes.get(i);
+      int number = i;
+      long logStart = History.unbrokenFrom(lane.logs, to);
+      if (logStart == 1) {
+        continue;
+      }
+      expired = true;
+      obstacles.add("a lane's log starts at position " + logStart);
+      Function<Deployment, Artifacts> code = new ArtifactFinder(Map.of(), lane.logs)::of;
+      Optional<Replica> replica =
+          SnapshotStart.find(
+              lane.snapshots,
+              name,
+              its -> lanes.size() == 1 || its == number,
+              logStart,
+              to,
+              code,
+              obstacles::add);
+      if (replica.isPresent()) {
+        ReplayGroup group = newGroup(code);
+        group.add(replica.get());
+        strategy = replica.get().strategy();
+        snapshotPosition = replica.get().position();
+        play(group, lane.logs, snapshotPosition + 1);
+        position = Math.max(position, snapshotPosition);
+        return group;
+      }
+    }
+    return null;
+  }
+
+  private ReplayGroup newGroup(Function<Deployment, Artifacts> code) {
+    return new ReplayGroup(number -> number == strategy, code, List.of());
+  }
+
+  private BadInputException notFound() {
+    String upTo = to == Long.MAX_VALUE ? "" : " up to position " + to;
+    String what =
+        expired
+            ? "what is left of the log holds no deployment of "
+                + name
+                + upTo
+                + ", and no snapshot of it here fits; give a worker's directory of its lane with --snapshots"
+            : "the log on this machine deploys no strategy named " + name + upTo;
+    return new BadInputException(
+        what
+            + someOtherNames()
+            + obstacles.stream().map("; "::concat).collect(Collectors.joining()));
   }
 
   private String someOtherNames() {
@@ -119,23 +184,29 @@ public final class StrategyReplay {
     return first.isEmpty() ? "" : "; its names include " + String.join(", ", first);
   }
 
-  private ReplayGroup play(List<Disk> disks) throws IOException {
-    ReplayGroup group =
-        new ReplayGroup(
-            number -> number == strategy, new ArtifactFinder(Map.of(), disks)::of, List.of());
+  private void play(ReplayGroup group, List<Disk> disks, long from) throws IOException {
     position = 0;
-    for (Batch batch : History.readCommitted(disks)) {
-      DirectBuffer records = batch.buffer();
-      int end = batch.offset() + batch.length();
-      for (int at = batch.offset(); at < end && position < to; at += Records.length(records, at)) {
-        apply(group, records, at);
+    try {
+      for (Batch batch : History.readCommitted(disks, from)) {
+        DirectBuffer records = batch.buffer();
+        int end = batch.offset() + batch.length();
+        for (int at = batch.offset();
+            at < end && Records.position(records, at) <= to;
+            at += Records.length(records, at)) {
+          apply(group, records, at);
+        }
+        drain(group, false);
+        if (batch.lastPosition() >= to) {
+          return;
+        }
       }
-      drain(group, false);
-      if (position == to) {
-        break;
+    } catch (MalformedException e) {
+      if (strategy >= 0) {
+        throw new BadInputException(
+            "the log cannot be replayed past position " + position + "; " + e.getMessage());
       }
+      obstacles.add(String.valueOf(e.getMessage()));
     }
-    return group;
   }
 
   private void apply(ReplayGroup group, DirectBuffer records, int at) {
@@ -217,7 +288,15 @@ public final class StrategyReplay {
         replica,
         mismatch.isEmpty(),
         List.of(
-            name + " at position " + position + " has the hash " + replica.hash() + ".",
+            name
+                + " at position "
+                + position
+                + " has the hash "
+                + replica.hash()
+                + "."
+                + (snapshotPosition == 0
+                    ? ""
+                    : " It was replayed from its snapshot at position " + snapshotPosition + "."),
             "Intents " + Words.count(intents) + "; open orders " + replica.openOrderCount(),
             mismatch.isEmpty()
                 ? "Hashes  all " + matches + " that the live replicas logged are the replay's"
