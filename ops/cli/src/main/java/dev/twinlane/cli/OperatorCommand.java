@@ -4,7 +4,6 @@ import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.placement.Layout;
-import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -38,14 +37,11 @@ public abstract class OperatorCommand extends ClusterCommand {
    * Returns the strategies of all lanes. A part of the list could mislead, so all must be known.
    */
   protected List<Health.StrategyHealth> strategies(Operator operator) throws IOException {
-    Topology topology = operator.config().topology();
-    Survey survey = survey(operator);
-    survey.requireLeaders(topology.lanes());
-    return Health.of(topology, survey).strategies();
+    return Health.of(operator.config().topology(), operator.surveyWhenLed(timeout())).strategies();
   }
 
   protected Layout layout(Operator operator) throws IOException {
-    return Layout.of(operator.config(), survey(operator));
+    return Layout.of(operator.config(), operator.surveyWhenLed(timeout()));
   }
 
   protected Survey survey(Operator operator) {

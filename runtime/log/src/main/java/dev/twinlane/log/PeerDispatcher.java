@@ -2,11 +2,14 @@ package dev.twinlane.log;
 
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
+import java.util.HashMap;
+import java.util.Map;
 import org.agrona.DirectBuffer;
 
 /** Decodes what peers send, and hands each message to the part of the member that acts on it. */
 final class PeerDispatcher {
   private final Member member;
+  private final Map<Peer, Pieces.Receiver> pieces = new HashMap<>();
   private final BatchFrame shipment = new BatchFrame();
 
   PeerDispatcher(Member member) {
@@ -78,6 +81,11 @@ final class PeerDispatcher {
       member.supplierOf(peer).onMend(mend);
     } else if (message instanceof PeerMessage.Summary summary && peer.site != null) {
       member.puller.onSummary(summary);
+    } else if (message instanceof PeerMessage.Piece piece) {
+      pieces
+          .computeIfAbsent(peer, any -> new Pieces.Receiver())
+          .take(piece)
+          .ifPresent(whole -> onControl(peer, whole));
     } else {
       throw new MalformedException(peer.node + " sent a message out of turn");
     }

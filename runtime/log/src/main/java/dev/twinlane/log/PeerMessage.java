@@ -14,7 +14,7 @@ public sealed interface PeerMessage {
       new Codec<>(
           PeerMessage.class,
           Frames.FIRST_CONTROL,
-          List.of(Hello.class, Confirm.class, Pull.class, Mend.class, Summary.class));
+          List.of(Hello.class, Confirm.class, Pull.class, Mend.class, Summary.class, Piece.class));
 
   /** Opens a session. The incarnation is drawn anew in each life of the sender. */
   record Hello(int version, int clusterId, int lane, long incarnation) implements PeerMessage {}
@@ -43,4 +43,7 @@ public sealed interface PeerMessage {
           "a summary's positions are impossible");
     }
   }
+
+  /** Part of an encoded message of {@code total} bytes. See {@link Pieces}. */
+  record Piece(int total, int offset, byte[] bytes) implements PeerMessage {}
 }

@@ -17,6 +17,7 @@ final class PullServer {
   private PeerMessage.@Nullable Mend mend;
   private long pulledBytes;
   private boolean fetching;
+  private final Pieces.Sender summary = new Pieces.Sender();
 
   PullServer(Member member, Peer peer) {
     this.member = member;
@@ -41,18 +42,23 @@ final class PullServer {
   void forget() {
     pull = null;
     mend = null;
+    summary.stop();
   }
 
   /** Sends at most one frame for each request. Returns whether more could be sent at once. */
   boolean poll() {
-    Link link = pull == null && mend == null ? null : peer.linkWithRoom();
+    Link link = pull == null && mend == null && !summary.busy() ? null : peer.linkWithRoom();
     if (link == null) {
       return false;
     }
     if (mend != null && answer(link, mend)) {
       mend = null;
     }
-    return pull != null && answer(link, pull);
+    boolean more = pull != null && answer(link, pull);
+    if (summary.busy()) {
+      summary.step(link);
+    }
+    return more || summary.busy();
   }
 
   /** Streams up to a window of batches. Only the last frame carries the request's ID. */
@@ -107,8 +113,8 @@ final class PullServer {
   }
 
   private void sendSummary() {
-    if (member.site != null && !member.lacksSummary()) {
-      peer.send(member.summaries.message());
+    if (member.site != null && !member.lacksSummary() && !summary.busy()) {
+      summary.start(member.summaries.message());
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.twinlane.log;
 
 import dev.twinlane.io.Environment;
-import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.store.Archive;
 import dev.twinlane.log.store.ArchivedLog;
@@ -16,9 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** A site's member of one lane, as its owner sees it. */
 final class SiteLog implements ReplicatedLog {
   /** A summary travels in one frame. */
-  private static final int MAX_SUMMARY_BYTES = Link.MAX_FRAME_BYTES - 64;
-
   private final Owner owner;
+
   private final LogStore store;
   private final ArchivedLog archived;
   private final Member member;
@@ -124,9 +122,6 @@ final class SiteLog implements ReplicatedLog {
 
   @Override
   public void trim(long keepFrom, byte[] summary) {
-    if (summary.length > MAX_SUMMARY_BYTES) {
-      throw new IllegalArgumentException("a summary of " + summary.length + " bytes is too large");
-    }
     if (serving()) {
       member.summaries.trim(Math.max(1, Math.min(keepFrom, store.commit() + 1)), summary);
     }

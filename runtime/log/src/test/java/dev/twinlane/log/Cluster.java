@@ -36,6 +36,8 @@ final class Cluster {
   final FakeEndpoint<Witness> witness;
   long appendGapNs = 2 * MILLISECOND_NS;
   long keptPositions;
+
+  int summaryBytes = 16;
   boolean hugeBatches;
 
   private final List<FakeEndpoint<Driver>> drivers = new ArrayList<>();

@@ -90,7 +90,7 @@ final class Driver implements Agent, ReplicatedLog.Owner {
       trimmedAt = position;
       log.trim(
           position - cluster.keptPositions,
-          ByteBuffer.allocate(16).putLong(position).putLong(hash).array());
+          ByteBuffer.allocate(cluster.summaryBytes).putLong(position).putLong(hash).array());
     }
   }
 

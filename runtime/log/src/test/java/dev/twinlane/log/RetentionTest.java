@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.fakes.FakeDisk;
+import dev.twinlane.io.Link;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.store.ArchivedSegment;
@@ -61,6 +62,21 @@ class RetentionTest {
     cluster.awaitProgress();
     assertThat(cluster.node(NORTH).notes()).anyMatch(note -> note.contains("summary"));
     cluster.checkHistory();
+  }
+
+  @Test
+  void summaryLargerThanAFrameReachesAWipedSite() {
+    Cluster cluster = new Cluster(1, 1);
+    cluster.keptPositions = 2_000;
+    cluster.summaryBytes = Link.MAX_FRAME_BYTES + 1_000;
+    cluster.await(() -> cluster.log(SOUTH).firstPosition() > 1);
+    cluster.node(NORTH).crashSilently();
+    cluster.node(NORTH).data().wipe();
+    cluster.node(NORTH).restart();
+    cluster.await(
+        () -> cluster.node(NORTH).notes().stream().anyMatch(note -> note.contains("summary")));
+    assertThat(cluster.log(NORTH).summary()).hasSize(cluster.summaryBytes);
+    cluster.awaitProgress();
   }
 
   @Test

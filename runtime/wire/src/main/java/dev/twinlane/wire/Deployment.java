@@ -92,6 +92,13 @@ public record Deployment(
         false);
   }
 
+  /** Throws {@link BadInputException} unless a new strategy may have this name. */
+  public static void checkName(String name) {
+    if (!name.matches("[\\w.-]{1,64}")) {
+      throw new BadInputException("a strategy's name has 1 to 64 letters, digits, '.', '_' or '-'");
+    }
+  }
+
   public static Deployment fromBytes(byte[] bytes) {
     return CODEC.fromBytes(bytes);
   }
@@ -144,7 +151,7 @@ public record Deployment(
   /** Returns the symbols whose ticks it gets. */
   public int[] subscribed() {
     Set<Integer> gone = Arrays.stream(dropped).boxed().collect(Collectors.toSet());
-    return Arrays.stream(symbols).filter(symbol -> !gone.contains(symbol)).toArray();
+    return Arrays.stream(symbols).filter(symbol -> !retired && !gone.contains(symbol)).toArray();
   }
 
   /** Returns a copy with some parts changed. */

@@ -68,7 +68,6 @@ public final class Draft {
     stateBytes = 0;
     parameters.clear();
     data.clear();
-    dropped.addAll(symbols);
   }
 
   Deployment finish() {

@@ -36,7 +36,8 @@ public sealed interface Entry {
               Halt.class,
               Lift.class,
               TrustAlone.class,
-              Rules.class));
+              Rules.class,
+              Claim.class));
 
   /** Moves log time on and fires timers. It also records where both inputs continue. */
   record Clock(long timeNs, long nextFeedSequence, long nextReportSequence) implements Entry {}
@@ -74,6 +75,16 @@ public sealed interface Entry {
     public Deploy(Deployment deployment) {
       this(deployment, "");
     }
+  }
+
+  /**
+   * Reserves a name and a number for a strategy that is about to be deployed in {@code lane}. Lanes
+   * cannot see each other's deployments, so all claims go to the one lane {@link #LANE}.
+   *
+   * @param strategy in a command, the lowest number that will do. The leader logs a free one
+   */
+  record Claim(String name, int strategy, int lane) implements Entry {
+    public static final int LANE = 0;
   }
 
   /**

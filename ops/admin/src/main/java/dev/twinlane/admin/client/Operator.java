@@ -21,6 +21,7 @@ import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -47,6 +48,7 @@ public final class Operator implements AutoCloseable {
 
   private static final long RETRY_NS = 50_000_000L;
   private static final int ENTRIES_A_COMMAND = 128;
+  private static final int BYTES_A_COMMAND = 1 << 20;
 
   private final Path directory;
   private final String name;
@@ -83,6 +85,24 @@ public final class Operator implements AutoCloseable {
   /** Asks all log nodes, workers and the witness at once for their status. */
   public Survey survey(Duration timeout) {
     return new Surveyor(this, false, timeout).next();
+  }
+
+  /** Surveys until every lane has a leader, as a cluster that is starting soon has. */
+  public Survey surveyWhenLed(Duration timeout) throws IOException {
+    long startNs = System.nanoTime();
+    while (true) {
+      Survey survey = survey(Collections.min(List.of(timeout, ATTEMPT)));
+      try {
+        survey.requireLeaders(config().topology().lanes());
+        return survey;
+      } catch (IOException leaderless) {
+        if (System.nanoTime() - startNs >= timeout.toNanos()
+            || Thread.currentThread().isInterrupted()) {
+          throw leaderless;
+        }
+        LockSupport.parkNanos(RETRY_NS);
+      }
+    }
   }
 
   /** Like {@link #survey(Duration)}, with each replica's positions. */
@@ -167,11 +187,32 @@ public final class Operator implements AutoCloseable {
 
   /** Has a lane's leader commit entries, trying both sites until the timeout. */
   public void command(int lane, List<Entry> entries, Duration timeout) throws IOException {
-    List<byte[]> encoded = entries.stream().map(Entry.CODEC::toBytes).toList();
-    for (int from = 0; from < encoded.size(); from += ENTRIES_A_COMMAND) {
-      List<byte[]> part = encoded.subList(from, Math.min(encoded.size(), from + ENTRIES_A_COMMAND));
-      insist(logEndpoints(lane), new AdminMessage.Command(part), ATTEMPT, timeout);
+    List<byte[]> part = new ArrayList<>();
+    int bytes = 0;
+    for (int i = 0; i < entries.size(); i++) {
+      byte[] encoded = Entry.CODEC.toBytes(entries.get(i));
+      part.add(encoded);
+      bytes += encoded.length;
+      if (part.size() == ENTRIES_A_COMMAND || bytes >= BYTES_A_COMMAND || i == entries.size() - 1) {
+        insist(logEndpoints(lane), new AdminMessage.Command(part), ATTEMPT, timeout);
+        part.clear();
+        bytes = 0;
+      }
     }
+  }
+
+  /** Reserves names and numbers. Returns each name's claim, which may be an earlier one. */
+  public List<Entry.Claim> claim(List<Entry.Claim> wishes, Duration timeout) throws IOException {
+    command(Entry.Claim.LANE, List.copyOf(wishes), timeout);
+    return claims(wishes.stream().map(Entry.Claim::name).toList(), timeout);
+  }
+
+  /** Returns the claims that there are on some names. */
+  public List<Entry.Claim> claims(List<String> names, Duration timeout) throws IOException {
+    List<String> leader = List.of(provenLeader(Entry.Claim.LANE, timeout));
+    return insist(
+            leader, new AdminMessage.GetClaims(names), AdminMessage.Claims.class, ATTEMPT, timeout)
+        .claims();
   }
 
   /**

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -77,9 +78,7 @@ public final class DeployCommand extends ActionCommand {
 
   @Override
   protected int run(Operator operator) throws IOException {
-    if (!name.matches("[\\w.-]{1,64}")) {
-      throw new BadInputException("--name: use 1 to 64 letters, digits, '.', '_' or '-'");
-    }
+    Deployment.checkName(name);
     Ranges.check(
         "--worker", worker == null ? 1 : worker, 1, operator.config().topology().workersPerSite());
     long stateBytes = terms.stateBytes(Terms.USUAL_STATE_MB << 20);
@@ -87,25 +86,29 @@ public final class DeployCommand extends ActionCommand {
     byte[] jar = Uploads.readJar(jarFile);
     int[] symbolNumbers = new SymbolNames(operator).numbers("--symbols", symbols);
     Map<String, DataFile> data = uploads.dataFiles();
-    Survey survey = survey(operator);
-    PlacementOptions seat =
-        PlacementOptions.choose(
-            Layout.of(operator.config(), survey), name, home, stateBytes, worker);
-    Deployment deployment =
-        new Deployment(
-                seat.number(),
-                name,
-                seat.lane(),
-                home,
-                seat.worker(),
-                Operator.jarHash(jar),
-                className,
-                terms.parameters,
-                symbolNumbers,
-                stateBytes,
-                limits)
-            .with(draft -> data.forEach((key, file) -> draft.data.put(key, file.hash())));
-    checkStarts(deployment, jar);
+    Survey survey = operator.surveyWhenLed(timeout());
+    Layout layout = Layout.of(operator.config(), survey);
+    PlacementOptions seat = PlacementOptions.choose(layout, name, home, stateBytes, worker);
+    Function<PlacementOptions, Deployment> at =
+        place ->
+            new Deployment(
+                    place.number(),
+                    name,
+                    place.lane(),
+                    home,
+                    place.worker(),
+                    Operator.jarHash(jar),
+                    className,
+                    terms.parameters,
+                    symbolNumbers,
+                    stateBytes,
+                    limits)
+                .with(draft -> data.forEach((key, file) -> draft.data.put(key, file.hash())));
+    checkStarts(at.apply(seat), jar);
+    if (layout.tenants().stream().noneMatch(tenant -> tenant.name().equals(name))) {
+      seat = seat.claim(operator, name, timeout());
+    }
+    Deployment deployment = at.apply(seat);
     StrategyClient client =
         new StrategyClient(operator, survey, seat.number(), seat.lane(), seat.worker(), timeout());
     client.store(List.of(jar), data.values(), uploads.oneSite);

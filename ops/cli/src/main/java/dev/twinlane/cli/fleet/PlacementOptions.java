@@ -1,10 +1,14 @@
 package dev.twinlane.cli.fleet;
 
+import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.placement.Layout;
 import dev.twinlane.admin.placement.Layout.Tenant;
 import dev.twinlane.admin.placement.Planner;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.Entry;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -38,8 +42,18 @@ public record PlacementOptions(int number, int lane, int worker) {
     Planner planner = new Planner(layout);
     int chosen = worker == null ? planner.choose(name, lane, bytes) : worker;
     planner.checkRoom(chosen, name, bytes);
-    // Lanes draw from separate numbers, since only a lane's own leader can refuse a clash.
     int next = deployed.stream().mapToInt(s -> s.number() + 1).max().orElse(0);
-    return new PlacementOptions(next + Math.floorMod(lane - next, lanes), lane, chosen);
+    return new PlacementOptions(next, lane, chosen);
+  }
+
+  /** Returns the place with the number that the cluster reserves for a new strategy's name. */
+  PlacementOptions claim(Operator operator, String name, Duration timeout) throws IOException {
+    Entry.Claim claim =
+        operator.claim(List.of(new Entry.Claim(name, number, lane)), timeout).get(0);
+    if (claim.lane() % 2 != lane % 2) {
+      throw new BadInputException(
+          "the name " + name + " is taken by a deployment whose home is the other site");
+    }
+    return new PlacementOptions(claim.strategy(), claim.lane(), worker);
   }
 }

@@ -49,7 +49,9 @@ public sealed interface AdminMessage {
               Latched.class,
               Part.class,
               GetInventories.class,
-              Inventories.class));
+              Inventories.class,
+              GetClaims.class,
+              Claims.class));
 
   /**
    * Answered by a {@link LaneStatus}, {@link WorkerStatus} or {@link WitnessStatus}.
@@ -91,6 +93,11 @@ public sealed interface AdminMessage {
    * {@code SiteGone}. It is answered once they are committed. Repeating a command is harmless.
    */
   record Command(List<byte[]> entries) implements AdminMessage {}
+
+  /** Answered by the {@link Claims} that there are on these names. */
+  record GetClaims(List<String> names) implements AdminMessage {}
+
+  record Claims(List<Entry.Claim> claims) implements AdminMessage {}
 
   /** Answered by a log node's {@link Description} of a strategy, or a worker's {@link Books}. */
   record Describe(int strategy) implements AdminMessage {}

@@ -15,13 +15,15 @@ import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Checks an operator's commands before they reach the log. */
 final class Commands {
-  static final int MAX_STRATEGIES_A_LANE = 16_384;
+
   private static final Pattern OPERATOR = Pattern.compile("\\P{C}{0,64}");
 
   private final int workers;
@@ -43,36 +45,42 @@ final class Commands {
     List<Entry> entries = new ArrayList<>();
     Map<Integer, Deployment> deployed = new HashMap<>();
     state.strategies().forEach(hosted -> deployed.put(hosted.strategy(), hosted.deployment));
+    LaneRoom room = new LaneRoom(state);
+    NameClaims names = new NameClaims(state);
+    Set<Integer> changed = new HashSet<>();
     for (byte[] bytes : command.entries()) {
-      require(
-          bytes.length <= Appender.MAX_BODY_BYTES,
-          "a command may have at most " + Appender.MAX_BODY_BYTES + " bytes");
       Entry entry = Entry.CODEC.fromBytes(bytes);
-      if (entry instanceof Entry.Deploy deploy) {
+      if (entry instanceof Entry.Claim claim) {
+        require(lane == Entry.Claim.LANE, "names are claimed in lane " + Entry.Claim.LANE);
+        names.grant(claim).ifPresent(entries::add);
+        continue;
+      } else if (entry instanceof Entry.Deploy deploy) {
         Deployment deployment = deploy.deployment();
         Deployment earlier = deployed.putIfAbsent(deployment.strategy(), deployment);
         if (earlier != null) {
           // It may have moved since, so a repeat may name another worker.
           require(
               deployment.isSameAs(earlier.withWorker(deployment.worker())),
-              "strategy number " + earlier.strategy() + " is taken by " + earlier.name());
+              earlier.name().equals(deployment.name())
+                  ? earlier.name() + " is deployed already, and differs from this"
+                  : "strategy number " + earlier.strategy() + " is taken by " + earlier.name());
           continue;
         }
-        require(
-            deployed.size() <= MAX_STRATEGIES_A_LANE,
-            "a lane holds at most " + MAX_STRATEGIES_A_LANE + " strategies");
+        names.take(deployment);
+        room.add(deployment);
         check(deployment);
         checkOperator(deploy.operator());
         checkWorker(deployment.worker(), 1);
         checkOpen(deployment.worker(), state);
       } else if (entry instanceof Entry.Change change) {
-        require(command.entries().size() == 1, "a change must be a command of its own");
-        if (!isNew(change, state)) {
+        require(changed.add(change.deployment().strategy()), "a command changes a strategy once");
+        if (!isNew(change, state, room)) {
           continue;
         }
       } else if (entry instanceof Entry.Lift lift) {
         require(!lift.operator().isBlank(), "lifting a halt needs its operator's name");
         checkOperator(lift.operator());
+        require(bytes.length <= Appender.MAX_BODY_BYTES, "a lifting is too large");
       } else if (entry instanceof Entry.Move move) {
         check(move, state);
       } else if (entry instanceof Entry.DrainWorker retire) {
@@ -96,7 +104,7 @@ final class Commands {
   }
 
   /** Returns false for a repeat of the last change. */
-  private boolean isNew(Entry.Change change, LaneState state) {
+  private boolean isNew(Entry.Change change, LaneState state, LaneRoom room) {
     Deployment next = change.deployment();
     StrategyRecord hosted = state.find(next.strategy());
     if (hosted == null) {
@@ -114,6 +122,7 @@ final class Commands {
     require(!change.operator().isBlank(), "a change needs its operator's name");
     checkOperator(change.operator());
     next.checkFollows(hosted.current());
+    room.change(hosted, next);
     if (change.action() == Entry.Change.Action.PAUSE
         || change.action() == Entry.Change.Action.CANCEL_ORDERS) {
       require(next.isSameAs(hosted.current()), "that action cannot change the deployment");

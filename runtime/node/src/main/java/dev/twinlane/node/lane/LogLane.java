@@ -266,6 +266,11 @@ public final class LogLane implements Agent {
           hosted == null
               ? new AdminMessage.Answer("it knows no such strategy", true)
               : hosted.describe());
+    } else if (request instanceof AdminMessage.GetClaims get) {
+      AdminMessage.CODEC.send(
+          link,
+          new AdminMessage.Claims(
+              get.names().stream().map(state.claims::get).filter(Objects::nonNull).toList()));
     } else if (request instanceof AdminMessage.Latch latch) {
       halts.onRequest(latch, leadership != null, answer -> AdminMessage.CODEC.send(link, answer));
     } else if (request instanceof AdminMessage.Vouch) {

@@ -1,6 +1,7 @@
 package dev.twinlane.node.lane.state;
 
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;
 import dev.twinlane.wire.Entry;
@@ -10,7 +11,9 @@ import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -54,7 +57,8 @@ public final class LaneState {
       List<Site> gone,
       List<Entry.Handover> drains,
       List<Integer> retired,
-      List<StrategyRecord.Saved> strategies) {}
+      List<StrategyRecord.Saved> strategies,
+      @Since(2) List<Entry.Claim> claims) {}
 
   private final Listener listener;
   private final Report report = new Report();
@@ -64,6 +68,9 @@ public final class LaneState {
 
   /** The workers that take no further strategies. */
   public final Set<Integer> retired = new TreeSet<>();
+
+  /** The names that were claimed for any lane. */
+  public final Map<String, Entry.Claim> claims = new TreeMap<>();
 
   public long position;
   public long timeNs;
@@ -92,6 +99,7 @@ public final class LaneState {
       gone = saved.gone().stream().findAny().orElse(null);
       drains.addAll(saved.drains());
       retired.addAll(saved.retired());
+      saved.claims().forEach(this::apply);
       saved.strategies().forEach(strategy -> add(new StrategyRecord(strategy)));
     }
   }
@@ -118,7 +126,8 @@ public final class LaneState {
             Stream.ofNullable(gone).toList(),
             List.copyOf(drains),
             List.copyOf(retired),
-            strategies.stream().map(StrategyRecord::save).toList());
+            strategies.stream().map(StrategyRecord::save).toList(),
+            List.copyOf(claims.values()));
     return () -> CODEC.toBytes(summary);
   }
 
@@ -229,6 +238,8 @@ public final class LaneState {
       sources = named;
     } else if (entry instanceof Entry.HistoryLost order) {
       halt(order.reason());
+    } else if (entry instanceof Entry.Claim claim) {
+      claims.put(claim.name(), claim);
     } else if (entry instanceof Entry.Deploy deploy) {
       StrategyRecord hosted = new StrategyRecord(deploy, position);
       hosted.hold = halts.all().stands() ? halts.all() : HaltState.NONE;

@@ -28,6 +28,7 @@ public final class StrategyRecord {
   public Mishaps mishaps = Mishaps.NONE;
   private Placement hosting;
   private long memoryBytes;
+  private int deploymentBytes;
   private long sizedAtChange = -1;
 
   /** The last word of its hosts, and of the workers that it is moving to. */
@@ -148,13 +149,25 @@ public final class StrategyRecord {
     return deployment.strategy();
   }
 
-  /** Returns a replica's size. Working it out encodes the deployment, too slow for each status. */
+  /** Returns a replica's size. */
   public long memoryBytes() {
+    measure();
+    return memoryBytes;
+  }
+
+  /** Returns the encoded size of its first or its present deployment, whichever is larger. */
+  public int deploymentBytes() {
+    measure();
+    return deploymentBytes;
+  }
+
+  /** Encoding the deployment is too slow for each status or command. */
+  private void measure() {
     if (sizedAtChange != changes.count()) {
       sizedAtChange = changes.count();
       memoryBytes = Replica.memoryBytes(current());
+      deploymentBytes = Math.max(deployment.toBytes().length, current().toBytes().length);
     }
-    return memoryBytes;
   }
 
   /** Returns the worker that hosts it at each site. */

@@ -1,0 +1,60 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.wire.Deployment;
+
+/**
+ * What a lane can still take, while one command is checked. Every log node holds all of a lane's
+ * deployments in memory and in each summary, so their number and size are bounded. Only growth is
+ * refused: a change that makes a deployment no larger, such as a pause, always fits.
+ */
+final class LaneRoom {
+  static final int MAX_STRATEGIES = 16_384;
+  static final long MAX_BYTES = 16 << 20;
+
+  /** Leaves room for the rest of an entry, whose operator's name is its longest part. */
+  static final int MAX_DEPLOYMENT_BYTES = Appender.MAX_BODY_BYTES - 512;
+
+  private static final int HASH_BYTES = 68;
+
+  private int strategies;
+  private long bytes;
+
+  LaneRoom(LaneState state) {
+    for (StrategyRecord strategy : state.strategies()) {
+      strategies++;
+      bytes +=
+          strategy.deploymentBytes() + (long) HASH_BYTES * strategy.changes.formerFiles().size();
+    }
+  }
+
+  void add(Deployment deployment) {
+    if (++strategies > MAX_STRATEGIES) {
+      throw new BadInputException("a lane holds at most " + MAX_STRATEGIES + " strategies");
+    }
+    grow(deployment, 0);
+  }
+
+  void change(StrategyRecord strategy, Deployment next) {
+    grow(next, strategy.deploymentBytes());
+  }
+
+  private void grow(Deployment next, int formerBytes) {
+    int size = next.toBytes().length;
+    if (size <= formerBytes) {
+      return;
+    }
+    bytes += size - formerBytes;
+    if (size > MAX_DEPLOYMENT_BYTES) {
+      throw new BadInputException(
+          "the symbols and parameters of %s take %d bytes, and one strategy's may take %d"
+              .formatted(next.name(), size, MAX_DEPLOYMENT_BYTES));
+    } else if (bytes > MAX_BYTES) {
+      throw new BadInputException(
+          "%s does not fit: the symbols and parameters of one lane's strategies may take %d MiB in all"
+              .formatted(next.name(), MAX_BYTES >> 20));
+    }
+  }
+}

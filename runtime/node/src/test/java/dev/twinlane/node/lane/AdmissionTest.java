@@ -1,0 +1,85 @@
+package dev.twinlane.node.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Draft;
+import dev.twinlane.wire.Entry;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What a leader lets into a lane: only what fits, and each name and number once. */
+class AdmissionTest {
+  private static final int[] WIDE = IntStream.range(0, 100_000).toArray();
+
+  private final SoloLog log = new SoloLog();
+
+  @Test
+  void fullLaneRefusesGrowthButNeverAPauseOrARetirement() {
+    int fitting =
+        (int) (LaneRoom.MAX_BYTES / SoloLog.deploy(10, WIDE).deployment().toBytes().length);
+    for (int strategy = 0; strategy < fitting; strategy++) {
+      Entry.Deploy deploy = SoloLog.deploy(strategy, WIDE);
+      new LaneRoom(log.state).add(deploy.deployment());
+      log.commit(deploy);
+    }
+    Deployment oneMore = SoloLog.deploy(fitting, WIDE).deployment();
+    assertThatThrownBy(() -> new LaneRoom(log.state).add(oneMore))
+        .hasMessageContaining("16 MiB in all");
+
+    for (StrategyRecord strategy : log.state.strategies()) {
+      LaneRoom room = new LaneRoom(log.state);
+      assertThatCode(() -> room.change(strategy, strategy.current())).doesNotThrowAnyException();
+      assertThatCode(() -> room.change(strategy, strategy.current().with(Draft::retire)))
+          .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void oneCommandCannotPassTheLimitByItsSum() {
+    LaneRoom room = new LaneRoom(log.state);
+    assertThatThrownBy(
+            () ->
+                IntStream.range(0, 50).forEach(i -> room.add(SoloLog.deploy(i, WIDE).deployment())))
+        .hasMessageContaining("s41 does not fit");
+  }
+
+  @Test
+  void deploymentThatNoEntryCouldHoldIsRefused() {
+    Deployment huge = SoloLog.deploy(0, IntStream.range(0, 140_000).toArray()).deployment();
+    assertThatThrownBy(() -> new LaneRoom(log.state).add(huge))
+        .hasMessageContaining("one strategy's may take");
+  }
+
+  @Test
+  void retiredStrategyGetsNoTicks() {
+    assertThat(SoloLog.deploy(0).deployment().with(Draft::retire).subscribed()).isEmpty();
+  }
+
+  @Test
+  void claimsMadeFromOneViewGetDistinctNumbersAndOutliveTheSummary() {
+    log.commit(SoloLog.deploy(4));
+    log.commit(new NameClaims(log.state).grant(new Entry.Claim("a", 0, 0)).orElseThrow());
+    log.commit(new NameClaims(log.state).grant(new Entry.Claim("b", 0, 1)).orElseThrow());
+    LaneState restored = new LaneState(log.state.summary().get(), log.listener);
+    assertThat(restored.claims.values())
+        .containsExactly(new Entry.Claim("a", 5, 0), new Entry.Claim("b", 6, 1));
+    assertThat(new NameClaims(restored).grant(new Entry.Claim("b", 9, 0))).isEmpty();
+  }
+
+  @Test
+  void nameThatIsDeployedOrClaimedForAnotherNumberIsRefused() {
+    log.commit(SoloLog.deploy(1), new Entry.Claim("s2", 7, 1));
+    NameClaims names = new NameClaims(log.state);
+    assertThatThrownBy(() -> names.grant(new Entry.Claim("s1", 0, 1)))
+        .hasMessage("another strategy is named s1");
+    assertThatThrownBy(() -> names.take(SoloLog.deploy(2).deployment()))
+        .hasMessage("another strategy is named s2");
+    assertThatThrownBy(() -> names.grant(new Entry.Claim("*", 0, 1)))
+        .hasMessageContaining("1 to 64 letters");
+  }
+}
