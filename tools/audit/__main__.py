@@ -13,7 +13,7 @@ from pathlib import Path
 
 from . import runner
 from .drawn import drawn
-from .operated import across, maintained, operated
+from .operated import across, maintained, operated, rebuilt
 from .scenario import Scenario
 from .sweep import swept, untimed
 from .systematic import systematic
@@ -86,6 +86,7 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
     if options.systematic:
         scenarios += systematic({"failure_timeout": "40ms"}, PEAK_TICKS_PER_SECOND)
         scenarios += maintained({"failure_timeout": "40ms"}, SHORT_TICKS_PER_SECOND)
+        scenarios += rebuilt({"failure_timeout": "40ms"}, SHORT_TICKS_PER_SECOND)
     if options.operated:
         first, last = options.operated
         scenarios += [operated(s, {}, SHORT_TICKS_PER_SECOND) for s in range(first, last + 1)]

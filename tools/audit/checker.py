@@ -46,7 +46,7 @@ CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
     "days": (days.each_day_in_turn, days.no_order_outlives_its_day),
     "trail": (trail.exports_agree, trail.fills_add_up, trail.explanations_agree),
     "actions": (trail.actions_are_recorded,),
-    "failover": (timing.trades_through_faults,),
+    "failover": (timing.trades_through_faults, timing.ready_means_a_site_can_be_lost),
     "resume": (timing.trades_again,),
 }
 

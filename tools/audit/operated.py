@@ -112,6 +112,16 @@ def maintained(cluster: Table, peak_ticks_per_second: int) -> Iterator[Scenario]
         yield replace(_with_probes(scenario), shifts=[steps])
 
 
+def rebuilt(cluster: Table, peak_ticks_per_second: int) -> Iterator[Scenario]:
+    """A worker dies for good and is drained. Its site must then be able to trade alone."""
+    for (site, other), do in itertools.product(itertools.permutations(SITES), ("kill", "wipe")):
+        name = f"rebuilt-{site}.worker1-then-{do}-{other}"
+        faults = [Fault("kill", f"{site}.worker1", 2), Fault(do, other, 16, 22)]
+        seed = zlib.crc32(name.encode())
+        scenario = under_load(name, seed, 24, WORKERS, faults, cluster, peak_ticks_per_second)
+        yield replace(_with_probes(scenario), shifts=[[Step(5, ("drain", "1"), insist=True)]])
+
+
 def _with_probes(scenario: Scenario) -> Scenario:
     probe = {"jar": PROBE_JAR, "class": "Probe", "count": PROBES // 2, "symbols": 3}
     probe["max_notional"] = PROBE_NOTIONAL

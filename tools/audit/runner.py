@@ -124,7 +124,7 @@ def _kind(scenario: Scenario) -> str:
     first, *others = scenario.faults
     if scenario.name.startswith("sweep"):
         return re.sub(r"-(steady|fitful|rising|\d+ms).*", "", scenario.name)
-    if others or scenario.name.startswith(("quota", "lasting", "maintained", "night")):
+    if others or scenario.name.startswith(("quota", "lasting", "maintained", "rebuilt", "night")):
         return scenario.name if scenario.name.startswith("all") else scenario.name.split("-")[0]
     if first.keep:
         return f"{first.do}, keeping the exchange"

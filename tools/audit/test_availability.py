@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import unittest
 
-from . import availability, sweep
+from . import availability, sweep, timing
 from .faults import Fault
 from .record import Record
 from .test_checker import SECOND, expire, find, sound
@@ -75,6 +75,17 @@ class AvailabilityTest(unittest.TestCase):
             found = " ".join(availability.outages_are_told(record))
             self.assertEqual(bool(breach), bool(found), found)
             self.assertIn(breach, found)
+
+    def test_a_ready_status_promises_that_a_site_can_be_lost(self) -> None:
+        record = sound(Fault("kill", "south.worker1", 2), Fault("kill", "north", 10, 19))
+        expire(record, "a", 10, 19)
+        for ready, alerts, broken in (
+            (True, [], True),
+            (False, [], False),
+            (True, ["SiteCannotBeLost"], False),
+        ):
+            record.looks = [Look(9.5, "south.desk", ["a", "b"], alerts, ready)]
+            self.assertEqual(broken, any(timing.ready_means_a_site_can_be_lost(record)))
 
     def test_a_sweep_limits_the_longest_wait_and_the_settled_p99(self) -> None:
         for order_id, wait, breach in (

@@ -89,6 +89,20 @@ def trades_through_faults(record: Record) -> Iterator[str]:
                 yield f"{strategy} did not trade from {phase.start:.2f} s to {end:.2f} s"
 
 
+def ready_means_a_site_can_be_lost(record: Record) -> Iterator[str]:
+    for loss in (f for f in record.faults if f.target in SITES and f.stops(f.target)):
+        end = min(loss.start + FAILOVER_LIMIT_S, loss.end, record.duration)
+        others = (f for f in record.faults if f is not loss)
+        alone = not any(loss.start - 3 < time < end for f in others for time in (f.start, f.over))
+        looks = [look for look in record.looks if loss.start - 1 < look.time < loss.start - 0.2]
+        promised = looks and all(k.ready and "SiteCannotBeLost" not in k.alerts for k in looks)
+        if promised and alone and end == loss.start + FAILOVER_LIMIT_S:
+            for strategy in _idle(record, end - ORDER_GAP_S, end):
+                yield f"the status was READY, but {strategy} stopped with {loss.target}"
+        elif not promised and record.name.startswith("rebuilt"):
+            yield f"the status did not say that {loss.target} could be lost after the drain"
+
+
 def trades_again(record: Record) -> Iterator[str]:
     *_, last = phases(record.faults)
     if last.faults or record.duration - max(last.start, 0) < RESUME_LIMIT_S - ORDER_GAP_S:

@@ -27,6 +27,7 @@ class Look:
     desk: str
     trading: list[str]
     alerts: list[str]
+    ready: bool = False
 
 
 def watch(lab: subprocess.Popen[bytes], directory: Path) -> None:
@@ -51,10 +52,10 @@ def watch(lab: subprocess.Popen[bytes], directory: Path) -> None:
         while lab.poll() is None:
             asked = time.monotonic() - opened
             try:
-                strategies = get(desk, "/api/status")["strategies"]
+                status = get(desk, "/api/status")
                 alerts = [alert["name"] for alert in get(desk, "/api/alerts")["alerts"]]
-                trading = [s["name"] for s in strategies if s["trading"]]
-                looks.append(Look(asked, desk, trading, alerts))
+                trading = [s["name"] for s in status["strategies"] if s["trading"]]
+                looks.append(Look(asked, desk, trading, alerts, status["ready"]))
             except (OSError, http.client.HTTPException, ValueError, KeyError):
                 pass  # The desk shares the fate of its site, and a silent one says nothing false.
             time.sleep(EVERY_S)
