@@ -85,6 +85,7 @@ class ChangingTest {
     run("open-market");
     cluster.await("show thrower", "threw java.lang.IllegalStateException: oops");
     cluster.await("show looper", "took too many steps");
+    assertThat(run("show looper")).containsPattern("at .*Counter.onQuote\\(Counter.java:\\d+\\)");
     assertThat(run("set sound --param lot=5 --operator lee")).contains("has the new settings");
     assertThat(run("set sound --param lot=5")).contains("needs no change");
     cluster.await("show sound", " 5, cost");

@@ -46,14 +46,18 @@ class KeptFormatsTest {
       run("log verify DIR/data/" + node + " DIR/archive/" + node);
     }
     run("replay " + STRATEGY + " --cluster DIR --out DIR/read");
+    for (String name : moreStrategies()) {
+      run("replay %1$s --cluster DIR --out DIR/read/%1$s".formatted(name));
+    }
     for (String table : List.of("orders", "fills")) {
       run(
           "export %1$s --log DIR/data --log DIR/archive --out DIR/read/export-%1$s.csv"
               .formatted(table));
     }
-    for (String file : KeptCluster.names(directory.resolve("known"))) {
-      assertThat(directory.resolve("read/" + file))
-          .hasSameTextualContentAs(directory.resolve("known/" + file));
+    Path known = directory.resolve("known");
+    for (Path file : KeptCluster.files(known)) {
+      assertThat(directory.resolve("read").resolve(known.relativize(file)))
+          .hasSameTextualContentAs(file);
     }
     assertThat(known("hashes.csv")).hasSizeGreaterThan(5);
     assertThat(known("export-fills.csv")).isNotEmpty();
@@ -67,16 +71,42 @@ class KeptFormatsTest {
     try (LocalCluster cluster = KeptCluster.unpack(zip, directory)) {
       cluster.startAll(KeptCluster.NODE);
       cluster.await("show " + STRATEGY, KeptCluster.HALT_REASON);
+      for (String name : moreStrategies()) {
+        String[] books = known(name + "/positions.csv").get(0).split(",", -1);
+        cluster.await("show " + name, books[0] + " " + books[1] + ", cost");
+      }
       cluster.run("lift --all").succeeded();
       cluster.run("open-market").succeeded();
       // The log is trimmed, so replicas can only have come from the snapshots.
-      cluster.awaitStatus("1 of 1");
+      cluster.awaitStatus("%1$d of %1$d".formatted(1 + moreStrategies().size()));
       cluster.await("export --day 2", ",accepted,");
       assertThat(cluster.run("export --day 1").succeeded()).contains(firstOrder());
+      for (String name : moreStrategies()) {
+        // It is under the new rules by itself: these replace its position, whatever it traded
+        // before.
+        cluster.run("pause --cancel-orders " + name).succeeded();
+        cluster.run("close-market").succeeded();
+        assertThat(cluster.run("set-positions " + name + " 0=260@50").succeeded())
+            .contains(" 260, cost 13000.00");
+        assertThat(run("replay " + name + " --cluster DIR --out DIR/both"))
+            .contains("are the replay's");
+      }
       for (String node : KeptCluster.NODES) {
         assertThat(Files.readString(cluster.output(node)))
             .doesNotContain("damaged", "not used", "differ", "starting again", "is halted:");
       }
+    }
+  }
+
+  /**
+   * Returns the strategies that a fixture has beside the usual one, each with a folder of results.
+   */
+  private List<String> moreStrategies() throws IOException {
+    try (Stream<Path> known = Files.list(directory.resolve("known"))) {
+      return known
+          .filter(Files::isDirectory)
+          .map(folder -> folder.getFileName().toString())
+          .toList();
     }
   }
 

@@ -58,8 +58,8 @@ final class BookRoutes {
           one.hashes(),
           value == null ? null : value.openOrders(),
           value == null ? null : value.netShares(),
-          value == null ? null : Listing.money(value.dayPnl()),
-          value == null ? null : Listing.money(value.realizedPnl() + value.unrealizedPnl()),
+          value == null ? null : Listing.moneySum(value.dayPnl()),
+          value == null ? null : Listing.moneySum(value.realizedPnl() + value.unrealizedPnl()),
           one.risk().denials(),
           one.cancelledUnsent(),
           one.state() == StrategyState.HALTED ? "halted " + one.detail() : one.detail());
@@ -85,7 +85,7 @@ final class BookRoutes {
                 Listing.money(held.cost()),
                 priced ? Listing.money(position.mark()) : null,
                 Listing.money(held.realizedPnl()),
-                priced ? Listing.money(held.pnl(position.mark()) - held.realizedPnl()) : null);
+                priced ? Listing.money(held.unrealizedPnl(position.mark())) : null);
           }
         });
     return listing.reply("positions");

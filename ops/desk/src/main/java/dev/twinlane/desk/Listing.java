@@ -3,6 +3,7 @@ package dev.twinlane.desk;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.TextTable;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -27,6 +28,14 @@ record Listing(List<String> columns, List<List<@Nullable Object>> rows, List<Str
 
   static BigDecimal money(long fixed) {
     return BigDecimal.valueOf(fixed, PRICE_DECIMALS);
+  }
+
+  static BigDecimal money(BigInteger fixed) {
+    return new BigDecimal(fixed, PRICE_DECIMALS);
+  }
+
+  static BigDecimal moneySum(double fixed) {
+    return money(BigDecimal.valueOf(fixed).toBigInteger());
   }
 
   void add(@Nullable Object... cells) {

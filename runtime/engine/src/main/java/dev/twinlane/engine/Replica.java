@@ -294,6 +294,11 @@ public final class Replica implements Stateful {
     return runner.faultCause();
   }
 
+  /** Returns the stack trace of {@link #faultCause} as bounded text, or empty. */
+  public String faultTrace() {
+    return faultCause().map(StackTraces::of).orElse("");
+  }
+
   /**
    * Returns how a report contradicted this replica (an unknown epoch or order, or other terms), or
    * empty. Such a replica must emit nothing. Fills are booked all the same.

@@ -141,6 +141,18 @@ class BooksTest implements Replayer.Listener {
   }
 
   @Test
+  void aPositionIsValuedRightWhenItsWorthPassesALong() {
+    adopt();
+    trade(10 * COIN, Prices.of(100_000));
+    onTick = context -> {};
+    replayer.apply(log.tick(TickKind.TRADE, SYMBOL, Prices.of(2_000_000), 1), 0);
+
+    assertThat(Valuation.of(replica).longValue()).isEqualTo(2e19);
+    assertThat(replica.holdings().get(0).pnl(Prices.of(2_000_000)))
+        .isEqualTo("19000000000000000000");
+  }
+
+  @Test
   void aFillThatOverflowsFaultsTheStrategy() {
     adopt();
     send(10 * COIN, Prices.of(100_000));

@@ -21,9 +21,9 @@ import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * How one Java type is laid out for a {@link Codec}: {@code int}, {@code long}, {@code boolean},
- * enums, strings, records, and arrays, lists, optionals and sorted maps of those, each after its
- * length.
+ * How one Java type is laid out for a {@link Codec}: {@code int}, {@code long}, {@code double},
+ * {@code boolean}, enums, strings, records, and arrays, lists, optionals and sorted maps of those,
+ * each after its length.
  */
 final class Shape {
   private static final Object[] NO_ARGUMENTS = {};
@@ -106,6 +106,11 @@ final class Shape {
             return at + Long.BYTES;
           },
           input -> input.buffer.getLong(input.take(Long.BYTES)));
+    } else if (raw == double.class) {
+      return of(long.class)
+          .as(
+              value -> Double.doubleToLongBits((Double) value),
+              bits -> Double.longBitsToDouble((Long) bits));
     } else if (raw == boolean.class) {
       return choice(List.of(false, true));
     } else if (raw.isEnum()) {

@@ -59,6 +59,8 @@ public final class NodeJvm {
     long startMb = nurseryMb + oldMb(topology, node);
     options.addAll(List.of("-XX:+UseSerialGC", "-Xmn" + nurseryMb + "m", "-XX:MetaspaceSize=256m"));
     options.add("-XX:MaxTenuringThreshold=1");
+    // Compiled code would throw a strategy's commonest exceptions with no stack trace.
+    options.add("-XX:-OmitStackTraceInFastThrow");
     // The first touch of a page can take milliseconds in a virtual machine.
     options.addAll(List.of("-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages"));
     // The log's chunks live for good, so they skip the nursery instead of being copied through it.

@@ -10,6 +10,7 @@ import dev.twinlane.wire.Report;
 import java.io.Closeable;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
 import java.nio.CharBuffer;
 import java.nio.file.Files;
@@ -83,7 +84,7 @@ final class Blotter implements Closeable {
     try (TableWriter table = new TableWriter(directory.resolve("pnl.csv"), columns)) {
       for (Holding holding : replica.holdings()) {
         long mark = equity.mark(holding.symbolId());
-        BigDecimal closed = money(holding.realizedPnl());
+        BigDecimal closed = money(BigInteger.valueOf(holding.realizedPnl()));
         BigDecimal all = money(holding.pnl(mark));
         table.row(
             market.symbols().get(holding.symbolId()),
@@ -96,7 +97,7 @@ final class Blotter implements Closeable {
         total = total.add(all);
       }
     }
-    double moneyUnit = money(1).doubleValue();
+    double moneyUnit = money(BigInteger.ONE).doubleValue();
     plot.draw("Profit and loss of " + replica.deployment().className(), moneyUnit)
         .write(directory.resolve("pnl.svg"));
     return List.of(
@@ -138,8 +139,8 @@ final class Blotter implements Closeable {
     return PRICE_UNIT.multiply(BigDecimal.valueOf(units));
   }
 
-  private BigDecimal money(long units) {
-    return price(units).multiply(sizeUnit);
+  private BigDecimal money(BigInteger units) {
+    return PRICE_UNIT.multiply(new BigDecimal(units)).multiply(sizeUnit);
   }
 
   /** Not a string, which the table would guard as text if it began with a minus. */

@@ -20,9 +20,12 @@ final class Equity {
   private static final int CLOSE_SPREAD = 5;
 
   private final long[] rows;
-  private long value;
-  private long peak;
-  private long deepestDrawdown;
+
+  /** It may pass a {@code long}, and is exact up to 2^53. */
+  private double value;
+
+  private double peak;
+  private double deepestDrawdown;
 
   Equity(int symbols) {
     rows = new long[WIDTH * symbols];
@@ -53,7 +56,7 @@ final class Equity {
     if (mark == 0) {
       return false;
     }
-    long change = rows[row + POSITION] * (mark - rows[row + MARK]);
+    double change = (double) rows[row + POSITION] * (mark - rows[row + MARK]);
     rows[row + MARK] = mark;
     add(change);
     return change != 0;
@@ -62,7 +65,7 @@ final class Equity {
   /** Books a purchase, or a sale if the quantity is negative, and returns the position. */
   long onFill(int symbol, long quantity, long price) {
     remark(WIDTH * symbol, price);
-    add(quantity * (mark(symbol) - price));
+    add((double) quantity * (mark(symbol) - price));
     rows[WIDTH * symbol + POSITION] += quantity;
     return rows[WIDTH * symbol + POSITION];
   }
@@ -71,15 +74,15 @@ final class Equity {
     return rows[WIDTH * symbol + MARK];
   }
 
-  long value() {
+  double value() {
     return value;
   }
 
   double deepestDrawdown() {
-    return (double) deepestDrawdown;
+    return deepestDrawdown;
   }
 
-  private void add(long change) {
+  private void add(double change) {
     value += change;
     peak = Math.max(peak, value);
     deepestDrawdown = Math.max(deepestDrawdown, peak - value);

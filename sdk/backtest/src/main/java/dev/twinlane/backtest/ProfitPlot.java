@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -22,9 +23,9 @@ final class ProfitPlot {
 
   private final long openNs;
   private final long spanNs;
-  private final long[] lows = new long[COLUMNS + 1];
-  private final long[] highs = new long[COLUMNS + 1];
-  private final long[] lasts = new long[COLUMNS + 1];
+  private final double[] lows = new double[COLUMNS + 1];
+  private final double[] highs = new double[COLUMNS + 1];
+  private final double[] lasts = new double[COLUMNS + 1];
   private int column;
 
   ProfitPlot(long openNs, long spanNs) {
@@ -32,7 +33,7 @@ final class ProfitPlot {
     this.spanNs = Math.max(1, spanNs);
   }
 
-  void add(long timeNs, long value) {
+  void add(long timeNs, double value) {
     moveTo((int) Math.min(COLUMNS, (double) (timeNs - openNs) / (double) spanNs * COLUMNS));
     lows[column] = Math.min(lows[column], value);
     highs[column] = Math.max(highs[column], value);
@@ -50,8 +51,8 @@ final class ProfitPlot {
   /** {@code money} is what a value of 1 is worth. */
   Plot draw(String title, double money) {
     moveTo(COLUMNS);
-    double low = money * (double) LongStream.of(lows).min().orElseThrow();
-    double high = money * (double) LongStream.of(highs).max().orElseThrow();
+    double low = money * DoubleStream.of(lows).min().orElseThrow();
+    double high = money * DoubleStream.of(highs).max().orElseThrow();
     double step = Scale.roundUp(high > low ? (high - low) / 8 : 1);
     long first = (long) Math.floor(low / step);
     long last = Math.max(first + 1, (long) Math.ceil(high / step));
@@ -78,8 +79,8 @@ final class ProfitPlot {
         unit.name().toLowerCase(Locale.ROOT) + " since " + open());
     Outline line = new Outline();
     for (int i = 0; i <= COLUMNS; i++) {
-      for (long value : LongStream.of(highs[i], lows[i], lasts[i]).toArray()) {
-        line.to(LEFT + i, y.px(money * (double) value));
+      for (double value : DoubleStream.of(highs[i], lows[i], lasts[i]).toArray()) {
+        line.to(LEFT + i, y.px(money * value));
       }
     }
     plot.draw("line blue", line);

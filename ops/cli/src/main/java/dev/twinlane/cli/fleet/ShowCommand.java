@@ -3,13 +3,13 @@ package dev.twinlane.cli.fleet;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.client.SymbolNames;
-import dev.twinlane.api.Prices;
 import dev.twinlane.cli.OperatorCommand;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.wire.Deployment;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -58,6 +58,7 @@ public final class ShowCommand extends OperatorCommand {
     AdminMessage.Books books = client.await(now, any -> true);
     if (!books.problem().isEmpty()) {
       line(out, "FAULTED", books.problem());
+      books.trace().lines().forEach(frame -> line(out, "", frame));
     }
     line(out, "denied", books.denials().describe());
     line(out, "orders", books.openOrders() + " open at position " + books.position());
@@ -92,8 +93,8 @@ public final class ShowCommand extends OperatorCommand {
                 "%s %d, cost %.2f, realized %.2f",
                 symbols.name(held.symbolId()),
                 held.quantity(),
-                Prices.toDouble(held.cost()),
-                Prices.toDouble(held.realizedPnl())));
+                BigDecimal.valueOf(held.cost(), 4),
+                BigDecimal.valueOf(held.realizedPnl(), 4)));
       }
     }
   }

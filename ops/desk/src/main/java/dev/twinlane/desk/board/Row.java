@@ -58,10 +58,10 @@ public record Row(
         health.agreedPosition(),
         value == null ? null : value.openOrders(),
         value == null ? null : value.netShares(),
-        value == null ? null : Prices.toDouble(value.longValue()),
-        value == null ? null : Prices.toDouble(value.shortValue()),
-        value == null ? null : Prices.toDouble(value.dayPnl()),
-        value == null ? null : Prices.toDouble(value.realizedPnl() + value.unrealizedPnl()),
+        value == null ? null : value.longValue() / Prices.UNIT,
+        value == null ? null : value.shortValue() / Prices.UNIT,
+        value == null ? null : value.dayPnl() / Prices.UNIT,
+        value == null ? null : (value.realizedPnl() + value.unrealizedPnl()) / Prices.UNIT,
         value == null ? 0 : value.unpriced());
   }
 }

@@ -1,5 +1,7 @@
 package dev.twinlane.engine.orders;
 
+import java.math.BigInteger;
+
 /**
  * A replica's position in one symbol. Money is in units of price.
  *
@@ -8,7 +10,14 @@ package dev.twinlane.engine.orders;
  */
 public record Holding(int symbolId, long quantity, long cost, long realizedPnl) {
   /** Returns the whole profit, with the open position valued at {@code markPrice}. */
-  public long pnl(long markPrice) {
-    return realizedPnl + quantity * markPrice - cost;
+  public BigInteger pnl(long markPrice) {
+    return unrealizedPnl(markPrice).add(BigInteger.valueOf(realizedPnl));
+  }
+
+  /** Returns what closing the position at {@code markPrice} would gain, which may pass a long. */
+  public BigInteger unrealizedPnl(long markPrice) {
+    return BigInteger.valueOf(quantity)
+        .multiply(BigInteger.valueOf(markPrice))
+        .subtract(BigInteger.valueOf(cost));
   }
 }

@@ -5,7 +5,7 @@ import dev.twinlane.engine.SubscribedSymbols;
 
 /**
  * One strategy's positions, summed over its symbols and marked at the price of each one's last
- * tick. Money is in units of price.
+ * tick. Money is in units of price. The sums may pass a {@code long}, and are exact up to 2^53.
  *
  * @param netShares shares held, less shares sold short
  * @param longValue what the long positions are worth
@@ -17,35 +17,35 @@ public record Valuation(
     int strategy,
     int openOrders,
     long netShares,
-    long longValue,
-    long shortValue,
-    long realizedPnl,
-    long unrealizedPnl,
-    long dayPnl,
+    double longValue,
+    double shortValue,
+    double realizedPnl,
+    double unrealizedPnl,
+    double dayPnl,
     int unpriced) {
   /** Reads the replica, which no other thread may have. */
   public static Valuation of(Replica replica) {
     Positions positions = replica.ledger().positions;
     SubscribedSymbols subscription = replica.subscription();
     long netShares = 0;
-    long longValue = 0;
-    long shortValue = 0;
-    long realizedPnl = 0;
-    long unrealizedPnl = 0;
-    long dayPnl = 0;
+    double longValue = 0;
+    double shortValue = 0;
+    double realizedPnl = 0;
+    double unrealizedPnl = 0;
+    double dayPnl = 0;
     int unpriced = 0;
     for (int symbol = 0; symbol < subscription.symbolCount(); symbol++) {
-      realizedPnl += positions.realized(symbol);
+      realizedPnl += (double) positions.realized(symbol);
       long held = positions.held(symbol);
       long mark = replica.ledger().prices.last(symbol);
-      dayPnl += positions.dayPnl(symbol, mark);
+      dayPnl += (double) positions.dayPnl(symbol, mark);
       if (held != 0) {
-        long value = mark == 0 ? positions.cost(symbol) : held * mark;
+        double value = mark == 0 ? (double) positions.cost(symbol) : (double) held * mark;
         unpriced += mark == 0 ? 1 : 0;
         netShares += held;
         longValue += Math.max(0, value);
         shortValue += Math.max(0, -value);
-        unrealizedPnl += value - positions.cost(symbol);
+        unrealizedPnl += value - (double) positions.cost(symbol);
       }
     }
     return new Valuation(

@@ -123,9 +123,15 @@ public sealed interface AdminMessage {
    * One replica's books.
    *
    * @param problem its fault or contradiction, or empty
+   * @param trace the stack trace of its fault, or empty if this worker has none
    */
   record Books(
-      long position, String problem, int openOrders, List<Holding> holdings, Denials denials)
+      long position,
+      String problem,
+      String trace,
+      int openOrders,
+      List<Holding> holdings,
+      Denials denials)
       implements AdminMessage {}
 
   /** Asks a worker for a page of {@link Valuations}, of the strategies numbered from here on. */

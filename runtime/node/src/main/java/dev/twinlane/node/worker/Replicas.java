@@ -38,6 +38,7 @@ final class Replicas implements Agent {
   private final ArtifactCache library;
   private final ReplicaLoader loader;
   private final Reviser reviser;
+  private final FaultTraces faultTraces;
   private final Cohorts cohorts;
   private final List<ReplicaSlot> slots = new ArrayList<>();
   private final Int2ObjectHashMap<ReplicaSlot> byNumber = new Int2ObjectHashMap<>();
@@ -71,6 +72,7 @@ final class Replicas implements Agent {
     library = new ArtifactCache(environment, topology, seat, hooks, this::mayNeed);
     loader = new ReplicaLoader(environment, seat, snapshots, library, background, this::onLoaded);
     cohorts = new Cohorts(environment, seat.logEndpoint(topology), settings, events);
+    faultTraces = new FaultTraces(environment, background);
     reviser = new Reviser(environment, library, background, cohorts, this::onReturned);
   }
 
@@ -85,6 +87,10 @@ final class Replicas implements Agent {
 
   Cohorts cohorts() {
     return cohorts;
+  }
+
+  FaultTraces faultTraces() {
+    return faultTraces;
   }
 
   Reviser reviser() {
@@ -252,6 +258,7 @@ final class Replicas implements Agent {
         environment.alarm(replica.deployment().name() + ": " + problem);
       }
       slot.problem = problem;
+      faultTraces.look(replica);
       slot.contradicted = !replica.contradiction().isEmpty();
       if (replica.stoppedBy().isPresent()) {
         reviser.onStopped(slot, replica);

@@ -71,7 +71,7 @@ public final class WorkerLane implements Agent {
     } else if (request instanceof AdminMessage.GetInventories get) {
       Paging.inventories(replicas.slots(), get.from(), answer);
     } else if (request instanceof AdminMessage.Describe describe) {
-      WorkerReport.books(replicas.find(describe.strategy()), answer);
+      WorkerReport.books(replicas.find(describe.strategy()), replicas.faultTraces(), answer);
     } else if (request instanceof AdminMessage.Latch latch) {
       brake.onRequest(latch, answer);
     } else if (request instanceof AdminMessage.Prepare prepare) {

@@ -101,19 +101,20 @@ final class WorkerReport {
   }
 
   /** Answers with a replica's books, as soon as it is still. */
-  static void books(@Nullable ReplicaSlot slot, Consumer<AdminMessage> done) {
+  static void books(@Nullable ReplicaSlot slot, FaultTraces traces, Consumer<AdminMessage> done) {
     if (slot != null && !slot.setback.reason().isEmpty()) {
       done.accept(new AdminMessage.Answer(slot.setback.reason(), true));
     } else if (slot == null || slot.lent() || !slot.hasReplica()) {
       done.accept(new AdminMessage.Answer("it has no replica at hand", true));
     } else if (slot.busy()) {
-      slot.whenStill(() -> books(slot, done));
+      slot.whenStill(() -> books(slot, traces, done));
     } else {
       Replica replica = slot.replica();
       done.accept(
           new AdminMessage.Books(
               replica.position(),
               problem(replica),
+              traces.of(replica),
               replica.openOrderCount(),
               replica.holdings(),
               replica.denials()));
