@@ -252,7 +252,9 @@ final class Operator implements Agent {
             reply -> {
               AdminMessage.Answer answer = (AdminMessage.Answer) reply;
               // A log node knows of a worker that has joined only once it has seen its lease.
-              if (answer.retry() || answer.refusal().startsWith("there is no worker")) {
+              if (answer.retry()
+                  || answer.refusal().startsWith("there is no worker")
+                  || answer.refusal().contains("cannot be stored")) {
                 again.run();
               } else {
                 done.accept(answer.refusal());

@@ -171,6 +171,18 @@ class RetentionScriptsTest {
     script.finish();
   }
 
+  @Test
+  void fullArchiveRefusesAJarAndStopsNoNode() {
+    Script script = new Script(Setting.northTrades(1));
+    script.node(NORTH_LOG).archive().setCapacityBytes(1);
+
+    assertThat(script.ask(NORTH_LOG + "/0", new AdminMessage.PutJar(new byte[10_000])))
+        .asString()
+        .contains("the jar cannot be stored");
+    script.finish();
+    assertThat(script.count("stopped by its disk")).isZero();
+  }
+
   private static Setting setting(long seed) {
     Setting setting = Setting.northTrades(seed);
     setting.workers = 2;

@@ -283,7 +283,9 @@ public final class LogLane implements Agent {
         throw new BadInputException(
             "a jar may have at most " + AdminMessage.MAX_JAR_BYTES + " bytes");
       }
-      jars.put(put.jar(), () -> AdminMessage.CODEC.send(link, AdminMessage.Answer.DONE));
+      jars.put(
+          put.jar(),
+          refusal -> AdminMessage.CODEC.send(link, new AdminMessage.Answer(refusal, false)));
     } else if (!(request instanceof AdminMessage.Command command)) {
       throw new BadInputException("a log node does not take that request");
     } else {

@@ -14,7 +14,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.agrona.DirectBuffer;
 
-/** Fetches jars by hash from a log node, and asks again until it has them. */
+/** Fetches jars by hash from a log node, and asks again until it is told to forget them. */
 public final class JarClient implements Agent, LinkHandler {
   public static final String SERVICE = "jars";
   public static final Codec<Message> CODEC =
@@ -78,7 +78,7 @@ public final class JarClient implements Agent, LinkHandler {
       throw new MalformedException("expected a jar");
     }
     String hash = StrategyCode.hash(jar.bytes());
-    if (wanted.remove(hash)) {
+    if (wanted.contains(hash)) {
       arrived.accept(hash, jar.bytes());
     }
   }

@@ -98,9 +98,7 @@ final class ArtifactCache implements Agent {
     this.inUse = inUse;
     String log = seat.logEndpoint(topology);
     background = environment.background("data");
-    jarClient =
-        new JarClient(
-            environment, log, (hash, bytes) -> jars.put(hash, new Held<>(new Jar(bytes))));
+    jarClient = new JarClient(environment, log, this::onJar);
     dataClient =
         new DataClient(
             environment,
@@ -110,6 +108,11 @@ final class ArtifactCache implements Agent {
                 background,
                 topology.settings().snapshotBytesPerSecond(),
                 new Incoming()));
+  }
+
+  private void onJar(String hash, byte[] bytes) {
+    jars.put(hash, new Held<>(new Jar(bytes)));
+    jarClient.forget(hash);
   }
 
   /** Returns all that a deployment names, or else sends for what is missing. */

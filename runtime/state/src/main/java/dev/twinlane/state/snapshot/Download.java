@@ -25,6 +25,7 @@ final class Download {
   private @Nullable SlotWriter writer;
   private @Nullable Memory memory;
   private Held held = Held.UNKNOWN;
+  private String failure = "";
 
   Download(SnapshotContext context, Header header) {
     this.context = context;
@@ -56,6 +57,11 @@ final class Download {
   /** Once finished, returns the memory if it matched its hash; it is then durable here too. */
   @Nullable Memory memory() {
     return memory;
+  }
+
+  /** Once finished, returns why this worker could not take it in, or empty. */
+  String failure() {
+    return failure;
   }
 
   Held held() {
@@ -108,12 +114,24 @@ final class Download {
     @Override
     public void run() throws IOException {
       SlotPair shelf = context.store.shelf(header.strategy());
+      try {
+        store(shelf);
+      } catch (IOException e) {
+        drop();
+        (writer == null ? shelf.toOverwrite() : writer.slot()).delete();
+        failure = String.valueOf(e.getMessage());
+        held = shelf.held();
+      }
+    }
+
+    private void store(SlotPair shelf) throws IOException {
       if (offset == 0) {
         try {
           memory = Memory.toLoad(header.bytes());
           writer = new SlotWriter(shelf.toOverwrite(), header.bytes());
         } catch (OutOfMemoryError e) {
-          held = shelf.held(); // The worker's other strategies go on, and this download ends empty.
+          failure = "there is no memory for it";
+          held = shelf.held();
         }
       }
       writtenBytes = 0;

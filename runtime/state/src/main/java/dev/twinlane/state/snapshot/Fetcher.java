@@ -202,7 +202,11 @@ final class Fetcher implements LinkHandler {
     restore.account.held = finished.held();
     download = null;
     progressNs = context.nowNs();
-    if (memory == null) {
+    if (!finished.failure().isEmpty()) {
+      context.environment.alarm(
+          "a snapshot of strategy " + header.strategy() + " is not fetched: " + finished.failure());
+      end();
+    } else if (memory == null) {
       context.environment.alarm(
           "the twin's snapshot of strategy " + header.strategy() + " does not match its hash");
       damagedPosition = header.position();

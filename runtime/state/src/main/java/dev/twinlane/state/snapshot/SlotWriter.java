@@ -24,6 +24,10 @@ final class SlotWriter {
     pages = slot.invalidate(memoryBytes);
   }
 
+  SnapshotSlot slot() {
+    return slot;
+  }
+
   long writtenBytes() {
     return writtenBytes;
   }

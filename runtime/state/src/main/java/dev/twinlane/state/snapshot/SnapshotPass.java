@@ -34,6 +34,7 @@ final class SnapshotPass extends Pass {
   private long offset;
   private long contentHash;
   private boolean completed;
+  private boolean failed;
 
   SnapshotPass(
       SnapshotContext context,
@@ -55,6 +56,19 @@ final class SnapshotPass extends Pass {
   @Override
   public void run() throws IOException {
     SlotPair shelf = context.store.shelf(account.strategy);
+    try {
+      work(shelf);
+    } catch (IOException e) {
+      // The replica can trade without this snapshot. If even the deletion fails, the worker stops.
+      (writer == null ? shelf.toOverwrite() : writer.slot()).delete();
+      context.store.alarm(
+          "a snapshot of strategy " + account.strategy + " failed: " + e.getMessage());
+      held = shelf.held();
+      failed = true;
+    }
+  }
+
+  private void work(SlotPair shelf) throws IOException {
     if (view == null || header == null) {
       writer = writes ? new SlotWriter(shelf.toOverwrite(), memory.bytes()) : null;
       view = new FrozenView(live, Memory.padded(memory.bytes()));
@@ -87,6 +101,11 @@ final class SnapshotPass extends Pass {
 
   @Override
   boolean stepped() {
+    if (failed) {
+      completed = true;
+      account.held = Objects.requireNonNull(held);
+      return true;
+    }
     FrozenView frozen = Objects.requireNonNull(view);
     if (header == null) {
       return !freeze(frozen);

@@ -94,8 +94,10 @@ final class SnapshotSlot {
       store.disk().sync();
     } else {
       store.alarm(name + " is not used: its content does not match its hash");
+      // A block that cannot be read is mended only by writing the file anew.
+      found.free();
     }
-    know(sound ? header : null, found, sound);
+    know(sound ? header : null, sound ? found : null, sound);
     writesSinceCheck = 0;
   }
 

@@ -53,6 +53,32 @@ final class SnapshotsTest {
   }
 
   @Test
+  void fullDiskCostsASnapshotButNotTheWorker() {
+    FakeEndpoint<Owner> north = twins.startWith(NORTH, 20_000);
+    north.node().data().setCapacityBytes(north.node().data().usedBytes() + BYTES / 2);
+    twins.beginSnapshotAt(north, 40_000);
+    world.runUntil(() -> !north.node().alarms().isEmpty(), LIMIT_NS);
+    assertThat(north.node().alarms()).singleElement().asString().contains("failed");
+    assertThat(north.disk().sizes()).containsOnlyKeys(Twins.SLOT_A);
+
+    north.node().data().setCapacityBytes(Long.MAX_VALUE);
+    twins.snapshotAt(north, 50_000);
+    assertThat(twins.rebootAndRestore(north)).isEqualTo(50_000);
+  }
+
+  @Test
+  void fullDiskEndsAFetchButNotTheWorker() {
+    twins.startTrusting(NORTH, 20_000);
+    FakeEndpoint<Owner> south = twins.start(Twins.SOUTH);
+    south.node().data().setCapacityBytes(BYTES / 2);
+    twins.restore(south, true);
+    assertThat(south.node().alarms()).singleElement().asString().contains("is not fetched");
+
+    south.node().data().setCapacityBytes(Long.MAX_VALUE);
+    assertThat(twins.restore(south, true)).isEqualTo(20_000);
+  }
+
+  @Test
   void keepsToThePace() {
     twins.startWith(NORTH, 20_000);
     assertThat(world.nowNs() / 1e9).isBetween(0.28, 0.35);

@@ -56,6 +56,7 @@ public final class ArtifactSweeper {
   private final long startedNs;
   private long expiredThrough;
   private long sweepAtNs;
+  private boolean saveFailed;
 
   public ArtifactSweeper(Environment environment, long retentionMs) {
     this.environment = environment;
@@ -116,7 +117,7 @@ public final class ArtifactSweeper {
         }
       }
     }
-    if (!unusedAt.equals(marked)) {
+    if (saveFailed || !unusedAt.equals(marked)) {
       save();
     }
   }
@@ -127,9 +128,13 @@ public final class ArtifactSweeper {
     byte[] bytes = CODEC.toBytes(new Marks(marks));
     background.submit(
         () -> {
-          SmallFiles.write(environment.archive(), FILE, bytes);
-          return bytes;
+          try {
+            SmallFiles.write(environment.archive(), FILE, bytes);
+            return true;
+          } catch (IOException full) {
+            return false;
+          }
         },
-        written -> {});
+        written -> saveFailed = !written);
   }
 }

@@ -14,6 +14,7 @@ import dev.twinlane.node.link.JarClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /** Keeps jars by hash, serves them, and gets any that it lacks from the other site. */
@@ -26,7 +27,7 @@ public final class JarStore extends FileStore implements Agent, LinkHandler {
 
   public JarStore(Environment environment, String peerEndpoint, ArtifactSweeper sweeper) {
     super(environment, "jars", PREFIX, sweeper);
-    peer = new JarClient(environment, peerEndpoint, (hash, jar) -> put(jar, () -> {}));
+    peer = new JarClient(environment, peerEndpoint, (hash, jar) -> put(jar, refusal -> {}));
     try {
       for (String name : disk.list()) {
         if (name.startsWith(PREFIX) && SmallFiles.read(disk, name).isPresent()) {
@@ -56,24 +57,34 @@ public final class JarStore extends FileStore implements Agent, LinkHandler {
 
   @Override
   boolean awaitsAny() {
-    return peer.wantsAny() || writes > 0;
+    return peer.wantsAny();
   }
 
-  public void put(byte[] jar, Runnable durable) {
+  /** Stores a jar, and then tells why it could not, or empty. A full archive stops no node. */
+  public void put(byte[] jar, Consumer<String> done) {
     writes++;
     background.submit(
         () -> {
           String hash = StrategyCode.hash(jar);
-          SmallFiles.write(disk, PREFIX + hash, jar);
-          return hash;
+          try {
+            SmallFiles.write(disk, PREFIX + hash, jar);
+            return new Written(hash, "");
+          } catch (IOException e) {
+            return new Written(hash, "the jar cannot be stored: " + e.getMessage());
+          }
         },
-        hash -> {
-          stored.add(hash);
-          sweeper.onUploaded(hash);
+        written -> {
           writes--;
-          durable.run();
+          if (written.refusal.isEmpty()) {
+            stored.add(written.hash);
+            peer.forget(written.hash);
+            sweeper.onUploaded(written.hash);
+          }
+          done.accept(written.refusal);
         });
   }
+
+  private record Written(String hash, String refusal) {}
 
   @Override
   public long poll(long nowNs) {
