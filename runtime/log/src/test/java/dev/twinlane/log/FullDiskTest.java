@@ -63,7 +63,7 @@ class FullDiskTest {
     cluster.node(NORTH).crashSilently();
     cluster.await(() -> witness.alarms().stream().anyMatch(a -> a.contains("refuses appends")));
     cluster.runMs(1_000);
-    assertThat(cluster.witnessStatus().storedBytes()).isBetween(300_000L, 400_000L);
+    assertThat(cluster.witnessStatus().storedBytes()).isBetween(350_000L, 460_000L);
     long committed = cluster.committed();
 
     witness.data().setCapacityBytes(4 * CAPACITY_BYTES);

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.health;
 
+import dev.twinlane.log.Trouble;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.io.Names;
@@ -78,7 +79,7 @@ final class StrategyDiagnosis {
       return new Verdict(StrategyState.FAULTED, problem);
     }
     String detail = risk.halt().isEmpty() ? waiting : "a halt is on its way " + risk.halt();
-    if (!status.trading() || !survey.hasLeader(lane)) {
+    if (!status.trading() || !survey.hasLeader(lane) || logsNoTicks(lane)) {
       return new Verdict(StrategyState.WAITING, detail);
     }
     return new Verdict(view.marketOpen() ? StrategyState.TRADING : StrategyState.CLOSED, detail);
@@ -91,10 +92,20 @@ final class StrategyDiagnosis {
       return Health.SUSPENDED + status.suspended();
     } else if (!status.trading() || !survey.hasLeader(lane)) {
       return "not trading: " + obstacle(emitter, status, lane);
+    } else if (logsNoTicks(lane)) {
+      return "not trading: the leader of lane " + lane + " has a full disk, and logs no ticks";
     }
     return status.standbyReady()
         ? Copies.single(topology, survey, lane, status)
         : "no standby: " + obstacle(emitter.other(), status, lane);
+  }
+
+  private boolean logsNoTicks(int lane) {
+    return survey.lanes().values().stream()
+        .map(LaneStatus::member)
+        .filter(member -> member.lane() == lane && member.role().equals("leader"))
+        .flatMap(leader -> leader.troubles().stream())
+        .anyMatch(trouble -> trouble.kind() == Trouble.Kind.DISK_FULL);
   }
 
   /** Returns the first thing amiss on the way from the log to one site's replica. */

@@ -61,7 +61,7 @@ public final class DiskReserve implements Job {
 
   /** Returns how much of a disk is kept from ticks, and from the witness's quota. */
   public static long bytesOf(long totalBytes) {
-    return Math.min(totalBytes / 4, MAX_BYTES);
+    return Math.min(totalBytes / 8, MAX_BYTES);
   }
 
   /** Returns how much more all lanes together may store before the disk is low. */

@@ -10,6 +10,9 @@ import org.agrona.MutableDirectBuffer;
 
 /** Gathers one leader's entries into batches, for one term. */
 final class Appender {
+  /** Enough for a tick's share of its batch, and for the same tick in the other lanes. */
+  private static final int DISK_BYTES_PER_TICK = 64;
+
   /** Leaves room in a batch for the largest record that may follow. */
   static final int MAX_BODY_BYTES = ReplicatedLog.MAX_PAYLOAD_BYTES / 2 - Records.HEADER_BYTES;
 
@@ -33,9 +36,12 @@ final class Appender {
     return log.leading() && log.term() == term;
   }
 
-  /** Returns false while the data disk is down to the reserve with which the log gets trimmed. */
-  boolean hasRoomForTicks() {
-    return log.dataRoomBytes() > 0;
+  /**
+   * Returns how many ticks may be on their way, so that they leave the data disk the reserve with
+   * which the log gets trimmed.
+   */
+  long roomForTicks() {
+    return (log.dataRoomBytes() + DISK_BYTES_PER_TICK - 1) / DISK_BYTES_PER_TICK;
   }
 
   boolean hasRoom() {

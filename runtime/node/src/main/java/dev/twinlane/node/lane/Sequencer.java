@@ -104,10 +104,8 @@ final class Sequencer {
       start(nowNs);
     }
     if (started && !halted) {
-      if (appender.hasRoomForTicks()) {
-        feed.allow();
-      }
-      reports.allow();
+      feed.allow(appender.roomForTicks());
+      reports.allow(Long.MAX_VALUE);
     }
     if (timeNs >= clockNs + CLOCK_INTERVAL_NS) {
       clockNs = timeNs;
@@ -192,9 +190,10 @@ final class Sequencer {
       source.start(next, this);
     }
 
-    void allow() {
-      if (allowed - next <= window * 3L / 4) {
-        allowed = next + window;
+    void allow(long mostItems) {
+      long ahead = Math.min(window, mostItems);
+      if (ahead > 0 && allowed - next <= ahead * 3 / 4) {
+        allowed = next + ahead;
         source.allow(allowed);
       }
     }

@@ -252,7 +252,7 @@ final class SoloLog implements ReplicatedLog {
 
   @Override
   public long dataRoomBytes() {
-    return Long.MAX_VALUE;
+    return 1L << 40;
   }
 
   @Override
