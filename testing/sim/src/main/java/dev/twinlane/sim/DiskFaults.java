@@ -23,14 +23,12 @@ final class DiskFaults {
   private final Stage stage;
   private final Dice dice;
   private final LossBudget budget;
-  private final String fragileArchive;
 
   DiskFaults(Stage stage, LossBudget budget, LongSupplier endNs) {
     this.endNs = endNs;
     this.stage = stage;
     this.budget = budget;
     dice = stage.dice;
-    fragileArchive = Names.logNode(dice.pick(List.of(Site.values())));
   }
 
   List<Fault> all() {
@@ -69,10 +67,10 @@ final class DiskFaults {
     return true;
   }
 
-  /** One site may lose its archive too, and must then get its jars from the other. */
+  /** A log node may lose its archive too, and must then get its files from the other site. */
   private void wipe(FakeNode node) {
     node.data().wipe();
-    if (node.name().equals(fragileArchive) && dice.oneIn(3)) {
+    if (Cluster.isLogMember(node.name()) && dice.oneIn(2)) {
       stage.events.log(node.name(), "archive wiped");
       node.archive().wipe();
       stage.operator.onArchiveLost();
