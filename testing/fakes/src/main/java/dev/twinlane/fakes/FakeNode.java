@@ -1,6 +1,7 @@
 package dev.twinlane.fakes;
 
 import dev.twinlane.io.Agent;
+import dev.twinlane.io.Names;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -257,7 +258,9 @@ public final class FakeNode {
   private void fail(Exception e) {
     failure = e;
     crash();
-    if (!world.tolerant() && !FakeVolume.injected(e)) {
+    // The exchange keeps the second copy of its journal in its archive. No other node needs that.
+    boolean excused = data.caused(e) || (name.equals(Names.EXCHANGE) && archive.caused(e));
+    if (!world.tolerant() && !excused) {
       throw new AssertionError(name + " stopped: " + e, e);
     }
   }

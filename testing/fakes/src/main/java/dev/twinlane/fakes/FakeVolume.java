@@ -30,10 +30,10 @@ public final class FakeVolume {
     this.host = host;
   }
 
-  /** Returns whether a failed sync or a full disk, made here, lies behind an exception. */
-  public static boolean injected(Throwable failure) {
+  /** Returns whether a failed sync of this volume, or its being full, lies behind an exception. */
+  public boolean caused(Throwable failure) {
     return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-        .anyMatch(Fault.class::isInstance);
+        .anyMatch(cause -> cause instanceof Fault fault && equals(fault.volume()));
   }
 
   /** Returns a directory, creating it if need be. */
@@ -124,11 +124,15 @@ public final class FakeVolume {
     }
   }
 
-  private static final class Fault extends IOException {
+  private final class Fault extends IOException {
     private static final long serialVersionUID = 1L;
 
     Fault(String message) {
       super(message);
+    }
+
+    FakeVolume volume() {
+      return FakeVolume.this;
     }
   }
 }

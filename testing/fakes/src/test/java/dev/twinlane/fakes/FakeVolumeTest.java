@@ -67,7 +67,7 @@ class FakeVolumeTest {
     assertThatThrownBy(() -> file.write(512, Disk.alignedBuffer(Disk.BLOCK_BYTES)))
         .hasMessageContaining("unaligned");
     assertThatThrownBy(() -> file.write(Disk.BLOCK_BYTES, Disk.alignedBuffer(Disk.BLOCK_BYTES)))
-        .matches(FakeVolume::injected);
+        .matches(volume::caused);
   }
 
   private static ByteBuffer filled(int value) {
