@@ -14,7 +14,7 @@ abstract class ClusterCommand implements Callable<Integer> {
       names = "--timeout",
       paramLabel = "SECONDS",
       description = "How long to wait for the cluster (default: ${DEFAULT-VALUE}).")
-  int timeoutSeconds;
+  protected int timeoutSeconds;
 
   public final PrintStream out;
 

@@ -1,9 +1,7 @@
 package dev.twinlane.cli;
 
-import dev.twinlane.admin.client.Operator;
-import dev.twinlane.admin.client.StrategyClient;
-import dev.twinlane.cli.fleet.NamedStrategyCommand;
 import dev.twinlane.desk.ControlRoutes;
+import dev.twinlane.desk.RepairRoutes;
 import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.io.Site;
 import java.io.IOException;
@@ -20,16 +18,17 @@ final class ControlCommands {
   @Command(
       name = "rebuild",
       description = "Suspends a strategy until both replicas are rebuilt from the log and agree.")
-  static final class Rebuild extends NamedStrategyCommand {
+  static final class Rebuild extends DeskAction {
+    @Parameters(paramLabel = "STRATEGY", description = "The strategy's name.")
+    String name = "";
+
     Rebuild(PrintStream out) {
-      super(out);
+      super(out, 30);
     }
 
     @Override
-    protected int run(Operator operator, StrategyClient client) throws IOException {
-      client.rebuild();
-      out.println(name + " is being rebuilt, and trades again once its replicas agree.");
-      return 0;
+    protected int run(ApiClients doors) throws IOException {
+      return act(doors, "/api/rebuild", new RepairRoutes.Rebuild(name, timeoutSeconds));
     }
   }
 
@@ -39,7 +38,7 @@ final class ControlCommands {
         "Tells a recovering log node or the witness that its disk is current.",
         "Vouching for a restored or replaced disk can lose saved intents."
       })
-  static final class Vouch extends ActionCommand {
+  static final class Vouch extends DeskAction {
     @Parameters(paramLabel = "NODE", description = "north.log, south.log or witness.")
     String node = "";
 
@@ -48,17 +47,15 @@ final class ControlCommands {
     }
 
     @Override
-    protected int run(Operator operator) throws IOException {
-      operator.vouch(node, timeout());
-      out.println(node + " now trusts its disk.");
-      return 0;
+    protected int run(ApiClients doors) throws IOException {
+      return act(doors, "/api/vouch", new RepairRoutes.OfNode(node, timeoutSeconds));
     }
   }
 
   @Command(
       name = "site-gone",
       description = "Declares a site gone, so that no log is kept for it until it returns.")
-  static final class SiteGone extends DeskCommand {
+  static final class SiteGone extends DeskAction {
     @Parameters(paramLabel = "SITE", description = "north or south.")
     Site site = Site.NORTH;
 

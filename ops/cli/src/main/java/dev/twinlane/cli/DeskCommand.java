@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** A command that goes through the HTTP API. */
-abstract class DeskCommand extends ClusterCommand {
+public abstract class DeskCommand extends ClusterCommand {
   /** The desk ends an action by its timeout, and then still has to say so. */
   private static final int GRACE_SECONDS = 5;
 
@@ -30,7 +30,7 @@ abstract class DeskCommand extends ClusterCommand {
   @Option(names = "--json", description = "Prints JSON.")
   boolean json;
 
-  DeskCommand(PrintStream out, int timeoutSeconds) {
+  protected DeskCommand(PrintStream out, int timeoutSeconds) {
     super(out, timeoutSeconds);
   }
 
@@ -52,10 +52,6 @@ abstract class DeskCommand extends ClusterCommand {
    */
   protected final int show(ApiClients doors, String path, Object... query) throws IOException {
     return print(doors.best().ask(target(path, query), null, patience()));
-  }
-
-  protected final int act(ApiClients doors, String path, Object body) throws IOException {
-    return print(doors.best().ask(target(path), body, patience().plusSeconds(timeoutSeconds)));
   }
 
   protected final int print(Reply report) throws IOException {
@@ -80,7 +76,7 @@ abstract class DeskCommand extends ClusterCommand {
     return target.toString();
   }
 
-  private int print(Response response) throws IOException {
+  protected final int print(Response response) throws IOException {
     response.body().writeTo(out);
     out.flush();
     return response.good() ? 0 : 1;

@@ -17,7 +17,7 @@ final class EmitterCommands {
   @Command(
       name = "handover",
       description = "Moves all emitters off a site or worker, and waits until they have moved.")
-  static final class Handover extends DeskCommand {
+  static final class Handover extends DeskAction {
     @Parameters(paramLabel = "TARGET", description = TARGET)
     String target = "";
 
@@ -37,7 +37,7 @@ final class EmitterCommands {
   @Command(
       name = "snapshot",
       description = "Has every strategy on a site or worker start a snapshot.")
-  static final class Snapshot extends DeskCommand {
+  static final class Snapshot extends DeskAction {
     @Parameters(paramLabel = "TARGET", description = TARGET)
     String target = "";
 

@@ -73,7 +73,7 @@ final class HaltCommands {
       name = "lift",
       sortOptions = false,
       description = "Ends a halt. Nothing that was held back is sent. It needs a majority.")
-  static final class Lift extends DeskCommand {
+  static final class Lift extends DeskAction {
     @Mixin Scope scope = new Scope();
 
     Lift(PrintStream out) {

@@ -14,10 +14,14 @@ import dev.twinlane.cli.lab.LabCommands;
 import dev.twinlane.cli.lab.MarketCommands;
 import dev.twinlane.cli.lab.SimCommand;
 import dev.twinlane.host.Failures;
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,7 +31,8 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "twinlane",
     description = "Keeps live trading strategies running across two active data centers.",
-    synopsisSubcommandLabel = "COMMAND")
+    synopsisSubcommandLabel = "COMMAND",
+    versionProvider = Main.Version.class)
 public final class Main {
   @Option(
       names = {"-h", "--help"},
@@ -35,6 +40,12 @@ public final class Main {
       scope = ScopeType.INHERIT,
       description = "Shows this help.")
   boolean help;
+
+  @Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Shows the release.")
+  boolean version;
 
   private Main() {}
 
@@ -51,57 +62,75 @@ public final class Main {
       CommandLine halt = new CommandLine(new Main()).addSubcommand(new HaltCommands.Halt(out));
       return execute(halt, out, err, arguments);
     }
+    Menu.Family lab =
+        () ->
+            new CommandLine(new LabCommands(out))
+                .addSubcommand(new AuditCommand(out))
+                .addSubcommand(new AuditCommand.Node(out));
+    Menu.Family cluster =
+        () -> new CommandLine(new Cluster()).addSubcommand(new ConfigureCommand(out));
+    Menu.Family maintenance = () -> MaintenanceCommands.create(out);
+    Menu.Family log = () -> LogVerifyCommand.family(out, err);
     Menu menu =
         new Menu()
-            .addSubcommand(new LabCommands.Demo(out))
-            .addGroup(
-                () ->
-                    new CommandLine(new LabCommands(out))
-                        .addSubcommand(new AuditCommand(out))
-                        .addSubcommand(new AuditCommand.Node(out)))
-            .addSubcommand(new SimCommand(out))
-            .addSubcommand(new StrategyCommands(out))
-            .addSubcommand(new BacktestCommand(out))
-            .addSubcommand(new ReplayCommand(out))
-            .addSubcommand(new TrailCommands.Explain(out, err))
-            .addSubcommand(new TrailCommands.Export(out, err))
-            .addGroup(() -> LogVerifyCommand.family(out, err))
-            .addSubcommand(new StatusCommand(out))
-            .addSubcommand(new ListCommands.Strategies(out))
-            .addSubcommand(new ListCommands.Orders(out))
-            .addSubcommand(new ListCommands.Cancelled(out))
-            .addSubcommand(new ListCommands.Positions(out))
-            .addSubcommand(new ListCommands.Actions(out))
-            .addGroup(() -> new CommandLine(new Cluster()).addSubcommand(new ConfigureCommand(out)))
-            .addSubcommand(new UserCommands(out, err))
-            .addSubcommand(new NodeCommand(out))
-            .addSubcommand(new DoctorCommand(out))
-            .addGroup(() -> MaintenanceCommands.create(out))
-            .addSubcommand(new DeployCommand(out))
-            .addSubcommand(new ShowCommand(out))
-            .addSubcommand(new ReviseCommands.SetTerms(out))
-            .addSubcommand(new ReviseCommands.Subscribe(out))
-            .addSubcommand(new ReviseCommands.Attach(out))
-            .addSubcommand(new ReviseCommands.Positions(out))
-            .addSubcommand(new ReviseCommands.Upgrade(out))
-            .addSubcommand(new HaltCommands.Halt(out))
-            .addSubcommand(new HaltCommands.Lift(out))
-            .addSubcommand(new SteerCommands.Pause(out))
-            .addSubcommand(new SteerCommands.Resume(out))
-            .addSubcommand(new SteerCommands.Retire(out))
-            .addSubcommand(new MarketCommands.Open(out))
-            .addSubcommand(new MarketCommands.Close(out))
-            .addSubcommand(new MonitorCommands.Alerts(out))
-            .addSubcommand(new MonitorCommands.Events(out))
-            .addSubcommand(new EmitterCommands.Handover(out))
-            .addSubcommand(new PlacementCommands.Show(out))
-            .addSubcommand(new PlacementCommands.Move(out))
-            .addSubcommand(new PlacementCommands.Drain(out))
-            .addSubcommand(new PlacementCommands.Rebalance(out))
-            .addSubcommand(new EmitterCommands.Snapshot(out))
-            .addSubcommand(new ControlCommands.Rebuild(out))
-            .addSubcommand(new ControlCommands.Vouch(out))
-            .addSubcommand(new ControlCommands.SiteGone(out));
+            .section(
+                "Watch a cluster",
+                new StatusCommand(out),
+                new MonitorCommands.Alerts(out),
+                new MonitorCommands.Events(out),
+                new ListCommands.Strategies(out),
+                new ShowCommand(out),
+                new ListCommands.Positions(out),
+                new ListCommands.Orders(out),
+                new ListCommands.Cancelled(out))
+            .section(
+                "Stop and resume trading",
+                new HaltCommands.Halt(out),
+                new HaltCommands.Lift(out),
+                new SteerCommands.Pause(out),
+                new SteerCommands.Resume(out))
+            .section(
+                "Deploy and change strategies",
+                new DeployCommand(out),
+                new ReviseCommands.SetTerms(out),
+                new ReviseCommands.Subscribe(out),
+                new ReviseCommands.Attach(out),
+                new ReviseCommands.Positions(out),
+                new ReviseCommands.Upgrade(out),
+                new SteerCommands.Retire(out))
+            .section(
+                "Move work, and mend nodes",
+                new EmitterCommands.Handover(out),
+                maintenance,
+                new PlacementCommands.Show(out),
+                new PlacementCommands.Move(out),
+                new PlacementCommands.Drain(out),
+                new PlacementCommands.Rebalance(out),
+                new EmitterCommands.Snapshot(out),
+                new ControlCommands.Rebuild(out),
+                new ControlCommands.Vouch(out),
+                new ControlCommands.SiteGone(out))
+            .section(
+                "Look into the past",
+                new TrailCommands.Explain(out, err),
+                new TrailCommands.Export(out, err),
+                new ListCommands.Actions(out),
+                new ReplayCommand(out),
+                log)
+            .section(
+                "Install",
+                cluster,
+                new UserCommands(out, err),
+                new DoctorCommand(out),
+                new NodeCommand(out))
+            .section("Write strategies", new StrategyCommands(out), new BacktestCommand(out))
+            .section(
+                "Try and test",
+                new LabCommands.Demo(out),
+                lab,
+                new SimCommand(out),
+                new MarketCommands.Open(out),
+                new MarketCommands.Close(out));
     return execute(menu.build(new Main(), arguments), out, err, arguments);
   }
 
@@ -133,4 +162,17 @@ public final class Main {
 
   @Command(name = "cluster", description = "Sets up a cluster for real machines.")
   static final class Cluster {}
+
+  /** Reads the file that the build fills in. */
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() throws IOException {
+      try (InputStream file =
+          Objects.requireNonNull(Main.class.getResourceAsStream("version.txt"))) {
+        return new String[] {
+          "twinlane " + new String(file.readAllBytes(), StandardCharsets.UTF_8).strip()
+        };
+      }
+    }
+  }
 }

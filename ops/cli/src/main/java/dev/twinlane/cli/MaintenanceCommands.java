@@ -1,7 +1,7 @@
 package dev.twinlane.cli;
 
-import dev.twinlane.admin.client.Maintenance;
-import dev.twinlane.admin.client.Operator;
+import dev.twinlane.desk.RepairRoutes;
+import dev.twinlane.desk.client.ApiClients;
 import java.io.IOException;
 import java.io.PrintStream;
 import picocli.CommandLine;
@@ -29,7 +29,7 @@ final class MaintenanceCommands {
         "Moves a node's emitters and lanes to the other site, and waits until it is safe to stop.",
         "It moves nothing, and exits with 1, if the cluster could not do without the node now."
       })
-  private static final class Begin extends ActionCommand {
+  private static final class Begin extends DeskAction {
     @Parameters(paramLabel = "NODE", description = NODE)
     String node = "";
 
@@ -38,17 +38,15 @@ final class MaintenanceCommands {
     }
 
     @Override
-    protected int run(Operator operator) throws IOException {
-      new Maintenance(operator, node).begin(timeout());
-      out.println(node + " is safe to stop. Once it runs again: twinlane maintenance end " + node);
-      return 0;
+    protected int run(ApiClients doors) throws IOException {
+      return act(doors, "/api/maintenance/begin", new RepairRoutes.OfNode(node, timeoutSeconds));
     }
   }
 
   @Command(
       name = "end",
       description = "Gives a node its work back, and waits until the next one could be stopped.")
-  private static final class End extends ActionCommand {
+  private static final class End extends DeskAction {
     @Parameters(paramLabel = "NODE", description = NODE)
     String node = "";
 
@@ -57,10 +55,8 @@ final class MaintenanceCommands {
     }
 
     @Override
-    protected int run(Operator operator) throws IOException {
-      new Maintenance(operator, node).end(timeout());
-      out.println(node + " is caught up and back at work.");
-      return 0;
+    protected int run(ApiClients doors) throws IOException {
+      return act(doors, "/api/maintenance/end", new RepairRoutes.OfNode(node, timeoutSeconds));
     }
   }
 }

@@ -1,26 +1,37 @@
 package dev.twinlane.cli;
 
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help;
+import picocli.CommandLine.Model.UsageMessageSpec;
 
-/** The subcommands. Reading all their options would take longer than most take to run. */
+/**
+ * The subcommands, under headings. Reading all their options would take longer than most take to
+ * run.
+ */
 final class Menu {
-  private final List<Supplier<Object>> all = new ArrayList<>();
+  private final Map<String, List<Object>> sections = new LinkedHashMap<>();
   private final Map<String, Object> byName = new HashMap<>();
 
-  Menu addSubcommand(Object command) {
-    all.add(() -> command);
-    byName.put(command.getClass().getAnnotation(Command.class).name(), command);
-    return this;
+  /** Makes a command that has subcommands, only when it is needed. */
+  interface Family {
+    CommandLine create();
   }
 
-  Menu addGroup(Supplier<CommandLine> group) {
-    all.add(group::get);
+  /**
+   * Adds commands under a heading. Each is annotated with {@link Command}, or is a {@link Family}.
+   */
+  Menu section(String heading, Object... commands) {
+    sections.put(heading, List.of(commands));
+    for (Object command : commands) {
+      if (!(command instanceof Family)) {
+        byName.put(command.getClass().getAnnotation(Command.class).name(), command);
+      }
+    }
     return this;
   }
 
@@ -31,7 +42,30 @@ final class Menu {
     if (named != null) {
       return commands.addSubcommand(named);
     }
-    all.forEach(command -> commands.addSubcommand(command.get()));
+    Map<String, String> headings = new HashMap<>();
+    sections.forEach(
+        (heading, members) -> {
+          for (Object member : members) {
+            CommandLine line =
+                member instanceof Family family ? family.create() : new CommandLine(member);
+            commands.addSubcommand(line);
+            headings.put(line.getCommandName(), heading);
+          }
+        });
+    commands.getHelpSectionMap().remove(UsageMessageSpec.SECTION_KEY_COMMAND_LIST_HEADING);
+    commands
+        .getHelpSectionMap()
+        .put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST, help -> list(help, headings));
     return commands;
+  }
+
+  private String list(Help help, Map<String, String> headings) {
+    StringBuilder text = new StringBuilder();
+    for (String heading : sections.keySet()) {
+      Map<String, Help> members = new LinkedHashMap<>(help.subcommands());
+      members.keySet().removeIf(name -> !heading.equals(headings.get(name)));
+      text.append(help.createHeading("%n%s:%n", heading)).append(help.commandList(members));
+    }
+    return text.toString();
   }
 }

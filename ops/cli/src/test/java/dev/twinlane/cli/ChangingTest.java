@@ -119,7 +119,7 @@ class ChangingTest {
 
     cluster.powerOff("north.log");
     cluster.powerOff("north.worker1");
-    cluster.awaitStatus("(0 from north, 3 from south)");
+    cluster.awaitStatus("(0 from north, 2 from south), 0 with a ready standby; 1 PAUSED");
     String later = "upgrade thrower --param lot=4" + jar("later", "context.cancelTimer(0);");
     assertThat(cluster.run(later).err()).contains("--one-site");
     run(later + " --one-site");

@@ -47,7 +47,7 @@ class DeskTest {
                   + " --class dev.twinlane.examples.MarketMaker --name maker --home north --symbols 0,1 --param orders_per_second=0:50 --operator dee")
           .succeeded();
       deployIdleCopies();
-      cluster.run("open-market").succeeded();
+      as(ann, "open-market --operator eve").succeeded();
       cluster.awaitStatus("(141 from north, 0 from south), 141 with");
       cluster.await("positions maker", "\nmaker ");
 
@@ -56,7 +56,23 @@ class DeskTest {
       assertThat(as(vic, "strategies").succeeded().lines()).hasSize(142).doesNotHaveDuplicates();
       as(vic, "strategies other").refused("no strategy is named other");
       as(vic, "halt --all").refused("vic is a viewer");
-      as(vic, "handover north").refused("vic is a viewer");
+      for (String action :
+          List.of(
+              "handover north",
+              "close-market",
+              "site-gone north",
+              "vouch witness",
+              "rebuild maker",
+              "move maker 1",
+              "drain 1",
+              "rebalance",
+              "maintenance begin witness")) {
+        as(vic, action).refused("vic is a viewer");
+      }
+      assertThat(as(vic, "placement").succeeded()).containsPattern("1 +141 ");
+      as(ann, "move maker 1").succeeded();
+      as(ann, "maintenance begin witness").succeeded();
+      as(ann, "maintenance end witness").succeeded();
       as(ann, "site-gone north").refused("north is not gone");
       as(ann, "handover north").succeeded();
       as(ann, "handover south").refused("north.worker1 is handed over");
@@ -98,6 +114,8 @@ class DeskTest {
               "ann lift done south.desk",
               "ann halt done south.desk",
               "ann handover done",
+              "ann maintenance begin done",
+              "eve via ann open-market done",
               "dee deploy done operator")
           .doesNotContain(" vic halt");
     }

@@ -17,6 +17,9 @@ final class Api {
     routes.addAll(new BookRoutes(desk).routes());
     routes.addAll(new RecentOrders(desk).routes());
     routes.addAll(new ControlRoutes(desk).routes());
+    routes.addAll(new RepairRoutes(desk).routes());
+    routes.addAll(new PlacementRoutes(desk).routes());
+    routes.addAll(new MarketRoutes(desk).routes());
     routes.addAll(new HaltRoutes(desk).routes());
 
     routes.addAll(new MonitorRoutes(desk).routes());

@@ -125,7 +125,7 @@ public record ControlRoutes(Desk desk) {
    */
   private String doubt(Site site) {
     Topology topology = desk.config().topology();
-    Survey survey = desk.lookout().fresh().survey();
+    Survey survey = desk.survey();
     String doubt = "";
     for (int lane = 0; lane < topology.lanes(); lane++) {
       String node = topology.logNodes().name(site, lane);

@@ -2,6 +2,7 @@ package dev.twinlane.desk;
 
 import dev.twinlane.admin.audit.Audit;
 import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.desk.http.ActionLog;
 import dev.twinlane.desk.http.Router;
@@ -96,8 +97,13 @@ public final class Desk implements AutoCloseable {
     return monitor;
   }
 
+  /** Returns what the nodes say now. It does not wait for those that are known to be silent. */
+  Survey survey() {
+    return lookout.fresh().survey();
+  }
+
   Audit audit() {
-    return Audit.of(operator, lookout.fresh().survey(), symbols()::name);
+    return Audit.of(operator, survey(), symbols()::name);
   }
 
   public ActionLog actions() {

@@ -76,7 +76,7 @@ public record HaltRoutes(Desk desk) {
     Lifting lifting =
         Lifting.run(
             desk.operator(),
-            () -> desk.lookout().fresh().survey(),
+            desk::survey,
             named(body.strategy),
             body.seen,
             user,

@@ -5,11 +5,11 @@ import java.time.Duration;
 
 /** How long an action waits for the cluster. */
 public final class Timeouts {
-  public static final int MAX_SECONDS = 600;
+  public static final int MAX_SECONDS = 86_400;
 
   private Timeouts() {}
 
-  static Duration of(int givenSeconds, int usualSeconds) {
+  public static Duration of(int givenSeconds, int usualSeconds) {
     if (givenSeconds < 0 || givenSeconds > MAX_SECONDS) {
       throw new BadInputException("timeoutSeconds must be from 1 to " + MAX_SECONDS);
     }

@@ -118,7 +118,7 @@ class AccessTest {
         "/api/handover", "{\"target\": \"north\", \"unod\": true}", 400, "unknown key unod");
     assertRefused("/api/handover", "{\"target\": \"north\", \"undo\": \"no\"}", 400, "undo");
     assertRefused(
-        "/api/handover", "{\"target\": \"north\", \"timeoutSeconds\": -1}", 400, "from 1 to 600");
+        "/api/handover", "{\"target\": \"north\", \"timeoutSeconds\": -1}", 400, "from 1 to 86400");
     assertRefused("/api/handover?format=xml", HANDOVER, 400, "json, pretty or text");
     assertRefused("/api/halt", "{}", 400, "a name, or * for all");
     assertRefused("/api/halt", "{\"strategy\": null}", 400, "strategy");

@@ -161,7 +161,7 @@ public final class Exchange implements Agent {
           VenueMessage.SERVICE, OrderLinks::isWorker, new OrderLinks(gate, clock, history));
       network.listen(StreamMessage.FEED, Names::isLogNode, feed.subscribers());
       network.listen(StreamMessage.REPORTS, Names::isLogNode, reports.subscribers());
-      network.listen(ExchangeControl.SERVICE, Names.OPERATOR::equals, control);
+      network.listen(ExchangeControl.SERVICE, Names::mayOperate, control);
     }
     return listening;
   }

@@ -31,8 +31,9 @@ public final class Maintenance {
   private final Operator operator;
   private final Topology topology;
   private final String node;
+  private final String user;
 
-  public Maintenance(Operator operator, String node) {
+  public Maintenance(Operator operator, String node, String user) {
     operator.config().node(node);
     if (node.equals(Names.EXCHANGE)) {
       throw new BadInputException("nothing can stand in for the exchange");
@@ -40,6 +41,7 @@ public final class Maintenance {
     this.operator = operator;
     this.topology = operator.config().topology();
     this.node = node;
+    this.user = user;
   }
 
   /** Returns once the node can be stopped. If the others could not do without it, nothing moves. */
@@ -70,7 +72,7 @@ public final class Maintenance {
   private void drain(boolean drained, Duration timeout) throws IOException {
     Site site = Names.siteOf(node).orElse(null);
     if (site != null) {
-      Entry drain = new Entry.Handover(site, Names.workerOf(node), drained);
+      Entry drain = new Entry.Handover(site, Names.workerOf(node), drained, user);
       for (int lane : Cover.lanes(topology, node)) {
         operator.command(lane, List.of(drain), timeout);
       }

@@ -77,7 +77,12 @@ public final class StatusText {
       long count = count(live, s -> s.state() == state);
       if (count > 0 && state != StrategyState.TRADING) {
         text.append("; ").append(count).append(' ');
-        text.append(state == StrategyState.CLOSED ? "ready for the market to open" : state.name());
+        long north = count(live, s -> s.state() == state && s.emitter().equals(Site.NORTH.label()));
+        text.append(
+            state == StrategyState.CLOSED
+                ? format(
+                    "ready for the market to open (%d at north, %d at south)", north, count - north)
+                : state.name());
       }
     }
     return text.toString();

@@ -107,7 +107,7 @@ class OperatorTest {
     serve("north.log/0", request -> new Answer("its disk is damaged", false));
     serve("north.log/1", request -> Answer.DONE);
     assertThatThrownBy(() -> operator.vouch("north.log", PATIENCE))
-        .hasMessage("north.log/0 refused: its disk is damaged");
+        .hasMessage("its other lanes took your word, but north.log/0 refused: its disk is damaged");
     assertThat(heard).contains("north.log/1 Vouch");
   }
 

@@ -167,7 +167,7 @@ class HealthTest {
         .containsExactly(StrategyState.CLOSED, StrategyState.RETIRED);
     assertThat(StatusText.lines(health).get(0))
         .startsWith("READY: 0 of 1 known")
-        .endsWith("1 ready for the market to open");
+        .endsWith("1 ready for the market to open (1 at north, 0 at south)");
   }
 
   private void assertOnly(StrategyState state, Map<String, WorkerStatus> workers) {

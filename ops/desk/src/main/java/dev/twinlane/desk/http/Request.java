@@ -38,4 +38,18 @@ public record Request(Users.User user, Map<String, String> values, byte[] body) 
     }
     return text.equals("true");
   }
+
+  /** Returns the name to record. It always ends in the one that the credentials prove. */
+  String author() {
+    String claimed = text(Route.OPERATOR);
+    if (claimed.isEmpty() || claimed.equals(user.name())) {
+      return user.name();
+    }
+    String both = claimed + " via " + user.name();
+    if (!both.matches("\\P{C}{1,64}")) {
+      throw new BadInputException(
+          "the operator's name and the user's may have 59 printable characters between them");
+    }
+    return both;
+  }
 }

@@ -28,6 +28,9 @@ public record Route(
   public static final String BYTES = "application/octet-stream";
   public static final int MAX_JSON_BYTES = 64 << 10;
 
+  /** The query key by which a user says for whom they act. */
+  public static final String OPERATOR = "operator";
+
   /** How the desk treats a request. Each kind has threads of its own. */
   public enum Kind {
     READ,
@@ -74,12 +77,12 @@ public record Route(
     return new Route(
         POST,
         path,
-        List.of(Reply.FORMAT),
+        List.of(Reply.FORMAT, OPERATOR),
         Kind.ACTION,
         MAX_JSON_BYTES,
         request ->
             action
-                .run(Json.parse(request.body(), body), request.user().name())
+                .run(Json.parse(request.body(), body), request.author())
                 .as(Reply.Format.of(request)));
   }
 

@@ -42,10 +42,10 @@ public final class Router {
       if (route.kind() == Route.Kind.READ || route.kind() == Route.Kind.UPLOAD) {
         return route.handler().handle(request);
       }
-      String action = path.substring(path.lastIndexOf('/') + 1);
+      String action = path.replaceFirst("^/api/", "").replace('/', ' ');
       String asked = new String(body, StandardCharsets.UTF_8);
       return actions.record(
-          new ActionLog.Wish(user.name(), action, asked, route.kind() == Route.Kind.URGENT),
+          new ActionLog.Wish(request.author(), action, asked, route.kind() == Route.Kind.URGENT),
           () -> route.handler().handle(request),
           Response::text);
     } catch (Refusal refusal) {

@@ -1,0 +1,111 @@
+package dev.twinlane.admin.placement;
+
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.health.Alert;
+import dev.twinlane.wire.Entry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Moves strategies between workers, and waits until they have arrived. It is safe to repeat. */
+public record Relocation(Operator operator, Supplier<Survey> surveys, Duration timeout) {
+  private static final long CHECK_NS = 250_000_000L;
+
+  public Layout layout() throws IOException {
+    return Layout.of(operator.config(), surveys.get());
+  }
+
+  /** Naming the strategy's present worker calls off a move. */
+  public void move(String name, int worker) throws IOException {
+    Layout layout = layout();
+    Layout.Tenant tenant = layout.tenant(name);
+    if (worker != tenant.worker() && worker != tenant.destination()) {
+      new Planner(layout).checkRoom(worker, name, tenant.bytes());
+
+      requireRunning(layout, worker);
+    }
+    order(List.of(new Planner.Move(tenant, worker)));
+    await(t -> t.number() == tenant.number() && (t.worker() != worker || t.movingTo() != 0));
+  }
+
+  /** Closes a worker to further strategies, and moves its own away. */
+  public List<Planner.Move> drain(int worker) throws IOException {
+    planDrain(worker); // a drain that cannot be done changes nothing
+    operator.commandAllLanes(new Entry.DrainWorker(worker, true), timeout);
+    // Only now is it certain that no other strategy comes.
+    List<Planner.Move> moves = planDrain(worker);
+    order(moves);
+    await(t -> t.worker() == worker || t.movingTo() == worker);
+    return moves;
+  }
+
+  public void undoDrain(int worker) throws IOException {
+    operator.commandAllLanes(new Entry.DrainWorker(layout().pair(worker).number(), false), timeout);
+  }
+
+  public List<Planner.Move> rebalance(boolean dryRun) throws IOException {
+    List<Planner.Move> moves = new Planner(layout()).rebalance();
+    if (!dryRun) {
+      order(moves);
+      await(t -> t.movingTo() != 0);
+    }
+    return moves;
+  }
+
+  private List<Planner.Move> planDrain(int worker) throws IOException {
+    Layout layout = layout();
+    return new Planner(layout).drain(layout.pair(worker).number());
+  }
+
+  /** A move needs both new workers, but neither of the old ones. */
+  private static void requireRunning(Layout layout, int worker) throws IOException {
+    String silent = layout.pair(worker).silent();
+    if (!silent.isEmpty()) {
+      throw new IOException(
+          silent
+              + " does not answer; a strategy can move only to a worker that runs at both sites");
+    }
+  }
+
+  private void order(List<Planner.Move> moves) throws IOException {
+    Map<Integer, List<Entry>> byLane = new TreeMap<>();
+    for (Planner.Move move : moves) {
+      byLane
+          .computeIfAbsent(move.tenant().lane(), lane -> new ArrayList<>())
+          .add(new Entry.Move(move.tenant().number(), move.to()));
+    }
+    for (Map.Entry<Integer, List<Entry>> lane : byLane.entrySet()) {
+      operator.command(lane.getKey(), lane.getValue(), timeout);
+    }
+  }
+
+  /** Waits until no strategy is {@code unfinished}. A lane may change leaders meanwhile. */
+  private void await(Predicate<Layout.Tenant> unfinished) throws IOException {
+    long startNs = System.nanoTime();
+    while (true) {
+      String obstacle;
+      try {
+        List<String> left =
+            layout().tenants().stream().filter(unfinished).map(Layout.Tenant::name).toList();
+        if (left.isEmpty()) {
+          return;
+        }
+        obstacle = Alert.some(left, ", ") + " did not arrive in time; twinlane status says why";
+      } catch (IOException noLeader) {
+        obstacle = String.valueOf(noLeader.getMessage());
+      }
+      if (System.nanoTime() - startNs > timeout.toNanos()
+          || Thread.currentThread().isInterrupted()) {
+        throw new IOException("the order stands, but " + obstacle);
+      }
+      LockSupport.parkNanos(CHECK_NS);
+    }
+  }
+}

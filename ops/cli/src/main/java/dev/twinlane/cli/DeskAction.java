@@ -1,0 +1,26 @@
+package dev.twinlane.cli;
+
+import dev.twinlane.desk.client.ApiClients;
+import dev.twinlane.desk.http.Route;
+import java.io.IOException;
+import java.io.PrintStream;
+import picocli.CommandLine.Option;
+
+/** A command that changes the cluster. The desk records it under the user's name. */
+public abstract class DeskAction extends DeskCommand {
+  @Option(
+      names = "--operator",
+      paramLabel = "NAME",
+      description = "For whom you act. It is recorded as NAME via USER.")
+  String operator = "";
+
+  protected DeskAction(PrintStream out, int timeoutSeconds) {
+    super(out, timeoutSeconds);
+  }
+
+  /** Asks for an action, and prints the answer. An action may wait twice for the cluster. */
+  protected final int act(ApiClients doors, String path, Object body) throws IOException {
+    String target = target(path, Route.OPERATOR, operator);
+    return print(doors.best().ask(target, body, patience().plusSeconds(timeoutSeconds)));
+  }
+}

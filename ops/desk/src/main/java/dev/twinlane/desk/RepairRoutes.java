@@ -1,0 +1,47 @@
+package dev.twinlane.desk;
+
+import dev.twinlane.admin.client.Maintenance;
+import dev.twinlane.admin.client.StrategyClient;
+import dev.twinlane.desk.http.Reply;
+import dev.twinlane.desk.http.Route;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/** The actions by which one node or one strategy is mended, or taken out of use and put back. */
+public record RepairRoutes(Desk desk) {
+  public record OfNode(String node, int timeoutSeconds) {}
+
+  public record Rebuild(String strategy, int timeoutSeconds) {}
+
+  List<Route> routes() {
+    return List.of(
+        Route.action("/api/rebuild", Rebuild.class, this::rebuild),
+        Route.action("/api/vouch", OfNode.class, this::vouch),
+        Route.action("/api/maintenance/begin", OfNode.class, this::begin),
+        Route.action("/api/maintenance/end", OfNode.class, this::end));
+  }
+
+  private Reply rebuild(Rebuild body, String user) throws IOException {
+    Duration timeout = Timeouts.of(body.timeoutSeconds, 30);
+    StrategyClient.named(desk.operator(), desk.survey(), body.strategy, timeout).rebuild();
+    return Reply.message(
+        body.strategy + " is being rebuilt, and trades again once its replicas agree.");
+  }
+
+  private Reply vouch(OfNode body, String user) throws IOException {
+    desk.operator().vouch(body.node, Timeouts.of(body.timeoutSeconds, 10));
+    return Reply.message(body.node + " now trusts its disk.");
+  }
+
+  private Reply begin(OfNode body, String user) throws IOException {
+    new Maintenance(desk.operator(), body.node, user).begin(Timeouts.of(body.timeoutSeconds, 30));
+    return Reply.message(
+        body.node + " is safe to stop. Once it runs again: twinlane maintenance end " + body.node);
+  }
+
+  private Reply end(OfNode body, String user) throws IOException {
+    new Maintenance(desk.operator(), body.node, user).end(Timeouts.of(body.timeoutSeconds, 600));
+    return Reply.message(body.node + " is caught up and back at work.");
+  }
+}
