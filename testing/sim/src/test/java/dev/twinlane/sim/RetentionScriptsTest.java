@@ -183,6 +183,14 @@ class RetentionScriptsTest {
     assertThat(script.count("stopped by its disk")).isZero();
   }
 
+  @Test
+  void siteCannotBeLostWhileADeadTwinsLeaseStillRuns() {
+    Script script = new Script(Setting.northTrades(1));
+    script.powerOff(1000, SOUTH_WORKER);
+
+    assertThat(alerts(script, AlertKind.SITE_CANNOT_BE_LOST)).extracting(Alert::subject).contains("north");
+  }
+
   private static Setting setting(long seed) {
     Setting setting = Setting.northTrades(seed);
     setting.workers = 2;

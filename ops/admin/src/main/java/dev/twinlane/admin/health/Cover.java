@@ -52,6 +52,7 @@ public record Cover(Topology topology, String node, Survey survey) {
       LaneStatus view = view(lane, obstacles);
       if (view != null && other != null) {
         checkCopies(other, lane, obstacles);
+view.strategies().forEach(strategy -> checkRuns(other, lane, strategy, obstacles));
         for (StrategyStatus strategy : strategies(view)) {
           String twin = Names.worker(other, strategy.worker());
           if (planned && view.drainedWorkers().contains(twin)) {
@@ -127,6 +128,23 @@ public record Cover(Topology topology, String node, Survey survey) {
       }
     }
     return obstacles;
+  }
+
+  /** The log cannot tell: for one lease a worker that has just lost its disk still looks ready. */
+  private void checkRuns(Site site, int lane, StrategyStatus strategy, List<String> obstacles) {
+    int own = Names.workerOf(node);
+    boolean givenUp = strategy.stopped().equals("retired") && !strategy.suspended().isEmpty();
+    if (givenUp || (own != 0 && own != strategy.worker())) {
+      return;
+    }
+    String twin = Names.worker(site, strategy.worker());
+    String endpoint = Names.endpoint(twin, lane);
+    WorkerStatus status = survey.workers().get(endpoint);
+    if (status == null
+        ? survey.unreachable().containsKey(endpoint)
+        : status.replicas().stream().noneMatch(r -> r.strategy() == strategy.strategy())) {
+      obstacles.add(strategy.name() + " is not ready on " + twin);
+    }
   }
 
   /** A site must hold all that it needs to start the node's strategies, suspended ones too. */

@@ -146,9 +146,7 @@ final class LogRetention {
       if (!hosted.needsLog()) {
         continue;
       }
-      boolean suspended = !hosted.agreement.suspended().isEmpty();
-      if (hosted.restorableFrom(here) < log.oldestPosition()
-          || (suspended && absent(hosted, here))) {
+      if (hosted.restorableFrom(here) < log.oldestPosition()) {
         unrestorable.add(hosted.strategy());
       }
       for (Site site : Site.values()) {
