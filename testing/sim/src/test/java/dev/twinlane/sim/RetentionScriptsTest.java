@@ -188,7 +188,9 @@ class RetentionScriptsTest {
     Script script = new Script(Setting.northTrades(1));
     script.powerOff(1000, SOUTH_WORKER);
 
-    assertThat(alerts(script, AlertKind.SITE_CANNOT_BE_LOST)).extracting(Alert::subject).contains("north");
+    assertThat(alerts(script, AlertKind.SITE_CANNOT_BE_LOST))
+        .extracting(Alert::subject)
+        .contains("north");
   }
 
   private static Setting setting(long seed) {

@@ -52,7 +52,7 @@ public record Cover(Topology topology, String node, Survey survey) {
       LaneStatus view = view(lane, obstacles);
       if (view != null && other != null) {
         checkCopies(other, lane, obstacles);
-view.strategies().forEach(strategy -> checkRuns(other, lane, strategy, obstacles));
+        view.strategies().forEach(strategy -> checkRuns(other, lane, strategy, obstacles));
         for (StrategyStatus strategy : strategies(view)) {
           String twin = Names.worker(other, strategy.worker());
           if (planned && view.drainedWorkers().contains(twin)) {

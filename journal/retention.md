@@ -1,0 +1,78 @@
+# Keeping the log for a replica that is not there
+
+## The problem (A1)
+
+A snapshot is trusted only when both replicas have agreed at or past it, and the log was trimmed only below trusted snapshots. So one
+dead worker stopped the trimming of its lanes at both sites. Both log disks filled in the same second, and both log nodes stopped, again
+at every restart. A suspended strategy did the same, and a lane with no strategy kept everything on purpose. `move` and `drain` could
+not help, since a move began with a new trusted snapshot.
+
+**Why the tests missed it.** In the simulator every worker came back within seconds and every full disk emptied itself. The soak had
+no dead worker. One test even required that the log stays while a twin is down, and nobody asked for how long.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Trust the survivor alone once its twin has been absent for some minutes | The smallest change. A returning twin only fetches a snapshot. | A divergence during the outage becomes permanent, which narrows the fault model. It does nothing for two dead twins or a suspended strategy. |
+| Stop the feed when the disk is low | Loses nothing | One dead standby stops all trading. |
+| **Trim anyway, and let workers replay from the archive** | Trust keeps its meaning, and every cause is covered. | A long outage means a long replay, and the archive is finite too. |
+
+Only the third was built. The first stays as its last resort, since no disk is endless:
+
+1. The log stays on the data disk until it has taken half of the room there. Until then nothing has changed, and a wiped log node
+   still gets all of it from its peer.
+2. Beyond that it goes to the archive, where nothing that a replica needs expires by age. A worker prefers its twin's recent snapshot
+   to an old one of its own, so a site that was gone for days does not replay those days.
+3. If the archive is about to drop it for lack of room, or has lost it, and one replica has run alone for 2 s, a log node logs
+   `TrustAlone`. That replica's hashes count until it holds one new trusted snapshot, and then comparisons are needed again.
+
+A strategy with no running replica for as long as both the disk and the archive last cannot start again. `LogHeld` gives the time left
+from three snapshot intervals on.
+
+On real processes, with 64 MB data disks, 1 MB segments, 2 s snapshots and 60,000 ticks/s, a worker was killed for 60 s. The data disk
+stayed between 35% and 40% full while the archive grew by 100 MB. `drain 1` then took 9 s without the dead worker, and the status was READY.
+
+## Moving without the dead worker
+
+| Option | Verdict |
+|---|---|
+| Trust the survivor, and move as usual | Quick, but copies an uncompared state to both new workers. |
+| Give each site a host of its own, and replace only the dead one | Worker numbers pair up in the granter, the planner and every status. A dead worker that returned would also delete its snapshots, perhaps the last ones. |
+| **The new worker speaks for its site while the host there is absent** | Chosen. Nothing is logged for it: the log node says who is absent. |
+
+The new workers start from the last trusted snapshot and replay, so the survivor is checked over the whole outage. A test plants a
+divergence in the survivor while its twin is dead, and the move exposes it. The price is the replay of the outage.
+
+## The status promised too much (A4, A5)
+
+`Cover` asked only whether the other site's log was in touch and its replicas had caught up.
+
+- **A4.** Jars and data sets lie in the archive directory, and a new log machine fetches them after it has begun to serve. Nothing
+  reported that. Looking for the same kind showed a second hole: a new log node fetched only the files in force, though a trusted snapshot
+  from before an upgrade needs the earlier ones. The lane now remembers replaced files until every snapshot is past them.
+  The simulator wiped only one site's archive in a run, so the second copy was never needed.
+- **A5.** A site that was back from `site-gone` could run from memory while its only trusted snapshot lay below the log. If the other worker
+  was then wiped, that one had nothing to fetch, and the survivor nobody to agree with: a deadlock. The simulator had found it, and its
+  limit on losses was changed in place of the product. Now the archive usually has the log, such a worker takes a snapshot at once,
+  the status says "one copy" until then, and `TrustAlone` ends the deadlock.
+
+The limit on losses is again what it was before seed 808162. The rule from seed 820691 stays: a log member with known damage counts as lost.
+There both copies of a segment were really gone, and the status had said that the site could not be lost.
+
+Seeds 808162, 820062 and 822073 pass, but that proves little, because any new fault changes what a seed draws. So I ran 1,200 seeds with only
+`site-gone`, wipes, rebuilds and the loss below, and mostly 100 to 400 ms of archive. All held, two of them by `TrustAlone`.
+With that entry taken out, seed 681 ended in the deadlock.
+
+## Taking the status at its word
+
+A new fault asks for the status until it says that a site or a machine can be lost, and then destroys it, data and archive, whatever
+the simulator's own limit thinks. It holds back only for damage that no node can know of yet. In that campaign it struck 1,855 times,
+306 of them where the limit would have refused.
+
+It found a fault within 59 seeds. For one lease a worker that had just been wiped still looked ready in the log, so the other site "could be
+lost", and with it the only state. `Cover` now also needs the twin itself to answer, and to list the replica. That covers
+suspended strategies too, which it used to skip.
+
+My own wrong guess: I first judged "no snapshot is usable" by the better of the two sites' entries in the log. But a wiped worker
+that cannot start never corrects its entry. Only the running replica's word counts.
