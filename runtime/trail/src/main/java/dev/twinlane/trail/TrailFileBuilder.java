@@ -24,6 +24,7 @@ final class TrailFileBuilder {
     Stream.of(
             Entry.Checkpoint.class,
             Entry.Lease.class,
+            Entry.LeaseLimit.class,
             Entry.Hashes.class,
             Entry.SnapshotsHeld.class)
         .forEach(type -> ROUTINE[Entry.CODEC.tagOf(type)] = true);

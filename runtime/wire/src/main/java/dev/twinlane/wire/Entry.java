@@ -37,7 +37,8 @@ public sealed interface Entry {
               Lift.class,
               TrustAlone.class,
               Rules.class,
-              Claim.class));
+              Claim.class,
+              LeaseLimit.class));
 
   /** Moves log time on and fires timers. It also records where both inputs continue. */
   record Clock(long timeNs, long nextFeedSequence, long nextReportSequence) implements Entry {}
@@ -158,7 +159,7 @@ public sealed interface Entry {
   }
 
   /**
-   * Renews a worker's lease.
+   * A worker's renewal, as the first release logged it. It is only read, and has no effect.
    *
    * @param holder one process with one exchange connection, or 0 while it has none
    * @param askedNs when the worker asked, on its own clock
@@ -180,6 +181,9 @@ public sealed interface Entry {
 
   /** A ready strategy that replays apart from its worker's others, and the log time reached. */
   record Apart(int strategy, long appliedTimeNs) {}
+
+  /** No lease that is running, or is confirmed from here on, is longer than this or the usual. */
+  record LeaseLimit(long lengthNs) implements Entry {}
 
   /** Asks the holder of {@code epoch} to release it. */
   record Recall(int strategy, long epoch) implements Entry {}

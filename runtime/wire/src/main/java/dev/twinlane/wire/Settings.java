@@ -49,6 +49,7 @@ public record Settings(
   /** The most that keeps a lease, and so a cut-off side's last order, well within 3 s. */
   public static final long MAX_FAILURE_TIMEOUT_MS = 1_500;
 
+  private static final long LONGEST_LEASE_NS = 1_500_000_000L;
   private static final long MIN_READY_LAG_NS = 100_000_000L;
 
   public Settings {
@@ -84,9 +85,19 @@ public record Settings(
     return failureTimeoutMs * 1_000_000;
   }
 
-  /** Returns how long a lease runs from when it was asked for: a timeout past the next renewal. */
+  /** Returns how long a lease usually runs from its asking: a timeout past the next renewal. */
   public long leaseNs() {
     return renewalNs() + failureTimeoutNs();
+  }
+
+  /** Returns the most that a lease grows to while the log is slow. P5 allows 3 s. */
+  public long longestLeaseNs() {
+    return Math.max(leaseNs(), LONGEST_LEASE_NS);
+  }
+
+  /** Returns the longest that log time stands still between two clock entries of a sound feed. */
+  public long clockGapNs() {
+    return 5_000_000 + failureTimeoutNs() / 10;
   }
 
   /** Returns how often leases are renewed and the exchange's echo is asked for. */

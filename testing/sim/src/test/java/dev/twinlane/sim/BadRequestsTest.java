@@ -12,8 +12,10 @@ import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.link.Confirmation;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.node.link.JarClient;
+import dev.twinlane.node.link.Renewal;
 import dev.twinlane.node.link.Streaming;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -114,13 +117,28 @@ class BadRequestsTest {
         List.of(
             new Entry.Grant(0, Site.SOUTH, 1),
             new Entry.HistoryLost("no"),
-            new Entry.Lease(Site.NORTH, 1, 1, 1, 1, 1, new int[0], List.of()),
-            new Entry.Lease(Site.SOUTH, 2, 1, 1, 1, 1, new int[0], List.of()),
+            new Entry.Lease(Site.SOUTH, 1, 1, 1, 1, 1, new int[0], List.of()),
+            new Entry.LeaseLimit(1),
             new Entry.Hashes(Site.NORTH, 1, List.of()),
             new Entry.SnapshotsHeld(Site.NORTH, 1, 0, 1, 2, 2))) {
       assertCloses(SOUTH_WORKER, LEADER, Control.SERVICE, Entry.CODEC.toBytes(entry));
     }
+    assertCloses(SOUTH_WORKER, LEADER, Control.SERVICE, renewal(Site.NORTH, 1));
+    assertCloses(SOUTH_WORKER, LEADER, Control.SERVICE, renewal(Site.SOUTH, 2));
+    UnsafeBuffer confirmation = new UnsafeBuffer(new byte[Confirmation.BYTES]);
+    new Confirmation().write(confirmation);
+    assertCloses(SOUTH_WORKER, LEADER, Control.SERVICE, confirmation.byteArray());
+    assertSpoiledFormsClose(SOUTH_WORKER, LEADER, Control.SERVICE, renewal(Site.SOUTH, 1));
     assertThat(script.node(NORTH_LOG).alarms()).anyMatch(a -> a.contains("speak for the exchange"));
+  }
+
+  private static byte[] renewal(Site site, int worker) {
+    Renewal renewal = new Renewal();
+    renewal.site = site;
+    renewal.worker = worker;
+    ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
+    int length = renewal.write(frame);
+    return Arrays.copyOf(frame.byteArray(), length);
   }
 
   private void assertSpoiledFormsClose(String from, String to, String service, byte[] sound) {

@@ -118,6 +118,7 @@ final class Explainer {
     }
     Entry entry = Entry.CODEC.fromBytes(body);
     return !(entry instanceof Entry.Lease
+        || entry instanceof Entry.LeaseLimit
         || entry instanceof Entry.Checkpoint
         || entry instanceof Entry.Hashes);
   }

@@ -44,6 +44,10 @@ final class Appender {
     return (log.dataRoomBytes() + DISK_BYTES_PER_TICK - 1) / DISK_BYTES_PER_TICK;
   }
 
+  long term() {
+    return term;
+  }
+
   boolean hasRoom() {
     return log.hasRoom();
   }

@@ -33,9 +33,10 @@ final class GrantEvents {
     RECALL_IGNORED("the holder ignored a recall until its lease ran out"),
     RELEASED("the holder gave up the right"),
     SUSPENDED("trading was suspended"),
-    LAGGING("the emitter lags while its twin is ready"),
+    LAGGING("its orders would arrive sooner from its twin"),
+    ERRATIC("the emitter keeps falling behind its twin for a moment"),
     HANDED_OVER("an operator handed the worker over"),
-    HOME_IS_BACK("home has been ready for 10 failure timeouts"),
+    HOME_IS_BACK("home has been as good as its twin for a while"),
     AT_HOME("home"),
     HOME_HANDED_OVER("home is handed over"),
     TWIN_NOT_READY("its twin is down or further behind");

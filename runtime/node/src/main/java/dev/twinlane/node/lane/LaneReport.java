@@ -26,7 +26,7 @@ final class LaneReport {
       WorkerHealth seats,
       LogRetention retention,
       long nowNs) {
-    // Leases read back during catch-up look fresh, but say nothing of the present.
+    // The renewals are of the present, so they say nothing of a state that is behind.
     boolean present = log.serving() && caughtUp;
     // Strategies only ever join at the end of the list.
     List<StrategyRecord> all = state.strategies();
@@ -88,6 +88,7 @@ final class LaneReport {
             && suspension.isEmpty()
             && right.fenced()
             && right.holder() == emitter.holder()
+            && emitter.latest().leased
             && emitter.ready(deployment.strategy(), nowNs),
         present && standby.ready(deployment.strategy(), nowNs),
         twins(hosted, present, emitter, standby, nowNs),

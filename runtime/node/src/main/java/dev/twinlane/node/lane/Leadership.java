@@ -21,6 +21,7 @@ final class Leadership {
   private final Appender appender;
   private final Sequencer sequencer;
   private final GrantEvents chronicle;
+  private final Leases leases;
   private final Granter granter;
   private final SiteReturn homecoming;
   private final Mover mover;
@@ -34,7 +35,7 @@ final class Leadership {
       ReplicatedLog log,
       LaneState state,
       Site here,
-      WorkerHealth seats,
+      LeaseTraffic traffic,
       Inputs inputs,
       Settings settings,
       GrantEvents.Output output,
@@ -43,7 +44,11 @@ final class Leadership {
     chronicle = new GrantEvents(output);
     appender = new Appender(log, settings);
     sequencer = new Sequencer(state, appender, inputs.feed(), inputs.reports(), settings);
-    granter = new Granter(state, seats, appender, settings, chronicle, nowNs);
+    WorkerHealth seats = traffic.seats;
+    leases = new Leases(state, seats, appender, settings, traffic::route, nowNs);
+    leases.confirmRecent(nowNs);
+    EmitterChoice choice = new EmitterChoice(state, seats, traffic.comparisons, settings, nowNs);
+    granter = new Granter(state, choice, leases, appender, settings, chronicle);
     homecoming = new SiteReturn(log, state, appender, here, settings);
     halter = new HaltAppender(state, appender);
     mover = new Mover(state, seats, appender, settings);
@@ -54,18 +59,16 @@ final class Leadership {
   }
 
   /** Logs a checked proposal if there is room. Workers repeat those that are lost. */
-  void propose(
-      Entry.@Nullable Lease lease, DirectBuffer buffer, int offset, int length, long nowNs) {
+  void propose(DirectBuffer buffer, int offset, int length) {
     if (Codec.tag(buffer, offset) == HALT_TAG) {
       halter.propose((Entry.Halt) Entry.CODEC.decode(buffer, offset, length));
-    } else if ((lease == null || granter.admit(lease, nowNs)) && appender.hasRoom()) {
+    } else if (appender.hasRoom()) {
       appender.add(buffer, offset, length);
     }
   }
 
-  /** Logs renewals that found no leader, so that their workers need not wait to ask again. */
-  void renew(List<Entry.Lease> leases, long nowNs) {
-    leases.stream().filter(lease -> granter.admit(lease, nowNs)).forEach(appender::add);
+  Leases leases() {
+    return leases;
   }
 
   /** Returns whether a command could be checked against the state and logged now. */
@@ -111,7 +114,7 @@ final class Leadership {
     homecoming.poll(nowNs);
     mover.poll(nowNs);
     sequencer.poll(nowNs);
-    long deadlineNs = granter.poll(nowNs);
+    long deadlineNs = Math.min(leases.poll(nowNs), granter.poll(nowNs));
     appender.flush();
     chronicle.poll(nowNs);
     return deadlineNs;

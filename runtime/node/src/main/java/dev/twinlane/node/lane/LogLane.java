@@ -56,7 +56,7 @@ public final class LogLane implements Agent {
   private final NeededArtifacts artifacts;
   private final ArtifactSweeper sweeper;
   private final WorkerHealth seats;
-  private final LocalWorkerReadiness crew;
+  private final LeaseTraffic traffic;
   private final WorkerControls controls;
   private final WorkerStreams streams;
   private final HaltRelay halts;
@@ -95,8 +95,6 @@ public final class LogLane implements Agent {
     fitness = new Fitness(environment, inputs, topology.settings().readyLagNs());
     notes = new CommandNotes(environment, () -> leadership != null);
     proposals = new Proposals();
-    seats = new WorkerHealth(topology);
-    crew = new LocalWorkerReadiness(topology);
     sweeper = new ArtifactSweeper(environment, topology.settings().archiveRetentionMs());
     jars = new JarStore(environment, Names.endpoint(peer, lane), sweeper);
     data =
@@ -109,9 +107,11 @@ public final class LogLane implements Agent {
     trail = new TrailKeeper(environment, topology.clusterId(), lane, config.segmentBytes());
     log = Logs.open(environment, config, site, lane, events);
     hooks.onOpen(log);
+    seats = new WorkerHealth(topology);
     retention = new LogRetention(environment, topology, site, log, seats, artifacts);
     trimmer = new Trimmer(environment, log, retention);
-    controls = new WorkerControls(site, log, retention, this::onProposal);
+    controls = new WorkerControls(site, log, retention, this::onWorkerFrame);
+    traffic = new LeaseTraffic(topology.settings(), site, log, seats, controls::send);
     halts =
         new HaltRelay(
             environment,
@@ -138,7 +138,7 @@ public final class LogLane implements Agent {
     long deadlineNs = inputs.poll(nowNs);
     log.setFit(fitness.judge(leadership != null, nowNs));
     log.setInputDelayNs(inputs.delayNs(nowNs));
-    crewAble = crew.able(state, nowNs);
+    crewAble = traffic.ableHere(state, nowNs);
     long logDeadlineNs = log.poll(nowNs);
     boolean more = false;
     if (log.serving()) {
@@ -151,6 +151,7 @@ public final class LogLane implements Agent {
     if (log.serving()) {
       controls.brief(state, halts);
       controls.tellTime(state.timeNs);
+      traffic.poll(state, nowNs);
       deadlineNs = Math.min(deadlineNs, streams.pump(state, nowNs));
       retention.measure(nowNs);
       trimmer.poll(state, nowNs);
@@ -214,8 +215,7 @@ public final class LogLane implements Agent {
     }
     if (leadership == null && log.leading() && state.position == log.lastPosition()) {
       leadership =
-          new Leadership(log, state, site, seats, inputs, topology.settings(), events, nowNs);
-      leadership.renew(crew.lately(nowNs), nowNs);
+          new Leadership(log, state, site, traffic, inputs, topology.settings(), events, nowNs);
     }
     return leadership == null ? Long.MAX_VALUE : leadership.poll(nowNs);
   }
@@ -223,6 +223,17 @@ public final class LogLane implements Agent {
   private void propose(Entry entry) {
     byte[] bytes = Entry.CODEC.toBytes(entry);
     onProposal(0, new UnsafeBuffer(bytes), 0, bytes.length);
+  }
+
+  private void onWorkerFrame(int worker, DirectBuffer buffer, int offset, int length) {
+    if (!offerToLeases(worker, buffer, offset, length)) {
+      onProposal(worker, buffer, offset, length);
+    }
+  }
+
+  private boolean offerToLeases(int worker, DirectBuffer buffer, int offset, int length) {
+    Leases leases = leadership != null && leadership.current() ? leadership.leases() : null;
+    return traffic.offer(worker, buffer, offset, length, leases, environment.nowNs());
   }
 
   private void onProposal(int worker, DirectBuffer buffer, int offset, int length) {
@@ -233,14 +244,11 @@ public final class LogLane implements Agent {
 
   private boolean offerToLeadership(
       Site from, int worker, DirectBuffer buffer, int offset, int length) {
-    Entry.Lease lease = proposals.check(from, worker, buffer, offset, length);
-    if (lease != null && from == site) {
-      crew.onAsked(lease, environment.nowNs());
-    }
+    proposals.check(from, worker, buffer, offset, length);
     if (leadership == null || !leadership.current()) {
       return false;
     }
-    leadership.propose(lease, buffer, offset, length, environment.nowNs());
+    leadership.propose(buffer, offset, length);
     return true;
   }
 
@@ -342,12 +350,7 @@ public final class LogLane implements Agent {
 
     @Override
     public void onPassing(Entry entry) {
-      if (entry instanceof Entry.Lease lease) {
-        seats.at(lease.site(), lease.worker()).renew(lease, state.timeNs, environment.nowNs());
-        if (lease.site() == site) {
-          controls.send(lease.worker(), new Control.Renewed(lease.holder(), lease.askedNs()));
-        }
-      } else if (entry instanceof Entry.TakeSnapshots wish && wish.site() == site) {
+      if (entry instanceof Entry.TakeSnapshots wish && wish.site() == site) {
         controls.send(wish.worker(), new Control.SnapshotsDue(state.position));
       } else if (entry instanceof Entry.Halt halt) {
         halts.onLogged(state.halts);
@@ -397,7 +400,9 @@ public final class LogLane implements Agent {
 
     @Override
     public void onForwarded(DirectBuffer buffer, int offset, int length) {
-      offerToLeadership(site.other(), 0, buffer, offset, length);
+      if (!offerToLeases(0, buffer, offset, length)) {
+        offerToLeadership(site.other(), 0, buffer, offset, length);
+      }
     }
 
     @Override

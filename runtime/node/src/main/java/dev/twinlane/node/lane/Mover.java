@@ -52,10 +52,12 @@ final class Mover {
     int target = hosted.hosting().target();
     WorkerHealth.Seat from = seats.at(site, hosted.worker());
     WorkerHealth.Seat to = seats.at(site, target);
-    // The first lets a strategy move that keeps up nowhere; the second, to a worker further off.
-    boolean level =
-        (to.able(strategy, nowNs) && to.lagNs(strategy) <= from.lagNs(strategy) + slackNs)
-            || (to.ready(strategy, nowNs) && to.caughtUpNs(strategy) >= STABLE_NS);
+    // Where the old replica lags, a new one need only lag no more. Otherwise a strategy that keeps
+    // up nowhere could never move.
+    boolean asGood =
+        to.able(strategy, nowNs) && to.lagNs(strategy) <= from.lagNs(strategy) + slackNs;
+    // A worker that is further off lags more for ever, so it is enough that it has proved ready.
+    boolean level = asGood || (to.ready(strategy, nowNs) && to.promptNs() >= STABLE_NS);
     return site == state.gone || (level && hosted.heldForMove(site, target));
   }
 }

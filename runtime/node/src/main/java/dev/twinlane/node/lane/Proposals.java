@@ -6,7 +6,6 @@ import dev.twinlane.io.Site;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Report;
 import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
 
 /** Checks what workers ask to have logged, before it can reach the log. */
 final class Proposals {
@@ -16,24 +15,19 @@ final class Proposals {
   private final Report report = new Report();
 
   /**
-   * Returns the proposal if it is a lease. Throws if a worker at {@code site} may not make it.
+   * Throws if a worker at {@code site} may not make the proposal.
    *
    * @param worker who made it, or 0 if the other site's log node has checked that
    */
-  Entry.@Nullable Lease check(Site site, int worker, DirectBuffer buffer, int offset, int length) {
+  void check(Site site, int worker, DirectBuffer buffer, int offset, int length) {
     MalformedException.check(length <= Appender.MAX_BODY_BYTES, "a proposal is too large");
     if (Codec.tag(buffer, offset) == Report.TAG) {
       report.read(buffer, offset, length);
       MalformedException.check(
           report.type == Report.Type.CANCELLED_UNSENT, "a worker cannot speak for the exchange");
-      return null;
+      return;
     }
     Entry entry = Entry.CODEC.decode(buffer, offset, length);
-    if (entry instanceof Entry.Lease lease) {
-      MalformedException.check(
-          lease.site() == site && fits(lease.worker(), worker), "a lease names another worker");
-      return lease;
-    }
     MalformedException.check(
         entry instanceof Entry.Release
             || entry instanceof Entry.Halt
@@ -43,10 +37,9 @@ final class Proposals {
                 && held.site() == site
                 && fits(held.worker(), worker)),
         "a worker may not propose that entry");
-    return null;
   }
 
-  private static boolean fits(int named, int worker) {
+  static boolean fits(int named, int worker) {
     return named >= 1 && named <= MAX_WORKERS && (worker == 0 || named == worker);
   }
 }

@@ -132,6 +132,15 @@ final class WorkerControls implements LinkHandler {
     }
   }
 
+  /** Sends an encoded frame to one worker. */
+  void send(int worker, DirectBuffer frame, int length) {
+    for (int i = 0; i < briefed.size(); i++) {
+      if (workers.getValue(briefed.get(i)) == worker) {
+        briefed.get(i).send(frame, 0, length);
+      }
+    }
+  }
+
   private static Control assignment(StrategyRecord hosted) {
     return new Control.Assigned(hosted.deployment, hosted.deployedAt);
   }

@@ -1,18 +1,17 @@
 package dev.twinlane.node.lane;
 
 import dev.twinlane.io.Site;
-import dev.twinlane.wire.Entry;
+import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.node.link.Renewal;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import org.agrona.DirectBuffer;
 
 /**
- * How each worker is doing, judged from its committed leases and this node's clock. It guides who
- * is chosen to emit. No safety rests on it.
+ * How each worker of both sites is doing, judged from the renewals that reach this node. It guides
+ * who is chosen to emit. No safety rests on it.
  */
 final class WorkerHealth {
   private final Settings settings;
@@ -35,121 +34,122 @@ final class WorkerHealth {
     return seats.size() / 2 - 1;
   }
 
+  /** Returns whether a site's workers reach the exchange, and could emit for all of these. */
+  boolean ableForAll(Site site, List<StrategyRecord> strategies, long nowNs) {
+    for (int i = 0; i < strategies.size(); i++) {
+      StrategyRecord hosted = strategies.get(i);
+      Seat seat = at(site, hosted.worker());
+      if (!seat.able(hosted.strategy(), nowNs) || seat.latest.echoNs > 2 * settings.readyLagNs()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private void growTo(int worker) {
     while (workers() < worker) {
       seats.add(new Seat(settings));
     }
   }
 
-  /** How far some replicas are behind, and since when. */
-  private static final class Lag {
-    long lagNs;
-    long lastBehindNs;
-    long lastCloseNs;
-
-    void restart(long nowNs) {
-      lastBehindNs = nowNs;
-      lastCloseNs = nowNs;
-    }
-
-    void note(long newLagNs, long readyLagNs, long nowNs) {
-      lagNs = newLagNs;
-      if (lagNs > readyLagNs) {
-        lastBehindNs = nowNs;
-      }
-      if (lagNs <= 2 * readyLagNs) {
-        lastCloseNs = nowNs;
-      }
-    }
-  }
-
   /** One worker. */
   static final class Seat {
+    /** A worker whose renewals have waited for this many ready lags is cut off from the log. */
+    private static final int CUT_OFF_LAGS = 10;
+
     private final Settings settings;
-    private final long readyLagNs;
-    private final Lag together = new Lag();
-    private Map<Integer, Lag> apart = Map.of();
-    private int[] ready = {};
-    private long holder;
-    private long renewedNs;
+    private Renewal latest = new Renewal();
+    private Renewal previous = new Renewal();
+    private long heardNs;
     private long steadySinceNs;
+    private long promptSinceNs;
 
     private Seat(Settings settings) {
       this.settings = settings;
-      this.readyLagNs = settings.readyLagNs();
     }
 
-    void renew(Entry.Lease lease, long logTimeNs, long nowNs) {
-      if (!fresh(nowNs) || lease.holder() != holder) {
+    /** Takes in an encoded {@link Renewal}. */
+    void renew(DirectBuffer buffer, int offset, int length, long nowNs) {
+      boolean wasFresh = fresh(nowNs);
+      Renewal next = previous;
+      next.read(buffer, offset, length);
+      previous = latest;
+      latest = next;
+      heardNs = nowNs;
+      if (!wasFresh || latest.holder != previous.holder) {
         steadySinceNs = nowNs;
-        together.restart(nowNs);
-        apart = Map.of();
+        previous.read(buffer, offset, length);
       }
-      holder = lease.holder();
-      ready = lease.ready();
-      renewedNs = nowNs;
-      together.note(lagNs(lease, lease.appliedTimeNs(), logTimeNs), readyLagNs, nowNs);
-      Map<Integer, Lag> earlier = apart;
-      apart = lease.apart().isEmpty() ? Map.of() : new HashMap<>();
-      for (Entry.Apart one : lease.apart()) {
-        Lag lag = earlier.get(one.strategy());
-        if (lag == null) {
-          lag = new Lag();
-          lag.restart(nowNs);
-        }
-        lag.note(lagNs(lease, one.appliedTimeNs(), logTimeNs), readyLagNs, nowNs);
-        apart.put(one.strategy(), lag);
+      if (steadySinceNs == nowNs || latest.delayNs - latest.waitingNs > settings.readyLagNs()) {
+        promptSinceNs = nowNs;
       }
     }
 
-    /** A slow way to the exchange makes orders as late as slow replay does. */
-    private static long lagNs(Entry.Lease lease, long appliedTimeNs, long logTimeNs) {
-      return Math.max(0, logTimeNs - appliedTimeNs) + lease.echoNs() / 2;
-    }
-
-    long lagNs(int strategy) {
-      return lag(strategy).lagNs;
-    }
-
-    private Lag lag(int strategy) {
-      return apart.isEmpty() ? together : apart.getOrDefault(strategy, together);
+    Renewal latest() {
+      return latest;
     }
 
     long holder() {
-      return holder;
+      return latest.holder;
     }
 
-    long renewedNs() {
-      return renewedNs;
+    /** Returns when its last renewal came, or 0. */
+    long heardNs() {
+      return heardNs;
     }
 
-    /** Returns whether it is renewing, and has a working exchange connection. */
+    /** Returns whether it is renewing, and has an exchange connection. */
     boolean fresh(long nowNs) {
-      return holder != 0 && nowNs - renewedNs <= settings.leaseNs();
-    }
-
-    /** Returns whether it could be granted a strategy, however far behind it is. */
-    boolean able(int strategy, long nowNs) {
-      return fresh(nowNs) && Arrays.binarySearch(ready, strategy) >= 0;
-    }
-
-    boolean ready(int strategy, long nowNs) {
-      return able(strategy, nowNs) && lagNs(strategy) <= readyLagNs;
+      return latest.holder != 0 && nowNs - heardNs < settings.leaseNs();
     }
 
     /** Returns for how long it has been renewing without a break. */
     long steadyNs() {
-      return renewedNs - steadySinceNs;
+      return heardNs - steadySinceNs;
     }
 
-    /** Returns for how long it has been caught up without a break. */
-    long caughtUpNs(int strategy) {
-      return renewedNs - lag(strategy).lastBehindNs;
+    /** Returns for how long, besides, its quickest replicas have been nearly level with the log. */
+    long promptNs() {
+      return heardNs - promptSinceNs;
     }
 
-    /** Returns for how long it has been far behind without a break. */
-    long farBehindNs(int strategy) {
-      return renewedNs - lag(strategy).lastCloseNs;
+    /** Returns whether it could be granted a strategy, however far behind it is. */
+    boolean able(int strategy, long nowNs) {
+      return fresh(nowNs) && latest.ready(strategy);
+    }
+
+    /** Returns whether it is able, in touch with the log, and nearly level with that. */
+    boolean ready(int strategy, long nowNs) {
+      return able(strategy, nowNs)
+          && lagNs(strategy) <= settings.readyLagNs()
+          && latest.waitingNs <= CUT_OFF_LAGS * settings.readyLagNs();
+    }
+
+    /** Returns the part of a strategy's delay that the log's own slowness does not explain. */
+    long lagNs(int strategy) {
+      return Math.max(0, latest.delayNs(strategy) - latest.waitingNs);
+    }
+
+    /** Returns what orders from here would cost: their delay, or their wait for a lease. */
+    long costNs(int strategy) {
+      return costNs(latest, latest.delayNs(strategy));
+    }
+
+    /** Returns the greater of its last two costs, since twins renew at different moments. */
+    long recentCostNs(int strategy) {
+      return Math.max(costNs(strategy), costNs(previous, previous.delayNs(strategy)));
+    }
+
+    /** Returns whether it could take over all that another worker emits, and do better. */
+    boolean outdoes(Seat other, long nowNs) {
+      return fresh(nowNs)
+          && latest.covers(other.latest)
+          && costNs(latest, latest.longestDelayNs()) < costNs(other.latest, other.latest.delayNs);
+    }
+
+    /** The usual lease outlasts a round trip of half its length, so that much costs nothing. */
+    private long costNs(Renewal renewal, long delayNs) {
+      return Math.max(delayNs, renewal.waitingNs - settings.leaseNs() / 2);
     }
   }
 }

@@ -7,8 +7,8 @@ import java.util.List;
 
 /**
  * A worker's control link to its site's log node. It overtakes the worker's backlog of ticks. The
- * worker sends proposals, which are encoded entries or reports; the log node sends these messages,
- * in the order of the committed log.
+ * worker sends proposals, which are encoded entries, reports or {@link Renewal}s; the log node
+ * sends {@link Confirmation}s and these messages, in the order of the committed log.
  */
 public sealed interface Control {
   String SERVICE = "control";
@@ -20,7 +20,6 @@ public sealed interface Control {
           List.of(
               Assigned.class,
               Standing.class,
-              Renewed.class,
               SnapshotsDue.class,
               Latch.class,
               HaltsLogged.class,
@@ -106,9 +105,6 @@ public sealed interface Control {
       long heldBelow,
       boolean halted)
       implements Control {}
-
-  /** The renewal that {@code holder} asked for at {@code askedNs} is committed. */
-  record Renewed(long holder, long askedNs) implements Control {}
 
   /** Tells a worker that has gone quiet what time it is, in case its own clock stands still. */
   record LogTime(long timeNs) implements Control {}

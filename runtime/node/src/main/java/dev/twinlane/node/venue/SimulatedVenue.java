@@ -22,12 +22,12 @@ public final class SimulatedVenue implements Venue, LinkHandler {
   private final Settings settings;
   private final Dialer dialer;
   private final VenueClock clock;
+  private final RoundTrips echoes = new RoundTrips();
   private final UnsafeBuffer frame = new UnsafeBuffer(new byte[Submission.BYTES]);
   private long session;
-  private long echoNs;
   private long dayEndedNs;
   private long pingAtNs;
-  private int unansweredPings;
+  private boolean echoing;
 
   public SimulatedVenue(Environment environment, Topology topology, int lane) {
     this.environment = environment;
@@ -43,8 +43,13 @@ public final class SimulatedVenue implements Venue, LinkHandler {
   }
 
   @Override
-  public long echoNs() {
-    return echoNs;
+  public RoundTrips echoes() {
+    return echoes;
+  }
+
+  @Override
+  public boolean echoing() {
+    return echoing;
   }
 
   @Override
@@ -89,13 +94,12 @@ public final class SimulatedVenue implements Venue, LinkHandler {
   public long poll(long nowNs) {
     if (nowNs >= pingAtNs) {
       pingAtNs = nowNs + settings.renewalNs();
-      // Counting pings, not time, keeps a pause of this process from looking like a dead link.
-      if (session != 0 && unansweredPings * settings.renewalNs() > settings.readyLagNs() * 3 / 2) {
-        environment.alarm("the exchange stopped echoing; giving up every right to emit");
-        session = 0;
+      if (echoing && session != 0 && echoes.overdueNs(nowNs) > settings.readyLagNs() * 3 / 2) {
+        environment.alarm("the exchange stopped echoing; holding back every order");
+        echoing = false;
       }
       VenueMessage.CODEC.send(dialer.link(), new VenueMessage.Ping(nowNs));
-      unansweredPings++;
+      echoes.onSent(nowNs);
     }
     return Math.min(pingAtNs, dialer.poll(nowNs));
   }
@@ -111,8 +115,8 @@ public final class SimulatedVenue implements Venue, LinkHandler {
     if (!(VenueMessage.CODEC.decode(buffer, offset, length) instanceof VenueMessage.Echo echo)) {
       throw new MalformedException("expected an echo");
     }
-    unansweredPings = 0;
-    echoNs = environment.nowNs() - echo.sentNs();
+    echoing = true;
+    echoes.onAnswered(echo.sentNs(), environment.nowNs());
     clock.onEcho(echo.sentNs(), echo.timeNs());
     dayEndedNs = echo.dayEndedNs();
     if (session == 0) {

@@ -11,8 +11,11 @@ public interface Venue extends Agent {
   /** Returns a number for the present connection, never used before, or 0 while none works. */
   long session();
 
-  /** Returns how long the connection last took to echo. */
-  long echoNs();
+  /** Returns how long the connection takes to echo. */
+  RoundTrips echoes();
+
+  /** Returns whether the connection echoes. While it does not, an order might arrive at any age. */
+  boolean echoing();
 
   /** Returns what is known here of the venue's clock. */
   VenueClock clock();

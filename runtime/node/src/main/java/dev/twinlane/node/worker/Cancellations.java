@@ -6,9 +6,10 @@ import org.agrona.collections.LongHashSet;
 /**
  * The cancellations that one emitter has proposed and the log node has not yet seen committed.
  *
- * <p>Renewals take the same ordered way to the log as cancellations, and news of both comes back in
- * log order, ahead of any backlog. So a cancellation is lost only if a renewal that was asked for
- * after it is confirmed first. No timer decides that: a slow log or worker would then make load.
+ * <p>Renewals take the same ordered way to the leader as cancellations, and news of both comes back
+ * in log order, ahead of any backlog. So a cancellation is lost only if a renewal that was asked
+ * for after it is confirmed first. No timer decides that: a slow log or worker would then make
+ * load.
  */
 final class Cancellations {
   private final LongHashSet unconfirmed = new LongHashSet();

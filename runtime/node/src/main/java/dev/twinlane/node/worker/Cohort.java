@@ -19,6 +19,9 @@ final class Cohort implements StreamInbox.Reader {
     /** The events that follow are those of {@code slots}. */
     void beforeReplay(List<ReplicaSlot> slots);
 
+    /** Records up to a log time have come, though they may wait long to be applied. */
+    void onArrived(long logTimeNs);
+
     /** A record has been applied to every replica. */
     void afterRecord();
 
@@ -107,12 +110,21 @@ final class Cohort implements StreamInbox.Reader {
     long untilNs = nowNs + SLICE_NS;
     for (int i = 0; i < SLICE_RECORDS && !inbox.isEmpty() && nowNs < untilNs; i++) {
       int record = inbox.take();
+      long reachedNs = target.timeNs();
       apply(target, inbox.records(), record);
       owner.afterRecord();
       long beganNs = nowNs;
       nowNs = environment.nowNs();
       stepsNs.add(nowNs - beganNs, nowNs);
+      for (int s = 0; target.timeNs() != reachedNs && s < slots.size(); s++) {
+        slots.get(s).delayMeter().reached(target.timeNs(), nowNs);
+      }
     }
+  }
+
+  @Override
+  public void onArrived(long logTimeNs) {
+    owner.onArrived(logTimeNs);
   }
 
   @Override

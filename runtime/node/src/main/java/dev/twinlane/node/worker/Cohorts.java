@@ -118,7 +118,6 @@ final class Cohorts implements Agent {
   private void joinMain(List<ReplicaSlot> slots) {
     for (ReplicaSlot slot : slots) {
       slot.serving = true;
-      slot.straggling = false;
       slot.reach(main.timeNs());
     }
     main.regroup(join(main.slots(), slots));

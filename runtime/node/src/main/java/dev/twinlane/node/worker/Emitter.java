@@ -20,6 +20,19 @@ final class Emitter {
   /** What all of a worker's emitters share. */
   record Means(Environment environment, Venue venue, Lease lease, Proposer proposer) {}
 
+  /** What becomes of an intent. While one waits, so do all behind it. */
+  private enum Step {
+    SEND,
+    CANCEL,
+    /** It is a later leg, which the cancellation of the first covers. */
+    CANCEL_WITH_FIRST,
+    AWAIT_LEASE,
+    AWAIT_ECHO,
+    AWAIT_LIFTING,
+    /** A halt holds this leg, but the first is sent. Once that is answered, it stands alone. */
+    AWAIT_ANSWER
+  }
+
   private final Means means;
   private Replica replica;
   private final long epoch;
@@ -54,7 +67,7 @@ final class Emitter {
   }
 
   /**
-   * Does all that it can now. Returns false if it must be asked again.
+   * Does all that it can now. Returns false if it must be asked again without being woken.
    *
    * @param heldBelow of the intents from entries below this position, only cancels may be sent
    * @param halted whether later intents must wait. The log has yet to say where the halt stands, or
@@ -71,32 +84,57 @@ final class Emitter {
     Outbox outbox = replica.outbox();
     Order order = submission.order;
     while (live() && outbox.next(decidedId, order)) {
-      if (!means.lease.valid()) {
-        return false;
-      }
-      boolean held = OrderIds.position(order.id) < heldBelow && order.kind != Order.Kind.CANCEL;
-      if (halted && !held && order.kind != Order.Kind.CANCEL) {
-        return true;
-      }
-      if (!order.linked) {
-        // One below the last taken was passed over by an earlier emitter, whose cancel was void.
-        lastCancelled = held || order.id < outbox.lastTakenId() || stale(order);
-      }
-      if (held && !lastCancelled) {
-        // The first of its group is sent. Once that is answered, this one can be cancelled alone.
-        return false;
-      }
-      if (!lastCancelled) {
-        means.venue.send(submission);
-        if (order.cause == Order.Cause.TICK) {
-          means.environment.orderSent(ageNs(order));
+      Step step = decide(order, heldBelow, halted);
+      switch (step) {
+        case SEND -> send();
+        case CANCEL -> proposeCancellation(order.id);
+        case CANCEL_WITH_FIRST -> {}
+        case AWAIT_LIFTING -> {
+          return true; // A new standing wakes the slot.
         }
-      } else if (!order.linked) {
-        proposeCancellation(order.id);
+        case AWAIT_LEASE, AWAIT_ECHO, AWAIT_ANSWER -> {
+          return false;
+        }
       }
+      lastCancelled = step != Step.SEND;
       decidedId = order.id;
     }
     return true;
+  }
+
+  /** Says what to do with the next intent of the outbox. It changes nothing. */
+  private Step decide(Order order, long heldBelow, boolean halted) {
+    if (!means.lease.valid()) {
+      return Step.AWAIT_LEASE;
+    } else if (!means.venue.echoing()) {
+      return Step.AWAIT_ECHO;
+    }
+    boolean stoppable = order.kind != Order.Kind.CANCEL;
+    boolean held = stoppable && OrderIds.position(order.id) < heldBelow;
+    if (halted && stoppable && !held) {
+      return Step.AWAIT_LIFTING;
+    } else if (!order.linked) {
+      return held || overtaken(order) || stale(order) ? Step.CANCEL : Step.SEND;
+    } else if (lastCancelled) {
+      return Step.CANCEL_WITH_FIRST;
+    }
+    return held ? Step.AWAIT_ANSWER : Step.SEND;
+  }
+
+  /**
+   * An earlier emitter cancels intent 1, sends intent 2, and loses its grant before the
+   * cancellation is logged. That is then void, so intent 1 is still in the outbox here. Sending it
+   * now would put it behind intent 2, against P3.
+   */
+  private boolean overtaken(Order order) {
+    return order.id < replica.outbox().lastTakenId();
+  }
+
+  private void send() {
+    means.venue.send(submission);
+    if (submission.order.cause == Order.Cause.TICK) {
+      means.environment.orderSent(ageNs(submission.order));
+    }
   }
 
   /** A cancellation is committed, though the replica may be far from reading it. */

@@ -1,36 +1,41 @@
 package dev.twinlane.node.worker;
 
 import dev.twinlane.io.Environment;
+import dev.twinlane.node.link.Confirmation;
+import dev.twinlane.node.venue.RoundTrips;
 import dev.twinlane.node.venue.Venue;
-import dev.twinlane.wire.Settings;
 
-/** A worker's lease in one lane. */
+/** A worker's lease in one lane. The leader chooses its length anew for each renewal. */
 final class Lease {
   private final Environment environment;
   private final Venue venue;
-  private final long durationNs;
+  private final RoundTrips renewals = new RoundTrips();
   private long holder;
+  private long askedNs;
   private long expiresNs;
 
-  Lease(Environment environment, Venue venue, Settings settings) {
+  Lease(Environment environment, Venue venue) {
     this.environment = environment;
     this.venue = venue;
-    // The leader waits for the whole lease. The tenth kept back allows for clocks that drift apart.
-    this.durationNs = settings.leaseNs() * 9 / 10;
   }
 
-  /** The renewal that {@code asker} asked for at {@code askedNs} is committed. */
-  void confirm(long asker, long askedNs) {
-    if (asker == venue.session()) {
-      long untilNs = askedNs + durationNs;
-      expiresNs = asker == holder ? Math.max(expiresNs, untilNs) : untilNs;
-      holder = asker;
+  void confirm(Confirmation confirmation) {
+    renewals.onAnswered(confirmation.askedNs, environment.nowNs());
+    if (confirmation.holder == venue.session() && confirmation.askedNs > askedNs) {
+      holder = confirmation.holder;
+      askedNs = confirmation.askedNs;
+      // The leader waits for the whole length. The tenth kept back allows for clocks that drift.
+      expiresNs = askedNs + confirmation.lengthNs * 9 / 10;
     }
   }
 
-  /** Returns when the latest renewal that is known to be committed was asked for. */
+  RoundTrips renewals() {
+    return renewals;
+  }
+
+  /** Returns when the latest renewal that is confirmed was asked for. */
   long askedNs() {
-    return expiresNs - durationNs;
+    return askedNs;
   }
 
   long expiresNs() {
@@ -41,7 +46,7 @@ final class Lease {
   boolean valid() {
     return holder != 0
         && holder == venue.session()
-        && venue.clock().soundSince(askedNs())
+        && venue.clock().soundSince(askedNs)
         && environment.nowNs() < expiresNs;
   }
 }

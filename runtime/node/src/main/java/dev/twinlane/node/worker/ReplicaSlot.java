@@ -41,8 +41,7 @@ final class ReplicaSlot {
   @Nullable CallbackTimer gauge;
   @Nullable Tracked tracked;
 
-  /** Whether it has left the main cohort for a change, and has yet to rejoin it. */
-  boolean straggling;
+  private DelayMeter delayMeter = new DelayMeter();
 
   /** The position of the replica when it was lent. */
   private long lentAt;
@@ -52,7 +51,7 @@ final class ReplicaSlot {
   /** The order to rebuild that {@link #replica} has obeyed. */
   long rebuild;
 
-  /** Whether the lease speaks for the replica: it is in the main cohort, or {@link #apart}. */
+  /** Whether the replica has caught up once, so that renewals speak for it. */
   boolean serving;
 
   /** Where the replica replays, if it is slow. */
@@ -180,9 +179,8 @@ final class ReplicaSlot {
     return state == State.LENT;
   }
 
-  /** Returns whether the lease must give its lag separately. */
-  boolean apart() {
-    return siding != null || straggling;
+  DelayMeter delayMeter() {
+    return delayMeter;
   }
 
   /** Takes the replica that a load or a change has made. */
@@ -241,7 +239,7 @@ final class ReplicaSlot {
     gauge = null;
     tracked = null;
     state = State.ABSENT;
-    straggling = false;
+    delayMeter = new DelayMeter();
     serving = false;
     timeNs = 0;
     held = null;

@@ -292,6 +292,11 @@ final class Replicas implements Agent {
     }
 
     @Override
+    public void onArrived(long logTimeNs) {
+      means.venue().clock().onReported(logTimeNs);
+    }
+
+    @Override
     public void onStill(ReplicaSlot slot) {
       wake(slot);
     }

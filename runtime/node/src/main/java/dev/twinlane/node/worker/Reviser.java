@@ -145,7 +145,6 @@ final class Reviser {
     if (slot.state() == ReplicaSlot.State.REPLAYING) {
       cohorts.remove(slot);
       slot.stop();
-      slot.straggling = true;
     }
   }
 

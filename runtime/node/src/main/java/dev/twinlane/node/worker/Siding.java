@@ -110,12 +110,18 @@ final class Siding implements StreamInbox.Reader, Job {
     position = slots.get(0).replica().position();
     deliveries = earlierDeliveries + ended.replayer().deliveries();
     slots.get(0).reach(ended.replayer().timeNs());
+    slots.get(0).delayMeter().reached(ended.replayer().timeNs(), environment.nowNs());
     owner.beforeReplay(slots);
     ended.tell(owner);
     owner.onStill(slots.get(0));
     while (!waiting.isEmpty()) {
       waiting.remove().run();
     }
+  }
+
+  @Override
+  public void onArrived(long logTimeNs) {
+    owner.onArrived(logTimeNs);
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Milestone;
 import dev.twinlane.node.link.Streaming;
+import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -16,6 +17,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** One stream from the log node, and its records that have come but have not been taken. */
 final class StreamInbox implements LinkHandler {
+  private static final int CLOCK_TAG = Entry.CODEC.tagOf(Entry.Clock.class);
+  private static final int CLOCK_TIME_AT = Entry.CODEC.offsetOf(new Entry.Clock(0, 0, 0), "timeNs");
   private static final int MIN_WINDOW_BYTES = 16 << 10;
 
   private static final int CREDIT_AT = Streaming.CODEC.offsetOf(new Streaming.Credit(0), "bytes");
@@ -27,6 +30,9 @@ final class StreamInbox implements LinkHandler {
 
     /** Returns a position up to which they have all seen the log. */
     long position();
+
+    /** Records up to a log time have come. */
+    void onArrived(long logTimeNs);
 
     /** The log no longer holds what comes before {@code logStart}. */
     void onTrimmed(long logStart);
@@ -127,6 +133,10 @@ final class StreamInbox implements LinkHandler {
               && Records.length(buffer, record) <= end - record,
           "a record does not fit its chunk");
       last = record;
+      if (Records.tag(buffer, record) == CLOCK_TAG
+          && Records.bodyLength(buffer, record) > Long.BYTES) {
+        reader.onArrived(buffer.getLong(Records.body(record) + CLOCK_TIME_AT));
+      }
     }
     environment.passed(Milestone.STREAMED, Records.position(buffer, last));
     if (isEmpty() || writeAt + end - start > records.capacity()) {

@@ -12,6 +12,7 @@ import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminService;
+import dev.twinlane.node.link.Confirmation;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.node.venue.Venue;
 import dev.twinlane.wire.Settings;
@@ -23,11 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One lane of a worker: it renews the lease, follows the control link, and drives the replicas. */
 public final class WorkerLane implements Agent {
-  private static final int RENEWED_TAG = Control.CODEC.tagOf(Control.Renewed.class);
-
   /**
    * How often a lane with no replica renews and pings, which only makes its worker known. Most of a
-   * large cluster's lanes are empty, and at the usual pace would flood the log and the exchange.
+   * large cluster's lanes are empty, and at the usual pace would flood the log nodes and the
+   * exchange.
    */
   private static final long EMPTY_RENEWAL_NS = 1_000_000_000;
 
@@ -36,7 +36,8 @@ public final class WorkerLane implements Agent {
   private final Dialer control;
   private final Emitter.Means means;
   private final Replicas replicas;
-  private final Renewal renewal;
+  private final Renewer renewer;
+  private final Confirmation confirmation = new Confirmation();
   private final Pauses pauses;
   private final WorkerHalts brake;
   private Control.@Nullable Assigned assigned;
@@ -52,10 +53,9 @@ public final class WorkerLane implements Agent {
     control =
         new Dialer(environment, seat.logEndpoint(topology), Control.SERVICE, new ControlEvents());
     means =
-        new Emitter.Means(
-            environment, venue, new Lease(environment, venue, settings), new Proposer(control));
+        new Emitter.Means(environment, venue, new Lease(environment, venue), new Proposer(control));
     replicas = new Replicas(topology, seat, hooks, means);
-    renewal = new Renewal(seat, venue, means.proposer());
+    renewer = new Renewer(seat, means, settings);
     pauses = new Pauses(means, control);
     brake = new WorkerHalts(means, replicas);
     AdminService.listen(environment, this::onRequest);
@@ -98,7 +98,7 @@ public final class WorkerLane implements Agent {
     deadlineNs = Math.min(deadlineNs, replicas.poll(nowNs));
     if (nowNs >= renewAtNs) {
       renewAtNs = nowNs + (replicas.slots().isEmpty() ? EMPTY_RENEWAL_NS : settings.renewalNs());
-      renewal.propose(replicas.slots(), replicas.cohorts().main().timeNs(), nowNs);
+      renewer.ask(replicas.slots(), nowNs);
       boolean holdsRights = emitsForAny();
       means.environment().setUrgent(holdsRights);
       pauses.look(holdsRights, nowNs);
@@ -142,10 +142,9 @@ public final class WorkerLane implements Agent {
 
     @Override
     public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
-      if (Codec.tag(buffer, offset) == RENEWED_TAG) {
-        // Decoding the whole message would make garbage.
-        MalformedException.check(length == 1 + 2 * Long.BYTES, "a renewal has the wrong length");
-        means.lease().confirm(buffer.getLong(offset + 1), buffer.getLong(offset + 1 + Long.BYTES));
+      if (Codec.tag(buffer, offset) == Confirmation.TAG) {
+        confirmation.read(buffer, offset, length);
+        means.lease().confirm(confirmation);
         return;
       }
       Control message = Control.CODEC.decode(buffer, offset, length);

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Site;
 import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.node.link.Confirmation;
+import dev.twinlane.node.link.Renewal;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Topology;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class GranterTest {
@@ -26,15 +29,18 @@ class GranterTest {
   /** How far behind each site's worker is. One that is missing does not renew. */
   private final Map<Site, Long> lagsMs = new EnumMap<>(Map.of(Site.NORTH, 0L, Site.SOUTH, 0L));
 
-  /** Whether the lags are those of the strategy alone, while its worker keeps up. */
-  private boolean apart;
-
+  private final Map<Site, Long> roundTripsMs = new EnumMap<>(Site.class);
+  private final Map<Site, Long> holders = new EnumMap<>(Map.of(Site.NORTH, 1L, Site.SOUTH, 2L));
+  private final Map<Site, Long> lengthsMs = new EnumMap<>(Site.class);
+  private final TwinComparisons comparisons = new TwinComparisons(seats, SoloLog.SETTINGS);
   private long nowNs = 1000 * MS;
   private final List<String> told = new ArrayList<>();
   private final GrantEvents chronicle = new GrantEvents((kind, atNs, text) -> told.add(text));
-  private Granter granter = newLeader();
+  private Leases leases;
+  private Granter granter;
 
   GranterTest() {
+    newLeader();
     log.commit(SoloLog.deploy(0));
     runMs(500);
     assertThat(grants()).containsExactly(TO_NORTH);
@@ -53,7 +59,7 @@ class GranterTest {
   void newLeaderWaitsAWholeLeaseOfItsOwn() {
     lagsMs.remove(Site.NORTH);
     runMs(LEASE_MS - 1);
-    granter = newLeader();
+    newLeader();
     runMs(LEASE_MS - 1);
     assertThat(grants()).containsExactly(TO_NORTH);
     runMs(1);
@@ -75,75 +81,152 @@ class GranterTest {
   }
 
   @Test
-  void holderThatIgnoresARecallIsRefusedRenewalsUntilItsLeaseRunsOut() {
+  void holderThatIgnoresARecallLosesItsRightALeaseLaterThoughItRenews() {
     log.commit(new Entry.Handover(Site.NORTH, 0, true));
-    runMs(2 * LEASE_MS);
-    assertThat(granter.admit(lease(Site.NORTH), nowNs)).isFalse();
-    assertThat(grants()).containsExactly(TO_NORTH);
-    runMs(LEASE_MS);
+    while (recalls() == 0) {
+      runMs(1);
+    }
+    runMs(LEASE_MS - 1);
+    assertThat(grants()).as("grants while the lease runs").containsExactly(TO_NORTH);
+    runMs(1);
     assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH);
   }
 
   @Test
-  void holderIsNotRecalledForATwinThatLagsToo() {
-    lagsMs.putAll(Map.of(Site.NORTH, 3000L, Site.SOUTH, 1000L));
-    runMs(2000);
-    assertThat(log.entries(Entry.Recall.class)).isEmpty();
+  void holderIsNotRecalledForATwinThatLagsAlike() {
+    lagsMs.putAll(Map.of(Site.NORTH, 1200L, Site.SOUTH, 1000L));
+    runMs(20_000);
+    assertThat(recalls()).isZero();
+  }
+
+  @Test
+  void silentHolderKeepsItsRightWhileNobodyIsBetter() {
+    lagsMs.clear();
+    runMs(3000);
+    lagsMs.put(Site.SOUTH, 0L);
+    runMs(5);
+    lagsMs.put(Site.NORTH, 0L);
+    runMs(3000);
+    assertThat(grants()).containsExactly(TO_NORTH);
+  }
+
+  @Test
+  void silentHolderIsNotReplacedByATwinThatIsFurtherBehind() {
+    lagsMs.put(Site.SOUTH, 1000L);
+    runMs(50);
+    lagsMs.remove(Site.NORTH);
+    runMs(900);
+    assertThat(grants()).containsExactly(TO_NORTH);
+    runMs(200);
+    assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH);
+  }
+
+  @Test
+  void oneShortStallMovesNothingButManyDo() {
+    stall();
+    assertThat(recalls()).isZero();
+    IntStream.range(0, 4).forEach(again -> stall());
+    assertThat(recalls()).isOne();
+  }
+
+  private void stall() {
+    lagsMs.put(Site.NORTH, 30L);
+    runMs(30);
+    lagsMs.put(Site.NORTH, 0L);
+    runMs(300);
   }
 
   @Test
   void whenNeitherIsReadyTheOneLessBehindIsGranted() {
     lagsMs.putAll(Map.of(Site.NORTH, 3000L, Site.SOUTH, 1000L));
     runMs(100);
-    log.commit(new Entry.Release(0, log.hosted(0).right.epoch()));
-    runMs(100);
+    release();
     assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH);
   }
 
   @Test
-  void strategyThatReplaysApartIsJudgedByItsOwnLag() {
-    apart = true;
-    lagsMs.put(Site.NORTH, 1000L);
-    runMs(150);
-    assertThat(log.entries(Entry.Recall.class)).hasSize(1);
-    log.commit(new Entry.Release(0, log.hosted(0).right.epoch()));
-    runMs(2000);
+  void emitterIsNotCalledHomeWhileHomeIsSlower() {
+    lagsMs.put(Site.NORTH, 25L);
+    msUntilMove();
+    runMs(30_000);
     assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH);
-    assertThat(log.entries(Entry.Recall.class)).as("it is not called home").hasSize(1);
+    assertThat(recalls()).isOne();
   }
 
   @Test
-  void emitterIsCalledHomeOnlyOnceHomeIsStable() {
+  void restartedHomeIsCalledOnlyOnceItIsStable() {
     lagsMs.remove(Site.NORTH);
     runMs(500);
+    holders.put(Site.NORTH, 3L);
     lagsMs.put(Site.NORTH, 0L);
-    runMs(900);
-    assertThat(log.entries(Entry.Recall.class)).isEmpty();
-    runMs(200);
-    assertThat(log.entries(Entry.Recall.class)).hasSize(1);
+    assertThat(msUntilMove()).isBetween(900L, 1100L);
+  }
+
+  @Test
+  void eachReturnThatFailsDoublesTheWait() {
+    for (long restMs : List.of(2000L, 4000L, 8000L, 16_000L, 16_000L)) {
+      lagsMs.put(Site.NORTH, 500L);
+      msUntilMove();
+      lagsMs.put(Site.NORTH, 0L);
+      assertThat(msUntilMove()).isBetween(restMs - 50, restMs + 50);
+      runMs(100);
+    }
   }
 
   @Test
   void emitterIsNotCalledHomeToASiteThatHasJustDied() {
     log.commit(new Entry.Handover(Site.NORTH, 0, true));
+    msUntilMove();
+    runMs(3000);
     lagsMs.remove(Site.NORTH);
-    runMs(500);
-    lagsMs.put(Site.NORTH, 0L);
-    runMs(2000);
-
-    // North's last renewal commits late, so its seat looks ready after its lease has run out.
-    Entry.Lease last = lease(Site.NORTH);
-    lagsMs.remove(Site.NORTH);
-    runMs(LEASE_MS / 2);
-    seats.at(Site.NORTH, 1).renew(last, nowNs, nowNs);
     runMs(LEASE_MS / 2 + 1);
-    int recalls = log.entries(Entry.Recall.class).size();
     log.commit(new Entry.Handover(Site.NORTH, 0, false));
     granter.wake();
     runMs(LEASE_MS);
 
     assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH);
-    assertThat(log.entries(Entry.Recall.class)).hasSize(recalls);
+    assertThat(recalls()).isOne();
+  }
+
+  @Test
+  void leaseOutlastsASlowRoundTripAndShrinksAfterIt() {
+    roundTripsMs.putAll(Map.of(Site.NORTH, 400L, Site.SOUTH, 400L));
+    runMs(100);
+    assertThat(lengthsMs.get(Site.NORTH)).isBetween(500L, 800L);
+    roundTripsMs.clear();
+    runMs(4000);
+    assertThat(lengthsMs.get(Site.NORTH)).isEqualTo(LEASE_MS);
+    assertThat(log.state.leaseLimitNs).isEqualTo(LEASE_MS * MS);
+    assertThat(grants()).containsExactly(TO_NORTH);
+  }
+
+  @Test
+  void noLeaseComesNearThreeSeconds() {
+    roundTripsMs.putAll(Map.of(Site.NORTH, 60_000L, Site.SOUTH, 60_000L));
+    runMs(100);
+    assertThat(lengthsMs.values()).containsOnly(1500L);
+  }
+
+  @Test
+  void slowWorkerGetsNoLongLeaseWhileItsTwinIsSound() {
+    roundTripsMs.put(Site.NORTH, 1000L);
+    runMs(1);
+    assertThat(lengthsMs.get(Site.NORTH)).isLessThan(2 * LEASE_MS);
+  }
+
+  @Test
+  void newLeaderWaitsOutALongLeaseThatTheLastOneGave() {
+    roundTripsMs.putAll(Map.of(Site.NORTH, 400L, Site.SOUTH, 400L));
+    runMs(450);
+    long lengthMs = lengthsMs.get(Site.NORTH);
+    roundTripsMs.clear();
+    lagsMs.remove(Site.NORTH);
+    runMs(100);
+    newLeader();
+    runMs(lengthMs - 101);
+    assertThat(grants()).as("grants while the lease runs").containsExactly(TO_NORTH);
+    runMs(1000);
+    assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH);
   }
 
   @Test
@@ -184,7 +267,7 @@ class GranterTest {
     runMs(20);
     assertThat(told())
         .hasSize(2)
-        .allMatch(line -> line.endsWith(": the emitter lags while its twin is ready"));
+        .allMatch(line -> line.endsWith(": its orders would arrive sooner from its twin"));
   }
 
   @Test
@@ -230,29 +313,60 @@ class GranterTest {
     return lines;
   }
 
-  private Granter newLeader() {
-    return new Granter(log.state, seats, log.appender, SoloLog.SETTINGS, chronicle, nowNs);
+  private void newLeader() {
+    leases = new Leases(log.state, seats, log.appender, SoloLog.SETTINGS, this::onConfirmed, nowNs);
+    var choice = new EmitterChoice(log.state, seats, comparisons, SoloLog.SETTINGS, nowNs);
+    granter = new Granter(log.state, choice, leases, log.appender, SoloLog.SETTINGS, chronicle);
+  }
+
+  private void onConfirmed(Site site, Confirmation confirmation) {
+    assertThat(confirmation.position)
+        .as("the position to wait for")
+        .isGreaterThan(log.appender.lastPosition());
+    long limitNs = Math.max(LEASE_MS * MS, log.state.leaseLimitNs);
+    log.commit();
+    assertThat(confirmation.lengthNs)
+        .as("a length that the log allows")
+        .isLessThanOrEqualTo(Math.max(limitNs, log.state.leaseLimitNs));
+    lengthsMs.put(site, confirmation.lengthNs / MS);
   }
 
   private List<Entry.Grant> grants() {
     return log.entries(Entry.Grant.class);
   }
 
-  private Entry.Lease lease(Site site) {
-    long appliedNs = nowNs - lagsMs.getOrDefault(site, 0L) * MS;
-    List<Entry.Apart> own = apart ? List.of(new Entry.Apart(0, appliedNs)) : List.of();
-    return new Entry.Lease(
-        site, 1, site.ordinal() + 1, nowNs, apart ? nowNs : appliedNs, 0, new int[] {0}, own);
+  private int recalls() {
+    return log.entries(Entry.Recall.class).size();
+  }
+
+  private void release() {
+    log.commit(new Entry.Release(0, log.hosted(0).right.epoch()));
+    granter.wake();
+    runMs(1);
+  }
+
+  /** Runs until there is another recall, obeys it, and returns how long that took. */
+  private long msUntilMove() {
+    long fromNs = nowNs;
+    for (int before = recalls(); recalls() == before; runMs(1)) {
+      assertThat(nowNs - fromNs).as("the wait for a recall").isLessThan(60_000 * MS);
+    }
+    release();
+    return (nowNs - fromNs) / MS;
   }
 
   private void runMs(long durationMs) {
     for (int i = 0; i < durationMs; i++) {
       nowNs += MS;
-      for (Site site : lagsMs.keySet()) {
-        if (granter.admit(lease(site), nowNs)) {
-          seats.at(site, 1).renew(lease(site), nowNs, nowNs);
-        }
-      }
+      lagsMs.forEach(
+          (site, lagMs) -> {
+            Renewal renewal = Renewals.of(site, 1, holders.get(site), lagMs * MS);
+            renewal.roundTripNs = roundTripsMs.getOrDefault(site, 0L) * MS;
+            renewal.waitingNs = renewal.roundTripNs;
+            leases.confirm(Renewals.deliver(renewal, seats, nowNs), nowNs);
+          });
+      comparisons.poll(log.state, nowNs);
+      leases.poll(nowNs);
       granter.poll(nowNs);
       log.commit();
     }

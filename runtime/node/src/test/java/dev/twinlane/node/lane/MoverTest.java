@@ -83,8 +83,6 @@ class MoverTest {
   }
 
   private void renew(Site site, int worker, long lagMs) {
-    var lease =
-        new Entry.Lease(site, worker, 7, nowNs, nowNs - lagMs * MS, 0, new int[] {0}, List.of());
-    seats.at(site, worker).renew(lease, nowNs, nowNs);
+    Renewals.deliver(Renewals.of(site, worker, 7, lagMs * MS), seats, nowNs);
   }
 }

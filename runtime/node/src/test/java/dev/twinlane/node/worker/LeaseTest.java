@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Environment;
-import dev.twinlane.node.link.Control;
+import dev.twinlane.node.link.Confirmation;
+import dev.twinlane.node.venue.RoundTrips;
 import dev.twinlane.node.venue.Venue;
 import dev.twinlane.node.venue.VenueClock;
 import dev.twinlane.wire.Settings;
@@ -21,7 +22,7 @@ class LeaseTest {
   private final Connection venue = new Connection();
   private final Environment environment = environment();
   private final VenueClock clock = new VenueClock(environment);
-  private final Lease lease = new Lease(environment, venue, Settings.DEFAULTS);
+  private final Lease lease = new Lease(environment, venue);
 
   @BeforeEach
   void echo() {
@@ -30,7 +31,7 @@ class LeaseTest {
 
   @Test
   void endsWhenTheWallClockShowsThatTheMonotonicOneStoodStill() {
-    lease.confirm(1, environment.nowNs());
+    lease.confirm(confirmation(1, environment.nowNs()));
     suspend();
     assertThat(lease.valid()).as("valid after the suspension").isFalse();
   }
@@ -43,14 +44,22 @@ class LeaseTest {
     world.node("north.worker1").jumpWallClock(-3_000);
     clock.onReported(world.nowNs());
     clock.onEcho(askedNs, pingArrivedNs);
-    lease.confirm(1, askedNs);
+    lease.confirm(confirmation(1, askedNs));
     assertThat(lease.valid()).as("valid on answers from before the suspension").isFalse();
 
     world.runFor(World.MILLISECOND_NS);
     echo();
     assertThat(lease.valid()).as("valid on a renewal from before the suspension").isFalse();
-    lease.confirm(1, environment.nowNs());
+    lease.confirm(confirmation(1, environment.nowNs()));
     assertThat(lease.valid()).isTrue();
+  }
+
+  static Confirmation confirmation(long holder, long askedNs) {
+    Confirmation confirmation = new Confirmation();
+    confirmation.holder = holder;
+    confirmation.askedNs = askedNs;
+    confirmation.lengthNs = LEASE_NS;
+    return confirmation;
   }
 
   private void suspend() {
@@ -63,7 +72,7 @@ class LeaseTest {
     long askedNs = environment.nowNs();
     world.runFor(LEASE_NS / 2);
     assertThat(lease.valid()).isFalse();
-    lease.confirm(1, askedNs);
+    lease.confirm(confirmation(1, askedNs));
     assertThat(lease.valid()).isTrue();
 
     world.runFor(LEASE_NS * 45 / 100);
@@ -74,17 +83,17 @@ class LeaseTest {
   void h7ConfirmationThatWasHeldUpRenewsNothing() {
     long askedNs = environment.nowNs();
     world.runFor(LEASE_NS);
-    lease.confirm(1, askedNs);
+    lease.confirm(confirmation(1, askedNs));
 
     assertThat(lease.valid()).isFalse();
   }
 
   @Test
   void h9EndsWithItsExchangeConnection() {
-    Control.Renewed renewed = new Control.Renewed(1, environment.nowNs());
-    lease.confirm(renewed.holder(), renewed.askedNs());
+    Confirmation renewed = confirmation(1, environment.nowNs());
+    lease.confirm(renewed);
     venue.session = 2;
-    lease.confirm(renewed.holder(), renewed.askedNs());
+    lease.confirm(renewed);
 
     assertThat(lease.valid()).isFalse();
   }
@@ -114,8 +123,13 @@ class LeaseTest {
     }
 
     @Override
-    public long echoNs() {
-      return 0;
+    public RoundTrips echoes() {
+      return new RoundTrips();
+    }
+
+    @Override
+    public boolean echoing() {
+      return true;
     }
 
     @Override

@@ -21,8 +21,10 @@ import dev.twinlane.io.Site;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.link.Confirmation;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.node.link.JarClient;
+import dev.twinlane.node.link.Renewal;
 import dev.twinlane.node.link.Streaming;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -41,6 +43,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** A real worker, between a log node and an exchange that do only what a test tells them to. */
 final class Surroundings {
@@ -268,10 +271,13 @@ final class Surroundings {
           report.order.read(buffer, offset + Report.legAt(leg));
           cancelledLegs.add(report.order.id);
         }
-      } else if (Entry.CODEC.decode(buffer, offset, length) instanceof Entry.Lease lease
-          && renewing) {
-        applicant = lease.holder();
-        Control.CODEC.send(link, new Control.Renewed(lease.holder(), lease.askedNs()));
+      } else if (Codec.tag(buffer, offset) == Renewal.TAG && renewing) {
+        Renewal renewal = new Renewal();
+        renewal.read(buffer, offset, length);
+        applicant = renewal.holder;
+        UnsafeBuffer frame = new UnsafeBuffer(new byte[Confirmation.BYTES]);
+        LeaseTest.confirmation(renewal.holder, renewal.askedNs).write(frame);
+        link.send(frame, 0, Confirmation.BYTES);
       }
     }
   }

@@ -37,7 +37,8 @@ public final class LaneReplay {
   private static final int SESSION_TAG = Entry.CODEC.tagOf(Entry.Session.class);
   private static final int CLOCK_TAG = Entry.CODEC.tagOf(Entry.Clock.class);
   private static final int HALT_TAG = Entry.CODEC.tagOf(Entry.Halt.class);
-  private static final int LEASE_TAG = Entry.CODEC.tagOf(Entry.Lease.class);
+  private static final int MOVE_TAG = Entry.CODEC.tagOf(Entry.Move.class);
+  private static final int MOVED_TAG = Entry.CODEC.tagOf(Entry.Moved.class);
 
   private final ReplayTables tables;
   private final int lane;
@@ -45,7 +46,8 @@ public final class LaneReplay {
   private final List<ReplayGroup> groups;
   private final Map<Integer, Integer> groupOfStrategy = new ConcurrentHashMap<>();
   private final Map<Integer, Long> lastReportPosition = new HashMap<>();
-  private final Map<Long, Integer> workerOfHolder = new HashMap<>();
+  private final Map<Integer, Integer> moveTargets = new HashMap<>();
+  private final Map<Integer, Integer> movedTo = new HashMap<>();
   private final Report report = new Report();
   private CompletableFuture<?> applying = CompletableFuture.completedFuture(true);
   private Entry.@Nullable Session lastSession;
@@ -168,12 +170,15 @@ public final class LaneReplay {
       if (report.type != Report.Type.FENCED) {
         lastReportPosition.put(report.order.strategy, position);
       }
-    } else if (tag == LEASE_TAG && turns.isFirst()) {
-      Entry.Lease lease = (Entry.Lease) Records.entry(records, record);
-      workerOfHolder.put(lease.holder(), lease.worker());
+    } else if (tag == MOVE_TAG) {
+      Entry.Move move = (Entry.Move) Records.entry(records, record);
+      moveTargets.put(move.strategy(), move.worker());
+    } else if (tag == MOVED_TAG) {
+      int strategy = ((Entry.Moved) Records.entry(records, record)).strategy();
+      movedTo.put(strategy, moveTargets.get(strategy));
     } else if (tag == GRANT_TAG && turns.isFirst()) {
       Entry.Grant grant = (Entry.Grant) Records.entry(records, record);
-      tables.grant(grant, position, workerOfHolder);
+      tables.grant(grant, position, movedTo);
     } else if (tag == SESSION_TAG && turns.isFirst()) {
       Entry.Session session = (Entry.Session) Records.entry(records, record);
       // The open is logged again for a strategy that is deployed during the day.

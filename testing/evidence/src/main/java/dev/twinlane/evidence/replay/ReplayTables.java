@@ -57,11 +57,11 @@ public final class ReplayTables implements Closeable {
     return deployment == null ? "#" + strategy : deployment.name();
   }
 
-  /** Only a holder's leases name its worker. Without one, it is where the strategy was deployed. */
-  void grant(Entry.Grant grant, long epoch, Map<Long, Integer> workerOfHolder) {
+  /** A strategy that is not in {@code movedTo} is on the worker that it was deployed to. */
+  void grant(Entry.Grant grant, long epoch, Map<Integer, Integer> movedTo) {
     Deployment deployment = deployments.get(grant.strategy());
     int worker =
-        workerOfHolder.getOrDefault(grant.holder(), deployment == null ? 0 : deployment.worker());
+        movedTo.getOrDefault(grant.strategy(), deployment == null ? 0 : deployment.worker());
     grants.row(name(grant.strategy()), epoch, grant.site().label(), worker);
   }
 

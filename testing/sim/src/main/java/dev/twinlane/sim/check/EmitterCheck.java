@@ -29,8 +29,7 @@ public final class EmitterCheck {
   /** How far two drifting clocks can part during the longest pause. */
   private static final long DRIFT_SLACK_NS = 5 * MILLISECOND_NS;
 
-  /** The promise is 3 s. A lease should do better, give or take its clock's drift. */
-  private final long cutOffLimitNs;
+  private static final long PROMISED_NS = 3 * World.SECOND_NS;
 
   private final World world;
   private final Plan plan;
@@ -55,7 +54,6 @@ public final class EmitterCheck {
     this.events = events;
     this.facts = facts;
     this.orders = orders;
-    cutOffLimitNs = Math.min(3 * World.SECOND_NS, plan.topology().settings().leaseNs() * 102 / 100);
   }
 
   void onSend(Observer.Route route, DirectBuffer buffer, int offset, int length) {
@@ -129,10 +127,13 @@ public final class EmitterCheck {
     long workerSinceNs = cutOffSinceNs.getOrDefault(Names.nodeOf(endpoint), nowNs);
     long siteSinceNs = cutOffSinceNs.getOrDefault(Names.logNode(site), nowNs);
     long cutOffNs = nowNs - Math.min(workerSinceNs, siteSinceNs);
-    if (cutOffNs > cutOffLimitNs) {
+    // A lease should do better than the promise, give or take its clock's drift.
+    long leaseNs = facts.leaseNs(plan.deployments().get(order.strategy).lane());
+    if (cutOffNs > Math.min(PROMISED_NS, leaseNs * 102 / 100)) {
       throw violation("P5:", endpoint, "sends", what, "though cut off for", cutOffNs, "ns");
     }
-    if (nowNs - steadySplitSinceNs > Math.min(3 * World.SECOND_NS, 8 * plan.timeoutNs())) {
+    long lengthenedNs = leaseNs - plan.topology().settings().leaseNs();
+    if (nowNs - steadySplitSinceNs > Math.min(PROMISED_NS, 8 * plan.timeoutNs() + lengthenedNs)) {
       if (splitTrader == site.other()) {
         throw violation("P5: both sites trade in a split");
       }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +24,7 @@ public final class HaltCheck {
 
   private final Plan plan;
   private final Events events;
+  private final IntToLongFunction leaseNs;
   private final List<Halt> halts = new ArrayList<>();
 
   /** One halt of one strategy. */
@@ -43,7 +45,8 @@ public final class HaltCheck {
     }
   }
 
-  HaltCheck(Plan plan, Events events) {
+  HaltCheck(Plan plan, Events events, IntToLongFunction leaseNs) {
+    this.leaseNs = leaseNs;
     this.plan = plan;
     this.events = events;
   }
@@ -91,12 +94,12 @@ public final class HaltCheck {
   }
 
   void sending(String endpoint, Order order) {
-    long leaseNs = plan.topology().settings().leaseNs();
     if (holding(order)
         .anyMatch(
             halt ->
                 halt.confirmed.getOrDefault(endpoint, -1L) == disksHarmed()
-                    || events.nowNs() - leaseNs > halt.loggedNs)) {
+                    || events.nowNs() - leaseNs.applyAsLong(halt.strategy.lane())
+                        > halt.loggedNs)) {
       throw violation("halt:", endpoint, "sends", OrderCheck.describe(order));
     }
   }

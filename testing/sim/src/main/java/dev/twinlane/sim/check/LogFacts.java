@@ -13,6 +13,7 @@ import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Ticks;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,8 @@ public final class LogFacts {
   private final long[] nextFeedSequences;
   private final long[] nextReportSequences;
   private final long[] returns;
+  private final long[] leasesNs;
+  private final long usualLeaseNs;
   private final long[] epochs;
   private final int[] hosts;
   private final int[] targets;
@@ -52,12 +55,15 @@ public final class LogFacts {
   public LogFacts(Plan plan, Events events) {
     this.events = events;
     changes = new ChangeCheck(plan, events);
-    halts = new HaltCheck(plan, events);
+    halts = new HaltCheck(plan, events, this::leaseNs);
     limits = new LimitCheck(plan);
     positions = new long[plan.topology().lanes()];
     nextFeedSequences = new long[positions.length];
     nextReportSequences = new long[positions.length];
     returns = new long[positions.length];
+    usualLeaseNs = plan.topology().settings().leaseNs();
+    leasesNs = new long[positions.length];
+    Arrays.fill(leasesNs, usualLeaseNs);
     epochs = new long[plan.deployments().size()];
     hosts = plan.deployments().stream().mapToInt(Deployment::worker).toArray();
     targets = hosts.clone();
@@ -72,6 +78,11 @@ public final class LogFacts {
   /** Returns the position of the latest grant. */
   public long epoch(int strategy) {
     return epochs[strategy];
+  }
+
+  /** Returns the longest that a lease which runs now in a lane may be, by its log. */
+  long leaseNs(int lane) {
+    return leasesNs[lane];
   }
 
   public ChangeCheck changes() {
@@ -186,11 +197,13 @@ public final class LogFacts {
       events.reach(Events.Moment.GRANT, endpoint);
     } else if (entry instanceof Entry.HistoryLost halt) {
       throw violation("lane", lane, "halted with its history whole:", halt.reason());
+    } else if (entry instanceof Entry.LeaseLimit limit) {
+      events.log(endpoint, "lease limit", "at", position, limit);
+      leasesNs[lane] = Math.max(usualLeaseNs, limit.lengthNs());
     } else if (entry instanceof Entry.SnapshotsHeld held) {
       snapshots.put(List.of(held.site(), held.worker(), held.strategy()), held);
       events.log(endpoint, "snapshot held", "at", position, held);
     } else if (!(entry instanceof Entry.Clock
-        || entry instanceof Entry.Lease
         || entry instanceof Entry.Hashes
         || entry instanceof Entry.Checkpoint)) {
       events.log(endpoint, "entry " + entry.getClass().getSimpleName(), "at", position, entry);

@@ -35,7 +35,7 @@ public final class LaneState {
 
     void onChanged(StrategyRecord hosted);
 
-    /** An entry that the node acts on: a lease, a request for snapshots, a strategy's change. */
+    /** An entry that the node acts on: a request for snapshots, a strategy's change. */
     void onPassing(Entry entry);
 
     /** A cancellation has counted, under the present grant. */
@@ -58,7 +58,8 @@ public final class LaneState {
       List<Entry.Handover> drains,
       List<Integer> retired,
       List<StrategyRecord.Saved> strategies,
-      @Since(2) List<Entry.Claim> claims) {}
+      @Since(2) List<Entry.Claim> claims,
+      @Since(2) long leaseLimitNs) {}
 
   private final Listener listener;
   private final Report report = new Report();
@@ -76,6 +77,7 @@ public final class LaneState {
   public long timeNs;
   public long nextFeedSequence;
   public long nextReportSequence;
+  public long leaseLimitNs;
   public long ticks;
   public long bytes;
   public String halt = "";
@@ -91,6 +93,7 @@ public final class LaneState {
       position = saved.position();
       tell(saved.clock());
       ticks = saved.ticks();
+      leaseLimitNs = saved.leaseLimitNs();
       bytes = saved.bytes();
       halt = saved.halt();
       halts = saved.halts();
@@ -127,7 +130,8 @@ public final class LaneState {
             List.copyOf(drains),
             List.copyOf(retired),
             strategies.stream().map(StrategyRecord::save).toList(),
-            List.copyOf(claims.values()));
+            List.copyOf(claims.values()),
+            leaseLimitNs);
     return () -> CODEC.toBytes(summary);
   }
 
@@ -224,8 +228,8 @@ public final class LaneState {
   private void apply(Entry entry) {
     if (entry instanceof Entry.Clock clock) {
       tell(clock);
-    } else if (entry instanceof Entry.Lease lease) {
-      listener.onPassing(lease);
+    } else if (entry instanceof Entry.LeaseLimit limit) {
+      leaseLimitNs = limit.lengthNs();
     } else if (entry instanceof Entry.Session news) {
       session = news;
       int day = Sequences.day(news.feedSequence());

@@ -1,0 +1,151 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.node.lane.GrantEvents.Why;
+import dev.twinlane.node.lane.state.GrantState;
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.wire.Settings;
+import org.jspecify.annotations.Nullable;
+
+/** Says which site had better emit for a strategy. The {@link Granter} knows when that is safe. */
+final class EmitterChoice {
+  private final LaneState state;
+  private final WorkerHealth seats;
+  private final TwinComparisons comparisons;
+  private final Settings settings;
+
+  /** By when every running worker has had time to be heard in this term. */
+  private final long allHeardNs;
+
+  EmitterChoice(
+      LaneState state,
+      WorkerHealth seats,
+      TwinComparisons comparisons,
+      Settings settings,
+      long nowNs) {
+    this.state = state;
+    this.seats = seats;
+    this.comparisons = comparisons;
+    this.settings = settings;
+    allHeardNs = nowNs + settings.leaseNs();
+  }
+
+  /** Returns why a right whose holder has a lease should go to the twin, or {@code NONE}. */
+  Why whyMove(StrategyRecord hosted, long nowNs) {
+    int strategy = hosted.strategy();
+    Site from = hosted.right.site();
+    WorkerHealth.Seat twin = seat(hosted, from.other());
+    if (!twin.able(strategy, nowNs) || !speaking(twin, nowNs)) {
+      return Why.NONE;
+    }
+    TwinComparison comparison = comparisons.of(strategy);
+    boolean preferred = from == preferred(hosted);
+    if (preferred && drained(hosted, from.other())) {
+      // An operator is about to stop the twin, so only a holder that is far behind gives way.
+      boolean behind = !seat(hosted, from).ready(strategy, nowNs);
+      return behind && comparison.outdone(from) ? Why.LAGGING : Why.NONE;
+    } else if (comparison.outdone(from)) {
+      return Why.LAGGING;
+    } else if (comparison.erratic(from) && !comparison.slower(from.other())) {
+      return Why.ERRATIC;
+    } else if (preferred) {
+      return Why.NONE;
+    } else if (drained(hosted, from) && !drained(hosted, from.other())) {
+      boolean fit = twin.ready(strategy, nowNs) && twin.steadyNs() >= settings.failureTimeoutNs();
+      return fit ? Why.HANDED_OVER : Why.NONE;
+    }
+    return comparison.rested(from.other(), nowNs) ? Why.HOME_IS_BACK : Why.NONE;
+  }
+
+  /**
+   * Returns the site to grant a right under which nobody can send now, or null to leave it.
+   *
+   * @param toward the site for whose sake it was recalled
+   * @param commitWaitNs how late the log itself is, which no choice of site would mend
+   */
+  @Nullable Site successor(
+      StrategyRecord hosted, @Nullable Site toward, long commitWaitNs, long nowNs) {
+    GrantState right = hosted.right;
+    int strategy = hosted.strategy();
+    if (right.holder() != 0
+        && !right.recalled()
+        && right.holder() == holderAt(hosted, right.site())) {
+      return twinOutdoesSilence(hosted, commitWaitNs, nowNs) ? right.site().other() : null;
+    }
+    Site site = toward != null ? toward : usual(hosted, nowNs);
+    WorkerHealth.Seat first = seat(hosted, site);
+    boolean secondAble = seat(hosted, site.other()).able(strategy, nowNs);
+    if (first.able(strategy, nowNs)) {
+      boolean behind = !first.ready(strategy, nowNs) && comparisons.of(strategy).slower(site);
+      return behind && secondAble && right.epoch() != 0 ? site.other() : site;
+    }
+    // A new strategy that is still starting at home would only be moved twice.
+    boolean starting = right.epoch() == 0 && (first.fresh(nowNs) || nowNs < allHeardNs);
+    return secondAble && !starting ? site.other() : null;
+  }
+
+  Why whyChosen(StrategyRecord hosted, Site site) {
+    if (site != preferred(hosted)) {
+      return Why.TWIN_NOT_READY;
+    }
+    return site == hosted.deployment.home() ? Why.AT_HOME : Why.HOME_HANDED_OVER;
+  }
+
+  long holderAt(StrategyRecord hosted, Site site) {
+    return seat(hosted, site).holder();
+  }
+
+  /** Returns when the holder last renewed, if that is known. */
+  long lastHeardNs(StrategyRecord hosted, long nowNs) {
+    WorkerHealth.Seat seat = seat(hosted, hosted.right.site());
+    return seat.holder() == hosted.right.holder() ? seat.heardNs() : nowNs;
+  }
+
+  /**
+   * The holder's lease has ended, and one more renewal would let it go on. The twin takes over only
+   * if its own backlog is less than the holder's would be by now.
+   *
+   * <p>When a stall hits everyone, both leases end, and the twin's next renewal may come just
+   * before the holder's. So the twin must have renewed twice, which gives the holder its turn.
+   */
+  private boolean twinOutdoesSilence(StrategyRecord hosted, long commitWaitNs, long nowNs) {
+    int strategy = hosted.strategy();
+    WorkerHealth.Seat holder = seat(hosted, hosted.right.site());
+    WorkerHealth.Seat twin = seat(hosted, hosted.right.site().other());
+    return twin.able(strategy, nowNs)
+        && speaking(twin, nowNs)
+        && twin.costNs(strategy) - commitWaitNs
+            < holder.costNs(strategy) + nowNs - holder.heardNs();
+  }
+
+  /** A worker that has just died looks able for a lease, but misses its next renewals sooner. */
+  private boolean speaking(WorkerHealth.Seat seat, long nowNs) {
+    return seat.steadyNs() >= settings.renewalNs()
+        && nowNs - seat.heardNs() <= settings.leaseNs() / 2;
+  }
+
+  /** Returns the preferred site, unless the right is away from it and it has yet to rest. */
+  private Site usual(StrategyRecord hosted, long nowNs) {
+    Site site = preferred(hosted);
+    boolean stayAway =
+        hosted.right.epoch() != 0
+            && hosted.right.site() != site
+            && !drained(hosted, site.other())
+            && !comparisons.of(hosted.strategy()).rested(site, nowNs);
+    return stayAway ? site.other() : site;
+  }
+
+  private Site preferred(StrategyRecord hosted) {
+    Site home = hosted.deployment.home();
+    return drained(hosted, home) && !drained(hosted, home.other()) ? home.other() : home;
+  }
+
+  private boolean drained(StrategyRecord hosted, Site site) {
+    return state.drained(site, hosted.worker());
+  }
+
+  private WorkerHealth.Seat seat(StrategyRecord hosted, Site site) {
+    return seats.at(site, hosted.worker());
+  }
+}

@@ -1,0 +1,105 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.link.Confirmation;
+import dev.twinlane.node.link.Renewal;
+import dev.twinlane.wire.Settings;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries renewals from workers to both log nodes, and confirmations from the leader back to the
+ * workers. It lasts through all terms, and so does what it has learnt of the workers.
+ */
+final class LeaseTraffic {
+  final WorkerHealth seats;
+  final TwinComparisons comparisons;
+  private final Site here;
+  private final ReplicatedLog log;
+  private final Settings settings;
+  private final ConfirmationRelay relay;
+  private final Renewal renewal = new Renewal();
+  private final UnsafeBuffer frame = new UnsafeBuffer(new byte[Confirmation.BYTES]);
+  private long judgeAtNs;
+  private boolean ableHere;
+
+  LeaseTraffic(
+      Settings settings,
+      Site here,
+      ReplicatedLog log,
+      WorkerHealth seats,
+      ConfirmationRelay.Output workers) {
+    this.here = here;
+    this.log = log;
+    this.settings = settings;
+    this.seats = seats;
+    comparisons = new TwinComparisons(seats, settings);
+    relay = new ConfirmationRelay(workers);
+  }
+
+  /**
+   * Takes a frame if it is a renewal or a confirmation, and returns whether it was.
+   *
+   * @param worker the worker of this site that sent it, or 0 for the other site's log node
+   * @param leases those of the present term, if this node leads
+   */
+  boolean offer(
+      int worker,
+      DirectBuffer buffer,
+      int offset,
+      int length,
+      @Nullable Leases leases,
+      long nowNs) {
+    int tag = Codec.tag(buffer, offset);
+    if (tag == Confirmation.TAG && worker == 0) {
+      relay.hold(buffer, offset, length);
+      return true;
+    } else if (tag != Renewal.TAG) {
+      return false;
+    }
+    renewal.read(buffer, offset, length);
+    MalformedException.check(
+        renewal.site == (worker == 0 ? here.other() : here)
+            && Proposals.fits(renewal.worker, worker),
+        "a renewal names another worker");
+    WorkerHealth.Seat seat = seats.at(renewal.site, renewal.worker);
+    seat.renew(buffer, offset, length, nowNs);
+    if (worker != 0) {
+      log.forward(buffer, offset, length);
+    }
+    if (leases != null) {
+      leases.confirm(seat, nowNs);
+    }
+    return true;
+  }
+
+  /** Sends a confirmation of this node's, as leader, to the log node of the worker's site. */
+  void route(Site site, Confirmation confirmation) {
+    confirmation.write(frame);
+    if (site == here) {
+      relay.hold(frame, 0, Confirmation.BYTES);
+    } else {
+      log.forward(frame, 0, Confirmation.BYTES);
+    }
+  }
+
+  /** The workers must have been told all that the state reflects. */
+  void poll(LaneState state, long nowNs) {
+    relay.release(log.term(), state.position);
+    comparisons.poll(state, nowNs);
+  }
+
+  /** Returns whether this site's workers could emit for every strategy, were they confirmed. */
+  boolean ableHere(LaneState state, long nowNs) {
+    if (nowNs >= judgeAtNs) {
+      judgeAtNs = nowNs + settings.renewalNs();
+      ableHere = seats.ableForAll(here, state.strategies(), nowNs);
+    }
+    return ableHere;
+  }
+}

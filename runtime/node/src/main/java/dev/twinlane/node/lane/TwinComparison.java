@@ -1,0 +1,146 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Settings;
+
+/**
+ * Compares, for one strategy, how soon orders would arrive from each of its two replicas.
+ *
+ * <p>A move holds orders up for a few round trips. So a site is outdone only once staying there has
+ * cost about as much, in one long spell or in many short ones, and its twin has not suffered alike.
+ */
+final class TwinComparison {
+  /** How long a short spell of slowness is remembered. */
+  private static final double SPELL_MEMORY_NS = 5e9;
+
+  /** A slight excess that lasts is likely to go on, so it counts for at least this much. */
+  private static final double LEAST_RATE = 1.0 / 5;
+
+  /** A home whose process has had trouble must be free of it for this long. */
+  private static final long REST_NS = 2_000_000_000L;
+
+  /** A new process need only have run for this many failure timeouts. */
+  private static final int NEW_PROCESS_TIMEOUTS = 10;
+
+  /** Each return that does not last doubles the rest, up to this. */
+  private static final long LONGEST_REST_NS = 16_000_000_000L;
+
+  private static final long LASTING_RETURN_NS = 60_000_000_000L;
+
+  private final Settings settings;
+  private final int strategy;
+  private final Side north = new Side();
+  private final Side south = new Side();
+  private boolean atHome;
+  private boolean left;
+  private long returnedNs;
+  private int failedReturns;
+
+  /** The record of one replica against its twin. */
+  private static final class Side {
+    /** Whether it is slower now, by more than the margin. */
+    boolean slower;
+
+    /** The excess delay that it has run up, as a share of what a move costs. */
+    double regret;
+
+    /** How often it has lately turned slower. */
+    double spells;
+
+    /** When it was last outdone, or unable while its twin was able. */
+    long troubleNs;
+
+    /** The last process that was able when trouble struck. */
+    long troubledHolder;
+
+    long holder;
+  }
+
+  TwinComparison(int strategy, Settings settings) {
+    this.strategy = strategy;
+    this.settings = settings;
+  }
+
+  /** Takes in what both workers last reported, {@code stepNs} after the last time. */
+  void update(WorkerHealth.Seat atNorth, WorkerHealth.Seat atSouth, long stepNs, long nowNs) {
+    update(north, atNorth, atSouth, stepNs, nowNs);
+    update(south, atSouth, atNorth, stepNs, nowNs);
+  }
+
+  /** Notes whether the strategy is granted to its home, and counts the returns that failed. */
+  void onEmitter(boolean home, boolean handedOver, long nowNs) {
+    if (home && !atHome) {
+      returnedNs = left ? nowNs : 0;
+    } else if (!home && atHome) {
+      boolean lasted = returnedNs == 0 || nowNs - returnedNs >= LASTING_RETURN_NS;
+      failedReturns = lasted || handedOver ? 0 : failedReturns + 1;
+      left = !handedOver;
+    }
+    atHome = home;
+  }
+
+  /** Returns whether a site is slower than its twin at this moment. */
+  boolean slower(Site site) {
+    return side(site).slower;
+  }
+
+  /** Returns whether a site has been slower for long enough that a move away from it pays. */
+  boolean outdone(Site site) {
+    return side(site).slower && side(site).regret >= 1;
+  }
+
+  /** Returns whether a site keeps turning slower for a moment, and its twin does not. */
+  boolean erratic(Site site) {
+    return side(site).spells >= 3.5 + 3 * side(site.other()).spells;
+  }
+
+  /** Returns whether home has been as good as its twin for long enough to have the right back. */
+  boolean rested(Site home, long nowNs) {
+    Side side = side(home);
+    long restNs = NEW_PROCESS_TIMEOUTS * settings.failureTimeoutNs();
+    if (side.holder == side.troubledHolder) {
+      restNs = Math.max(restNs, REST_NS);
+    }
+    restNs = Math.min(restNs << Math.min(failedReturns, Byte.SIZE), LONGEST_REST_NS);
+    return !side.slower
+        && nowNs - side.troubleNs >= restNs
+        && side.spells < 2 + 2 * side(home.other()).spells;
+  }
+
+  private void update(
+      Side side, WorkerHealth.Seat own, WorkerHealth.Seat twin, long stepNs, long nowNs) {
+    side.spells *= 1 - stepNs / SPELL_MEMORY_NS;
+    boolean able = own.able(strategy, nowNs);
+    boolean twinAble = twin.able(strategy, nowNs);
+    if (able && twinAble) {
+      compare(side, own.costNs(strategy), twin.recentCostNs(strategy), stepNs);
+    } else {
+      side.slower = false;
+      side.regret = 0;
+    }
+    if (able ? side.slower && side.regret >= 1 : twinAble) {
+      side.troubleNs = nowNs;
+      side.troubledHolder = side.holder;
+    }
+    side.holder = able ? own.holder() : side.holder;
+  }
+
+  /**
+   * A move delays the orders of a span of {@code moveNs} by about that much. Excess beyond it
+   * counts no faster, so that twins which wake from one stall a moment apart do not move.
+   */
+  private void compare(Side side, long costNs, long twinCostNs, long stepNs) {
+    long marginNs = Math.max(settings.failureTimeoutNs() / 11, twinCostNs / 3);
+    long excessNs = costNs - twinCostNs - marginNs;
+    double moveNs = Math.max(settings.failureTimeoutNs() / 2, 2 * twinCostNs);
+    double rate = excessNs / moveNs;
+    double added = (rate > 0 ? Math.max(LEAST_RATE, Math.min(1, rate)) : rate) * stepNs / moveNs;
+    side.regret = Math.max(0, Math.min(1, side.regret + added));
+    side.spells += excessNs > 0 && !side.slower ? 1 : 0;
+    side.slower = excessNs > 0;
+  }
+
+  private Side side(Site site) {
+    return site == Site.NORTH ? north : south;
+  }
+}

@@ -1,0 +1,60 @@
+package dev.twinlane.node.worker;
+
+import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.link.Renewal;
+import dev.twinlane.node.venue.Venue;
+import dev.twinlane.wire.Settings;
+import java.util.List;
+import org.agrona.ExpandableArrayBuffer;
+
+/** Asks for a worker's lease, and reports with it how soon each strategy's orders would arrive. */
+final class Renewer {
+  /** Strategies within this of the quickest are reported as one, which keeps a renewal small. */
+  private static final long ALIKE_NS = 1_000_000;
+
+  private final Emitter.Means means;
+  private final long clockGapNs;
+  private final Renewal renewal = new Renewal();
+  private final ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
+
+  Renewer(WorkerSeat seat, Emitter.Means means, Settings settings) {
+    this.means = means;
+    clockGapNs = settings.clockGapNs();
+    renewal.site = seat.site();
+    renewal.worker = seat.worker();
+  }
+
+  void ask(List<ReplicaSlot> slots, long nowNs) {
+    Venue venue = means.venue();
+    Lease lease = means.lease();
+    renewal.holder = venue.session();
+    renewal.askedNs = nowNs;
+    renewal.leased = lease.valid();
+    renewal.roundTripNs = lease.renewals().lastNs();
+    renewal.waitingNs = lease.renewals().presentNs(nowNs);
+    renewal.echoNs = venue.echoes().presentNs(nowNs);
+    measure(slots, nowNs);
+    lease.renewals().onSent(nowNs);
+    means.proposer().propose(frame, renewal.write(frame));
+  }
+
+  private void measure(List<ReplicaSlot> slots, long nowNs) {
+    // An echo that is overdue may be held up on the way out, and then so is an order.
+    long arrivalNs = means.venue().arrivalTimeNs(nowNs) + means.venue().echoes().overdueNs(nowNs);
+    long leastNs = Long.MAX_VALUE;
+    for (int i = 0; i < slots.size(); i++) {
+      if (slots.get(i).ready()) {
+        leastNs = Math.min(leastNs, slots.get(i).delayMeter().read(arrivalNs, clockGapNs, nowNs));
+      }
+    }
+    renewal.delayNs = leastNs == Long.MAX_VALUE ? 0 : leastNs;
+    renewal.clearStrategies();
+    for (int i = 0; i < slots.size(); i++) {
+      ReplicaSlot slot = slots.get(i);
+      if (slot.ready()) {
+        long delayNs = slot.delayMeter().read(arrivalNs, clockGapNs, nowNs);
+        renewal.addReady(slot.strategy(), delayNs - leastNs <= ALIKE_NS ? leastNs : delayNs);
+      }
+    }
+  }
+}
