@@ -21,6 +21,9 @@ final class TieBreak {
   private static final int HEALED_TIMEOUTS = 5;
   private static final int UNFIT_TIMEOUTS = 3;
 
+  private static final long LONGEST_BACK_OFF_NS = 8_000_000_000L;
+  private static final long SPLIT_REMEMBERED_NS = 30_000_000_000L;
+
   /** TCP resends a lost packet within this. The {@link Relay} covers such a silence. */
   private static final long LOST_PACKET_NS = 215_000_000L;
 
@@ -42,6 +45,11 @@ final class TieBreak {
   private long settledNs;
 
   private Reason reason = Reason.NONE;
+
+  /** How long a link that has split before must hold before the choice ends. */
+  private long backOffNs;
+
+  private long healedNs = Long.MIN_VALUE / 2;
 
   TieBreak(Environment environment, long timeoutNs, List<Member> lanes) throws IOException {
     this.environment = environment;
@@ -70,6 +78,8 @@ final class TieBreak {
       return;
     }
     if (current == null) {
+      long longerNs = Math.min(8 * patienceNs(Reason.HEALED), LONGEST_BACK_OFF_NS);
+      backOffNs = nowNs - healedNs < SPLIT_REMEMBERED_NS ? longerNs : 0;
       Site site = merit(Site.SOUTH) > merit(Site.NORTH) ? Site.SOUTH : Site.NORTH;
       save(
           List.of(site),
@@ -82,6 +92,7 @@ final class TieBreak {
           });
     } else {
       chosen = null;
+      healedNs = nowNs;
       environment.event(
           Event.Kind.ELECTION, "the choice of " + current.label() + " has ended: " + reason.text);
       save(List.of(), () -> {});
@@ -92,7 +103,7 @@ final class TieBreak {
   private long patienceNs(Reason why) {
     return switch (why) {
       case SPLIT -> Math.max(timeoutNs / 2, Math.min(5 * timeoutNs, LOST_PACKET_NS - timeoutNs));
-      case HEALED -> HEALED_TIMEOUTS * timeoutNs;
+      case HEALED -> Math.max(HEALED_TIMEOUTS * timeoutNs, backOffNs);
       case UNFIT -> UNFIT_TIMEOUTS * timeoutNs;
       case NONE, FAILED -> 0;
     };

@@ -83,6 +83,17 @@ class SlowPartsTest {
   }
 
   @Test
+  void linkThatSplitsAgainAndAgainIsTieBrokenOnlyTwice() {
+    for (int i = 0; i < 6; i++) {
+      cluster.network.hiccup(Cluster.NORTH, Cluster.SOUTH, 1_000 * MILLISECOND_NS);
+      cluster.runMs(2_500);
+    }
+
+    assertThat(cluster.world.node(Cluster.WITNESS).alarms()).hasSize(2);
+    cluster.await(() -> cluster.witnessStatus().troubles().isEmpty());
+  }
+
+  @Test
   void laneMovesToTheSiteWhoseInputsComeSoonerAndReturnsLaterEachTime() {
     double lastStayMs = 0;
     for (int round = 0; round < 2; round++) {

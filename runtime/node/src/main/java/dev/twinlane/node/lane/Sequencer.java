@@ -46,7 +46,8 @@ final class Sequencer {
   Sequencer(LaneState state, Appender appender, Source feed, Source reports, Settings settings) {
     this.state = state;
     this.appender = appender;
-    int window = Math.max(256, settings.logMemoryBytes() / Ticks.TICK_BYTES / 32);
+    // At the default, a quarter of a second of 2,000,000 ticks: a far feed keeps up too.
+    int window = Math.max(256, settings.logMemoryBytes() / Ticks.TICK_BYTES / 8);
     this.feed = new Feed(feed, state.nextFeedSequence, window);
     this.reports = new Reports(reports, state.nextReportSequence, Math.max(64, window / 16));
     session = state.session;
