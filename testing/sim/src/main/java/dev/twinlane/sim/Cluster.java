@@ -71,6 +71,17 @@ public final class Cluster {
     world.network().delay(a, b, delayNs + extraNs, delayNs / 4);
   }
 
+  /** Gives both log nodes the same links, so that neither is the better leader of any lane. */
+  void levelSites() {
+    for (String far : List.of(Names.EXCHANGE, Names.WITNESS)) {
+      Long delayNs = delaysNs.get(List.of(Names.logNode(Site.SOUTH), far));
+      String north = Names.logNode(Site.NORTH);
+      delaysNs.put(List.of(north, far), delayNs);
+      delaysNs.put(List.of(far, north), delayNs);
+      addDelay(north, far, 0);
+    }
+  }
+
   private void startLane(Site site, int lane, Checks checks) {
     Topology topology = plan.topology();
     String log = Names.endpoint(Names.logNode(site), lane);

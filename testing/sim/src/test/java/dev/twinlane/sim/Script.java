@@ -49,6 +49,7 @@ final class Script {
             new Dice(world.random()),
             setting.plan(),
             new Events(world, Boolean.getBoolean("trace") ? System.out : null));
+    stage.cluster.levelSites();
     tap = new Tap(world, stage.checks);
     world.observe(tap);
     progress = new Progress(stage);
