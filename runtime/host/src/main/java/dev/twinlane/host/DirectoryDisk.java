@@ -18,6 +18,9 @@ import java.util.stream.Stream;
 
 /** A {@link Disk} on a real directory. Every failure names the file. Safe for any thread. */
 public final class DirectoryDisk implements Disk {
+  /** For a file system that reports no size, as some in user space do. It must not seem full. */
+  private static final Space UNKNOWN_SPACE = new Space(1L << 50, 1L << 50);
+
   private final Path directory;
   private final FileStore store;
   private final boolean needsDirect;
@@ -157,7 +160,8 @@ public final class DirectoryDisk implements Disk {
   }
 
   static Space space(FileStore store) throws IOException {
-    return new Space(store.getTotalSpace(), store.getUsableSpace());
+    long totalBytes = store.getTotalSpace();
+    return totalBytes == 0 ? UNKNOWN_SPACE : new Space(totalBytes, store.getUsableSpace());
   }
 
   static void create(Path directory) throws IOException {

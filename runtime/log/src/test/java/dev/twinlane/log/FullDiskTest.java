@@ -41,6 +41,17 @@ class FullDiskTest {
   }
 
   @Test
+  void aRunningMemberOutlivesAnotherProgramTakingTheLastByte() {
+    Cluster cluster = onSmallDisks();
+    cluster.runMs(2_000);
+    FakeVolume data = cluster.node(NORTH).data();
+    data.setForeignBytes(CAPACITY_BYTES - data.usedBytes());
+    cluster.runMs(1_000);
+    assertThat(cluster.node(NORTH).up()).isTrue();
+    assertThat(ArchiveTest.has(cluster, NORTH, Trouble.Kind.DISK_FULL)).isTrue();
+  }
+
+  @Test
   void aSiteWithAFullDiskLeavesTheLaneToTheOtherAndCatchesUpOnceItHasRoom() {
     Cluster cluster = Cluster.running(1);
     FakeVolume data = cluster.node(SOUTH).data();

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpareSegment implements Job {
   private static final long MIN_GAP_NS = 1_000_000;
+  private static final long RETRY_NS = 500_000_000;
 
   final String name;
 
@@ -27,6 +28,7 @@ final class SpareSegment implements Job {
   private long filledBytes;
   private long nextWriteNs;
   private boolean busy;
+  private boolean failed;
   private boolean mayExist = true;
 
   SpareSegment(Environment environment, String prefix, Limits limits) {
@@ -68,7 +70,7 @@ final class SpareSegment implements Job {
   }
 
   @Override
-  public void run() throws IOException {
+  public void run() {
     if (zeros == null) {
       zeros = Disk.alignedBuffer(pieceBytes);
     }
@@ -78,6 +80,9 @@ final class SpareSegment implements Job {
         file.truncate(filledBytes + pieceBytes);
         file.sync();
       }
+    } catch (IOException e) {
+      // Another program may just have filled the disk. The log can do without a spare.
+      failed = true;
     }
   }
 
@@ -85,6 +90,11 @@ final class SpareSegment implements Job {
   public void done() {
     busy = false;
     filledBytes += pieceBytes;
+    if (failed) {
+      failed = false;
+      nextWriteNs += RETRY_NS;
+      giveUp();
+    }
   }
 
   /** Returns an unfinished file's space to a disk that is low. */
