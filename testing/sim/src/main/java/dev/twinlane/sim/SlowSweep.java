@@ -1,6 +1,5 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.fakes.World;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
 import dev.twinlane.sim.slow.Ailment;
@@ -40,7 +39,7 @@ public final class SlowSweep {
 
   private static List<Verdict> run(long seed, String words, @Nullable PrintStream trace) {
     Site site = seed % 2 == 0 ? Site.NORTH : Site.SOUTH;
-    List<Ailment> named = Ailment.all(new World(seed), site);
+    List<Ailment> named = new TimedTrial(seed, null).ailments(site);
     IntStream chosen =
         IntStream.range(0, named.size()).filter(i -> matches(named.get(i).name(), words));
     return (trace == null ? chosen.parallel() : chosen)
@@ -54,11 +53,12 @@ public final class SlowSweep {
 
   private static Verdict judge(long seed, Site site, int index, @Nullable PrintStream trace) {
     TimedTrial trial = new TimedTrial(seed, trace);
-    Ailment ailment = Ailment.all(trial.world, site).get(index);
+    Ailment ailment = trial.ailments(site).get(index);
     String label = String.format("seed %d  %-52s ", seed, ailment.name());
     try {
       TimedTrial.Figures figures = trial.suffer(ailment);
-      return new Verdict(figures.held(), label + figures + (figures.held() ? "" : "  BROKE"));
+      boolean held = figures.within(ailment);
+      return new Verdict(held, label + figures + (held ? "" : "  BROKE"));
     } catch (AssertionError broken) {
       return new Verdict(false, label + broken.getMessage() + "  BROKE");
     }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster on the reference links with the default timeout, whose orders are timed in a fault. */
@@ -28,13 +29,12 @@ final class TimedTrial {
   private static final long HEALTHY_NS = SECOND_NS;
   private static final long SETTLING_NS = SECOND_NS;
   private static final long AFTERMATH_NS = 2 * SECOND_NS;
-  private static final long LONGEST_WAIT_NS = 250 * MILLISECOND_NS;
   private static final long P99_SLACK_NS = 5 * MILLISECOND_NS;
   private static final int STRATEGIES = 4;
   private static final int SYMBOLS = 4;
 
-  final World world;
-  final Stage stage;
+  private final World world;
+  private final Stage stage;
 
   /**
    * What an ailment cost.
@@ -45,8 +45,10 @@ final class TimedTrial {
    */
   record Figures(int expired, long longestNs, long p99Ns, long bestP99Ns, long moves) {
     /** Returns whether P9 held, with the bounds on waiting that go with it. */
-    boolean held() {
-      return expired == 0 && longestNs <= LONGEST_WAIT_NS && p99Ns <= bestP99Ns + P99_SLACK_NS;
+    boolean within(Ailment ailment) {
+      return expired == 0
+          && longestNs <= ailment.longestWaitNs()
+          && p99Ns <= bestP99Ns + P99_SLACK_NS;
     }
 
     @Override
@@ -73,6 +75,12 @@ final class TimedTrial {
     }
     stage.operator.openMarket();
     world.runFor(HEALTHY_NS + world.random().nextLong(stage.plan.timeoutNs()));
+  }
+
+  /** Returns all that can ail a site, in an order that is the same in every trial. */
+  List<Ailment> ailments(Site site) {
+    return Stream.concat(Ailment.all(world, site).stream(), new Outages(stage, site).all().stream())
+        .toList();
   }
 
   Figures suffer(Ailment ailment) {

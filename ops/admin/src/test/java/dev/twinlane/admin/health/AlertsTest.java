@@ -11,6 +11,7 @@ import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.node.admin.AdminMessage.Twins;
 import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
+import dev.twinlane.node.admin.Emission;
 import dev.twinlane.node.admin.Mishaps;
 import dev.twinlane.node.admin.Retention;
 import dev.twinlane.wire.Settings;
@@ -119,6 +120,7 @@ class AlertsTest {
               drained,
               List.of(),
               Retention.NONE,
+              List.of(),
               all));
     }
     MemberStatus witness = members.get("witness");
@@ -142,6 +144,7 @@ class AlertsTest {
         4,
         true,
         standbyLagNs == 0,
+        Emission.NONE,
         twins,
         mishaps,
         0,

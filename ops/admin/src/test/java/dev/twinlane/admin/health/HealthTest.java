@@ -14,6 +14,7 @@ import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.node.admin.AdminMessage.Twins;
 import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
+import dev.twinlane.node.admin.Emission;
 import dev.twinlane.node.admin.Mishaps;
 import dev.twinlane.node.admin.Retention;
 import dev.twinlane.wire.Settings;
@@ -118,6 +119,7 @@ class HealthTest {
             List.of("north.worker1"),
             List.of(),
             Retention.NONE,
+            List.of(),
             List.of()));
     Health health = Health.of(ONE_LANE, new Survey(lanes, Map.of(), null, Map.of()));
     assertThat(health.alerts())
@@ -205,6 +207,7 @@ class HealthTest {
         4,
         trading,
         standbyReady,
+        Emission.NONE,
         twins,
         Mishaps.NONE,
         0,
@@ -230,6 +233,7 @@ class HealthTest {
         List.of(),
         List.of(),
         Retention.NONE,
+        List.of(),
         List.of(strategies));
   }
 

@@ -229,6 +229,7 @@ public sealed interface AdminMessage {
       List<String> drainedWorkers,
       List<Integer> retiredWorkers,
       Retention retention,
+      List<WorkerPath> paths,
       List<StrategyStatus> strategies)
       implements AdminMessage {
     public LaneStatus with(List<StrategyStatus> all) {
@@ -247,6 +248,7 @@ public sealed interface AdminMessage {
           drainedWorkers,
           retiredWorkers,
           retention,
+          paths,
           all);
     }
   }
@@ -256,7 +258,7 @@ public sealed interface AdminMessage {
    *
    * @param movingTo the worker that it is moving to, or 0
    * @param emitter the site whose grant stands, or empty
-   * @param trading whether that site's grant is fenced, its lease fresh and its replica caught up
+   * @param trading whether nothing keeps that site from sending its orders in time
    * @param standbyReady whether the other site's replica could take over now
    * @param twins how its two replicas compare
    * @param cancelledUnsent how many of its intents the log has cancelled unsent
@@ -275,6 +277,7 @@ public sealed interface AdminMessage {
       long epoch,
       boolean trading,
       boolean standbyReady,
+      Emission emission,
       Twins twins,
       Mishaps mishaps,
       long cancelledUnsent,

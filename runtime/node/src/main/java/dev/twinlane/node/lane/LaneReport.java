@@ -4,6 +4,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.Emission;
 import dev.twinlane.node.admin.Retention;
 import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
@@ -48,6 +49,7 @@ final class LaneReport {
             drained(state, seats.workers()),
             List.copyOf(state.retired),
             from == 0 ? retention.report(state, nowNs) : Retention.NONE,
+            from == 0 ? new EmissionReport(state, seats, nowNs).paths() : List.of(),
             all.subList(from, to).stream()
                 .map(h -> strategy(h, state, seats, present, nowNs))
                 .toList());
@@ -75,6 +77,10 @@ final class LaneReport {
     WorkerHealth.Seat emitter = seats.at(right.site(), hosted.worker());
     WorkerHealth.Seat standby = seats.at(right.site().other(), hosted.worker());
     String suspension = state.suspension(hosted);
+    Emission emission =
+        present
+            ? new EmissionReport(state, seats, nowNs).of(hosted)
+            : new Emission(-1, "the log node is catching up", "");
     return new AdminMessage.StrategyStatus(
         deployment.strategy(),
         deployment.name(),
@@ -84,13 +90,9 @@ final class LaneReport {
         hosted.memoryBytes(),
         right.holder() == 0 ? "" : right.site().label(),
         right.epoch(),
-        present
-            && suspension.isEmpty()
-            && right.fenced()
-            && right.holder() == emitter.holder()
-            && emitter.latest().leased
-            && emitter.ready(deployment.strategy(), nowNs),
+        emission.obstacle().isEmpty(),
         present && standby.ready(deployment.strategy(), nowNs),
+        emission,
         twins(hosted, present, emitter, standby, nowNs),
         hosted.mishaps,
         right.cancellations(),

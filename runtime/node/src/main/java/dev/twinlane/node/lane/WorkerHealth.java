@@ -29,6 +29,10 @@ final class WorkerHealth {
     return seats.get(2 * worker + site.ordinal());
   }
 
+  Settings settings() {
+    return settings;
+  }
+
   /** Returns the highest number of a worker that is configured or has been heard of. */
   int workers() {
     return seats.size() / 2 - 1;

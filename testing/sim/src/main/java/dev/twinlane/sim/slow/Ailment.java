@@ -10,15 +10,17 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * One part that is slow in one way for {@link #DURATION_NS}.
+ * Something that is wrong for {@link #DURATION_NS}.
  *
  * @param detourNs how much longer than usual the best way that is left takes
+ * @param longestWaitNs the most that any order may wait
  * @param onset starts it
  */
-public record Ailment(String name, long detourNs, Runnable onset) {
+public record Ailment(String name, long detourNs, long longestWaitNs, Runnable onset) {
   public static final long DURATION_NS = 8 * SECOND_NS;
 
   private static final long[] SLOWNESS_MS = {5, 12, 25, 60, 200, 1000};
+  private static final long LONGEST_WAIT_NS = 250 * MILLISECOND_NS;
   private static final int RISING_STEPS = 100;
   private static final long MEAN_GAP_NS = 600 * MILLISECOND_NS;
 
@@ -38,7 +40,12 @@ public record Ailment(String name, long detourNs, Runnable onset) {
           String name =
               part.name() + " " + course.name().toLowerCase(Locale.ROOT) + " " + ms + "ms";
           long slowNs = ms * MILLISECOND_NS;
-          all.add(new Ailment(name, part.detourNs(), () -> start(world, part, course, slowNs)));
+          all.add(
+              new Ailment(
+                  name,
+                  part.detourNs(),
+                  LONGEST_WAIT_NS,
+                  () -> start(world, part, course, slowNs)));
         }
       }
     }

@@ -1,0 +1,12 @@
+package dev.twinlane.node.admin;
+
+/**
+ * How a strategy's orders get to the exchange.
+ *
+ * @param delayNs the time from tick to order that its emitter last measured, or -1 if there is none
+ * @param obstacle why it cannot send now, naming the part at fault, or empty
+ * @param away why it does not emit from home, or empty
+ */
+public record Emission(long delayNs, String obstacle, String away) {
+  public static final Emission NONE = new Emission(-1, "", "");
+}
