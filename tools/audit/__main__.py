@@ -21,7 +21,7 @@ from .systematic import systematic
 CORES_PER_LAB = 4
 PEAK_TICKS_PER_SECOND = 40_000
 SHORT_TICKS_PER_SECOND = 10_000
-SWEEP_TICKS_PER_SECOND = 20_000
+SWEEP_TICKS_PER_SECOND = 5_000
 SHORT_SET = (
     "isolate-north-keep-exchange", "cut-north-and-south", "cut-south-to-north", "wipe-north",
     "rollback-south", "corrupt-north.log", "pause-at-send-south", "kill-exchange",

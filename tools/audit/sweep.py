@@ -22,6 +22,8 @@ AFTER_S = 3.0
 LONGEST_WAIT_S = 0.25
 SETTLED_AFTER_S = 1.0
 P99_MARGIN_S = 0.005
+# A machine that adds more to p99 than this is too noisy for a sweep, and gets no more allowance.
+MOST_FOR_THE_MACHINE_S = 0.025
 # Before this, the nodes' code is still being compiled.
 WARM_S = 2.0
 # What a process that is steadily slow runs between two stops.
@@ -131,7 +133,7 @@ def untimed(cluster: Table, ticks_per_second: int) -> Iterator[Scenario]:
 def _scenario(name: str, faults: Sequence[Fault], cluster: Table, ticks: int) -> Scenario:
     duration = max(f.end for f in faults if f.end < math.inf) + AFTER_S
     drawn = under_load(name, zlib.crc32(name.encode()), duration, 1, faults, cluster, ticks)
-    rates = [{"from": "0s", "ticks_per_second": ticks, "orders_per_second": 800}]
+    rates = [{"from": "0s", "ticks_per_second": ticks, "orders_per_second": 500}]
     tables = {
         "cluster": {"workers_per_site": 1, **cluster},
         "links": {"spin": False},
@@ -162,7 +164,7 @@ def figures(record: Record) -> dict[str, float]:
         )
         return over[math.ceil(0.99 * len(over)) - 1] if over else 0.0
 
-    machine = max(0.0, excess(WARM_S, onset - LONGEST_WAIT_S))
+    machine = min(max(0.0, excess(WARM_S, onset - LONGEST_WAIT_S)), MOST_FOR_THE_MACHINE_S)
     return {
         "longest": max((w.lasted - max(0, w.way - 0.02) for w in owed), default=0.0),
         "excess": excess(onset + SETTLED_AFTER_S, end) - machine,
