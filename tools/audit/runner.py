@@ -20,6 +20,7 @@ from .scenario import Scenario
 
 RESULTS = "results.jsonl"
 LAB_TIMEOUT_S = 600
+LAB_MARKER = ".twinlane-lab"
 
 
 @dataclass
@@ -108,6 +109,8 @@ def play(scenario: Scenario, out: Path, cluster: Path | None = None) -> dict[str
 
 def _run(scenario: Scenario, out: Path) -> Result:
     directory = out / scenario.name
+    if (directory / LAB_MARKER).exists():
+        shutil.rmtree(directory)
     failures = play(scenario, out)
     result = judge(directory, scenario.grace)
     result.breaches |= failures
