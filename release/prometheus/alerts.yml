@@ -48,7 +48,7 @@ groups:
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="StrategyNotTrading"})
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.subject }}: Bring back one of the two workers."
+          summary: "{{ $labels.subject }}: Mend the part that the text names."
           runbook: docs/runbook.md#strategynottrading
       - alert: StrategySuspended
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="StrategySuspended"})
@@ -68,6 +68,12 @@ groups:
         annotations:
           summary: "{{ $labels.subject }}: Find out why it broke its limits, then resume it."
           runbook: docs/runbook.md#strategyrunaway
+      - alert: SiteLost
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="SiteLost"})
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.subject }}: Check that the other site trades, then bring this one back."
+          runbook: docs/runbook.md#sitelost
       - alert: SiteCannotBeLost
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="SiteCannotBeLost"})
         labels: {severity: critical}
@@ -86,6 +92,24 @@ groups:
         annotations:
           summary: "{{ $labels.subject }}: Read its last output, and start it again."
           runbook: docs/runbook.md#nodeunreachable
+      - alert: DeskSilent
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="DeskSilent"})
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: Start the desk, so that its site can be halted in a split."
+          runbook: docs/runbook.md#desksilent
+      - alert: PartSlow
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="PartSlow"})
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: Mend the disk, link or machine that the text names."
+          runbook: docs/runbook.md#partslow
+      - alert: StrategyNotStarted
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="StrategyNotStarted"})
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: Let it load, or start one of its two workers."
+          runbook: docs/runbook.md#strategynotstarted
       - alert: LinkDown
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="LinkDown"})
         labels: {severity: warning}

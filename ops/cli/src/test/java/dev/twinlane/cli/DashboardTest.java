@@ -222,7 +222,7 @@ class DashboardTest {
     assertThat(page.getByLabel("north to south: down")).isVisible();
     assertThat(row("maker-2")).containsText(Pattern.compile("South.*away.*none.*unchecked"));
     awaitText("#site-north", "unreachable");
-    awaitText("#alerts", "north.log");
+    awaitText("#alerts", "SiteLost");
     assertThat(page.locator("#timeline")).containsText(Pattern.compile("grant.*maker-2.*south"));
   }
 

@@ -83,6 +83,7 @@ class HaltingTest {
 
       refusesAKeyThatWasLifted();
       latchesANameAfterABlackout(cluster);
+      showsTheWorkersLastViewWithoutAnyLogNode(cluster);
     }
   }
 
@@ -113,5 +114,15 @@ class HaltingTest {
     cluster.start(NODE, "witness");
     cluster.await("strategies maker", "halted by admin: dark");
     cluster.awaitStatus("2 of 3 known strategies trading");
+  }
+
+  private void showsTheWorkersLastViewWithoutAnyLogNode(LocalCluster cluster) throws Exception {
+    cluster.await("positions wild", "\nwild ");
+    cluster.stop("north.log");
+    cluster.stop("south.log");
+
+    Outcome positions = cluster.run("positions wild");
+    assertThat(positions.out()).contains("\nwild ").containsPattern("last view, [\\d.]+ s old");
+    assertThat(positions.exitCode()).isEqualTo(1);
   }
 }

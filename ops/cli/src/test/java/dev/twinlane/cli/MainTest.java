@@ -75,8 +75,21 @@ class MainTest {
   }
 
   @Test
-  void withNoArgumentsItListsItsCommands() {
-    assertThat(Outcome.of(List.of()).succeeded()).contains("demo", "status", "site-gone");
+  void withNoArgumentsItListsItsCommandsUnderHeadings() {
+    assertThat(Outcome.of(List.of()).succeeded())
+        .containsSubsequence(
+            "Watch a cluster:",
+            " status ",
+            "mend nodes:",
+            " site-gone ",
+            "Try and test:",
+            " demo ");
+  }
+
+  @Test
+  void itTellsItsRelease() {
+    assertThat(Outcome.of(List.of("--version")).succeeded())
+        .matches("twinlane \\d+\\.\\d+\\.\\d+\\S*\\n");
   }
 
   @Test

@@ -47,8 +47,7 @@ class MaintenanceTest {
               + " --param orders_per_second=0:50 --name %1$s-trend --home %1$s --jar %2$s";
       cluster.run(deploy.formatted(home, LocalCluster.JAR)).succeeded();
     }
-    cluster.awaitStatus(
-        "2 with a ready standby; 2 ready for the market to open (1 at north, 1 at south)");
+    cluster.awaitStatus("(1 from north, 1 from south), 2 with");
     cluster.run("open-market").succeeded();
   }
 

@@ -37,8 +37,7 @@ class PlacementTest {
       cluster.awaitStatus("no strategy is deployed");
       cluster.run(DEPLOY + " --name first --home north").succeeded();
       cluster.run(DEPLOY + " --name second --home south").succeeded();
-      cluster.awaitStatus(
-          "2 with a ready standby; 2 ready for the market to open (1 at north, 1 at south)");
+      cluster.awaitStatus("(1 from north, 1 from south), 2 with");
       cluster.run("open-market").succeeded();
       cluster.run("drain 1").refused("no worker can take");
       cluster.run("move first 2").refused("there is no worker 2");

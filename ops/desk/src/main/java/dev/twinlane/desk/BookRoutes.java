@@ -14,7 +14,7 @@ import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.wire.OrderIds;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.BiConsumer;
+import java.util.Map;
 
 /** Strategies, their positions and their open orders, as the workers have them now. */
 final class BookRoutes {
@@ -72,23 +72,21 @@ final class BookRoutes {
     SymbolNames symbols = desk.symbols();
     Listing listing =
         new Listing("strategy symbol quantity cost mark realizedPnl unrealizedPnl", stock.gaps());
-    forEach(
-        stock,
-        (strategy, inventory) -> {
-          for (Inventory.Marked position : inventory.positions()) {
-            Holding held = position.holding();
-            boolean priced = position.mark() != 0;
-            listing.add(
-                strategy.name(),
-                symbols.name(held.symbolId()),
-                held.quantity(),
-                Listing.money(held.cost()),
-                priced ? Listing.money(position.mark()) : null,
-                Listing.money(held.realizedPnl()),
-                priced ? Listing.money(held.unrealizedPnl(position.mark())) : null);
-          }
-        });
-    return listing.reply("positions");
+    for (Inventory inventory : stock.inventories().values()) {
+      for (Inventory.Marked position : inventory.positions()) {
+        Holding held = position.holding();
+        boolean priced = position.mark() != 0;
+        listing.add(
+            inventory.name(),
+            symbols.name(held.symbolId()),
+            held.quantity(),
+            Listing.money(held.cost()),
+            priced ? Listing.money(position.mark()) : null,
+            Listing.money(held.realizedPnl()),
+            priced ? Listing.money(held.unrealizedPnl(position.mark())) : null);
+      }
+    }
+    return listing.reply("positions", Map.of("ageMs", stock.ageMs()));
   }
 
   private Reply orders(Request request) {
@@ -97,30 +95,20 @@ final class BookRoutes {
     int clusterId = desk.config().topology().clusterId();
     Listing listing =
         new Listing("orderId strategy symbol side leaves price state created", stock.gaps());
-    forEach(
-        stock,
-        (strategy, inventory) -> {
-          for (Inventory.Open order : inventory.orders()) {
-            listing.add(
-                OrderIds.text(clusterId, strategy.lane(), strategy.number(), order.id()),
-                strategy.name(),
-                symbols.name(order.symbolId()),
-                order.side().name().toLowerCase(Locale.ROOT),
-                order.leaves(),
-                Listing.money(order.price()),
-                order.cancelling() ? "cancelling" : order.pending() ? "pending" : "resting",
-                TextTable.time(order.createdNs() / 1_000_000));
-          }
-        });
-    return listing.reply("orders");
-  }
-
-  private static void forEach(Stock stock, BiConsumer<StrategyHealth, Inventory> visitor) {
-    for (StrategyHealth strategy : stock.strategies()) {
-      Inventory inventory = stock.inventories().get(strategy.number());
-      if (inventory != null) {
-        visitor.accept(strategy, inventory);
+    for (Inventory inventory : stock.inventories().values()) {
+      for (Inventory.Open order : inventory.orders()) {
+        listing.add(
+            OrderIds.text(
+                clusterId, inventory.lane(), inventory.valuation().strategy(), order.id()),
+            inventory.name(),
+            symbols.name(order.symbolId()),
+            order.side().name().toLowerCase(Locale.ROOT),
+            order.leaves(),
+            Listing.money(order.price()),
+            order.cancelling() ? "cancelling" : order.pending() ? "pending" : "resting",
+            TextTable.time(order.createdNs() / 1_000_000));
       }
     }
+    return listing.reply("orders", Map.of("ageMs", stock.ageMs()));
   }
 }

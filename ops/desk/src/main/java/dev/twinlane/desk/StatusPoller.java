@@ -6,15 +6,18 @@ import dev.twinlane.admin.client.Surveyor;
 import dev.twinlane.admin.health.Health;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The one source of {@link View}s, so that many readers cost the nodes no more than one. */
 public final class StatusPoller implements AutoCloseable {
-  private static final long PERIOD_NS = 1_000_000_000L;
-  private static final long SHORTEST_GAP_NS = 200_000_000L;
+  private static final long PERIOD_NS = 750_000_000L;
+  private static final long SHORTEST_GAP_NS = 100_000_000L;
+  private static final Duration SECOND_LOOK = Duration.ofMillis(250);
   private static final Duration PATIENCE = Duration.ofMillis(1500);
 
   private final Operator operator;
@@ -73,10 +76,24 @@ public final class StatusPoller implements AutoCloseable {
     return view;
   }
 
+  /** A stop is looked at again soon, so that its alert tells it from a failover within 2 s. */
   private void watch() {
+    Set<String> known = Set.of();
+    long periodNs = PERIOD_NS;
     while (!Thread.currentThread().isInterrupted()) {
-      View view = since(System.nanoTime() - PERIOD_NS);
-      LockSupport.parkNanos(view.askedNs() + PERIOD_NS - System.nanoTime());
+      View view = since(System.nanoTime() - periodNs);
+      Set<String> stops =
+          view.health().alerts().stream()
+              .filter(alert -> isBrief(alert.name().hold()))
+              .map(alert -> alert.name() + alert.subject())
+              .collect(Collectors.toSet());
+      periodNs = known.containsAll(stops) ? PERIOD_NS : SECOND_LOOK.toNanos();
+      known = stops;
+      LockSupport.parkNanos(view.askedNs() + periodNs - System.nanoTime());
     }
+  }
+
+  private static boolean isBrief(Duration hold) {
+    return !hold.isZero() && hold.compareTo(SECOND_LOOK) <= 0;
   }
 }

@@ -8,6 +8,7 @@ import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,8 +16,11 @@ import java.util.stream.Stream;
 
 /** The cluster's state. */
 public record StatusRoutes(Desk desk) {
-  /** How many lanes have a leader that a desk reaches, and how many endpoints it misses. */
-  public record Reach(int leaders, int unreachable) {}
+  /**
+   * How many lanes have a leader that a desk reaches, how many endpoints it misses, and whether a
+   * whole site is among them.
+   */
+  public record Reach(int leaders, int unreachable, boolean siteLost) {}
 
   List<Route> routes() {
     return List.of(
@@ -37,6 +41,10 @@ public record StatusRoutes(Desk desk) {
     Survey survey = desk.lookout().latest().survey();
     long leaders =
         IntStream.range(0, desk.config().topology().lanes()).filter(survey::hasLeader).count();
-    return Response.json(new Reach((int) leaders, survey.unreachable().size()));
+    return Response.json(
+        new Reach(
+            (int) leaders,
+            survey.unreachable().size(),
+            Stream.of(Site.values()).anyMatch(survey::lost)));
   }
 }

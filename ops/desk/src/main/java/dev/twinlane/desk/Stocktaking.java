@@ -1,27 +1,37 @@
 package dev.twinlane.desk;
 
 import dev.twinlane.admin.client.Appraisal;
+import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.admin.health.StatusText;
 import dev.twinlane.desk.http.Refusal;
 import dev.twinlane.engine.orders.Inventory;
+import dev.twinlane.wire.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Every strategy's positions and open orders, gathered at most once for each {@link View}. */
 final class Stocktaking {
   private static final Duration PATIENCE = Duration.ofSeconds(4);
+  private static final long OLD_NS = 5_000_000_000L;
 
   /**
    * Some strategies, and what is known of them.
    *
+   * @param inventories in the order of their numbers
+   * @param ageMs how far the oldest of them is behind the exchange's clock
    * @param gaps what is missing, and why
    */
   record Stock(
-      List<StrategyHealth> strategies, Map<Integer, Inventory> inventories, List<String> gaps) {}
+      List<StrategyHealth> strategies,
+      Map<Integer, Inventory> inventories,
+      long ageMs,
+      List<String> gaps) {}
 
   private record Taken(View view, Map<Integer, Inventory> inventories) {}
 
@@ -39,12 +49,30 @@ final class Stocktaking {
         taken.view.health().strategies().stream()
             .filter(one -> name.isEmpty() || one.name().equals(name))
             .toList();
+    // The workers know their own strategies, though no log node may be there to list them.
+    Map<Integer, Inventory> inventories = new TreeMap<>(taken.inventories);
+    inventories.values().removeIf(one -> !name.isEmpty() && !one.name().equals(name));
+    Survey survey = taken.view.survey();
+    Topology topology = desk.config().topology();
     List<String> gaps = new ArrayList<>();
-    for (int lane = 0; lane < desk.config().topology().lanes(); lane++) {
+    long oldestNs = 0;
+    for (int lane = 0; lane < topology.lanes(); lane++) {
       int here = lane;
-      boolean concerned = name.isEmpty() || chosen.stream().allMatch(one -> one.lane() == here);
-      if (concerned) {
-        taken.view.survey().doubt(lane).ifPresent(gaps::add);
+      boolean held = inventories.values().stream().anyMatch(one -> one.lane() == here);
+      if (name.isEmpty()
+          || held
+          || (inventories.isEmpty() && chosen.stream().allMatch(one -> one.lane() == here))) {
+        survey.doubt(lane).ifPresent(gaps::add);
+      }
+      long ageNs = held ? Appraisal.ageNs(topology.settings(), survey, lane) : 0;
+      oldestNs = Math.max(oldestNs, ageNs);
+      if (held && (ageNs > OLD_NS || !survey.hasLeader(lane))) {
+        gaps.add(
+            String.format(
+                Locale.ROOT,
+                "the rows of lane %d are the workers' last view, %.1f s old",
+                lane,
+                ageNs / 1e9));
       }
     }
     if (chosen.isEmpty() && !name.isEmpty() && gaps.isEmpty()) {
@@ -61,7 +89,7 @@ final class Stocktaking {
       gaps.add(
           "the replicas differ, and these may be the wrong one's: " + StatusText.names(disputed));
     }
-    return new Stock(chosen, taken.inventories, gaps);
+    return new Stock(chosen, inventories, oldestNs / 1_000_000, gaps);
   }
 
   private synchronized Taken take(View view) {

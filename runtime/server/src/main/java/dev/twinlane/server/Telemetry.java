@@ -24,6 +24,7 @@ public sealed interface Telemetry {
    * @param tickToOrderUs an encoded HdrHistogram of the orders that it has sent
    * @param diskFreeBytes of the file system that holds its data
    * @param certificateEndMs when its certificate or the authority's runs out
+   * @param desks those that have asked it in the last 5 s
    */
   record Reading(
       long life,
@@ -32,6 +33,7 @@ public sealed interface Telemetry {
       byte[] tickToOrderUs,
       long diskFreeBytes,
       long diskBytes,
-      long certificateEndMs)
+      long certificateEndMs,
+      List<String> desks)
       implements Telemetry {}
 }

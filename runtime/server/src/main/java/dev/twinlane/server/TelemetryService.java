@@ -9,7 +9,9 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Names;
 import java.io.File;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.DirectBuffer;
 
 /** Answers {@link Telemetry}. The agent's thread only copies; another asks the disk. */
@@ -17,11 +19,14 @@ final class TelemetryService implements LinkHandler {
   /** Further requests go unanswered, so that a hung file system does not pile them up. */
   private static final int MAX_PENDING = 16;
 
+  private static final long DESK_SILENCE_NS = 5_000_000_000L;
+
   private final HostEnvironment environment;
   private final Background background;
   private final File data;
   private final long certificateEndMs;
   private final long life;
+  private final Map<String, Long> deskHeardNs = new HashMap<>();
   private int pending;
 
   private TelemetryService(HostEnvironment environment, Path data, long certificateEndMs) {
@@ -50,6 +55,12 @@ final class TelemetryService implements LinkHandler {
       return;
     }
     pending++;
+    long nowNs = environment.nowNs();
+    if (Names.isDesk(link.peer())) {
+      deskHeardNs.put(link.peer(), nowNs);
+    }
+    deskHeardNs.values().removeIf(heardNs -> nowNs - heardNs > DESK_SILENCE_NS);
+    List<String> desks = List.copyOf(deskHeardNs.keySet());
     long count = environment.events().count();
     List<Event> events = environment.events().after(ask.life() == life ? ask.events() : 0);
     byte[] latency = environment.tickToOrderUs();
@@ -62,7 +73,8 @@ final class TelemetryService implements LinkHandler {
                 latency,
                 data.getUsableSpace(),
                 data.getTotalSpace(),
-                certificateEndMs),
+                certificateEndMs,
+                desks),
         reading -> {
           pending--;
           Telemetry.CODEC.send(link, reading);

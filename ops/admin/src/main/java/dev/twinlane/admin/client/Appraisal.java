@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -84,6 +85,15 @@ public final class Appraisal {
       asked.forEach((endpoint, call) -> next.put(endpoint, await(call, take)));
       next.values().removeIf(from -> from == Valuations.END);
     }
+  }
+
+  /** Returns how far the furthest behind of the workers that speak for a lane is. */
+  public static long ageNs(Settings settings, Survey survey, int lane) {
+    return sources(settings, survey).stream()
+        .filter(endpoint -> Names.laneOf(endpoint) == lane)
+        .mapToLong(endpoint -> Objects.requireNonNull(survey.workers().get(endpoint)).lagNs())
+        .max()
+        .orElse(0);
   }
 
   /** Picks one of each pair of twins: an up-to-date one, and if both are, the one not emitting. */

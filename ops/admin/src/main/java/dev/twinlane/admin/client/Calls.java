@@ -108,8 +108,9 @@ public final class Calls implements AutoCloseable {
           .completeOnTimeout(true, deadlineNs + GRACE_NS - Host.nowNs(), TimeUnit.NANOSECONDS);
     }
 
+    /** Returns whether {@link #await} would return at once. */
     boolean done() {
-      return answer.isDone();
+      return answer.isDone() || Host.nowNs() > deadlineNs + GRACE_NS;
     }
 
     /** Returns the answer, or says why there is none. */

@@ -11,6 +11,7 @@ import dev.twinlane.wire.Entry.Halt;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -28,6 +30,8 @@ final class Halting {
 
   /** How long the nodes that answered get to have the halt logged, however long others took. */
   private static final Duration LEAST_WAIT = Duration.ofMillis(200);
+
+  private static final Duration GRACE = Duration.ofMillis(50);
 
   private final Calls calls;
   private final ClusterConfig config;
@@ -50,11 +54,11 @@ final class Halting {
   HaltOutcome run(Predicate<String> inReach, Duration timeout) throws IOException {
     long startNs = System.nanoTime();
     start(endpoints(inReach), timeout);
-    collect(LEAST_WAIT);
+    collect(LEAST_WAIT, () -> lanes().stream().allMatch(this::led));
     long endNs = Math.max(startNs + timeout.toNanos(), System.nanoTime() + LEAST_WAIT.toNanos());
     boolean renewed = false;
     do {
-      collect(Duration.ZERO);
+      collect(Duration.ZERO, () -> true);
       if (!renewed && mayBeOldNews()) {
         // A log node that is cut off may have read this halt, and not its lifting. A new one binds.
         renewed = true;
@@ -69,7 +73,9 @@ final class Halting {
       start(toAskAgain(), timeout);
     } while (waitUntil(endNs));
     // The log makes the halt bind the rest, so a silent node holds up nobody for long.
-    collect(LEAST_WAIT);
+    collect(
+        Collections.min(List.of(LEAST_WAIT, GRACE.plusNanos(System.nanoTime() - startNs))),
+        () -> false);
     asked.keySet().stream()
         .filter(endpoint -> !answers.containsKey(endpoint))
         .forEach(endpoint -> unreachable.putIfAbsent(Names.nodeOf(endpoint), "no answer in time"));
@@ -128,8 +134,8 @@ final class Halting {
     endpoints.forEach(to -> asked.put(to, calls.start(to, AdminMessage.SERVICE, request, timeout)));
   }
 
-  /** Takes the answers that come within {@code wait}. */
-  private void collect(Duration wait) {
+  /** Takes the answers that come within {@code wait}, or until there are enough. */
+  private void collect(Duration wait, BooleanSupplier enough) {
     long endNs = System.nanoTime() + wait.toNanos();
     do {
       Map.copyOf(asked)
@@ -140,7 +146,7 @@ final class Halting {
                   take(endpoint, call);
                 }
               });
-    } while (!asked.isEmpty() && waitUntil(endNs));
+    } while (!asked.isEmpty() && !enough.getAsBoolean() && waitUntil(endNs));
   }
 
   private void take(String endpoint, Calls.Call call) {

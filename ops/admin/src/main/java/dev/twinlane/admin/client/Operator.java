@@ -194,7 +194,7 @@ public final class Operator implements AutoCloseable {
       part.add(encoded);
       bytes += encoded.length;
       if (part.size() == ENTRIES_A_COMMAND || bytes >= BYTES_A_COMMAND || i == entries.size() - 1) {
-        insist(logEndpoints(lane), new AdminMessage.Command(part), ATTEMPT, timeout);
+        askLeader(lane, new AdminMessage.Command(part), timeout);
         part.clear();
         bytes = 0;
       }
@@ -311,7 +311,7 @@ public final class Operator implements AutoCloseable {
   /** Returns a lane's leader, once it has shown by a commit that no other has succeeded it. */
   String provenLeader(int lane, Duration timeout) throws IOException {
     AdminMessage nothing = new AdminMessage.Command(List.of());
-    return firstReply(logEndpoints(lane), nothing, Answer.class, ATTEMPT, timeout).getKey();
+    return askLeader(lane, nothing, timeout);
   }
 
   /** Asks the endpoints in turn until one has done it. Every request is safe to repeat. */
@@ -328,40 +328,15 @@ public final class Operator implements AutoCloseable {
       Duration attempt,
       Duration timeout)
       throws IOException {
-    return firstReply(endpoints, request, expected, attempt, timeout).getValue();
+    return new RepeatedCall<>(calls, request, expected, attempt)
+        .inTurn(endpoints, timeout)
+        .getValue();
   }
 
-  private <T extends AdminMessage> Map.Entry<String, T> firstReply(
-      List<String> endpoints,
-      AdminMessage request,
-      Class<T> expected,
-      Duration attempt,
-      Duration timeout)
-      throws IOException {
-    long startNs = System.nanoTime();
-    Map<String, String> obstacles = new TreeMap<>();
-    do {
-      for (String endpoint : endpoints) {
-        try {
-          AdminMessage reply =
-              ask(endpoint, AdminMessage.SERVICE, AdminMessage.CODEC, request, attempt);
-          if (!(reply instanceof Answer answer) || answer.refusal().isEmpty()) {
-            if (!expected.isInstance(reply)) {
-              throw new IOException(endpoint + ": its answer does not fit the request");
-            }
-            return Map.entry(endpoint, expected.cast(reply));
-          } else if (!answer.retry()) {
-            throw new BadInputException(endpoint + " refused: " + answer.refusal());
-          }
-          obstacles.put(endpoint, endpoint + ": " + answer.refusal());
-        } catch (IOException e) {
-          obstacles.put(endpoint, e.getMessage());
-        }
-      }
-      LockSupport.parkNanos(RETRY_NS);
-    } while (System.nanoTime() - startNs < timeout.toNanos()
-        && !Thread.currentThread().isInterrupted());
-    throw new IOException(
-        "not confirmed, and safe to try again (" + String.join("; ", obstacles.values()) + ")");
+  /** Only the leader acts, so both sites are asked at once. Returns the one that did. */
+  private String askLeader(int lane, AdminMessage command, Duration timeout) throws IOException {
+    return new RepeatedCall<>(calls, command, Answer.class, ATTEMPT)
+        .atOnce(logEndpoints(lane), timeout)
+        .getKey();
   }
 }

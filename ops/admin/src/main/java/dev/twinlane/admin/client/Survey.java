@@ -1,5 +1,6 @@
 package dev.twinlane.admin.client;
 
+import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,5 +69,12 @@ public record Survey(
   /** Says what it means for a lane's books that it has lost history. */
   public static String halted(int lane, String reason) {
     return "lane " + lane + " is halted, so only the venue knows its orders and fills: " + reason;
+  }
+
+  /** Returns whether a site's nodes were asked, and none of them answered. */
+  public boolean lost(Site site) {
+    Predicate<String> there = endpoint -> Names.siteOf(endpoint).orElse(null) == site;
+    return unreachable.keySet().stream().anyMatch(there)
+        && Stream.concat(lanes.keySet().stream(), workers.keySet().stream()).noneMatch(there);
   }
 }

@@ -1,6 +1,9 @@
 package dev.twinlane.admin.client;
 
 import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.MemberStatus;
+import dev.twinlane.log.Trouble;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
@@ -8,16 +11,25 @@ import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one {@link Survey} after another, for one thread at a time. An endpoint that has gone
- * silent holds up only the first: later ones go on asking it, but hardly wait.
+ * silent holds up only the first, and not even that if the nodes that answer miss it too. Later
+ * surveys go on asking it, but hardly wait.
  */
 public final class Surveyor {
   private static final long GLANCE_MS = 30;
+  private static final long LOOK_EVERY_NS = 2_000_000;
+  private static final long LEAST_GRACE_NS = 100_000_000;
+  private static final StatusCall.Result MISSED = new StatusCall.Result(null, "no answer in time");
 
   /** An endpoint that failed, and the call that may show it to be back. */
   private record Doubt(StatusCall.Result failure, CompletableFuture<StatusCall.Result> call) {}
@@ -40,13 +52,14 @@ public final class Surveyor {
         calls.put(endpoint, ask(endpoint));
       }
     }
+    awaitAllButTheMissed(calls);
     Map<String, LaneStatus> lanes = new TreeMap<>();
     Map<String, WorkerStatus> workers = new TreeMap<>();
     Map<String, String> unreachable = new TreeMap<>();
     WitnessStatus witness = null;
     for (String endpoint : calls.keySet()) {
       CompletableFuture<StatusCall.Result> call = calls.get(endpoint);
-      StatusCall.Result result = call.join();
+      StatusCall.Result result = call.getNow(MISSED);
       AdminMessage answer = result.status();
       if (answer instanceof LaneStatus lane) {
         lanes.put(endpoint, lane);
@@ -64,6 +77,45 @@ public final class Surveyor {
       }
     }
     return new Survey(lanes, workers, witness, unreachable);
+  }
+
+  /**
+   * Those that the others miss get as long again as the others took, in case only a link is cut.
+   */
+  private static void awaitAllButTheMissed(
+      Map<String, CompletableFuture<StatusCall.Result>> calls) {
+    long startNs = System.nanoTime();
+    while (!onlyTheMissedAreSilent(calls)) {
+      LockSupport.parkNanos(LOOK_EVERY_NS);
+    }
+    CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, LEAST_GRACE_NS + System.nanoTime() - startNs, TimeUnit.NANOSECONDS)
+        .join();
+  }
+
+  /** A site whose log node is missed may be silent as a whole, so its workers count as missed. */
+  private static boolean onlyTheMissedAreSilent(
+      Map<String, CompletableFuture<StatusCall.Result>> calls) {
+    Set<String> missed =
+        calls.values().stream()
+            .flatMap(call -> members(call.getNow(MISSED).status()))
+            .flatMap(member -> member.troubles().stream())
+            .filter(trouble -> trouble.kind() == Trouble.Kind.OUT_OF_TOUCH)
+            .map(trouble -> place(trouble.peer()))
+            .collect(Collectors.toSet());
+    return calls.entrySet().stream()
+        .allMatch(call -> call.getValue().isDone() || missed.contains(place(call.getKey())));
+  }
+
+  private static Stream<MemberStatus> members(@Nullable AdminMessage status) {
+    if (status instanceof WitnessStatus witness) {
+      return witness.lanes().stream();
+    }
+    return status instanceof LaneStatus lane ? Stream.of(lane.member()) : Stream.empty();
+  }
+
+  private static String place(String name) {
+    return Names.siteOf(name).map(Site::label).orElse(Names.WITNESS);
   }
 
   /**

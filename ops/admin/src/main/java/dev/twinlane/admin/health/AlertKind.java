@@ -11,18 +11,22 @@ import java.util.stream.Collectors;
  * {@code docs/runbook.md}, and a test keeps the three in step.
  */
 public enum AlertKind {
-  LANE_WITHOUT_LEADER(Severity.CRITICAL, 2, "Bring back a log node or the witness."),
+  LANE_WITHOUT_LEADER(Severity.CRITICAL, 0.25, "Bring back a log node or the witness."),
   LANE_HALTED(Severity.CRITICAL, 0, "History is lost: cancel and reconcile at the venue."),
   MEMBER_NEEDS_VOUCHING(
       Severity.CRITICAL, 5, "Bring back the silent member, or vouch for a disk that is current."),
   WITNESS_FULL(Severity.CRITICAL, 0, "Bring back the missing site, or declare it gone."),
-  STRATEGY_NOT_TRADING(Severity.CRITICAL, 5, "Bring back one of the two workers."),
-  STRATEGY_SUSPENDED(Severity.CRITICAL, 5, "Make sure that both replicas run, then rebuild it."),
+  STRATEGY_NOT_TRADING(Severity.CRITICAL, 0.25, "Mend the part that the text names."),
+  STRATEGY_SUSPENDED(Severity.CRITICAL, 0.25, "Make sure that both replicas run, then rebuild it."),
   STRATEGY_FAULTED(Severity.CRITICAL, 0, "Cancel its orders, then upgrade it to a corrected jar."),
   STRATEGY_RUNAWAY(Severity.CRITICAL, 0, "Find out why it broke its limits, then resume it."),
+  SITE_LOST(Severity.CRITICAL, 0.25, "Check that the other site trades, then bring this one back."),
   SITE_CANNOT_BE_LOST(Severity.CRITICAL, 5, "Start no maintenance, and mend what the text names."),
   DISK_FULL(Severity.CRITICAL, 0, "Free space on its data disk, or mend what holds the log."),
   NODE_UNREACHABLE(Severity.WARNING, 2, "Read its last output, and start it again."),
+  DESK_SILENT(Severity.WARNING, 2, "Start the desk, so that its site can be halted in a split."),
+  PART_SLOW(Severity.WARNING, 2, "Mend the disk, link or machine that the text names."),
+  STRATEGY_NOT_STARTED(Severity.WARNING, 5, "Let it load, or start one of its two workers."),
   LINK_DOWN(Severity.WARNING, 2, "Mend the network between the two."),
   SITES_SPLIT(Severity.WARNING, 0, "Mend the link between the sites, and leave the witness alone."),
   EXCHANGE_UNHEARD(Severity.WARNING, 2, "Check the exchange, and the way to it from that site."),
@@ -62,9 +66,9 @@ public enum AlertKind {
   private final Duration hold;
   private final String advice;
 
-  AlertKind(Severity severity, int holdSeconds, String advice) {
+  AlertKind(Severity severity, double holdSeconds, String advice) {
     this.severity = severity;
-    this.hold = Duration.ofSeconds(holdSeconds);
+    this.hold = Duration.ofMillis(Math.round(1000 * holdSeconds));
     this.advice = advice;
   }
 

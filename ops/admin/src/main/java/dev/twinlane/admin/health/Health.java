@@ -138,7 +138,9 @@ public record Health(
         worker ->
             retired.contains(worker) && strategies.stream().noneMatch(s -> s.worker == worker);
     List<Alert> alerts = new ArrayList<>(NodeAlerts.of(topology, survey, members, spare));
-    alerts.addAll(StrategyAlerts.of(topology.lanes(), survey, strategies));
+    List<Alert> slow = SlowParts.of(topology, members);
+    alerts.addAll(slow);
+    alerts.addAll(StrategyAlerts.of(topology.lanes(), survey, strategies, slow));
     Map<String, WorkerHealth> workers = new TreeMap<>();
     survey.workers().forEach((endpoint, worker) -> workers.put(endpoint, worker(worker)));
     boolean ready =

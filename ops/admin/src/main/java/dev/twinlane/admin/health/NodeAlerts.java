@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** The alerts about sites, nodes, links and lanes that one {@link Survey} shows. */
 final class NodeAlerts {
@@ -31,27 +32,58 @@ final class NodeAlerts {
       IntPredicate spare) {
     NodeAlerts found = new NodeAlerts(survey, members);
     for (int lane = 0; lane < topology.lanes(); lane++) {
-      found.checkLane(lane);
+      found.checkLane(topology, lane);
     }
     members.forEach((node, lanes) -> lanes.forEach(member -> found.checkMember(node, member)));
     found.checkNodes(spare);
     found.alerts.addAll(Copies.alerts(survey));
     for (Site site : Site.values()) {
-      List<String> obstacles = SiteLoss.obstacles(topology, site, survey);
-      if (!obstacles.isEmpty()) {
-        found.add(AlertKind.SITE_CANNOT_BE_LOST, site.label(), Alert.some(obstacles, "; "));
-      }
+      found.checkSite(topology, site);
     }
     return found.alerts;
   }
 
-  private void checkLane(int lane) {
+  private void checkSite(Topology topology, Site site) {
+    if (survey.lost(site)) {
+      boolean led = IntStream.range(0, topology.lanes()).allMatch(survey::hasLeader);
+      add(
+          AlertKind.SITE_LOST,
+          site.label(),
+          "none of its nodes answers"
+              + (led ? "; the other site leads every lane" : ", but they may be trading"));
+    }
+    List<String> obstacles = SiteLoss.obstacles(topology, site, survey);
+    if (!obstacles.isEmpty()) {
+      add(
+          AlertKind.SITE_CANNOT_BE_LOST,
+          site.label(),
+          survey.lost(site.other()) ? "the other site is lost" : Alert.some(obstacles, "; "));
+    }
+  }
+
+  /** Says which of a lane's members do not serve. */
+  private String absent(Topology topology, int lane) {
+    List<String> absent = new ArrayList<>();
+    for (String node :
+        List.of(
+            topology.logNodes().name(Site.NORTH, lane),
+            topology.logNodes().name(Site.SOUTH, lane),
+            Names.WITNESS)) {
+      List<MemberStatus> own =
+          members.getOrDefault(node, List.of()).stream().filter(one -> one.lane() == lane).toList();
+      if (own.isEmpty()) {
+        absent.add(node + " does not answer");
+      } else if (!own.get(0).waiting().isEmpty()) {
+        absent.add(node + " is recovering");
+      }
+    }
+    return absent.isEmpty() ? "all three members run, but elect none" : String.join("; ", absent);
+  }
+
+  private void checkLane(Topology topology, int lane) {
     LaneStatus view = survey.lane(lane).orElse(null);
     if (!survey.hasLeader(lane)) {
-      add(
-          AlertKind.LANE_WITHOUT_LEADER,
-          "lane " + lane,
-          view == null ? "neither log node answers" : "two of the three members must serve");
+      add(AlertKind.LANE_WITHOUT_LEADER, "lane " + lane, absent(topology, lane));
     }
     if (view != null && !view.halt().isEmpty()) {
       add(AlertKind.LANE_HALTED, "lane " + lane, view.halt());
@@ -67,7 +99,8 @@ final class NodeAlerts {
         .forEach(
             (endpoint, why) -> {
               String node = Names.nodeOf(endpoint);
-              if (!spare.test(Names.workerOf(node))) {
+              if (!spare.test(Names.workerOf(node))
+                  && Names.siteOf(node).filter(survey::lost).isEmpty()) {
                 add(AlertKind.NODE_UNREACHABLE, node, why);
               }
             });
@@ -114,9 +147,15 @@ final class NodeAlerts {
   /** A peer that does not answer here either has an alert of its own. */
   private void checkLink(String node, String peer) {
     if (members.containsKey(peer)) {
-      String ends = node.compareTo(peer) < 0 ? node + " to " + peer : peer + " to " + node;
-      add(AlertKind.LINK_DOWN, ends, "both run, but " + node + " is out of touch with " + peer);
+      add(
+          AlertKind.LINK_DOWN,
+          ends(node, peer),
+          "both run, but " + node + " is out of touch with " + peer);
     }
+  }
+
+  static String ends(String node, String peer) {
+    return node.compareTo(peer) < 0 ? node + " to " + peer : peer + " to " + node;
   }
 
   private void add(AlertKind kind, String subject, String text) {

@@ -27,17 +27,8 @@ public final class StatusText {
   public static List<String> lines(Health health) {
     List<String> lines = new ArrayList<>();
     List<StrategyHealth> strategies = health.strategies();
-    List<StrategyHealth> live = Health.live(strategies);
-    lines.add(
-        format(
-            "%s: %d of %d known strategies trading (%d from north, %d from south), %d with a ready standby%s",
-            health.ready() ? "READY" : "NOT READY",
-            count(strategies, StrategyHealth::trading),
-            live.size(),
-            count(strategies, s -> s.trading() && s.emitter().equals(Site.NORTH.label())),
-            count(strategies, s -> s.trading() && s.emitter().equals(Site.SOUTH.label())),
-            count(live, StrategyHealth::standbyReady),
-            idle(live)));
+
+    lines.add(headline(health.ready(), Health.live(strategies)));
     health.alerts().forEach(alert -> lines.add("ALERT    " + alert.line()));
     health.waiting().forEach(reason -> lines.add("waiting  " + reason));
     health.drained().forEach(worker -> lines.add("drained  " + worker));
@@ -70,19 +61,28 @@ public final class StatusText {
     return lines;
   }
 
-  /** Counts the strategies in each state but trading. */
-  private static String idle(List<StrategyHealth> live) {
-    StringBuilder text = new StringBuilder();
+  private static String headline(boolean ready, List<StrategyHealth> live) {
+    boolean closed =
+        count(live, StrategyHealth::trading) == 0
+            && count(live, s -> s.state() == StrategyState.CLOSED) > 0;
+    StrategyState counted = closed ? StrategyState.CLOSED : StrategyState.TRADING;
+    long all = count(live, s -> s.state() == counted);
+    long north = count(live, s -> s.state() == counted && s.emitter().equals(Site.NORTH.label()));
+    StringBuilder text =
+        new StringBuilder(
+            format(
+                "%s: %d of %d known strategies %s (%d from north, %d from south), %d with a ready standby",
+                ready ? "READY" : "NOT READY",
+                all,
+                live.size(),
+                closed ? "waiting for the market to open" : "trading",
+                north,
+                all - north,
+                count(live, StrategyHealth::standbyReady)));
     for (StrategyState state : StrategyState.values()) {
       long count = count(live, s -> s.state() == state);
-      if (count > 0 && state != StrategyState.TRADING) {
-        text.append("; ").append(count).append(' ');
-        long north = count(live, s -> s.state() == state && s.emitter().equals(Site.NORTH.label()));
-        text.append(
-            state == StrategyState.CLOSED
-                ? format(
-                    "ready for the market to open (%d at north, %d at south)", north, count - north)
-                : state.name());
+      if (count > 0 && state != counted) {
+        text.append("; ").append(count).append(' ').append(state.label().toUpperCase(Locale.ROOT));
       }
     }
     return text.toString();

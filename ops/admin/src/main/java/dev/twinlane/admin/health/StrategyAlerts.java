@@ -30,16 +30,21 @@ final class StrategyAlerts {
   /** One alert for all the strategies that a worker lets down. */
   private record Shared(AlertKind kind, String subject) {}
 
+  private final Survey survey;
+  private final List<Alert> slowParts;
   private final Map<Integer, StrategyHealth> byNumber = new HashMap<>();
   private final Map<Shared, List<StrategyHealth>> shared = new HashMap<>();
   private final List<Alert> alerts = new ArrayList<>();
 
-  private StrategyAlerts(List<StrategyHealth> strategies) {
+  private StrategyAlerts(Survey survey, List<StrategyHealth> strategies, List<Alert> slowParts) {
+    this.survey = survey;
+    this.slowParts = slowParts;
     strategies.forEach(strategy -> byNumber.put(strategy.number(), strategy));
   }
 
-  static List<Alert> of(int lanes, Survey survey, List<StrategyHealth> strategies) {
-    StrategyAlerts found = new StrategyAlerts(strategies);
+  static List<Alert> of(
+      int lanes, Survey survey, List<StrategyHealth> strategies, List<Alert> slowParts) {
+    StrategyAlerts found = new StrategyAlerts(survey, strategies, slowParts);
     for (int lane = 0; lane < lanes; lane++) {
       boolean led = survey.hasLeader(lane);
       survey.lane(lane).ifPresent(view -> found.checkLane(view, led));
@@ -66,13 +71,18 @@ final class StrategyAlerts {
   private void checkReadiness(StrategyHealth strategy, StrategyStatus status) {
     if (!status.suspended().isEmpty()) {
       add(AlertKind.STRATEGY_SUSPENDED, strategy, status.suspended());
-    } else if (!strategy.canSend()) {
-      share(AlertKind.STRATEGY_NOT_TRADING, "worker " + strategy.worker(), strategy);
+    } else if (!strategy.canSend() || strategy.state() == StrategyState.WAITING) {
+      share(
+          strategy.epoch() == 0 ? AlertKind.STRATEGY_NOT_STARTED : AlertKind.STRATEGY_NOT_TRADING,
+          "worker " + strategy.worker(),
+          strategy);
     } else if (!strategy.standbyReady()) {
       Site site = strategy.emitter().equals(Site.NORTH.label()) ? Site.SOUTH : Site.NORTH;
       AlertKind kind =
           strategy.standbyLagNs() < 0 ? AlertKind.STANDBY_MISSING : AlertKind.STANDBY_LAGGING;
-      share(kind, Names.worker(site, strategy.worker()), strategy);
+      if (!survey.lost(site)) {
+        share(kind, Names.worker(site, strategy.worker()), strategy);
+      }
     }
   }
 
@@ -127,6 +137,8 @@ final class StrategyAlerts {
     if (key.kind == AlertKind.STANDBY_LAGGING) {
       long lagNs = group.stream().mapToLong(StrategyHealth::standbyLagNs).max().orElseThrow();
       why = "up to " + TimeUnit.NANOSECONDS.toMillis(lagNs) + " ms behind";
+    } else if (key.kind == AlertKind.STRATEGY_NOT_TRADING && !slowParts.isEmpty()) {
+      why += "; " + Alert.some(slowParts.stream().map(Alert::text).toList(), "; ");
     }
     String names = Alert.some(group.stream().map(StrategyHealth::name).toList(), ", ");
     alerts.add(Alert.of(key.kind, key.subject, names + ": " + why));

@@ -63,7 +63,7 @@ class OperatorTest {
     serve("south.log/0", request -> new Answer("not the leader", true));
     serve("north.log/0", request -> Answer.DONE);
     operator.command(0, REBUILD, PATIENCE);
-    assertThat(heard).endsWith("north.log/0 Command");
+    assertThat(heard).contains("north.log/0 Command");
   }
 
   @Test
@@ -71,7 +71,7 @@ class OperatorTest {
     serve("south.log/0", request -> null);
     serve("north.log/0", request -> Answer.DONE);
     operator.command(0, REBUILD, PATIENCE);
-    assertThat(heard).endsWith("north.log/0 Command");
+    assertThat(heard).contains("north.log/0 Command");
   }
 
   @Test
@@ -109,6 +109,25 @@ class OperatorTest {
     assertThatThrownBy(() -> operator.vouch("north.log", PATIENCE))
         .hasMessage("its other lanes took your word, but north.log/0 refused: its disk is damaged");
     assertThat(heard).contains("north.log/1 Vouch");
+  }
+
+  @Test
+  void aSilentLogNodeIsNotWaitedForWhileTheOtherLeads() throws Exception {
+    serve("south.log/0", request -> null);
+    serve("north.log/0", request -> Answer.DONE);
+    Calls calls =
+        new Calls(
+            operator::config,
+            Names.OPERATOR,
+            ClusterFiles.identity(directory, operator.config(), Names.OPERATOR));
+
+    try (calls) {
+      var forEver =
+          new RepeatedCall<>(
+              calls, new AdminMessage.Command(List.of()), Answer.class, Duration.ofDays(1));
+      assertThat(forEver.atOnce(operator.logEndpoints(0), PATIENCE).getKey())
+          .isEqualTo("north.log/0");
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.twinlane.admin.client.Survey;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.Trouble;
+import dev.twinlane.log.timing.Delay;
 import dev.twinlane.node.admin.AdminMessage.Hashes;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
@@ -39,6 +40,8 @@ class AlertsTest {
   private int strategies = 1;
   private long standbyLagNs;
   private long logTimeNs = 1;
+  private String emitter = "north";
+  private boolean trading = true;
 
   @Test
   void soundClusterHasNoneEvenWhileASiteIsHandedOver() {
@@ -74,6 +77,33 @@ class AlertsTest {
   }
 
   @Test
+  void aLostSiteGetsOneAlertThatNamesIt() {
+    members.remove("north.log");
+    members.put("south.log", member("leader", Trouble.outOfTouch("north.log")));
+    members.put("witness", member("follower", Trouble.outOfTouch("north.log")));
+    emitter = "south";
+    standbyLagNs = -1;
+
+    assertThat(alerts()).containsExactly("SiteLost north", "SiteCannotBeLost south");
+    assertThat(health().alerts()).filteredOn(alert -> alert.line().contains("north")).hasSize(1);
+  }
+
+  @Test
+  void aStrategyThatCannotTradeIsToldWithThePartThatIsSlow() {
+    Delay link = new Delay(Delay.Part.LINK, "south.log", 2_000_000, 60_000_000, 70_000_000);
+    members.put("north.log", member("follower", List.of(link)));
+    assertThat(alerts()).containsExactly("PartSlow north.log to south.log");
+
+    Delay process = new Delay(Delay.Part.PROCESS, "", 0, 50_000_000, 70_000_000);
+    members.put("south.log", member("leader", List.of(process)));
+    trading = false;
+    assertThat(alerts())
+        .contains("StrategyNotTrading worker 1", "PartSlow south.log")
+        .doesNotContain("PartSlow north.log to south.log");
+    assertThat(health().alerts().get(0).text()).contains("at south.log, its process runs late");
+  }
+
+  @Test
   void aWorkersStrategiesShareOneAlert() {
     strategies = 4000;
     standbyLagNs = 900_000_000;
@@ -102,7 +132,13 @@ class AlertsTest {
   private Health health() {
     List<StrategyStatus> all = IntStream.range(0, strategies).mapToObj(this::strategy).toList();
     Map<String, LaneStatus> lanes = new TreeMap<>();
+    Map<String, String> silent = new TreeMap<>();
     for (String node : List.of("north.log", "south.log")) {
+      if (!members.containsKey(node)) {
+        silent.put(node + "/0", "refused");
+        silent.put(node.replace("log", "worker1/0"), "refused");
+        continue;
+      }
       lanes.put(
           node + "/0",
           new LaneStatus(
@@ -128,7 +164,7 @@ class AlertsTest {
         TOPOLOGY,
         witness == null
             ? new Survey(lanes, Map.of(), null, Map.of("witness", "refused"))
-            : new Survey(lanes, Map.of(), new WitnessStatus(List.of(witness)), Map.of()));
+            : new Survey(lanes, Map.of(), new WitnessStatus(List.of(witness)), silent));
   }
 
   private StrategyStatus strategy(int number) {
@@ -140,9 +176,9 @@ class AlertsTest {
         1,
         0,
         0,
-        "north",
+        emitter,
         4,
-        true,
+        trading,
         standbyLagNs == 0,
         Emission.NONE,
         twins,
@@ -154,6 +190,10 @@ class AlertsTest {
   }
 
   private static MemberStatus member(String role, Trouble... troubles) {
+    return member(role, List.of(), troubles);
+  }
+
+  private static MemberStatus member(String role, List<Delay> delays, Trouble... troubles) {
     String waiting = role.equals("recovering") ? "waiting to hear from witness" : "";
     return new MemberStatus(
         0,
@@ -168,6 +208,6 @@ class AlertsTest {
         0,
         0,
         new MemberStatus.Growth(0, 0, 0),
-        List.of());
+        delays);
   }
 }

@@ -168,8 +168,8 @@ class HealthTest {
         .map(Health.StrategyHealth::state)
         .containsExactly(StrategyState.CLOSED, StrategyState.RETIRED);
     assertThat(StatusText.lines(health).get(0))
-        .startsWith("READY: 0 of 1 known")
-        .endsWith("1 ready for the market to open (1 at north, 0 at south)");
+        .startsWith("READY: 1 of 1 known strategies waiting for the market to open")
+        .doesNotContain("trading");
   }
 
   private void assertOnly(StrategyState state, Map<String, WorkerStatus> workers) {

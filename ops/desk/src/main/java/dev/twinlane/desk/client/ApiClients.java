@@ -86,7 +86,9 @@ public final class ApiClients implements Closeable {
         break;
       }
       probes.add(probe);
-      if (probe.reach != null && probe.reach.leaders() == lanes && probe.reach.unreachable() == 0) {
+      if (probe.reach != null
+          && probe.reach.leaders() == lanes
+          && (probe.reach.unreachable() == 0 || probe.reach.siteLost())) {
         return probe.door;
       } else if (probe.reach != null) {
         endNs = Math.min(endNs, System.nanoTime() + SECOND_OPINION.toNanos());
@@ -112,6 +114,7 @@ public final class ApiClients implements Closeable {
 
   @Override
   public void close() {
+    CloseHelper.closeAll(desks);
     local.ifPresent(CloseHelper::close);
   }
 

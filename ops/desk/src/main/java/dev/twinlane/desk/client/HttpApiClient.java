@@ -21,13 +21,32 @@ import java.net.URLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
 
 /** A desk's server. The JDK's older client starts in a fraction of the newer one's time. */
-record HttpApiClient(Path directory, ClusterConfig config, String name, Credentials credentials)
-    implements ApiClient {
+final class HttpApiClient implements ApiClient {
   private static final int CONNECT_MS = 2000;
+
+  private final Path directory;
+  private final ClusterConfig config;
+  private final String name;
+  private final Credentials credentials;
+  private final Set<HttpURLConnection> unanswered = ConcurrentHashMap.newKeySet();
+
+  HttpApiClient(Path directory, ClusterConfig config, String name, Credentials credentials) {
+    this.directory = directory;
+    this.config = config;
+    this.name = name;
+    this.credentials = credentials;
+  }
+
+  @Override
+  public String name() {
+    return name;
+  }
 
   @Override
   public Response send(String target, byte @Nullable [] body, Duration timeout) throws IOException {
@@ -37,6 +56,7 @@ record HttpApiClient(Path directory, ClusterConfig config, String name, Credenti
     http.setInstanceFollowRedirects(false);
     http.setRequestProperty("Authorization", credentials.header());
     http.setRequestProperty(Headers.CLUSTER, Integer.toString(config.topology().clusterId()));
+    unanswered.add(http);
     try {
       if (body != null) {
         http.setDoOutput(true);
@@ -61,11 +81,16 @@ record HttpApiClient(Path directory, ClusterConfig config, String name, Credenti
           Headers.gaps(http.getHeaderField(Headers.GAPS)));
     } catch (IOException e) {
       throw new IOException(name + " at " + config.desk(name).url() + ": " + Failures.reason(e), e);
+    } finally {
+      unanswered.remove(http);
     }
   }
 
+  /** A thread that waits for a silent desk would hold up the JVM's exit by 300 ms. */
   @Override
-  public void close() {}
+  public void close() {
+    unanswered.forEach(HttpURLConnection::disconnect);
+  }
 
   /** The client takes an answer that breaks off for a whole one. */
   private void copy(InputStream answer, OutputStream out, long length) throws IOException {

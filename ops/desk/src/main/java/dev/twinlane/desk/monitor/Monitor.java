@@ -5,6 +5,8 @@ import dev.twinlane.admin.health.Alert;
 import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.host.Certificates;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.server.Telemetry;
@@ -16,7 +18,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +44,7 @@ public final class Monitor {
   private final Map<Integer, Long> cancelledByLane = new HashMap<>();
 
   private WitnessForecast.@Nullable Outlook witness;
+  private List<String> silentDesks = List.of();
 
   /**
    * Makes the monitor of the desk with this name, whose certificate ends then.
@@ -65,6 +71,11 @@ public final class Monitor {
     }
     conditions.addAll(health.alerts());
     conditions.addAll(readings.diskAlerts());
+    for (Site site : Site.values()) {
+      if (silentDesks.contains(Names.desk(site)) && !survey.lost(site)) {
+        conditions.add(Alert.of(AlertKind.DESK_SILENT, Names.desk(site), "no node hears from it"));
+      }
+    }
     certificateEndsMs()
         .forEach(
             (holder, endMs) -> {
@@ -87,7 +98,20 @@ public final class Monitor {
   /** Takes one round of answers, by endpoint. */
   public synchronized void onReadings(Map<String, Telemetry.Reading> answers, long timeMs) {
     answers.forEach(readings::add);
+    Set<String> heard =
+        answers.values().stream().flatMap(one -> one.desks().stream()).collect(Collectors.toSet());
+    // A desk that is not heard itself, such as a command's stand-in for one, cannot tell.
+    silentDesks =
+        Stream.of(Site.values())
+            .map(Names::desk)
+            .filter(desk -> heard.contains(name) && !heard.contains(desk))
+            .toList();
     latency.endPoint(timeMs);
+  }
+
+  /** Returns the desks that no node in reach hears from. */
+  public synchronized List<String> silentDesks() {
+    return silentDesks;
   }
 
   public synchronized Alerts alerts() {

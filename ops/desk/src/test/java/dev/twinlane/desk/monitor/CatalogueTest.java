@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.health.AlertKind;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -48,7 +49,14 @@ class CatalogueTest {
     assertThat(found("(?m)^### (\\w+)$", runbook)).containsExactlyInAnyOrderElementsOf(NAMES);
     for (AlertKind kind : AlertKind.values()) {
       String entry = found("(?s)### " + kind.label() + "\n\n(.*?)(\n##|$)", runbook).get(0);
-      String when = kind.hold().isZero() ? "at once" : "after " + kind.hold().toSeconds() + " s";
+      String when =
+          kind.hold().isZero()
+              ? "at once"
+              : "after "
+                  + BigDecimal.valueOf(kind.hold().toMillis(), 3)
+                      .stripTrailingZeros()
+                      .toPlainString()
+                  + " s";
       assertThat(entry)
           .startsWithIgnoringCase("*" + kind.severity().label() + ", " + when + ".*")
           .contains("\n1. ");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.desk.monitor.LatencySeries.Point;
 import dev.twinlane.io.Event;
@@ -33,8 +34,27 @@ class MonitorTest {
   private final Survey silence = new Survey(Map.of(), Map.of(), null, Map.of());
   private final Health health = Health.of(TOPOLOGY, silence);
   private List<Event> events = List.of();
+  private List<String> desks = List.of();
   private long freeBytes = 50;
   private long certificateEndMs = YEAR_MS;
+
+  @Test
+  void theOtherDeskIsSilentOnceTheNodesHearOnlyThisOne() {
+    read(1);
+    assertThat(monitor.silentDesks()).isEmpty();
+
+    desks = List.of("north.desk");
+    read(1);
+    monitor.onStatus(silence, health, 0, 0);
+    assertThat(monitor.alerts().alerts())
+        .filteredOn(alert -> alert.name() == AlertKind.DESK_SILENT)
+        .map(AlertBoard.Raised::subject)
+        .containsExactly("south.desk");
+
+    desks = List.of("north.desk", "south.desk");
+    read(1);
+    assertThat(monitor.silentDesks()).isEmpty();
+  }
 
   @Test
   void eachOrderIsInOnePointAlsoAcrossSilenceAndRestart() {
@@ -110,7 +130,7 @@ class MonitorTest {
         Map.of(
             WORKER,
             new Telemetry.Reading(
-                life, 0, events, bytes.array(), freeBytes, 100, certificateEndMs)),
+                life, 0, events, bytes.array(), freeBytes, 100, certificateEndMs, desks)),
         0);
   }
 }

@@ -11,7 +11,12 @@ import java.util.List;
  * @param positions those with shares or with a realized profit
  */
 public record Inventory(
-    Valuation valuation, long position, List<Marked> positions, List<Open> orders) {
+    String name,
+    int lane,
+    Valuation valuation,
+    long position,
+    List<Marked> positions,
+    List<Open> orders) {
   /** A holding, and the price of its symbol's last tick, or 0. */
   public record Marked(Holding holding, long mark) {}
 
@@ -55,6 +60,12 @@ public record Inventory(
               row.isPending(),
               row.isCancelling()));
     }
-    return new Inventory(Valuation.of(replica), replica.position(), positions, orders);
+    return new Inventory(
+        replica.deployment().name(),
+        replica.deployment().lane(),
+        Valuation.of(replica),
+        replica.position(),
+        positions,
+        orders);
   }
 }
