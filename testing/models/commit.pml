@@ -1,6 +1,6 @@
 /* The log of one lane. Members 0 and 1 are the sites, and member 2 is the witness, which never leads.
  *
- * The model has elections, appends that travel before the leader's sync, the witness's relay, commits
+ * The model has elections, appends that travel before the leader's sync, relays between followers, commits
  * that any member decides, pulls, power cuts, and one old or empty disk. It has no time.
  * A flag -DM_NAME breaks one rule, and the check must then fail. */
 
@@ -112,9 +112,9 @@ byte x, y, t, l;                /* scratch */
 #endif
 
 #ifdef M_RELAY_ANY_LOG
-#define MAY_RELAY (lg[W] && !recovering[W])
+#define MAY_RELAY(n) (lg[n] && !recovering[n] && role[n] == FOLLOWER)
 #else
-#define MAY_RELAY (lg[W] && !recovering[W] && matched[W] && LAST_TERM(lg[W]) == term[W])
+#define MAY_RELAY(n) (lg[n] && !recovering[n] && matched[n] && LAST_TERM(lg[n]) == term[n])
 #endif
 
 #ifdef M_PULL_UNCHECKED
@@ -215,7 +215,7 @@ inline settle() {
   :: d_step { role[c] == LEADER && term[c] >= term[n] -> append(n, term[c], lg[c]) } \
   :: d_step { role[c] == LEADER && term[c] >= term[n] && LEN(lg[c]) == 2 -> l = CUT(lg[c], 1); append(n, term[c], l) }
 
-/* What site c does, whose other site is f: stand, lead, write, send late, pull, take the relay.
+/* What site c does, whose other site is f: stand, lead, write, send late, pull, relay.
  * The sites are alike, so site 0 stands first. */
 #define SITE(c, f) PAIR(c, f) PAIR(c, W) \
   :: d_step { role[c] != LEADER && !recovering[c] && term[c] < NT && (c == 0 || term[0] || term[1] || oldDisks) -> \
@@ -227,7 +227,8 @@ inline settle() {
   :: d_step { DELAYED && role[c] == LEADER && lg[c] -> flyTerm[c] = term[c]; flyLog[c] = lg[c] } \
   :: d_step { flyTerm[c] && flyTerm[c] >= term[f] -> append(f, flyTerm[c], flyLog[c]); flyTerm[c] = 0; flyLog[c] = 0 } \
   :: d_step { role[c] == FOLLOWER && BETTER(W, c) -> seeTerm(c, term[W]); adopt(c, lg[W]); matched[c] = 0 } \
-  :: d_step { MAY_RELAY && (term[W] > term[c] || (term[W] == term[c] && role[c] != LEADER)) -> append(c, term[W], lg[W]) }
+  :: d_step { MAY_RELAY(W) && (term[W] > term[c] || (term[W] == term[c] && role[c] != LEADER)) -> append(c, term[W], lg[W]) } \
+  :: d_step { MAY_RELAY(c) && term[c] >= term[W] -> append(W, term[c], lg[c]) }
 
 #define RECOVER(n, p) \
   :: d_step { recovering[n] && !(heard & (1 << p)) -> answer(n, p) } \

@@ -46,7 +46,8 @@ final class Election {
   int flagsFor(Peer peer, Peer third) {
     // The witness gives up on a leader a little early, so that its pre-vote is already at the other
     // site when that site's own patience ends.
-    boolean backsThird = backs(third) && third.heardWithin(limits.timeoutNs * 7 / 10);
+    boolean backsThird =
+        backs(third) && third.heardWithin(third.patienceNs() - limits.timeoutNs / 4);
     boolean handedOver =
         member.site == null
             ? third.has(Flags.HANDOVER) && inTerm(third)
@@ -171,7 +172,7 @@ final class Election {
       return other.node + " handed the lane over";
     } else if (witness.active() && witness.has(Flags.CHOSEN)) {
       return "the sites cannot hear each other, and the witness chose this one";
-    } else if (!other.inTouch()) {
+    } else if (!other.inTouch() || !other.heardWithin(other.patienceNs())) {
       return other.node + " is out of touch";
     } else if (!other.active()) {
       return other.node + " is recovering";
@@ -197,9 +198,8 @@ final class Election {
 
   private boolean yields() {
     if ((standing && invited)
-        || !other.active()
+        || !other.dependable()
         || other.has(Flags.STALLED)
-        || other.late()
         || (witness.active() && witness.has(Flags.CHOSEN))) {
       return false;
     }
@@ -214,10 +214,9 @@ final class Election {
 
   /** Returns whether a peer leads, or has this member's vote and may be about to. */
   private boolean backs(Peer peer) {
-    return peer.active()
+    return peer.dependable()
         && inTerm(peer)
         && !member.shuns(peer)
-        && !peer.late()
         && (peer.has(Flags.LEADER) || (peer.has(Flags.CANDIDATE) && votedFor == peer));
   }
 

@@ -40,12 +40,13 @@ final class Follower {
     return claimsOf(peer).held;
   }
 
-  /** Takes batches from the leader, or from the witness's {@link Relay}. */
+  /** Takes batches from the leader, or from the other follower's {@link Relay}. */
   void onAppend(Peer from, BatchFrame frame) {
     long resumeFrom = frame.previousPosition() + 1;
     if (member.listensTo(from)) {
       checkNotLeading();
       member.skipTo(frame);
+      leader = frame.id() == Relay.ATTEMPT ? leader : from;
       follow(from, frame.durable(), frame.commit(), frame.floor());
       if (frame.batchBytes() == 0 || !member.full()) {
         boolean gap = frame.previousPosition() > store.last();
@@ -66,6 +67,7 @@ final class Follower {
   void onAnnounce(Peer from, long durable, long commit, long floor) {
     if (member.listensTo(from)) {
       checkNotLeading();
+      leader = from;
       follow(from, durable, commit, floor);
       advance();
     }
@@ -132,9 +134,6 @@ final class Follower {
   private void follow(Peer from, long durable, long commit, long floor) {
     member.ballot.spend();
     member.election.resign("another site leads");
-    if (from.site != null) {
-      leader = from;
-    }
     claimsOf(from).take(durable, commit);
     leaderFloor = Math.max(leaderFloor, floor);
   }

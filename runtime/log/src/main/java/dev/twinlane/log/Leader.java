@@ -42,9 +42,13 @@ final class Leader {
     atBothSites.ask(termStart, member.nowNs);
   }
 
-  /** Returns whether the term's first batch is committed, and with it all earlier ones. */
+  /** Returns the last position that earlier leaders wrote. */
+  long inherited() {
+    return termStart - 1;
+  }
+
   boolean established() {
-    return store.commit() >= termStart;
+    return store.commit() >= inherited();
   }
 
   boolean hasRoom() {
@@ -117,7 +121,7 @@ final class Leader {
     long hedgeNs =
         Math.max(Math.min(LEAST_HEDGE_NS, limits.heartbeatNs), witness.roundTrips.bestNs() / 4);
     long waitNs = atBothSites.waitNs(nowNs);
-    if (!other.active() || !other.has(Flags.ACCEPTS) || waitNs >= hedgeNs) {
+    if (!other.dependable() || !other.has(Flags.ACCEPTS) || waitNs >= hedgeNs) {
       witnessNeededUntilNs = Math.max(witnessNeededUntilNs, nowNs + limits.timeoutNs);
     }
     if (member.seat.peerGoneThrough() > 0 && !other.active()) {

@@ -47,9 +47,7 @@ public final class Member implements Agent {
   final Timings timings;
   final Handover handover;
   final Forwarder forwarder;
-
-  /** Null at a site. */
-  final @Nullable Relay relay;
+  final Relay relay;
 
   @Nullable Leader leader;
 
@@ -96,7 +94,7 @@ public final class Member implements Agent {
     this.timings = new Timings(this);
     this.handover = new Handover(this);
     this.forwarder = new Forwarder(this);
-    this.relay = site == null ? new Relay(this) : null;
+    this.relay = new Relay(this);
     this.recovery = new Recovery(this);
     store.onDurable = this::onDurable;
     connect();
@@ -170,7 +168,7 @@ public final class Member implements Agent {
     if (leader != null) {
       dueNs = Math.min(dueNs, leader.poll());
     }
-    if (relay != null && relay.poll()) {
+    if (relay.poll()) {
       dueNs = nowNs;
     }
     follower.advance();
@@ -213,7 +211,7 @@ public final class Member implements Agent {
       election.resign("another member is in term " + term);
       election.onNewTerm();
       follower.forget();
-      rewindRelay();
+      relay.rewind();
       ballot.raiseTerm(term);
     }
     return term == ballot.term();
@@ -225,15 +223,9 @@ public final class Member implements Agent {
     election.forget(peer);
     puller.forget(peer);
     supplierOf(peer).forget();
-    rewindRelay();
+    relay.rewind();
     if (leader != null) {
       leader.forget(peer);
-    }
-  }
-
-  private void rewindRelay() {
-    if (relay != null) {
-      relay.rewind();
     }
   }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Another member, as its last heartbeat on the present link described it. */
 public final class Peer implements LinkHandler {
+  private static final long SILENCE_FADES_NS = 3_000_000_000L;
   private static final long NEVER_NS = Long.MIN_VALUE / 2;
 
   final String node;
@@ -36,6 +37,10 @@ public final class Peer implements LinkHandler {
   private int flags;
   private long heardNs = NEVER_NS;
   private long beatAtNs;
+
+  /** The longest silence that the peer has lately come back from. It fades with time. */
+  private long longestSilenceNs;
+
   private int saidFlags;
   private long saidTerm;
 
@@ -71,6 +76,20 @@ public final class Peer implements LinkHandler {
     return third.active() && roundTripNs() > member.limits.timeoutNs + 2 * third.roundTripNs();
   }
 
+  /**
+   * Returns after how long a silent leader is replaced: from half the failure timeout, for one that
+   * has been heard without a break, to all of it.
+   */
+  long patienceNs() {
+    return Math.min(
+        member.limits.timeoutNs, Math.max(member.limits.timeoutNs / 2, 2 * longestSilenceNs));
+  }
+
+  /** Returns whether the peer is active, and neither silent nor late enough to do without. */
+  boolean dependable() {
+    return active() && heardWithin(patienceNs()) && !late();
+  }
+
   long roundTripNs() {
     return session.link() == null ? Timings.NEVER_NS : roundTrip.ns(member.nowNs);
   }
@@ -100,6 +119,9 @@ public final class Peer implements LinkHandler {
 
   /** Returns when the peer will count as silent, if that is still to come. */
   long silentAtNs() {
+    if (heardWithin(patienceNs())) {
+      return heardNs + patienceNs();
+    }
     return heardWithin(member.limits.timeoutNs)
         ? heardNs + member.limits.timeoutNs
         : Long.MAX_VALUE;
@@ -122,6 +144,7 @@ public final class Peer implements LinkHandler {
     }
     if (due) {
       sendTimes();
+      longestSilenceNs -= longestSilenceNs * member.limits.heartbeatNs / SILENCE_FADES_NS;
       beatAtNs = member.limits.nextHeartbeatNs(member.nowNs);
     }
     return beatAtNs;
@@ -131,7 +154,7 @@ public final class Peer implements LinkHandler {
     Link link = session.link();
     if (link != null) {
       Peer third = member.thirdOf(this);
-      boolean behind = member.relay != null && member.relay.outOfReach(third);
+      boolean behind = member.relay.outOfReach(third);
       frame.putByte(0, (byte) Frames.TIMES);
       frame.putLong(Frames.offsetOf(0), member.ballot.term());
       frame.putLong(Frames.offsetOf(1), roundTrip.stamp(member.nowNs));
@@ -204,11 +227,15 @@ public final class Peer implements LinkHandler {
   @Override
   public void onOpen(Link link) {
     heardNs = member.environment.nowNs();
+    longestSilenceNs = member.limits.timeoutNs;
     beatAtNs = 0;
   }
 
   @Override
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+    // Up to the last poll, so that a pause of this member is not blamed on the peer.
+    long silenceNs = Math.min(member.nowNs - heardNs, member.limits.timeoutNs);
+    longestSilenceNs = Math.max(longestSilenceNs, silenceNs);
     heardNs = member.environment.nowNs();
     member.inbox.onFrame(this, buffer, offset, length);
   }

@@ -50,7 +50,7 @@ final class PeerDispatcher {
       onAck(peer, second, third);
     } else if (current && member.leader != null) {
       member.leader.onRefusal(peer, second, third);
-    } else if (current && member.relay != null) {
+    } else if (current) {
       member.relay.onRefusal();
     }
   }

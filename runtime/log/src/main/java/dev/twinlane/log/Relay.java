@@ -6,11 +6,19 @@ import dev.twinlane.log.store.LogStore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * At the witness, passes the leader's batches on to the other site. The witness is fed only while
- * something is slow, and if that is the link between the sites, this way round is the faster one.
- * It serves only from memory: a site that is far behind catches up from the leader.
+ * Passes the leader's batches on to the other follower.
+ *
+ * <p>The witness always does so. It is fed only while something is slow, and if that is the link
+ * between the sites, this way round is the faster one. A site does so once the leader falls silent:
+ * the two then commit the leader's last batches while the election is still awaited, so that the
+ * next leader can start at once.
+ *
+ * <p>It serves only from memory. A member that is far behind catches up from the leader.
  */
 final class Relay {
+  /** Marks a frame that does not come from the leader, whose attempts count from 1. */
+  static final long ATTEMPT = 0;
+
   private final Member member;
   private final LogStore store;
   private final BatchCursor cursor;
@@ -35,7 +43,7 @@ final class Relay {
       return false;
     }
     member.outgoing.load(store, cursor, store.last(), member.limits.chunkBytes);
-    member.outgoing.send(link, Frames.APPEND, member.ballot.term(), 1);
+    member.outgoing.send(link, Frames.APPEND, member.ballot.term(), ATTEMPT);
     return cursor.position() <= store.last();
   }
 
@@ -45,6 +53,9 @@ final class Relay {
     if (leader == null || store.lastTerm() != member.ballot.term() || member.nowNs < restUntilNs) {
       return null;
     }
+    if (member.site != null && leader.heardWithin(2 * member.limits.heartbeatNs)) {
+      return null;
+    }
     Peer other = member.thirdOf(leader);
     boolean wanted = member.listensTo(other) && other.active() && other.has(Flags.ACCEPTS);
     return wanted && member.listensTo(leader) ? other : null;
@@ -52,7 +63,10 @@ final class Relay {
 
   /** Returns whether a site lacks more than can be passed on to it. */
   boolean outOfReach(Peer site) {
-    return site != member.follower.leader() && store.floor() < store.last() && cursor.needsRead();
+    return member.site == null
+        && site != member.follower.leader()
+        && store.floor() < store.last()
+        && cursor.needsRead();
   }
 
   /** Starts again from what the site says that it has. */

@@ -12,6 +12,9 @@ public interface ReplicatedLog extends Agent {
   /** Returns whether this member leads, and all that earlier leaders wrote is committed. */
   boolean leading();
 
+  /** Returns, while leading, the last position that earlier leaders wrote. */
+  long inheritedPosition();
+
   long term();
 
   /** Returns the lowest position that a reader can start from. */

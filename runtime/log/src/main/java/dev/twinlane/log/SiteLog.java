@@ -9,6 +9,7 @@ import dev.twinlane.log.store.BatchView;
 import dev.twinlane.log.store.LogStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,11 @@ final class SiteLog implements ReplicatedLog {
   @Override
   public boolean leading() {
     return member.leading();
+  }
+
+  @Override
+  public long inheritedPosition() {
+    return Objects.requireNonNull(member.leader).inherited();
   }
 
   @Override

@@ -26,6 +26,31 @@ class ElectionTest {
     assertThat(cluster.world.node(Cluster.WITNESS).alarms()).isEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void leaderThatWasHeardWithoutABreakIsReplacedInHalfATimeoutAndOneRoundTrip(Site lost) {
+    cluster.runMs(6_000);
+
+    cluster.node(lost).crashSilently();
+
+    assertThat(cluster.await(() -> cluster.leadsAll(lost.other()))).isLessThan(66);
+    cluster.awaitProgress();
+    cluster.checkHistory();
+  }
+
+  @Test
+  void leaderThatHasLatelyPausedIsWaitedForLonger() {
+    cluster.runMs(6_000);
+    long term = cluster.log(SOUTH).term();
+
+    for (long pauseMs : new long[] {38, 55, 80}) {
+      cluster.node(SOUTH).pauseFor(pauseMs * MILLISECOND_NS);
+      cluster.runMs(500);
+    }
+
+    assertThat(cluster.log(SOUTH).term()).isEqualTo(term);
+  }
+
   @Test
   void laneGoesHomeWithNoWaitOnceHomeIsStable() {
     cluster.node(SOUTH).crashSilently();

@@ -31,6 +31,7 @@ public final class LeaderChoice {
   private final boolean home;
   private double regret;
   private long weighedNs;
+  private long laterForNs;
   private long otherWorseNs;
   private long ledNs;
   private int visits = -1;
@@ -66,6 +67,9 @@ public final class LeaderChoice {
     long marginNs = MARGIN_NS + Math.min(ownNs, otherNs) / 2;
     // The lane goes home only within half the margin at which it would leave again.
     long laterNs = Math.max(0, ownNs - otherNs - marginNs);
+    // A change at both sites shows here first, so no lead counts for more than it has lasted.
+    laterForNs = laterNs == 0 ? 0 : laterForNs + spanNs;
+    laterNs = Math.min(laterNs, laterForNs + MARGIN_NS);
     long soonerNs = Math.max(0, otherNs - ownNs - marginNs / 2);
     regret -= regret * spanNs / FORGETTING_NS;
     regret += (laterNs - soonerNs) / MILLISECOND_NS * spanNs / MILLISECOND_NS;

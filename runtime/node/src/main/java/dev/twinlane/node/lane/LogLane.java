@@ -213,7 +213,7 @@ public final class LogLane implements Agent {
       leadership.end();
       leadership = null;
     }
-    if (leadership == null && log.leading() && state.position == log.lastPosition()) {
+    if (leadership == null && log.leading() && state.position >= log.inheritedPosition()) {
       leadership =
           new Leadership(log, state, site, traffic, inputs, topology.settings(), events, nowNs);
     }

@@ -140,6 +140,11 @@ final class SoloLog implements ReplicatedLog {
   }
 
   @Override
+  public long inheritedPosition() {
+    return lastPosition();
+  }
+
+  @Override
   public long term() {
     return 1;
   }
