@@ -81,12 +81,15 @@ public final class Main {
                 new ListCommands.Strategies(out),
                 new ShowCommand(out),
                 new ListCommands.Positions(out),
+                new ExposureCommands.Exposure(out),
+                new ExposureCommands.Unhedged(out),
                 new ListCommands.Orders(out),
                 new ListCommands.Cancelled(out))
             .section(
                 "Stop and resume trading",
                 new HaltCommands.Halt(out),
                 new HaltCommands.Lift(out),
+                new ExposureCommands.ReduceOnly(out),
                 new SteerCommands.Pause(out),
                 new SteerCommands.Resume(out))
             .section(

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,16 +58,7 @@ class ChangingTest {
   }
 
   private String jar(String name, String bug) throws IOException {
-    Path classes = Files.createDirectories(directory.resolve(name));
-    Path source = Files.writeString(classes.resolve("Counter.java"), COUNTER.formatted(bug));
-    tool("javac", "-proc:none", "-cp", System.getProperty("java.class.path"), source.toString());
-    tool("jar", "cf", classes + ".jar", "-C", classes.toString(), "Counter.class");
-    return " --jar " + classes + ".jar";
-  }
-
-  private static void tool(String name, String... arguments) {
-    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
-        .isZero();
+    return cluster.jar(name, "Counter", COUNTER.formatted(bug));
   }
 
   private String run(String line) {

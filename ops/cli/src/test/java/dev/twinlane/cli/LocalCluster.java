@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.spi.ToolProvider;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -143,5 +144,19 @@ final class LocalCluster implements AutoCloseable {
     } catch (IOException taken) {
       return false;
     }
+  }
+
+  /** Compiles one class into a jar of its own, and returns the option that names that. */
+  String jar(String name, String className, String code) throws IOException {
+    Path classes = Files.createDirectories(directory.resolve(name));
+    Path source = Files.writeString(classes.resolve(className + ".java"), code);
+    tool("javac", "-proc:none", "-cp", System.getProperty("java.class.path"), source.toString());
+    tool("jar", "cf", classes + ".jar", "-C", classes.toString(), className + ".class");
+    return " --jar " + classes + ".jar";
+  }
+
+  private static void tool(String name, String... arguments) {
+    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
+        .isZero();
   }
 }

@@ -14,7 +14,9 @@ final class Api {
     routes.addAll(new BoardRoutes(desk).routes());
 
     routes.addAll(new StatusRoutes(desk).routes());
-    routes.addAll(new BookRoutes(desk).routes());
+    Stocktaking stocktaking = new Stocktaking(desk);
+    routes.addAll(new BookRoutes(desk, stocktaking).routes());
+    routes.addAll(new ExposureRoutes(desk, stocktaking).routes());
     routes.addAll(new RecentOrders(desk).routes());
     routes.addAll(new ControlRoutes(desk).routes());
     routes.addAll(new RepairRoutes(desk).routes());

@@ -21,9 +21,9 @@ final class BookRoutes {
   private final Desk desk;
   private final Stocktaking stocktaking;
 
-  BookRoutes(Desk desk) {
+  BookRoutes(Desk desk, Stocktaking stocktaking) {
     this.desk = desk;
-    stocktaking = new Stocktaking(desk);
+    this.stocktaking = stocktaking;
   }
 
   List<Route> routes() {

@@ -24,7 +24,10 @@ public interface Context extends Configuration {
    */
   boolean isPaused();
 
-  /** Returns the shares held: any that an operator set, plus bought, minus sold, over all days. */
+  /** Returns whether only must-send orders, and orders that shrink a position, are saved. */
+  boolean isReduceOnly();
+
+  /** Returns the shares held: the last start-of-day position, plus bought, minus sold. */
   long position(int symbol);
 
   /** Returns the average price at which the position was opened, or 0 if there is none. */

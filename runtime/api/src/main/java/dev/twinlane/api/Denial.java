@@ -39,5 +39,7 @@ public enum Denial {
   /** A cancel of the order already awaits its answer. */
   ALREADY_CANCELLING,
   /** The position would cost more than the books can hold: 9.2 * 10^18 in units of price. */
-  COST
+  COST,
+  /** An operator allows only must-send orders, and orders that shrink a position. */
+  REDUCE_ONLY
 }

@@ -1,6 +1,7 @@
 package dev.twinlane.engine;
 
 import dev.twinlane.engine.orders.Intents;
+import dev.twinlane.engine.orders.LinkedGroups;
 import dev.twinlane.engine.orders.MarketPrices;
 import dev.twinlane.engine.orders.OpenOrders;
 import dev.twinlane.engine.orders.Positions;
@@ -29,6 +30,8 @@ public final class Ledger {
 
   public final Intents intents;
   public final OpenOrders orders;
+  public final LinkedGroups groups;
+  public final Restraints restraints;
 
   private final List<Region> regions = new ArrayList<>();
   private long headAt;
@@ -51,6 +54,8 @@ public final class Ledger {
     intents =
         new Intents(take(Intents.words(limits.outboxIntents())), deployment.strategy(), standing);
     orders = new OpenOrders(take(OpenOrders.words(limits.openOrders())), positions);
+    groups = new LinkedGroups(takeFromTail(LinkedGroups.words(limits.openOrders())), standing);
+    restraints = new Restraints(standing);
   }
 
   /** Returns where the tail starts, which is where a memory of the first release ends. */
@@ -63,7 +68,8 @@ public final class Ledger {
     return Long.BYTES
         * (ReplicaFields.TAIL_WORDS
             + Positions.tailWords(symbols)
-            + MarketPrices.tailWords(symbols));
+            + MarketPrices.tailWords(symbols)
+            + LinkedGroups.words(deployment.limits().openOrders()));
   }
 
   static long headBytes(Deployment deployment) {
@@ -129,6 +135,7 @@ public final class Ledger {
       }
       positions.setStartOfDay(symbol, held.quantity(), held.price());
     }
+    groups.forgetEnded();
   }
 
   /** Books start-of-day positions as trades, which is how version 0 of the rules changes them. */

@@ -228,7 +228,7 @@ public final class Replica implements Stateful {
 
   void apply(Entry.Change change) {
     switch (change.action()) {
-      case PAUSE -> runner.pause(true);
+      case PAUSE -> ledger.restraints.pause();
       case CANCEL_ORDERS -> runner.cancelOrders();
       case REVISE, RESUME, SET_POSITIONS -> {
         stoppedBy = change;

@@ -43,7 +43,11 @@ public final class ReplicaFields {
     /** When the present trading day opened. */
     OPENED_NS,
     /** 1 while fills of the present day may have come before the rules that keep them apart. */
-    DAYS_FILLS_UNKNOWN
+    DAYS_FILLS_UNKNOWN,
+    /** 1 while only hedges and orders that shrink a position pass. */
+    REDUCE_ONLY,
+    /** How many linked groups were dropped from their table for lack of room. */
+    GROUPS_FORGOTTEN
   }
 
   static final int LAYOUT = 4;

@@ -161,9 +161,7 @@ final class Revision {
       made.runner().clearFault();
     }
     if (resumes) {
-      made.runner().pause(false);
-      ledger.standing.set(ReplicaFields.Field.RUNAWAY, 0);
-      ledger.standing.set(ReplicaFields.Field.BREACHES_PAID_NS, 0);
+      ledger.restraints.resume();
     }
     if (next.retired()) {
       made.runner().cancelOrders();

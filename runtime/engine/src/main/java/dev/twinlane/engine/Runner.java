@@ -1,7 +1,6 @@
 package dev.twinlane.engine;
 
 import dev.twinlane.api.Context;
-import dev.twinlane.api.Denial;
 import dev.twinlane.api.Prefetch;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.Strategy;
@@ -12,9 +11,6 @@ import dev.twinlane.engine.sandbox.Meter;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
-import dev.twinlane.wire.Order;
-import dev.twinlane.wire.OrderIds;
-import dev.twinlane.wire.Sequences;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -45,14 +41,10 @@ public final class Runner {
 
   private final int eventSteps;
 
-  /** Whether {@link #doChores} may have something to do. It is harmless to think so wrongly. */
-  private boolean hasChores = true;
+  private final LaneEvents events;
 
   private boolean faulted;
   private boolean givesHints = true;
-
-  /** Why it may not send now, if it may not. */
-  private Denial bar;
 
   private boolean hasTicket;
   private int newIntents;
@@ -69,12 +61,12 @@ public final class Runner {
     prices = ledger.prices;
     desk = new OrderDesk(this, ledger, deployment.limits());
     context = new StrategyContext(this, ledger, desk);
+    events = new LaneEvents(replica, this, ledger, desk);
     cursor = new ReplayCursor(position, new Replayer.Listener() {});
     eventSteps = (int) Math.min(deployment.limits().steps(), Integer.MAX_VALUE);
     joinedAt = position;
     timeNs = ledger.standing.get(ReplicaFields.Field.TIME_NS);
     faulted = !ledger.standing.fault().isEmpty();
-    bar = standingBar();
   }
 
   /** Has the strategy bind its handles to the memory, and returns what it threw. Writes nothing. */
@@ -104,7 +96,7 @@ public final class Runner {
 
   /** Runs code that cannot send, with steps enough to fill {@code stateBytes}. */
   Optional<Throwable> prepare(long stateBytes, BiConsumer<Strategy, Context> call) {
-    bar = Denial.STARTING;
+    ledger.restraints.setStarting(true);
     cursor.meter.reset(
         Math.max(Meter.EVENT_STEPS, eventSteps) + stateBytes / Long.BYTES * START_STEPS_PER_WORD);
     try {
@@ -114,7 +106,7 @@ public final class Runner {
     } catch (Throwable bug) {
       return Optional.of(bug);
     } finally {
-      bar = standingBar();
+      ledger.restraints.setStarting(false);
       desk.discardTicket();
     }
   }
@@ -138,45 +130,19 @@ public final class Runner {
 
   /** Applies one of the rare entries that are addressed to this replica. */
   void apply(Entry entry) {
-    if (entry instanceof Entry.Grant) {
-      replica.bookkeeper().grant();
-    } else if (entry instanceof Entry.Change change) {
-      replica.apply(change);
-    } else if (entry instanceof Entry.Session session) {
-      session(session);
-    } else if (entry instanceof Entry.FeedGap gap) {
-      feedGap(gap.to() - gap.from());
-    } else if (entry instanceof Entry.Rules rules) {
-      advanceTime(rules.timeNs());
-      ledger.adopt(rules.version(), replica.deployment().carried());
-    } else {
-      haltOrLift(entry);
-    }
+    events.apply(entry);
   }
 
-  void pause(boolean paused) {
-    ledger.standing.set(ReplicaFields.Field.PAUSED, paused ? 1 : 0);
-    bar = standingBar();
+  void clock() {
+    events.clock(cursor.causeTimeNs);
   }
 
-  private void haltOrLift(Entry entry) {
-    String name = replica.deployment().name();
-    if (entry instanceof Entry.Halt halt && halt.covers(name)) {
-      ledger.standing.set(ReplicaFields.Field.HALTED_AT, cursor.position);
-      if (halt.cancelOrders()) {
-        cancelOrders();
-      }
-    } else if (entry instanceof Entry.Lift lift
-        && lift.frees(name, ledger.standing.get(ReplicaFields.Field.HALTED_AT))) {
-      ledger.standing.set(ReplicaFields.Field.HALTED_AT, 0);
-    }
-    bar = standingBar();
-  }
-
-  /** Has the orders that are open now cancelled, from the next clock entry on. */
   void cancelOrders() {
-    ledger.standing.set(ReplicaFields.Field.CANCEL_BELOW_ID, OrderIds.of(cursor.position, 0));
-    hasChores = true;
+    events.cancelOrders();
+  }
+
+  boolean isFaulted() {
+    return faulted;
   }
 
   void clearFault() {
@@ -228,66 +194,6 @@ public final class Runner {
     return true;
   }
 
-  /** Fires the timers that are due. One that is set again waits for the next clock entry. */
-  void clock() {
-    long clockNs = cursor.causeTimeNs;
-    advanceTime(clockNs);
-    if (hasChores) {
-      doChores();
-    }
-    Timers timers = ledger.timers;
-    for (long due = timers.due(clockNs); due != 0; due &= timers.due(clockNs)) {
-      int timer = timers.earliest(due);
-      due &= ~Timers.bit(timer);
-      timers.cancel(timer);
-      run(Callback.TIMER, timer);
-      if (faulted) {
-        // Its timers wait for the code that fixes it.
-        timers.restore(timer);
-        return;
-      }
-    }
-  }
-
-  private void doChores() {
-    tellSession();
-    hasChores = desk.cancelBelow(ledger.standing.get(ReplicaFields.Field.CANCEL_BELOW_ID));
-    announceIntents();
-  }
-
-  private void session(Entry.Session session) {
-    advanceTime(session.timeNs());
-    boolean revised = ledger.standing.followsRevisedRules();
-    // A strategy that is deployed during the day hears of the open hours after it.
-    cursor.causedBy(Order.Cause.COMMAND, revised ? timeNs : session.timeNs());
-    if (ledger.standing.raise(ReplicaFields.Field.DAY, Sequences.day(session.feedSequence()))) {
-      ledger.beginDay();
-    }
-    ledger.standing.set(ReplicaFields.Field.MARKET_OPEN, session.open() ? 1 : 0);
-    if (revised && session.open()) {
-      ledger.standing.set(ReplicaFields.Field.OPENED_NS, session.timeNs());
-    }
-    tellSession();
-  }
-
-  /** The open is logged again for each strategy that is deployed during the day. */
-  private void tellSession() {
-    long open = isMarketOpen() ? ledger.standing.get(ReplicaFields.Field.DAY) : 0;
-    while (!faulted && open != ledger.standing.get(ReplicaFields.Field.TOLD_OPEN)) {
-      // One that was faulted through a night hears of the close first.
-      boolean closes = ledger.standing.get(ReplicaFields.Field.TOLD_OPEN) != 0;
-      run(closes ? Callback.CLOSE : Callback.OPEN, 0L);
-      if (!faulted) {
-        ledger.standing.set(ReplicaFields.Field.TOLD_OPEN, closes ? 0 : open);
-      }
-    }
-  }
-
-  private void feedGap(long missedItems) {
-    cursor.causedBy(Order.Cause.COMMAND, timeNs);
-    run(Callback.FEED_GAP, missedItems);
-  }
-
   public <T> void run(Callback<T> callback, T argument) {
     if (faulted) {
       return;
@@ -334,7 +240,7 @@ public final class Runner {
     announceIntents();
   }
 
-  private void announceIntents() {
+  void announceIntents() {
     while (newIntents > 0) {
       ledger.intents.read(ledger.intents.size() - newIntents--, cursor.scratch);
       cursor.listener.onIntent(replica, cursor.scratch);
@@ -391,27 +297,6 @@ public final class Runner {
 
   public long timeNs() {
     return timeNs;
-  }
-
-  boolean isMarketOpen() {
-    return ledger.standing.get(ReplicaFields.Field.MARKET_OPEN) != 0;
-  }
-
-  public Denial bar() {
-    // The latch is set within a callback, whose writes may be rolled back.
-    boolean runaway = bar == Denial.NONE && ledger.standing.get(ReplicaFields.Field.RUNAWAY) != 0;
-    return runaway ? Denial.RUNAWAY : bar;
-  }
-
-  boolean isPaused() {
-    return standingBar() != Denial.NONE || ledger.standing.get(ReplicaFields.Field.RUNAWAY) != 0;
-  }
-
-  private Denial standingBar() {
-    if (ledger.standing.get(ReplicaFields.Field.HALTED_AT) != 0) {
-      return Denial.HALTED;
-    }
-    return ledger.standing.get(ReplicaFields.Field.PAUSED) != 0 ? Denial.PAUSED : Denial.NONE;
   }
 
   Optional<Throwable> faultCause() {

@@ -35,7 +35,7 @@ final class StrategyContext extends Configured implements Context {
 
   @Override
   public boolean isMarketOpen() {
-    return runner.isMarketOpen();
+    return ledger.standing.get(ReplicaFields.Field.MARKET_OPEN) != 0;
   }
 
   @Override
@@ -50,7 +50,12 @@ final class StrategyContext extends Configured implements Context {
 
   @Override
   public boolean isPaused() {
-    return runner.isPaused();
+    return ledger.restraints.isPaused();
+  }
+
+  @Override
+  public boolean isReduceOnly() {
+    return ledger.restraints.isReduceOnly();
   }
 
   @Override

@@ -25,7 +25,8 @@ public final class SubscribedSymbols implements Configuration {
     for (int symbol = 0; symbol < symbolIds.length; symbol++) {
       symbols.put(symbolIds[symbol], symbol);
     }
-    Arrays.stream(deployment.dropped()).map(this::symbol).forEach(dropped::set);
+    dropped.set(0, symbolIds.length);
+    Arrays.stream(deployment.subscribed()).map(this::symbol).forEach(dropped::clear);
   }
 
   @Override

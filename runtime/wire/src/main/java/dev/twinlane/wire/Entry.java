@@ -3,6 +3,7 @@ package dev.twinlane.wire;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Site;
 import java.util.List;
+import java.util.Optional;
 
 /** The log's entries, other than {@link Ticks} and {@link Report}. */
 public sealed interface Entry {
@@ -38,7 +39,8 @@ public sealed interface Entry {
               TrustAlone.class,
               Rules.class,
               Claim.class,
-              LeaseLimit.class));
+              LeaseLimit.class,
+              ReduceOnly.class));
 
   /** Moves log time on and fires timers. It also records where both inputs continue. */
   record Clock(long timeNs, long nextFeedSequence, long nextReportSequence) implements Entry {}
@@ -151,6 +153,29 @@ public sealed interface Entry {
   record Lift(String strategy, long through, String operator) implements Entry {
     public boolean frees(String name, long haltedAt) {
       return haltedAt <= through && names(strategy, name);
+    }
+  }
+
+  /**
+   * An operator lets a strategy send only hedges and orders that shrink a position, or ends that.
+   *
+   * @param strategy a name, or {@link Halt#ALL}, which covers those deployed later too
+   * @param cancelOrders whether the orders that are open are cancelled
+   */
+  record ReduceOnly(String strategy, boolean on, boolean cancelOrders, String operator)
+      implements Entry {
+    public boolean covers(String name) {
+      return names(strategy, name);
+    }
+
+    /** Returns the order that covers later deployments after this one, given the one before. */
+    public Optional<ReduceOnly> standingForAll(Optional<ReduceOnly> before) {
+      return strategy.equals(Halt.ALL) ? Optional.of(this).filter(ReduceOnly::on) : before;
+    }
+
+    /** Returns it as it is logged again, behind the deployment of a strategy that it covers. */
+    public ReduceOnly repeatedFor(String name) {
+      return new ReduceOnly(name, true, false, operator);
     }
   }
 

@@ -26,7 +26,8 @@ public final class ReplicaEntries {
             Entry.FeedGap.class,
             Entry.Halt.class,
             Entry.Lift.class,
-            Entry.Rules.class)
+            Entry.Rules.class,
+            Entry.ReduceOnly.class)
         .forEach(type -> FOR_ALL[Entry.CODEC.tagOf(type)] = true);
   }
 

@@ -146,6 +146,12 @@ public final class Harness implements AutoCloseable {
     return settle();
   }
 
+  /** Lets only must-send orders and orders that shrink a position pass, or ends that. */
+  public Harness reduceOnly(boolean on) {
+    lane.append(new Entry.ReduceOnly(Entry.Halt.ALL, on, false, ""));
+    return settle();
+  }
+
   /** Has the exchange reject the next request that it gets. */
   public Harness rejectNext() {
     exchange.rejectNext();

@@ -30,7 +30,7 @@ final class ChangeFaults {
   }
 
   List<Fault> all() {
-    return List.of(new Fault(CHANGE, this::strike));
+    return List.of(new Fault(CHANGE, this::strike), new Fault("reduce-only", this::reduceOnly));
   }
 
   private boolean strike(FakeNode node, long durationNs) {
@@ -80,6 +80,22 @@ final class ChangeFaults {
               draft -> draft.parameters.put("seed", Integer.toString(dice.between(0, 1000))),
               done);
     }
+    return true;
+  }
+
+  /** One strategy or a whole lane may only reduce for a while. */
+  private boolean reduceOnly(FakeNode node, long durationNs) {
+    Deployment deployment = dice.pick(stage.plan.deployments());
+    if (stage.checks.facts().epoch(deployment.strategy()) == 0) {
+      return false;
+    }
+    String scope = dice.oneIn(2) ? Entry.Halt.ALL : deployment.name();
+    Runnable ended = stage.begin();
+    Entry end = new Entry.ReduceOnly(scope, false, false, "nemesis");
+    stage.operator.command(
+        deployment.lane(),
+        new Entry.ReduceOnly(scope, true, dice.oneIn(2), "nemesis"),
+        later(durationNs, () -> stage.operator.command(deployment.lane(), end, ended)));
     return true;
   }
 

@@ -81,6 +81,8 @@ final class StrategyDiagnosis {
     String detail = risk.halt().isEmpty() ? waiting : "a halt is on its way " + risk.halt();
     if (!status.trading() || !survey.hasLeader(lane) || logsNoTicks(lane)) {
       return new Verdict(StrategyState.WAITING, detail);
+    } else if (status.reduceOnly()) {
+      return new Verdict(StrategyState.REDUCE_ONLY, detail);
     }
     return new Verdict(view.marketOpen() ? StrategyState.TRADING : StrategyState.CLOSED, detail);
   }

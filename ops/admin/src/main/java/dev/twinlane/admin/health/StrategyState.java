@@ -21,13 +21,15 @@ public enum StrategyState {
   FAULTED,
   /** Nobody has stopped it, but no site can send its orders. */
   WAITING,
+  /** It may send only hedges and orders that shrink a position. */
+  REDUCE_ONLY,
   /** It would trade if the market were open. */
   CLOSED,
   TRADING;
 
   @JsonValue
   public String label() {
-    return name().toLowerCase(Locale.ROOT);
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
   /** Returns whether it trades, or will at the open with nobody's help. */

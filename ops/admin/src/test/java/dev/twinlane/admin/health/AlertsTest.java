@@ -185,6 +185,7 @@ class AlertsTest {
         mishaps,
         0,
         "",
+        false,
         "",
         "");
   }

@@ -212,6 +212,7 @@ class HealthTest {
         Mishaps.NONE,
         0,
         stopped,
+        false,
         suspended,
         "");
   }

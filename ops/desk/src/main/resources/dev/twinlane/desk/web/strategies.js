@@ -16,6 +16,7 @@ const STATE_TONES = {
   unknown: "unknown",
   halted: "stopped",
   paused: "stopped",
+  "reduce-only": "stopped",
   closed: "info",
   trading: "good",
   retired: "info",

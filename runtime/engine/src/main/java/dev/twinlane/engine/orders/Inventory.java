@@ -9,6 +9,8 @@ import java.util.List;
  * What one strategy holds and has open, at one position in the log. Money is in units of price.
  *
  * @param positions those with shares or with a realized profit
+ * @param uneven the legs of the linked groups in which one leg has ended short
+ * @param groupsForgotten how many linked groups it had no room to follow
  */
 public record Inventory(
     String name,
@@ -16,7 +18,9 @@ public record Inventory(
     Valuation valuation,
     long position,
     List<Marked> positions,
-    List<Open> orders) {
+    List<Open> orders,
+    List<UnevenLeg> uneven,
+    long groupsForgotten) {
   /** A holding, and the price of its symbol's last tick, or 0. */
   public record Marked(Holding holding, long mark) {}
 
@@ -60,12 +64,15 @@ public record Inventory(
               row.isPending(),
               row.isCancelling()));
     }
+    LinkedGroups groups = replica.ledger().groups;
     return new Inventory(
         replica.deployment().name(),
         replica.deployment().lane(),
         Valuation.of(replica),
         replica.position(),
         positions,
-        orders);
+        orders,
+        groups.uneven(replica.subscription()::symbolId),
+        groups.forgotten());
   }
 }

@@ -114,6 +114,12 @@ public final class OrderDesk implements Ticket, Receipt {
           either(
               verdict,
               risk.terms(leg.symbol, leg.side, leg.quantity, leg.price, market, alongside(i)));
+      verdict =
+          either(
+              verdict,
+              mustSend
+                  ? Denial.NONE
+                  : risk.reduction(leg.symbol, leg.side, leg.quantity + alongside(i)));
     }
     verdict = risk.conclude(verdict, legCount);
     for (int i = 0; i < legCount && verdict == Denial.NONE; i++) {
@@ -123,6 +129,9 @@ public final class OrderDesk implements Ticket, Receipt {
       intent.immediate = immediate || (atMarket && i == 0);
       save(leg.quantity, leg.price, mustSend);
       ledger.orders.add(intent, leg.symbol, tag, runner.timeNs());
+      if (legCount > 1) {
+        ledger.groups.add(intent, firstId, leg.symbol, runner.timeNs());
+      }
     }
     discardTicket();
     return answer(verdict, firstId);
@@ -140,6 +149,7 @@ public final class OrderDesk implements Ticket, Receipt {
     Denial verdict = aim(Order.Kind.REPLACE, rootId);
     if (verdict == Denial.NONE) {
       verdict = risk.terms(target.symbol(), target.side(), quantity, price, false, 0);
+      verdict = either(verdict, risk.reduction(target.symbol(), target.side(), quantity));
     }
     // An order that has just ended, or is about to, is no matter for the operator.
     if (verdict != Denial.UNKNOWN_ORDER && verdict != Denial.ALREADY_CANCELLING) {
@@ -238,7 +248,7 @@ public final class OrderDesk implements Ticket, Receipt {
   }
 
   private Denial roomInEvent(Order.Kind kind, int count) {
-    Denial bar = runner.bar();
+    Denial bar = ledger.restraints.bar();
     if (bar == Denial.STARTING || (bar != Denial.NONE && kind != Order.Kind.CANCEL)) {
       return bar;
     }

@@ -86,6 +86,15 @@ final class RiskLimits {
         : Denial.NONE;
   }
 
+  /** Under reduce-only, these shares and all that work on their side must fit in the position. */
+  Denial reduction(int symbol, Side side, long quantity) {
+    long closable =
+        -side.sign() * ledger.positions.held(symbol) - ledger.positions.working(symbol, side);
+    return ledger.restraints.isReduceOnly() && quantity > closable
+        ? Denial.REDUCE_ONLY
+        : Denial.NONE;
+  }
+
   /** Returns the price that an order is judged by, or 0 if none can be trusted. */
   private long marketPrice(int symbol, Side side, long quantity, boolean atMarket) {
     if (!ledger.subscription.isSubscribed(symbol)) {

@@ -31,6 +31,10 @@ final class SortedRows {
     return (int) words.get(SIZE);
   }
 
+  boolean isFull() {
+    return size() == capacity;
+  }
+
   long get(int row, int field) {
     return words.get(start(row) + field);
   }
@@ -42,7 +46,7 @@ final class SortedRows {
   /** Adds a row whose ID is the highest so far. The caller sets every other field. */
   int append(long id) {
     int row = size();
-    if (row == capacity) {
+    if (isFull()) {
       throw new IllegalStateException("a risk check let a table overflow");
     }
     words.set(SIZE, row + 1);

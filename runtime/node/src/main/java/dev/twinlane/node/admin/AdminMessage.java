@@ -282,6 +282,7 @@ public sealed interface AdminMessage {
       Mishaps mishaps,
       long cancelledUnsent,
       String stopped,
+      boolean reduceOnly,
       String suspended,
       String halt) {}
 

@@ -17,6 +17,13 @@ record CommandNotes(Environment environment, BooleanSupplier leading) {
     tell(Event.Kind.RESUME, scope + " lifted at position " + position + " by " + lift.operator());
   }
 
+  void reduced(Entry.ReduceOnly order, long position) {
+    String what = "reduce-only of " + order.strategy() + (order.on() ? " begins" : " ends");
+    tell(
+        order.on() ? Event.Kind.PAUSE : Event.Kind.RESUME,
+        what + " at position " + position + " by " + order.operator());
+  }
+
   void changed(Entry.Change change, long position) {
     String what = change.deployment().name() + ": change " + change.number();
     String text =

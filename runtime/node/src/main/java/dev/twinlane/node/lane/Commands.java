@@ -77,6 +77,13 @@ final class Commands {
         if (!isNew(change, state, room)) {
           continue;
         }
+      } else if (entry instanceof Entry.ReduceOnly order) {
+        require(!order.operator().isBlank(), "reduce-only needs its operator's name");
+        checkOperator(order.operator());
+        require(
+            order.strategy().equals(Entry.Halt.ALL)
+                || deployed.values().stream().anyMatch(one -> order.covers(one.name())),
+            "no such strategy in lane " + lane);
       } else if (entry instanceof Entry.Lift lift) {
         require(!lift.operator().isBlank(), "lifting a halt needs its operator's name");
         checkOperator(lift.operator());

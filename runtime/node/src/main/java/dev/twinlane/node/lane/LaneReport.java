@@ -97,6 +97,7 @@ final class LaneReport {
         hosted.mishaps,
         right.cancellations(),
         hosted.stopped(),
+        hosted.reduceOnly,
         suspension,
         hosted.hold.describe());
   }

@@ -355,6 +355,8 @@ public final class LogLane implements Agent {
       } else if (entry instanceof Entry.Halt halt) {
         halts.onLogged(state.halts);
         notes.halted(halt, state.position);
+      } else if (entry instanceof Entry.ReduceOnly order) {
+        notes.reduced(order, state.position);
       } else if (entry instanceof Entry.Lift lift) {
         notes.lifted(lift, state.position);
       } else if (entry instanceof Entry.Change change) {

@@ -36,6 +36,7 @@ final class Sequencer {
   private final Symbols symbols = new Symbols();
   private final Report report = new Report();
   private Entry.@Nullable Session session;
+  private Optional<Entry.ReduceOnly> reduceAll;
   private boolean started;
   private boolean halted;
   private boolean deployed;
@@ -51,6 +52,7 @@ final class Sequencer {
     this.feed = new Feed(feed, state.nextFeedSequence, window);
     this.reports = new Reports(reports, state.nextReportSequence, Math.max(64, window / 16));
     session = state.session;
+    reduceAll = state.reduceAll;
     halted = !state.halt.isEmpty();
     timeNs = state.timeNs;
     clockNs = state.timeNs;
@@ -64,9 +66,9 @@ final class Sequencer {
   /**
    * Logs deployments. From here on their ticks are logged.
    *
-   * <p>A new replica sees nothing from before its deployment, so a halt of all is repeated for it,
-   * and then the rules and the open. They share its batch, or a change of leader could keep it and
-   * lose them.
+   * <p>A new replica sees nothing from before its deployment, so a halt or reduce-only of all is
+   * repeated for it, and then the rules and the open. They share its batch, or a change of leader
+   * could keep it and lose them.
    */
   void deploy(List<Entry.Deploy> deploys, Optional<Entry.Halt> haltOfAll) {
     for (int i = 0; i < deploys.size(); i++) {
@@ -75,6 +77,7 @@ final class Sequencer {
       deployed = true;
       symbols.add(deployment.subscribed());
       haltOfAll.ifPresent(halt -> appender.addLeavingOpen(halt.repeatedFor(deployment.name())));
+      reduceAll.ifPresent(order -> appender.addLeavingOpen(order.repeatedFor(deployment.name())));
       if (appender.full() || i == deploys.size() - 1) {
         addRulesAndOpen();
       }
@@ -94,6 +97,8 @@ final class Sequencer {
     appender.add(entry);
     if (entry instanceof Entry.Change change) {
       symbols.add(change.deployment().subscribed());
+    } else if (entry instanceof Entry.ReduceOnly order) {
+      reduceAll = order.standingForAll(reduceAll);
     }
   }
 

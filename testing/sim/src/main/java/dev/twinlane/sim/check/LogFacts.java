@@ -47,6 +47,7 @@ public final class LogFacts {
 
   private final Map<Integer, Long> lastRules = new HashMap<>();
   private final ChangeCheck changes;
+  final ReductionCheck reductions;
   private final HaltCheck halts;
   private final LimitCheck limits;
   private final Report report = new Report();
@@ -55,6 +56,7 @@ public final class LogFacts {
   public LogFacts(Plan plan, Events events) {
     this.events = events;
     changes = new ChangeCheck(plan, events);
+    reductions = new ReductionCheck(plan, events);
     halts = new HaltCheck(plan, events, this::leaseNs);
     limits = new LimitCheck(plan);
     positions = new long[plan.topology().lanes()];
@@ -167,6 +169,7 @@ public final class LogFacts {
     if (report.type != Report.Type.CANCELLED_UNSENT) {
       advance(nextReportSequences, lane, report.sequence, position);
       checkDay(lane, report.sequence, position);
+      reductions.logged(position, report);
     } else if (report.epoch != epochs[report.order.strategy]) {
       events.log(endpoint, "cancellation void after a grant", "at", position);
     } else {
@@ -186,6 +189,7 @@ public final class LogFacts {
     }
     readMove(endpoint, position, entry);
     halts.logged(lane, position, entry);
+    reductions.logged(lane, position, entry);
     if (entry instanceof Entry.Change change) {
       changes.logged(position, change);
       events.reach(Events.Moment.CHANGE, endpoint);

@@ -117,6 +117,7 @@ public final class ReplicaCheck {
         orders.saved(endpoint, order);
         facts.limits().saved(order, replica.timeNs());
         facts.changes().saved(endpoint, order);
+        facts.reductions.saved(endpoint, order);
       }
 
       @Override

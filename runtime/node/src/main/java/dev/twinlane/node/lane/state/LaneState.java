@@ -12,6 +12,7 @@ import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -59,7 +60,8 @@ public final class LaneState {
       List<Integer> retired,
       List<StrategyRecord.Saved> strategies,
       @Since(2) List<Entry.Claim> claims,
-      @Since(2) long leaseLimitNs) {}
+      @Since(2) long leaseLimitNs,
+      @Since(2) Optional<Entry.ReduceOnly> reduceAll) {}
 
   private final Listener listener;
   private final Report report = new Report();
@@ -86,6 +88,9 @@ public final class LaneState {
   public Entry.@Nullable Session session;
   public @Nullable Site gone;
 
+  /** The order that makes strategies reduce-only as they are deployed, while it stands. */
+  public Optional<Entry.ReduceOnly> reduceAll = Optional.empty();
+
   public LaneState(byte[] summary, Listener listener) {
     this.listener = listener;
     if (summary.length > 0) {
@@ -97,6 +102,7 @@ public final class LaneState {
       bytes = saved.bytes();
       halt = saved.halt();
       halts = saved.halts();
+      reduceAll = saved.reduceAll();
       sources = saved.sources().stream().findAny().orElse(null);
       session = saved.session().stream().findAny().orElse(null);
       gone = saved.gone().stream().findAny().orElse(null);
@@ -131,7 +137,8 @@ public final class LaneState {
             List.copyOf(retired),
             strategies.stream().map(StrategyRecord::save).toList(),
             List.copyOf(claims.values()),
-            leaseLimitNs);
+            leaseLimitNs,
+            reduceAll);
     return () -> CODEC.toBytes(summary);
   }
 
@@ -251,6 +258,12 @@ public final class LaneState {
       listener.onDeployed(hosted);
     } else if (entry instanceof Entry.Halt || entry instanceof Entry.Lift) {
       haltOrLift(entry);
+    } else if (entry instanceof Entry.ReduceOnly order) {
+      reduceAll = order.standingForAll(reduceAll);
+      strategies.stream()
+          .filter(one -> order.covers(one.deployment.name()))
+          .forEach(one -> one.reduceOnly = order.on());
+      listener.onPassing(order);
     } else if (entry instanceof Entry.Handover drain) {
       drains.removeIf(old -> old.site() == drain.site() && old.worker() == drain.worker());
       drains.add(drain);

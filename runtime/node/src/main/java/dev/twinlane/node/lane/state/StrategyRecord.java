@@ -26,6 +26,7 @@ public final class StrategyRecord {
   public HaltState hold = HaltState.NONE;
   public Agreement agreement = Agreement.NONE;
   public Mishaps mishaps = Mishaps.NONE;
+  public boolean reduceOnly;
   private Placement hosting;
   private long memoryBytes;
   private int deploymentBytes;
@@ -57,7 +58,8 @@ public final class StrategyRecord {
       Placement hosting,
       List<Entry.SnapshotsHeld> held,
       @Since(2) Optional<Alone> alone,
-      @Since(2) List<Replaced> replaced) {}
+      @Since(2) List<Replaced> replaced,
+      @Since(2) boolean reduceOnly) {}
 
   StrategyRecord(Entry.Deploy deploy, long deployedAt) {
     deployment = deploy.deployment();
@@ -78,6 +80,7 @@ public final class StrategyRecord {
     held.addAll(saved.held());
     alone = saved.alone();
     replaced.addAll(saved.replaced());
+    reduceOnly = saved.reduceOnly();
   }
 
   Saved save() {
@@ -92,7 +95,8 @@ public final class StrategyRecord {
         hosting,
         List.copyOf(held),
         alone,
-        List.copyOf(replaced));
+        List.copyOf(replaced),
+        reduceOnly);
   }
 
   public Deployment current() {

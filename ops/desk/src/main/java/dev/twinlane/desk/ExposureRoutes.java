@@ -1,0 +1,166 @@
+package dev.twinlane.desk;
+
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.admin.health.Health.StrategyHealth;
+import dev.twinlane.admin.health.StrategyState;
+import dev.twinlane.desk.Stocktaking.Stock;
+import dev.twinlane.desk.http.Reply;
+import dev.twinlane.desk.http.Request;
+import dev.twinlane.desk.http.Route;
+import dev.twinlane.desk.http.TextTable;
+import dev.twinlane.engine.orders.Inventory;
+import dev.twinlane.engine.orders.UnevenLeg;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.OrderIds;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** What the firm is exposed to, and the state in which strategies may only shrink that. */
+public final class ExposureRoutes {
+  /** {@code strategy} is a name, or {@code *} for all. A {@code timeoutSeconds} of 0 means 30. */
+  public record ReduceOnly(String strategy, boolean on, boolean cancelOrders, int timeoutSeconds) {}
+
+  /** One strategy's position in a symbol. The mark of one that is not {@code live} may be old. */
+  private record Share(long quantity, long mark, boolean live) {}
+
+  private final Desk desk;
+  private final Stocktaking stocktaking;
+
+  ExposureRoutes(Desk desk, Stocktaking stocktaking) {
+    this.desk = desk;
+    this.stocktaking = stocktaking;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.action("/api/reduce-only", ReduceOnly.class, this::reduceOnly),
+        Route.report("/api/exposure", this::exposure, "strategy", "fresh"),
+        Route.report("/api/unhedged", this::unhedged, "strategy", "fresh"));
+  }
+
+  private Reply reduceOnly(ReduceOnly body, String user) throws IOException {
+    Duration timeout = Timeouts.of(body.timeoutSeconds, 30);
+    if (body.strategy.isEmpty() || (body.cancelOrders && !body.on)) {
+      throw new BadInputException(
+          "name a strategy or *, and cancel orders only when turning reduce-only on");
+    }
+    View view = desk.lookout().fresh();
+    Entry order = new Entry.ReduceOnly(body.strategy, body.on, body.cancelOrders, user);
+    boolean all = body.strategy.equals(Entry.Halt.ALL);
+    if (all) {
+      desk.operator().commandAllLanes(order, timeout);
+    } else {
+      desk.operator().command(laneOf(body.strategy, view), List.of(order), timeout);
+    }
+    String who = all ? "Every strategy" : body.strategy;
+    if (!body.on) {
+      return Reply.message(who + " is no longer reduce-only.");
+    }
+    return Reply.message(
+        who
+            + " may send only hedges and orders that shrink a position. "
+            + (body.cancelOrders
+                ? "Open orders are being cancelled."
+                : "Open orders stay, and can still fill."));
+  }
+
+  private int laneOf(String name, View view) throws IOException {
+    for (StrategyHealth one : view.health().strategies()) {
+      if (one.name().equals(name)) {
+        return one.lane();
+      }
+    }
+    view.survey().requireLeaders(desk.config().topology().lanes());
+    throw new BadInputException("no strategy is named " + name);
+  }
+
+  private Reply exposure(Request request) {
+    Stock stock = stocktaking.of(request.text("strategy"), request.flag("fresh"));
+    SymbolNames symbols = desk.symbols();
+    Map<String, List<Share>> bySymbol = new TreeMap<>();
+    Set<String> retired =
+        stock.strategies().stream()
+            .filter(one -> one.state() == StrategyState.RETIRED)
+            .map(StrategyHealth::name)
+            .collect(Collectors.toSet());
+    for (Inventory inventory : stock.inventories().values()) {
+      for (Inventory.Marked held : inventory.positions()) {
+        if (held.holding().quantity() != 0) {
+          bySymbol
+              .computeIfAbsent(symbols.name(held.holding().symbolId()), unused -> new ArrayList<>())
+              .add(
+                  new Share(
+                      held.holding().quantity(), held.mark(), !retired.contains(inventory.name())));
+        }
+      }
+    }
+    Listing listing = new Listing("symbol net long short mark netValue strategies", stock.gaps());
+    bySymbol.forEach((symbol, shares) -> addExposure(listing, symbol, shares));
+    return listing.reply("symbols", Map.of("ageMs", stock.ageMs()));
+  }
+
+  private static void addExposure(Listing listing, String symbol, List<Share> shares) {
+    long bought = shares.stream().mapToLong(share -> Math.max(0, share.quantity)).sum();
+    long sold = shares.stream().mapToLong(share -> Math.max(0, -share.quantity)).sum();
+    BigDecimal mark =
+        shares.stream()
+            .filter(share -> share.mark != 0)
+            .max(Comparator.comparing(Share::live))
+            .map(share -> Listing.money(share.mark))
+            .orElse(null);
+    listing.add(
+        symbol,
+        bought - sold,
+        bought,
+        sold,
+        mark,
+        mark == null ? null : mark.multiply(BigDecimal.valueOf(bought - sold)),
+        shares.size());
+  }
+
+  private Reply unhedged(Request request) {
+    Stock stock = stocktaking.of(request.text("strategy"), request.flag("fresh"));
+    SymbolNames symbols = desk.symbols();
+    int clusterId = desk.config().topology().clusterId();
+    Listing listing =
+        new Listing(
+            "strategy group orderId symbol side quantity filled open missing created",
+            new ArrayList<>(stock.gaps()));
+    for (Inventory inventory : stock.inventories().values()) {
+      int strategy = inventory.valuation().strategy();
+      for (UnevenLeg leg : inventory.uneven()) {
+        listing.add(
+            inventory.name(),
+            OrderIds.text(clusterId, inventory.lane(), strategy, leg.groupId()),
+            OrderIds.text(clusterId, inventory.lane(), strategy, leg.orderId()),
+            symbols.name(leg.symbolId()),
+            leg.side().name().toLowerCase(Locale.ROOT),
+            leg.quantity(),
+            leg.filled(),
+            leg.open(),
+            leg.missing(),
+            TextTable.time(leg.createdNs() / 1_000_000));
+      }
+      if (inventory.groupsForgotten() > 0) {
+        listing
+            .gaps()
+            .add(
+                inventory.name()
+                    + " had no room to follow "
+                    + inventory.groupsForgotten()
+                    + " older groups");
+      }
+    }
+    return listing.reply("legs", Map.of("ageMs", stock.ageMs()));
+  }
+}

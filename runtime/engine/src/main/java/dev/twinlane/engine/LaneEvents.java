@@ -1,0 +1,111 @@
+package dev.twinlane.engine;
+
+import dev.twinlane.engine.ReplicaFields.Field;
+import dev.twinlane.engine.orders.OrderDesk;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Sequences;
+
+/**
+ * Applies to one replica what is neither a tick nor a report: the clock, the trading day, the
+ * rules, and operators' orders.
+ */
+final class LaneEvents {
+  private final Replica replica;
+  private final Runner runner;
+  private final Ledger ledger;
+  private final ReplicaFields fields;
+  private final OrderDesk desk;
+
+  /** Whether {@link #doChores} may have something to do. It is harmless to think so wrongly. */
+  private boolean hasChores = true;
+
+  LaneEvents(Replica replica, Runner runner, Ledger ledger, OrderDesk desk) {
+    this.replica = replica;
+    this.runner = runner;
+    this.ledger = ledger;
+    this.fields = ledger.standing;
+    this.desk = desk;
+  }
+
+  /** Fires the timers that are due. One that is set again waits for the next clock entry. */
+  void clock(long clockNs) {
+    runner.advanceTime(clockNs);
+    if (hasChores) {
+      doChores();
+    }
+    Timers timers = ledger.timers;
+    for (long due = timers.due(clockNs); due != 0; due &= timers.due(clockNs)) {
+      int timer = timers.earliest(due);
+      due &= ~Timers.bit(timer);
+      timers.cancel(timer);
+      runner.run(Callback.TIMER, timer);
+      if (runner.isFaulted()) {
+        // Its timers wait for the code that fixes it.
+        timers.restore(timer);
+        return;
+      }
+    }
+  }
+
+  /** Applies one of the rare entries that are addressed to this replica. */
+  void apply(Entry entry) {
+    if (entry instanceof Entry.Grant) {
+      replica.bookkeeper().grant();
+    } else if (entry instanceof Entry.Change change) {
+      replica.apply(change);
+    } else if (entry instanceof Entry.Session session) {
+      session(session);
+    } else if (entry instanceof Entry.FeedGap gap) {
+      runner.cursor().causedBy(Order.Cause.COMMAND, runner.timeNs());
+      runner.run(Callback.FEED_GAP, gap.to() - gap.from());
+    } else if (entry instanceof Entry.Rules rules) {
+      runner.advanceTime(rules.timeNs());
+      ledger.adopt(rules.version(), replica.deployment().carried());
+    } else if (ledger.restraints.apply(
+        entry, replica.deployment().name(), runner.cursor().position)) {
+      cancelOrders();
+    }
+  }
+
+  /** Has the orders that are open now cancelled, from the next clock entry on. */
+  void cancelOrders() {
+    fields.set(Field.CANCEL_BELOW_ID, OrderIds.of(runner.cursor().position, 0));
+    hasChores = true;
+  }
+
+  private void doChores() {
+    tellSession();
+    hasChores = desk.cancelBelow(fields.get(Field.CANCEL_BELOW_ID));
+    runner.announceIntents();
+  }
+
+  private void session(Entry.Session session) {
+    runner.advanceTime(session.timeNs());
+    boolean revised = fields.followsRevisedRules();
+    // A strategy that is deployed during the day hears of the open hours after it.
+    runner.cursor().causedBy(Order.Cause.COMMAND, revised ? runner.timeNs() : session.timeNs());
+    if (fields.raise(Field.DAY, Sequences.day(session.feedSequence()))) {
+      ledger.beginDay();
+    }
+    fields.set(Field.MARKET_OPEN, session.open() ? 1 : 0);
+    if (revised && session.open()) {
+      fields.set(Field.OPENED_NS, session.timeNs());
+    }
+    tellSession();
+  }
+
+  /** Tells the strategy of an open or a close only once, though the log may repeat an open. */
+  private void tellSession() {
+    long open = fields.get(Field.MARKET_OPEN) != 0 ? fields.get(Field.DAY) : 0;
+    while (!runner.isFaulted() && open != fields.get(Field.TOLD_OPEN)) {
+      // One that was faulted through a night hears of the close first.
+      boolean closes = fields.get(Field.TOLD_OPEN) != 0;
+      runner.run(closes ? Callback.CLOSE : Callback.OPEN, 0L);
+      if (!runner.isFaulted()) {
+        fields.set(Field.TOLD_OPEN, closes ? 0 : open);
+      }
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package dev.twinlane.engine;
+
+import dev.twinlane.api.Denial;
+import dev.twinlane.engine.ReplicaFields.Field;
+import dev.twinlane.wire.Entry;
+
+/** Why a strategy may not send: it is starting, halted, paused, latched off or reducing only. */
+public final class Restraints {
+  private final ReplicaFields fields;
+  private boolean starting;
+
+  Restraints(ReplicaFields fields) {
+    this.fields = fields;
+  }
+
+  /** Returns why it may send no new order at all, or {@link Denial#NONE}. */
+  public Denial bar() {
+    return starting ? Denial.STARTING : standingBar();
+  }
+
+  public boolean isReduceOnly() {
+    return fields.get(Field.REDUCE_ONLY) != 0;
+  }
+
+  boolean isPaused() {
+    return standingBar() != Denial.NONE;
+  }
+
+  void setStarting(boolean starting) {
+    this.starting = starting;
+  }
+
+  void pause() {
+    fields.set(Field.PAUSED, 1);
+  }
+
+  /** Ends a pause and the latch on a runaway. */
+  void resume() {
+    fields.set(Field.PAUSED, 0);
+    fields.set(Field.RUNAWAY, 0);
+    fields.set(Field.BREACHES_PAID_NS, 0);
+  }
+
+  /**
+   * Applies an operator's entry to the strategy of that name. Returns whether to cancel its orders.
+   */
+  boolean apply(Entry entry, String name, long position) {
+    if (entry instanceof Entry.Halt halt && halt.covers(name)) {
+      fields.set(Field.HALTED_AT, position);
+      return halt.cancelOrders();
+    } else if (entry instanceof Entry.ReduceOnly reduce && reduce.covers(name)) {
+      fields.set(Field.REDUCE_ONLY, reduce.on() ? 1 : 0);
+      return reduce.cancelOrders();
+    } else if (entry instanceof Entry.Lift lift && lift.frees(name, fields.get(Field.HALTED_AT))) {
+      fields.set(Field.HALTED_AT, 0);
+    }
+    return false;
+  }
+
+  private Denial standingBar() {
+    if (fields.get(Field.HALTED_AT) != 0) {
+      return Denial.HALTED;
+    } else if (fields.get(Field.PAUSED) != 0) {
+      return Denial.PAUSED;
+    }
+    return fields.get(Field.RUNAWAY) != 0 ? Denial.RUNAWAY : Denial.NONE;
+  }
+}

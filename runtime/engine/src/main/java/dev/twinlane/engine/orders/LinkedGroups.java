@@ -1,0 +1,222 @@
+package dev.twinlane.engine.orders;
+
+import dev.twinlane.api.Side;
+import dev.twinlane.engine.Region;
+import dev.twinlane.engine.ReplicaFields;
+import dev.twinlane.wire.Order;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * The legs of linked orders, from when they are saved until their group has ended even: with the
+ * same fraction of each leg filled. Later fills of other orders even a group out, the oldest first,
+ * either by making up a leg that fell short or by undoing one that went ahead.
+ */
+public final class LinkedGroups {
+  /** Room for legs that have ended, beyond that for as many as can be open. */
+  private static final int SPARE_LEGS = 32;
+
+  private static final int GROUP = 1;
+  private static final int SYMBOL = 2;
+
+  /** Negative for a sale. */
+  private static final int SHARES = 3;
+
+  private static final int FILLED = 4;
+  private static final int LEAVES = 5;
+  private static final int CREATED_NS = 6;
+  private static final int WIDTH = 7;
+
+  private final SortedRows rows;
+  private final ReplicaFields fields;
+
+  public LinkedGroups(Region words, ReplicaFields fields) {
+    this.rows = new SortedRows(words, WIDTH);
+    this.fields = fields;
+  }
+
+  public static long words(int openOrders) {
+    return SortedRows.words(openOrders + SPARE_LEGS, WIDTH);
+  }
+
+  void add(Order leg, long groupId, int symbol, long nowNs) {
+    if (!fields.followsRevisedRules()) {
+      return;
+    }
+    if (rows.isFull()) {
+      remove(0);
+      fields.set(ReplicaFields.Field.GROUPS_FORGOTTEN, forgotten() + 1);
+    }
+    int row = rows.append(leg.id);
+    rows.set(row, GROUP, groupId);
+    rows.set(row, SYMBOL, symbol);
+    rows.set(row, SHARES, leg.side.sign() * leg.quantity);
+    rows.set(row, FILLED, 0);
+    rows.set(row, LEAVES, leg.quantity);
+    rows.set(row, CREATED_NS, nowNs);
+  }
+
+  /** Notes a fill of any order. {@link #onLeaves} follows. */
+  void onFill(long orderId, int symbol, Side side, long quantity) {
+    int own = rows.find(orderId);
+    if (own >= 0) {
+      rows.set(own, FILLED, rows.get(own, FILLED) + quantity);
+      return;
+    }
+    long left = quantity;
+    for (int row = 0; row < rows.size() && left > 0; row++) {
+      if (rows.get(row, SYMBOL) == symbol) {
+        int first = firstOfGroup(row);
+        left -= evenOut(row, first, side, left);
+        row = removeIfEven(first) ? first - 1 : row;
+      }
+    }
+  }
+
+  /** Notes how much of any order is still open. */
+  void onLeaves(long orderId, long leaves) {
+    int row = rows.find(orderId);
+    if (row >= 0) {
+      rows.set(row, LEAVES, leaves);
+      boolean unused = leaves == 0 && removeIfEven(firstOfGroup(row));
+    }
+  }
+
+  /** Drops the groups that have nothing open, since an operator has said what is held. */
+  public void forgetEnded() {
+    for (int first = 0; first < rows.size(); ) {
+      if (hasEnded(first)) {
+        remove(first);
+      } else {
+        first = endOfGroup(first);
+      }
+    }
+    fields.set(ReplicaFields.Field.GROUPS_FORGOTTEN, 0);
+  }
+
+  /** Returns how many groups were dropped for lack of room, and may have been uneven. */
+  long forgotten() {
+    return fields.get(ReplicaFields.Field.GROUPS_FORGOTTEN);
+  }
+
+  /** Returns all legs of the groups in which one has ended short, the oldest first. */
+  List<UnevenLeg> uneven(IntUnaryOperator symbolIds) {
+    List<UnevenLeg> legs = new ArrayList<>();
+    for (int first = 0; first < rows.size(); first = endOfGroup(first)) {
+      double most = mostReach(first);
+      if (hasShortLeg(first, most)) {
+        for (int row = first, end = endOfGroup(first); row < end; row++) {
+          legs.add(
+              new UnevenLeg(
+                  rows.get(row, GROUP),
+                  rows.get(row, SortedRows.ID),
+                  symbolIds.applyAsInt((int) rows.get(row, SYMBOL)),
+                  side(row),
+                  quantity(row),
+                  rows.get(row, FILLED),
+                  rows.get(row, LEAVES),
+                  missing(row, most),
+                  rows.get(row, CREATED_NS)));
+        }
+      }
+    }
+    return legs;
+  }
+
+  /** Returns how many of {@code shares} the leg has use for. */
+  private long evenOut(int row, int first, Side side, long shares) {
+    boolean adds = side == side(row);
+    long wanted =
+        adds
+            ? missing(row, mostReach(first))
+            : rows.get(row, FILLED) - sharesAt(row, leastReach(first));
+    long used = Math.max(0, Math.min(shares, wanted));
+    if (used > 0) {
+      rows.set(row, FILLED, rows.get(row, FILLED) + (adds ? used : -used));
+    }
+    return used;
+  }
+
+  private boolean removeIfEven(int first) {
+    boolean even = hasEnded(first) && !hasShortLeg(first, mostReach(first));
+    if (even) {
+      remove(first);
+    }
+    return even;
+  }
+
+  private boolean hasEnded(int first) {
+    boolean ended = true;
+    for (int row = first, end = endOfGroup(first); row < end; row++) {
+      ended &= rows.get(row, LEAVES) == 0;
+    }
+    return ended;
+  }
+
+  private boolean hasShortLeg(int first, double most) {
+    boolean found = false;
+    for (int row = first, end = endOfGroup(first); row < end; row++) {
+      found |= missing(row, most) > 0;
+    }
+    return found;
+  }
+
+  /** A leg that is still open misses nothing yet. */
+  private long missing(int row, double most) {
+    return rows.get(row, LEAVES) > 0 ? 0 : Math.max(0, sharesAt(row, most) - rows.get(row, FILLED));
+  }
+
+  private double mostReach(int first) {
+    double most = 0;
+    for (int row = first, end = endOfGroup(first); row < end; row++) {
+      most = Math.max(most, reach(row));
+    }
+    return most;
+  }
+
+  private double leastReach(int first) {
+    double least = 1;
+    for (int row = first, end = endOfGroup(first); row < end; row++) {
+      least = Math.min(least, reach(row));
+    }
+    return least;
+  }
+
+  /** Returns the fraction of a leg that has filled or still can. */
+  private double reach(int row) {
+    return Math.min(
+        1, (double) (rows.get(row, FILLED) + rows.get(row, LEAVES)) / (double) quantity(row));
+  }
+
+  private long sharesAt(int row, double fraction) {
+    return Math.round(fraction * (double) quantity(row));
+  }
+
+  private long quantity(int row) {
+    return Math.abs(rows.get(row, SHARES));
+  }
+
+  private Side side(int row) {
+    return rows.get(row, SHARES) > 0 ? Side.BUY : Side.SELL;
+  }
+
+  /** A group's legs have consecutive IDs, and leave the table together. */
+  private int firstOfGroup(int row) {
+    return row - (int) (rows.get(row, SortedRows.ID) - rows.get(row, GROUP));
+  }
+
+  private int endOfGroup(int first) {
+    int end = first + 1;
+    while (end < rows.size() && rows.get(end, GROUP) == rows.get(first, GROUP)) {
+      end++;
+    }
+    return end;
+  }
+
+  private void remove(int first) {
+    for (int left = endOfGroup(first) - first; left > 0; left--) {
+      rows.remove(first);
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package dev.twinlane.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.api.Context;
+import dev.twinlane.api.Denial;
+import dev.twinlane.api.Receipt;
+import dev.twinlane.api.Side;
+import dev.twinlane.engine.orders.Inventory;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** Reduce-only, and the list of linked groups that are left uneven. */
+class ExposureTest {
+  private final Rig rig = new Rig();
+
+  private Denial denial(Function<Context, Receipt> request) {
+    return rig.ask(context -> request.apply(context).denial());
+  }
+
+  private void reduceOnly(String scope, boolean on) {
+    rig.apply(rig.log.entry(new Entry.ReduceOnly(scope, on, false, "ann")));
+  }
+
+  private void trade(Side side, int symbol, long quantity) {
+    rig.tick(context -> context.order(side, symbol, quantity, 100).send());
+    rig.report(Report.Type.ACCEPTED, rig.last());
+    rig.fill(rig.last(), quantity, 0);
+  }
+
+  /** Buys 100 of the first symbol against 50 of the second, and returns the two legs. */
+  private List<Order> pair() {
+    rig.priceSecond(100);
+    rig.tick(c -> c.order(Side.BUY, 0, 100, 100).linkedWith(Side.SELL, 1, 50, 100).send());
+    return List.copyOf(rig.intents.subList(rig.intents.size() - 2, rig.intents.size()));
+  }
+
+  /** The first leg fills, and a halt or the exchange ends the second. */
+  private void brokenPair() {
+    List<Order> legs = pair();
+    rig.report(Report.Type.ACCEPTED, legs.get(0));
+    rig.fill(legs.get(0), 100, 0);
+    rig.report(Report.Type.CANCELLED_UNSENT, legs.get(1));
+  }
+
+  private List<String> uneven() {
+    return Inventory.of(rig.replica).uneven().stream()
+        .map(
+            leg ->
+                "%s %d filled %d open %d missing %d"
+                    .formatted(leg.side(), leg.symbolId(), leg.filled(), leg.open(), leg.missing()))
+        .toList();
+  }
+
+  @Test
+  void onlyHedgesAndOrdersThatFitInThePositionPass() {
+    trade(Side.BUY, 0, 100);
+    rig.priceSecond(100);
+    reduceOnly("another", true);
+    assertThat(rig.ask(Context::isReduceOnly)).isFalse();
+    reduceOnly("*", true);
+
+    assertThat(denial(c -> c.buy(0, 1, 100))).isEqualTo(Denial.REDUCE_ONLY);
+    assertThat(denial(c -> c.sell(1, 1, 100))).isEqualTo(Denial.REDUCE_ONLY);
+    assertThat(denial(c -> c.sell(0, 101, 100))).isEqualTo(Denial.REDUCE_ONLY);
+    assertThat(denial(c -> c.order(Side.SELL, 0, 60, 100).linkedWith(Side.SELL, 0, 60, 100).send()))
+        .isEqualTo(Denial.REDUCE_ONLY);
+    assertThat(denial(c -> c.sell(0, 60, 100))).isEqualTo(Denial.NONE);
+    long resting = rig.last().id;
+    assertThat(denial(c -> c.sell(0, 41, 100))).isEqualTo(Denial.REDUCE_ONLY);
+    assertThat(denial(c -> c.replace(resting, 41, 100))).isEqualTo(Denial.REDUCE_ONLY);
+    assertThat(denial(c -> c.replace(resting, 40, 100))).isEqualTo(Denial.NONE);
+    assertThat(denial(c -> c.order(Side.SELL, 1, 500, 100).mustSend().send()))
+        .isEqualTo(Denial.NONE);
+    assertThat(denial(c -> c.cancel(resting))).isEqualTo(Denial.NONE);
+
+    reduceOnly("s3", false);
+    assertThat(denial(c -> c.buy(0, 1, 100))).isEqualTo(Denial.NONE);
+  }
+
+  @Test
+  void aGroupIsListedFromWhenALegEndsShortUntilAllEndAlike() {
+    List<Order> legs = pair();
+    rig.report(Report.Type.ACCEPTED, legs.get(0));
+    assertThat(uneven()).isEmpty();
+
+    rig.report(Report.Type.REJECTED, legs.get(1));
+    assertThat(uneven())
+        .containsExactly(
+            "BUY 70 filled 0 open 100 missing 0", "SELL 20 filled 0 open 0 missing 50");
+
+    rig.report(Report.Type.CANCELLED, legs.get(0));
+    assertThat(uneven()).isEmpty();
+  }
+
+  @Test
+  void aLaterHedgeOrAnUnwindingEvensTheOldestGroupOut() {
+    brokenPair();
+    brokenPair();
+    trade(Side.SELL, 1, 70);
+    assertThat(uneven())
+        .containsExactly(
+            "BUY 70 filled 100 open 0 missing 0", "SELL 20 filled 20 open 0 missing 30");
+
+    trade(Side.BUY, 1, 5);
+    trade(Side.SELL, 0, 59);
+    assertThat(uneven()).hasSize(2);
+    trade(Side.SELL, 0, 1);
+    assertThat(uneven()).isEmpty();
+  }
+
+  @Test
+  void groupsThatFillWholeLeaveNothingBehindAndAFullTableSaysWhatItForgot() {
+    for (int i = 0; i < 600; i++) {
+      rig.log.timeNs += 10_000_000;
+      for (Order leg : pair()) {
+        rig.report(Report.Type.ACCEPTED, leg);
+        rig.fill(leg, leg.quantity, 0);
+      }
+    }
+    assertThat(Inventory.of(rig.replica).groupsForgotten()).isZero();
+
+    for (int i = 0; i < 600; i++) {
+      rig.log.timeNs += 10_000_000;
+      brokenPair();
+    }
+    assertThat(uneven().size() / 2 + Inventory.of(rig.replica).groupsForgotten()).isEqualTo(600);
+  }
+}
