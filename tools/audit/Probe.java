@@ -12,6 +12,8 @@ import dev.twinlane.api.Tick;
  */
 public class Probe implements Strategy {
   private static final long EVERY_NS = 30_000_000;
+  // Work on every tick of a busy symbol would be more than any worker can do.
+  private static final long WORK_EVERY_NS = 4_000_000;
   private static final int MOST_RESTING = 4;
   private static final long CENTS_PER_CODE = 100_000_000;
   private static final long CENTS_PER_DAY = 1_000_000;
@@ -27,6 +29,7 @@ public class Probe implements Strategy {
   private Cell stamps;
   private Cell revisions;
   private Cell dueNs;
+  private Cell workDueNs;
   private Cell noise;
   private long settings;
   private long work;
@@ -40,6 +43,7 @@ public class Probe implements Strategy {
     stamps = setup.cell("stamps");
     revisions = setup.cell("revisions");
     dueNs = setup.cell("due");
+    workDueNs = setup.cell("workDue");
     noise = setup.cell("noise");
     long data = setup.hasData("mark") ? setup.data("mark").byteAt(0) : 0;
     settings = 100 * setup.parameters().whole("mark", 0) + data;
@@ -58,11 +62,14 @@ public class Probe implements Strategy {
 
   @Override
   public void onTick(Context context, Tick tick) {
-    long mixed = noise.get() + tick.price();
-    for (long round = 0; round < work; round++) {
-      mixed = (mixed ^ (mixed >>> 29)) * 0x9E3779B97F4A7C15L;
+    if (context.timeNs() >= workDueNs.get()) {
+      workDueNs.set(context.timeNs() + WORK_EVERY_NS);
+      long mixed = noise.get() + tick.price();
+      for (long round = 0; round < work; round++) {
+        mixed = (mixed ^ (mixed >>> 29)) * 0x9E3779B97F4A7C15L;
+      }
+      noise.set(mixed);
     }
-    noise.set(mixed);
     if (context.timeNs() >= dueNs.get()) {
       dueNs.set(context.timeNs() + EVERY_NS);
       stamp(context, tick.symbol());

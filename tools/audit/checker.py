@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterator
 
-from . import availability, changes, days, halts, limits, safety, sweep, timing, trail
+from . import availability, changes, days, halts, limits, reductions, safety, sweep, timing, trail
 from .faults import SITES
 from .operators import READS
 from .record import Record
@@ -43,6 +43,7 @@ CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
         limits.within_position,
         limits.only_resume_resets_a_runaway,
     ),
+    "reduce-only": (reductions.answers_are_true, reductions.only_positions_shrink),
     "days": (days.each_day_in_turn, days.no_order_outlives_its_day),
     "trail": (trail.exports_agree, trail.fills_add_up, trail.explanations_agree),
     "actions": (trail.actions_are_recorded,),
@@ -103,6 +104,7 @@ def hazards(record: Record) -> dict[str, int]:
         "probes' stamps": sum(int(i["price"]) >= changes.PRICE_PER_CODE for i in tested),
         "rogues' orders": sum(i["strategy"].startswith(limits.ROGUE) for i in tested),
         "runaways reset": sum(s.startswith(limits.ROGUE) and p != "100" for s, p in latches),
+        "reductions logged": len(record.reductions),
         "nights": len(days.nights(record)),
         "exports": len(record.trail.exports),
         "explanations": len(record.trail.stories),

@@ -20,11 +20,12 @@ PROBES = 4
 ROGUE = f"{limits.ROGUE}-late"
 # Faults and commands end this long before the close. The last halts are lifted in that time.
 CALM_END_S = 12.0
-# Rounds of arithmetic for each tick, which make a strategy slow enough to be set aside.
+# Rounds of arithmetic that a slow probe does every 4 ms.
 SLOW_WORK = 50_000
 WEIGHTS = {
     "set": 4, "upgrade": 4, "attach": 2, "subscribe": 1, "set-positions": 1, "pause": 3,
     "retire": 1, "move": 6, "drain": 1, "rebalance": 1, "maintenance": 2, "deploy": 4, "export": 1,
+    "reduce-only": 3,
 }  # fmt: skip
 
 
@@ -93,6 +94,7 @@ def draw_shifts(rng: random.Random, scenario: Scenario, logs: Sequence[str]) -> 
         shift(lambda at: _draw_halt(rng, at, [*names, ROGUE], scenario.faults), (-1, 0.3)),
         [
             Step(duration - 7, ("lift", "--all"), insist=True, user=CLOSER),
+            Step(duration - 6, ("reduce-only", "--all", "--undo"), insist=True),
             Step(duration - 4, ("export",)),
             Step(duration - 2, ("status", "--json")),
         ],
@@ -153,6 +155,7 @@ def _draw_steps(
     terms = ("--param", f"mark={mark}", "--param", f"work={rng.choice([0, SLOW_WORK])}")
     code = ("--jar", PROBE_JAR, "--class", rng.choice(["Probe", "Probe$Second"]))
     one_site = rng.choice([(), ("--one-site",)])
+    reduced = rng.choice(["--all", anyone, ROGUE])
     words = {
         "set": (probe, *terms),
         "upgrade": (probe, *code, *terms, *one_site),
@@ -167,9 +170,11 @@ def _draw_steps(
         "maintenance": ("begin", node),
         "deploy": (*_new(rng, "Probe", f"Probe-late{mark}"), "--max-notional", str(PROBE_NOTIONAL)),
         "export": (),
+        "reduce-only": (reduced, *rng.choice([(), ("--cancel-orders",)])),
     }
     undoing = {
         "pause": ("resume", anyone),
+        "reduce-only": ("reduce-only", reduced, "--undo"),
         "drain": ("drain", worker, "--undo"),
         "maintenance": ("maintenance", "end", node),
     }

@@ -25,6 +25,9 @@ _CHANGE = re.compile(r"(\S+): change (\d+) \((\w+)\) by (\S+) at position (\d+)\
 _HOLD = re.compile(
     r"/(\d+) note: halt of (\S+) (lifted )?at position (\d+) by ([^\s:]+)(?:: (\S+))?\n"
 )
+_REDUCTION = re.compile(
+    r"/(\d+) note: reduce-only of (\S+) (begins|ends) at position (\d+) by (\S+)\n"
+)
 
 
 def seconds(nanoseconds: str | int) -> float:
@@ -52,6 +55,17 @@ class Hold:
     lifts: bool
     user: str
     reason: str
+
+
+@dataclass(frozen=True, order=True)
+class Reduction:
+    """The start or end of reduce-only, as a log node printed it."""
+
+    lane: int
+    position: int
+    scope: str
+    on: bool
+    author: str
 
 
 def _unix_ns(time: str) -> int:
@@ -105,6 +119,7 @@ class Record:
     failure_timeout: float = 0.04
     report_delay: float = 0
     looks: list[Look] = field(default_factory=list)
+    reductions: set[Reduction] = field(default_factory=set)
 
     def orders(self) -> list[Row]:
         return [row for row in self.exchange if row["event"] == "order"]
@@ -194,6 +209,10 @@ def read(directory: Path, grace: float) -> Record:
         seconds(run["failure_timeout_ns"]),
         seconds(run["report_delay_ns"]),
         [Look(**json.loads(line)) for line in _lines(directory / LOOKS)],
+        {
+            Reduction(int(lane), int(at), scope, verb == "begins", by)
+            for lane, scope, verb, at, by in _REDUCTION.findall(printed)
+        },
     )
 
 

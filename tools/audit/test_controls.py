@@ -6,9 +6,10 @@ import json
 import unittest
 from datetime import datetime, timezone
 
+from . import reductions
 from .faults import Fault
 from .operators import Command
-from .record import Hold, Record, Row, Trail, seconds
+from .record import Hold, Record, Reduction, Row, Trail, seconds
 from .test_changes import give, rest
 from .test_checker import SECOND, broken, expire, find, member, sound, two_days
 
@@ -222,6 +223,21 @@ class LimitsTest(Judging):
             give(record, 0, "deploy --name Rogue --max-position 500")
             record.trail.fills = [fill("Rogue", shares), fill("Rogue", -shares)]
             self.assert_broken(record, *broken)
+
+    def test_under_reduce_only_an_order_must_fit_in_the_opposite_position(self) -> None:
+        for shares, breaches in ((-305, 0), (-304, 1), (0, 1), (305, 1)):
+            record = rogue()
+            record.reductions = {Reduction(0, 9, "*", True, "a"), Reduction(0, 10, "*", False, "b")}
+            record.workers.pop("b")
+            record.trail.fills = [fill("Rogue", shares) | {"fill_position": "10"}]
+            self.assertEqual(breaches, len(list(reductions.only_positions_shrink(record))))
+
+    def test_reduce_only_is_logged_just_if_it_was_not_refused(self) -> None:
+        for code, logged, breaches in ((0, 1, 0), (0, 0, 1), (2, 1, 1), (2, 0, 0), (1, 1, 0)):
+            record = rogue()
+            give(record, 5, "reduce-only Rogue", code)
+            record.reductions = {Reduction(0, 10, "Rogue", True, "op0")} if logged else set()
+            self.assertEqual(breaches, len(list(reductions.answers_are_true(record))))
 
     def test_a_runaway_trades_with_no_resume(self) -> None:
         record = rogue()

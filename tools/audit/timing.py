@@ -7,7 +7,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from . import changes, days, halts
+from . import changes, days, halts, reductions
 from .faults import ALLOWANCE_S, KILLS, SITES, STOP_LIMIT_S, Fault, Phase, merged, phases
 from .record import Record, Row, seconds
 
@@ -148,7 +148,11 @@ def _due(record: Record, start: float, end: float) -> set[str]:
         for strategy in record.workers
         if not any(
             since < end and start < until
-            for since, until in (*changes.rests(record, strategy), *halts.rests(record, strategy))
+            for since, until in (
+                *changes.rests(record, strategy),
+                *halts.rests(record, strategy),
+                *reductions.rests(record, strategy),
+            )
         )
     }
 

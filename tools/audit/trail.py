@@ -9,7 +9,7 @@ from decimal import Decimal
 
 from .changes import history
 from .faults import phases
-from .operators import DESK_VERBS, READS, VIEWER
+from .operators import CLOSER, DESK_VERBS, READS, VIEWER
 from .record import PRICE_UNIT, Record, Row, seconds
 
 SAME = ("strategy", "position", "ordinal", "kind", "symbol", "side", "quantity", "cause", "outcome")
@@ -97,12 +97,14 @@ def actions_are_recorded(record: Record) -> Iterator[str]:
         if verb == "lift":
             lifts[command.user] += command.code == 0
             continue
+        # A desk adds the user whose credentials came with the signature.
+        signatures = (command.author, f"{command.author} via {CLOSER}")
         if verb in DESK_VERBS:
             own = [a for a in record.actions if json.dumps(command.author) in a["request"]]
         else:
-            own = [a for a in record.actions if a["user"] == command.author]
+            own = [a for a in record.actions if a["user"] in signatures]
         said = f"{command.author} ({' '.join(command.words)})"
-        if any(a["user"] != (command.user or command.author) for a in own):
+        if any(a["user"] not in ((command.user,) if command.user else signatures) for a in own):
             yield f"{said} is recorded under another user"
         done = any(action["outcome"] == "done" for action in own)
         if (command.code == 0 and not done) or (command.author in changed and not own):
