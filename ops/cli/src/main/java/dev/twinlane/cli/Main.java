@@ -83,6 +83,7 @@ public final class Main {
                 new ListCommands.Positions(out),
                 new ExposureCommands.Exposure(out),
                 new ExposureCommands.Unhedged(out),
+                new InspectCommand(out),
                 new ListCommands.Orders(out),
                 new ListCommands.Cancelled(out))
             .section(

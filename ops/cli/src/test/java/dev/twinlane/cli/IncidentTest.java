@@ -16,9 +16,15 @@ class IncidentTest {
       public class Pair implements Strategy {
         Cell sent;
         boolean closes;
+        Gauge held;
         public void declare(Setup setup) {
           sent = setup.cell("sent");
+          held = setup.gauge("held");
           closes = setup.parameters().flag("close", false);
+        }
+        public void onFill(Context context, OrderEvent fill) {
+          held.set(context.position(0));
+          context.log("filled {}, holds {}", fill.quantity(), context.position(0));
         }
         public void onQuote(Context context, Tick quote) {
           if (context.openOrderCount() > 0 || quote.symbol() != 0) return;
@@ -54,6 +60,11 @@ class IncidentTest {
       assertThat(cluster.run("unhedged one").succeeded())
           .containsPattern("S1 +buy +7 +7 +0 +0 ")
           .containsPattern("S0 +buy +9 +0 +0 +9 ");
+
+      assertThat(cluster.run("inspect one log").succeeded()).contains("holds 7");
+      assertThat(cluster.run("inspect one gauges").succeeded()).containsPattern("held +7.0");
+      assertThat(cluster.run("inspect one state").succeeded()).containsPattern("sent +1");
+      cluster.run("inspect one state --name snet").refused("no state named snet");
 
       cluster.run("reduce-only nobody").refused("no strategy is named nobody");
       cluster.run("reduce-only --all").succeeded();

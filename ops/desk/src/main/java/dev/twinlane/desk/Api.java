@@ -17,6 +17,7 @@ final class Api {
     Stocktaking stocktaking = new Stocktaking(desk);
     routes.addAll(new BookRoutes(desk, stocktaking).routes());
     routes.addAll(new ExposureRoutes(desk, stocktaking).routes());
+    routes.addAll(new InsightRoutes(desk).routes());
     routes.addAll(new RecentOrders(desk).routes());
     routes.addAll(new ControlRoutes(desk).routes());
     routes.addAll(new RepairRoutes(desk).routes());

@@ -54,13 +54,17 @@ public final class ExposureRoutes {
       throw new BadInputException(
           "name a strategy or *, and cancel orders only when turning reduce-only on");
     }
-    View view = desk.lookout().fresh();
+
     Entry order = new Entry.ReduceOnly(body.strategy, body.on, body.cancelOrders, user);
     boolean all = body.strategy.equals(Entry.Halt.ALL);
     if (all) {
       desk.operator().commandAllLanes(order, timeout);
     } else {
-      desk.operator().command(laneOf(body.strategy, view), List.of(order), timeout);
+      desk.operator()
+          .command(
+              desk.lookout().fresh().strategy(body.strategy, desk.config().topology()).lane(),
+              List.of(order),
+              timeout);
     }
     String who = all ? "Every strategy" : body.strategy;
     if (!body.on) {
@@ -72,16 +76,6 @@ public final class ExposureRoutes {
             + (body.cancelOrders
                 ? "Open orders are being cancelled."
                 : "Open orders stay, and can still fill."));
-  }
-
-  private int laneOf(String name, View view) throws IOException {
-    for (StrategyHealth one : view.health().strategies()) {
-      if (one.name().equals(name)) {
-        return one.lane();
-      }
-    }
-    view.survey().requireLeaders(desk.config().topology().lanes());
-    throw new BadInputException("no strategy is named " + name);
   }
 
   private Reply exposure(Request request) {

@@ -2,6 +2,9 @@ package dev.twinlane.desk;
 
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.Topology;
+import java.io.IOException;
 
 /**
  * The cluster at one moment, as one desk sees it.
@@ -9,4 +12,15 @@ import dev.twinlane.admin.health.Health;
  * @param timeMs when the nodes were asked, by the desk's wall clock
  * @param askedNs the same, by {@link System#nanoTime}
  */
-public record View(long timeMs, long askedNs, Survey survey, Health health) {}
+public record View(long timeMs, long askedNs, Survey survey, Health health) {
+  /** Finds a strategy. Without a leader in each lane, it cannot say that there is none. */
+  Health.StrategyHealth strategy(String name, Topology topology) throws IOException {
+    for (Health.StrategyHealth one : health.strategies()) {
+      if (one.name().equals(name)) {
+        return one;
+      }
+    }
+    survey.requireLeaders(topology.lanes());
+    throw new BadInputException("no strategy is named " + name);
+  }
+}

@@ -83,4 +83,18 @@ public interface Context extends Configuration {
   void setTimer(int timer, long atNs);
 
   void cancelTimer(int timer);
+
+  /**
+   * Writes a line that operators can read, even if the callback then throws. It is no part of the
+   * strategy's state. A worker keeps the last 256 lines, of up to 500 characters.
+   */
+  void log(String text);
+
+  /**
+   * Likewise, with a number in the place of {@code {}}. It makes no garbage, as joining text would.
+   */
+  void log(String text, long value);
+
+  /** Likewise, with two numbers. */
+  void log(String text, long first, long second);
 }

@@ -79,7 +79,14 @@ public final class LongMap {
 
   /** Visits every entry, in an order that both replicas share. Do not add or remove meanwhile. */
   public void forEach(Visitor visitor) {
-    for (long slot = 0; slot < slots; slot++) {
+    forEach(0, slots, visitor);
+  }
+
+  /**
+   * Visits the entries in a range of its slots, of which it has two for each key that it can hold.
+   */
+  public void forEach(long fromSlot, long toSlot, Visitor visitor) {
+    for (long slot = fromSlot; slot < toSlot; slot++) {
       if (isUsed(slot)) {
         visitor.visit(words.get(at(slot, KEY)), words.get(at(slot, VALUE)));
       }

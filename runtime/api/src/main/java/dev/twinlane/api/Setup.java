@@ -28,6 +28,13 @@ public interface Setup extends Configuration {
   /** Returns whether a data set of that name is attached. */
   boolean hasData(String name);
 
+  /**
+   * Declares a gauge, which takes none of the allowance.
+   *
+   * @param name 1 to 64 letters, digits, '.', '_' or '-', and unique among the strategy's gauges
+   */
+  Gauge gauge(String name);
+
   /** Declares one {@code long}. */
   default Cell cell(String name) {
     return new Cell(words(name, new StateShape(StateShape.Kind.CELL, 1)));

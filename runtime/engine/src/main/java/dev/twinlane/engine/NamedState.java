@@ -1,15 +1,16 @@
 package dev.twinlane.engine;
 
 import dev.twinlane.api.LongArray;
-import dev.twinlane.api.Ring;
 import dev.twinlane.api.StateShape;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.LongConsumer;
-import java.util.stream.LongStream;
 
 /** One piece of a replica's declared state. It shows the present values, and copies none. */
 public final class NamedState {
+  private static final Set<StateShape.Kind> SPARSE =
+      Set.of(StateShape.Kind.ARRAY, StateShape.Kind.DOUBLE_ARRAY, StateShape.Kind.TABLE);
+
   private final String name;
   private final StateShape shape;
   private final LongArray words;
@@ -33,17 +34,39 @@ public final class NamedState {
    * {@code [3]} in an array or ring, {@code [3].HIGH} in a table, {@code [key]} in a map.
    */
   public void forEach(BiConsumer<String, Number> visitor) {
+    for (long cell = 0, cells = cells(); cell < cells; cell++) {
+      visit(cell, visitor);
+    }
+  }
+
+  /** Returns how many places there are that may hold a value. */
+  public long cells() {
+    return switch (shape.kind()) {
+      case MAP -> 2 * shape.size();
+      case RING -> shape.asRing(words).size();
+      default -> words.length();
+    };
+  }
+
+  /** Visits one cell as {@link #forEach} would, unless it is a zero in an array or a table. */
+  public void visitUnlessZero(long cell, BiConsumer<String, Number> visitor) {
+    if (!SPARSE.contains(shape.kind()) || words.get(cell) != 0) {
+      visit(cell, visitor);
+    }
+  }
+
+  private void visit(long cell, BiConsumer<String, Number> visitor) {
     switch (shape.kind()) {
-      case CELL, RANDOM -> visitor.accept("", words.get(0));
-      case DOUBLE_CELL -> visitor.accept("", words.getDouble(0));
-      case ARRAY -> upTo(words.length(), i -> visitor.accept(place(i), words.get(i)));
-      case DOUBLE_ARRAY -> upTo(words.length(), i -> visitor.accept(place(i), words.getDouble(i)));
-      case TABLE -> upTo(words.length(), i -> visitor.accept(tablePlace(i), words.get(i)));
-      case MAP -> shape.asMap(words).forEach((key, value) -> visitor.accept(place(key), value));
-      case RING -> {
-        Ring ring = shape.asRing(words);
-        upTo(ring.size(), i -> visitor.accept(place(i), ring.get((int) i)));
-      }
+      case CELL, RANDOM -> visitor.accept("", words.get(cell));
+      case DOUBLE_CELL -> visitor.accept("", words.getDouble(cell));
+      case ARRAY -> visitor.accept(place(cell), words.get(cell));
+      case DOUBLE_ARRAY -> visitor.accept(place(cell), words.getDouble(cell));
+      case TABLE -> visitor.accept(tablePlace(cell), words.get(cell));
+      case MAP ->
+          shape
+              .asMap(words)
+              .forEach(cell, cell + 1, (key, value) -> visitor.accept(place(key), value));
+      case RING -> visitor.accept(place(cell), shape.asRing(words).get((int) cell));
     }
   }
 
@@ -58,9 +81,5 @@ public final class NamedState {
 
   private static String place(long index) {
     return "[" + index + "]";
-  }
-
-  private static void upTo(long count, LongConsumer action) {
-    LongStream.range(0, count).forEach(action);
   }
 }

@@ -2,6 +2,8 @@ package dev.twinlane.engine;
 
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.insight.Gauges;
+import dev.twinlane.engine.insight.StrategyLog;
 import dev.twinlane.engine.orders.Bookkeeper;
 import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.engine.orders.Holding;
@@ -31,6 +33,8 @@ public final class Replica implements Stateful {
   private final Bookkeeper bookkeeper;
   private List<NamedState> state = List.of();
   private final Strategy code;
+  private final StrategyLog log = new StrategyLog();
+  private final Gauges gauges = new Gauges();
   private Set<String> readParameters = Set.of();
   private Entry.@Nullable Change stoppedBy;
 
@@ -137,7 +141,7 @@ public final class Replica implements Stateful {
   }
 
   Optional<Throwable> declare(Map<String, DataSet> data) {
-    StateAllocator allocator = new StateAllocator(deployment, ledger, data);
+    StateAllocator allocator = new StateAllocator(deployment, ledger, data, gauges);
     Optional<Throwable> bug = runner.declare(allocator);
     state = allocator.seal();
     return bug;
@@ -338,6 +342,14 @@ public final class Replica implements Stateful {
   /** Returns the strategy's own state, in the order in which it was declared. */
   public List<NamedState> state() {
     return state;
+  }
+
+  public StrategyLog log() {
+    return log;
+  }
+
+  public Gauges gauges() {
+    return gauges;
   }
 
   /** Returns its log time. */

@@ -154,6 +154,7 @@ final class Revision {
     }
     Ledger ledger = made.ledger();
     ledger.memory.commit();
+    made.log().continueFrom(old.log());
     DeploymentRecord.write(ledger.memory, next);
     ledger.standing.set(ReplicaFields.Field.STARTED, 1);
     boolean resumes = action == Entry.Change.Action.RESUME;

@@ -60,7 +60,7 @@ public final class Runner {
     memory = ledger.memory;
     prices = ledger.prices;
     desk = new OrderDesk(this, ledger, deployment.limits());
-    context = new StrategyContext(this, ledger, desk);
+    context = new StrategyContext(this, ledger, desk, replica.log());
     events = new LaneEvents(replica, this, ledger, desk);
     cursor = new ReplayCursor(position, new Replayer.Listener() {});
     eventSteps = (int) Math.min(deployment.limits().steps(), Integer.MAX_VALUE);

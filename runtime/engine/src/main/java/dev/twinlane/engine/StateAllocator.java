@@ -1,9 +1,11 @@
 package dev.twinlane.engine;
 
 import dev.twinlane.api.DataSet;
+import dev.twinlane.api.Gauge;
 import dev.twinlane.api.LongArray;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.StateShape;
+import dev.twinlane.engine.insight.Gauges;
 import dev.twinlane.engine.sandbox.BudgetExceeded;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
@@ -18,12 +20,14 @@ final class StateAllocator extends Configured implements Setup {
   private final long allowedBytes;
   private final Map<String, DataSet> data;
   private final Map<String, NamedState> declared = new LinkedHashMap<>();
+  private final Gauges gauges;
   private long usedBytes;
   private int unnamed;
   private boolean sealed;
 
-  StateAllocator(Deployment deployment, Ledger ledger, Map<String, DataSet> data) {
+  StateAllocator(Deployment deployment, Ledger ledger, Map<String, DataSet> data, Gauges gauges) {
     super(ledger.subscription);
+    this.gauges = gauges;
     this.data = data;
     memory = ledger.memory;
     firstOffset = Ledger.headBytes(deployment);
@@ -47,6 +51,14 @@ final class StateAllocator extends Configured implements Setup {
     usedBytes += length * Long.BYTES;
     declared.put(key, new NamedState(key, shape, region));
     return region;
+  }
+
+  @Override
+  public Gauge gauge(String name) {
+    if (sealed) {
+      throw new IllegalStateException("a gauge can be declared only in declare()");
+    }
+    return gauges.declare(name);
   }
 
   @Override

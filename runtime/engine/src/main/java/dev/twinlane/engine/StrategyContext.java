@@ -5,6 +5,7 @@ import dev.twinlane.api.OpenOrder;
 import dev.twinlane.api.Receipt;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.Ticket;
+import dev.twinlane.engine.insight.StrategyLog;
 import dev.twinlane.engine.orders.OpenOrders;
 import dev.twinlane.engine.orders.OrderDesk;
 
@@ -13,13 +14,15 @@ final class StrategyContext extends Configured implements Context {
   private final Runner runner;
   private final Ledger ledger;
   private final OrderDesk desk;
+  private final StrategyLog log;
   private final OpenOrders.Row view;
 
-  StrategyContext(Runner runner, Ledger ledger, OrderDesk desk) {
+  StrategyContext(Runner runner, Ledger ledger, OrderDesk desk, StrategyLog log) {
     super(ledger.subscription);
     this.runner = runner;
     this.ledger = ledger;
     this.desk = desk;
+    this.log = log;
     this.view = ledger.orders.view();
   }
 
@@ -130,5 +133,20 @@ final class StrategyContext extends Configured implements Context {
   @Override
   public void cancelTimer(int timer) {
     ledger.timers.cancel(timer);
+  }
+
+  @Override
+  public void log(String text) {
+    log.add(runner.position(), runner.timeNs(), text, 0, 0, 0);
+  }
+
+  @Override
+  public void log(String text, long value) {
+    log.add(runner.position(), runner.timeNs(), text, 1, value, 0);
+  }
+
+  @Override
+  public void log(String text, long first, long second) {
+    log.add(runner.position(), runner.timeNs(), text, 2, first, second);
   }
 }

@@ -3,6 +3,7 @@ package dev.twinlane.backtest;
 import dev.twinlane.engine.LocalLane;
 import dev.twinlane.engine.Replayer;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.evidence.TableWriter;
 import dev.twinlane.exchange.LocalExchange;
 import dev.twinlane.exchange.market.RecordedMarket;
 import dev.twinlane.wire.Entry;
@@ -10,6 +11,7 @@ import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -50,7 +52,9 @@ public final class Backtest {
    */
   public static List<String> run(
       RecordedMarket market, Replica replica, long latencyNs, Path directory) throws IOException {
-    try (Blotter blotter = new Blotter(market, directory)) {
+    try (Blotter blotter = new Blotter(market, directory);
+        TableWriter log = new TableWriter(directory.resolve("log.csv"), List.of("time", "text"))) {
+      replica.log().follow(line -> log.row(Instant.EPOCH.plusNanos(line.timeNs()), line.text()));
       new Backtest(market, replica, latencyNs, blotter).play();
       return blotter.finish(replica);
     }

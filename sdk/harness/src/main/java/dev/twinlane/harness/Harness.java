@@ -9,6 +9,7 @@ import dev.twinlane.engine.LoadedData;
 import dev.twinlane.engine.LocalLane;
 import dev.twinlane.engine.Replayer;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.insight.StrategyLog;
 import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
@@ -245,6 +246,22 @@ public final class Harness implements AutoCloseable {
       throw new IllegalArgumentException("the strategy's state has no " + place);
     }
     return found.get(0);
+  }
+
+  /**
+   * Returns the latest lines that the strategy has logged, since its start or the last failover.
+   */
+  public List<String> log() {
+    return replica.log().lines().stream().map(StrategyLog.Line::text).toList();
+  }
+
+  /** Returns a gauge's last value, or NaN if it has had none. */
+  public double gauge(String name) {
+    return replica.gauges().readings().stream()
+        .filter(reading -> reading.name().equals(name))
+        .findAny()
+        .orElseThrow(() -> new IllegalArgumentException("the strategy has no gauge " + name))
+        .value();
   }
 
   /** Gives the strategy's memory back. */

@@ -155,7 +155,7 @@ public final class BacktestCommand implements Callable<Integer> {
     printSymbols(market, deployment.symbols());
     Backtest.run(market, replica, latencyUs * 1000, directory).forEach(out::println);
     double runSeconds = (double) (System.nanoTime() - readNs) / 1e9;
-    out.println("Files   trades.csv, pnl.csv and pnl.svg in " + directory);
+    out.println("Files   trades.csv, pnl.csv, pnl.svg and log.csv in " + directory);
     if (ReplayCommand.printFault(replica, out)) {
       return 1;
     }

@@ -59,6 +59,7 @@ public final class WorkerLane implements Agent {
     pauses = new Pauses(means, control);
     brake = new WorkerHalts(means, replicas);
     AdminService.listen(environment, this::onRequest);
+    InsightService.listen(environment, replicas);
   }
 
   private void onRequest(Link link, AdminMessage request) {

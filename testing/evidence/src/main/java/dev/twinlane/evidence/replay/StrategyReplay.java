@@ -1,6 +1,5 @@
 package dev.twinlane.evidence.replay;
 
-import dev.twinlane.api.StateShape.Kind;
 import dev.twinlane.engine.ArtifactFinder;
 import dev.twinlane.engine.Artifacts;
 import dev.twinlane.engine.NamedState;
@@ -62,9 +61,6 @@ public final class StrategyReplay {
 
   /** Half a day of checkpoints, within which a replica that lags may still log its hash. */
   private static final int HASHES_KEPT = 100_000;
-
-  /** The kinds of state whose zeros the dump leaves out. */
-  private static final Set<Kind> SPARSE = Set.of(Kind.ARRAY, Kind.DOUBLE_ARRAY, Kind.TABLE);
 
   private final String name;
   private final long to;
@@ -308,13 +304,9 @@ public final class StrategyReplay {
     try (TableWriter state = table(directory, "state", "name,value");
         TableWriter held = table(directory, "positions", "symbol,position,cost,realized_pnl")) {
       for (NamedState piece : replica.state()) {
-        boolean sparse = SPARSE.contains(piece.shape().kind());
-        piece.forEach(
-            (place, value) -> {
-              if (!sparse || value.doubleValue() != 0) {
-                state.row(piece.name() + place, value);
-              }
-            });
+        for (long cell = 0; cell < piece.cells(); cell++) {
+          piece.visitUnlessZero(cell, (place, value) -> state.row(piece.name() + place, value));
+        }
       }
       for (Holding in : replica.holdings()) {
         held.row(symbols.apply(in.symbolId()), in.quantity(), in.cost(), in.realizedPnl());

@@ -1,0 +1,2 @@
+/** What operators can see of a running strategy. None of it changes a replica's hash. */
+package dev.twinlane.engine.insight;
