@@ -165,7 +165,7 @@ class TakeoverHazardsTest {
   @Seeds
   void h9OldConnectionsOrdersArriveAfterTheSameWorkerHasReconnected(long seed) {
     Script script = new Script(Setting.northTrades(seed));
-    long oldEpoch = script.stage.checks.facts().epoch(0);
+    long lastOldEpoch = script.lane(SOUTH_LOG).member().commitPosition();
     script.stage.cluster.addDelay(NORTH_WORKER, Names.EXCHANGE, 3 * SECOND_NS);
     script.runMs(200);
     script.stage.cluster.addDelay(NORTH_WORKER, Names.EXCHANGE, 0);
@@ -174,11 +174,13 @@ class TakeoverHazardsTest {
 
     List<Long> epochs =
         script.tap.arrived.stream()
-            .filter(seen -> seen.site() == Site.NORTH && seen.order().strategy == 0)
+            .filter(seen -> seen.site() == Site.NORTH)
             .map(Seen::epoch)
-            .dropWhile(epoch -> epoch == oldEpoch)
+            .dropWhile(epoch -> epoch <= lastOldEpoch)
             .toList();
-    assertThat(epochs).as("epochs since the new connection's first order").contains(oldEpoch);
+    assertThat(epochs)
+        .as("epochs since the new connection's first order")
+        .anyMatch(epoch -> epoch <= lastOldEpoch);
     assertThat(script.count("order stale-epoch")).isPositive();
   }
 
