@@ -7,8 +7,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What all commands to a running cluster share. */
-abstract class ClusterCommand implements Callable<Integer> {
-  @Mixin ClusterOption cluster = new ClusterOption();
+public abstract class ClusterCommand implements Callable<Integer> {
+  @Mixin protected ClusterOption cluster = new ClusterOption();
 
   @Option(
       names = "--timeout",
@@ -18,7 +18,7 @@ abstract class ClusterCommand implements Callable<Integer> {
 
   public final PrintStream out;
 
-  ClusterCommand(PrintStream out, int timeoutSeconds) {
+  protected ClusterCommand(PrintStream out, int timeoutSeconds) {
     this.out = out;
     this.timeoutSeconds = timeoutSeconds;
   }

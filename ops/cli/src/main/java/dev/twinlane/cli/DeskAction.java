@@ -1,9 +1,11 @@
 package dev.twinlane.cli;
 
+import dev.twinlane.desk.client.ApiClient;
 import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.http.Route;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.time.Duration;
 import picocli.CommandLine.Option;
 
 /** A command that changes the cluster. The desk records it under the user's name. */
@@ -20,7 +22,11 @@ public abstract class DeskAction extends DeskCommand {
 
   /** Asks for an action, and prints the answer. An action may wait twice for the cluster. */
   protected final int act(ApiClients doors, String path, Object body) throws IOException {
-    String target = target(path, Route.OPERATOR, operator);
-    return print(doors.best().ask(target, body, patience().plusSeconds(timeoutSeconds)));
+    return act(doors.best(), path, body, patience().plusSeconds(timeoutSeconds));
+  }
+
+  protected final int act(ApiClient desk, String path, Object body, Duration patience)
+      throws IOException {
+    return print(desk.ask(target(path, Route.OPERATOR, operator), body, patience));
   }
 }

@@ -28,7 +28,7 @@ public abstract class DeskCommand extends ClusterCommand {
   @Nullable Path credentialsFile;
 
   @Option(names = "--json", description = "Prints JSON.")
-  boolean json;
+  protected boolean json;
 
   protected DeskCommand(PrintStream out, int timeoutSeconds) {
     super(out, timeoutSeconds);

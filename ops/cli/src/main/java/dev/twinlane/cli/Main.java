@@ -4,6 +4,7 @@ import dev.twinlane.cli.author.BacktestCommand;
 import dev.twinlane.cli.author.ReplayCommand;
 import dev.twinlane.cli.author.StrategyCommands;
 import dev.twinlane.cli.doctor.DoctorCommand;
+import dev.twinlane.cli.fleet.ApplyCommand;
 import dev.twinlane.cli.fleet.DeployCommand;
 import dev.twinlane.cli.fleet.PlacementCommands;
 import dev.twinlane.cli.fleet.ReviseCommands;
@@ -95,12 +96,15 @@ public final class Main {
                 new SteerCommands.Resume(out))
             .section(
                 "Deploy and change strategies",
+                new ApplyCommand(out),
+                new ApplyCommand.Export(out),
                 new DeployCommand(out),
                 new ReviseCommands.SetTerms(out),
                 new ReviseCommands.Subscribe(out),
                 new ReviseCommands.Attach(out),
                 new ReviseCommands.Positions(out),
                 new ReviseCommands.Upgrade(out),
+                new ReviseCommands.Rollback(out),
                 new SteerCommands.Retire(out))
             .section(
                 "Move work, and mend nodes",

@@ -2,9 +2,6 @@ package dev.twinlane.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.admin.placement.Layout;
-import dev.twinlane.cli.fleet.PlacementOptions;
-import dev.twinlane.io.Site;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -112,20 +109,5 @@ class MainTest {
             Outcome.of(new ProcessBuilder("sh", "-c", script).directory(directory.toFile()).start())
                 .succeeded())
         .isEqualTo(String.join(",", words) + ",");
-  }
-
-  @Test
-  void strategiesDeployedAtOnceInDifferentLanesGetDifferentNumbers() {
-    Layout layout =
-        new Layout(
-            2,
-            List.of(new Layout.Pair(1, 1 << 30, "", false), new Layout.Pair(2, 1 << 30, "", false)),
-            List.of(new Layout.Tenant(4, "old", 0, 1, 0, 1000, 0, false)));
-    assertThat(PlacementOptions.choose(layout, "a", Site.NORTH, 1000, null))
-        .isEqualTo(new PlacementOptions(6, 0, 2));
-    assertThat(PlacementOptions.choose(layout, "b", Site.SOUTH, 1000, null))
-        .isEqualTo(new PlacementOptions(5, 1, 2));
-    assertThat(PlacementOptions.choose(layout, "old", Site.NORTH, 1000, null))
-        .isEqualTo(new PlacementOptions(4, 0, 1));
   }
 }

@@ -24,6 +24,7 @@ final class Api {
     routes.addAll(new PlacementRoutes(desk).routes());
     routes.addAll(new MarketRoutes(desk).routes());
     routes.addAll(new HaltRoutes(desk).routes());
+    routes.addAll(new FleetRoutes(desk).routes());
 
     routes.addAll(new MonitorRoutes(desk).routes());
 

@@ -3,11 +3,9 @@ package dev.twinlane.desk;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.twinlane.admin.client.HaltOutcome;
 import dev.twinlane.admin.client.Lifting;
-import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.server.Json;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
@@ -24,8 +22,6 @@ public record HaltRoutes(Desk desk) {
   /** Requests with the same {@code key} count as one halt. Without one, each is new. */
   public record Halt(
       String strategy, boolean cancelOrders, String reason, String key, int timeoutSeconds) {}
-
-  public record Release(String strategy, int timeoutSeconds) {}
 
   /** {@code seen} has each lane's position when the user looked. A later halt is left standing. */
   public record Lift(String strategy, List<Long> seen, int timeoutSeconds) {}
@@ -50,8 +46,7 @@ public record HaltRoutes(Desk desk) {
   List<Route> routes() {
     return List.of(
         Route.action("/api/halt", Halt.class, this::halt).asUrgent(),
-        Route.action("/api/lift", Lift.class, this::lift),
-        Route.action("/api/resume", Release.class, this::resume));
+        Route.action("/api/lift", Lift.class, this::lift));
   }
 
   private Reply halt(Halt body, String user) throws IOException {
@@ -83,17 +78,6 @@ public record HaltRoutes(Desk desk) {
             Timeouts.of(body.timeoutSeconds, 30));
     Lifted answer = new Lifted(String.join(" ", lifting.describe()), lifting);
     return new Reply(answer, lifting::describe, lifting.standing().isEmpty());
-  }
-
-  private Reply resume(Release body, String user) throws IOException {
-    Duration timeout = Timeouts.of(body.timeoutSeconds, 30);
-    AdminMessage.Description now =
-        StrategyClient.named(
-                desk.operator(), desk.lookout().fresh().survey(), body.strategy, timeout)
-            .resume(user);
-    return Reply.message(
-        body.strategy
-            + (now.halt().isEmpty() ? " is resumed." : " waits only for its halt to be lifted."));
   }
 
   private static String named(String strategy) {

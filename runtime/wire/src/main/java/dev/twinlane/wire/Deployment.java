@@ -119,11 +119,11 @@ public record Deployment(
 
   /** Returns the hashes of the jar and data sets that it needs in order to run. */
   public Stream<String> files() {
-    return retired ? Stream.empty() : Stream.concat(Stream.of(jarHash), data.values().stream());
+    return retired ? Stream.empty() : code().files();
   }
 
   public boolean hasSameCode(Deployment other) {
-    return jarHash.equals(other.jarHash) && className.equals(other.className);
+    return code().runsIn(other);
   }
 
   /** Throws {@link BadInputException} unless a running strategy can go from there to this. */
@@ -163,6 +163,31 @@ public record Deployment(
 
   public Deployment withWorker(int other) {
     return with(draft -> draft.worker = other);
+  }
+
+  public Deployment withNumber(int other) {
+    return with(draft -> draft.strategy = other);
+  }
+
+  /** Returns enough of its jar's hash for a person to tell versions apart. */
+  public String version() {
+    return jarHash.substring(0, Math.min(8, jarHash.length()));
+  }
+
+  public Code code() {
+    return new Code(jarHash, className, parameters, data);
+  }
+
+  /** A strategy's code, with the parameters and data sets that it was given. */
+  public record Code(
+      String jarHash, String className, Map<String, String> parameters, Map<String, String> data) {
+    public Stream<String> files() {
+      return Stream.concat(Stream.of(jarHash), data.values().stream());
+    }
+
+    public boolean runsIn(Deployment deployment) {
+      return jarHash.equals(deployment.jarHash) && className.equals(deployment.className);
+    }
   }
 
   /** A position that was held when the day began, and the price that its profit counts from. */

@@ -20,6 +20,7 @@ public final class Draft {
   public String className;
   public long stateBytes;
   public Deployment.Limits limits;
+  int strategy;
   int worker;
 
   private final Deployment base;
@@ -36,6 +37,7 @@ public final class Draft {
     className = base.className();
     stateBytes = base.stateBytes();
     limits = base.limits();
+    strategy = base.strategy();
     worker = base.worker();
     carried = base.carried();
     retired = base.retired();
@@ -60,6 +62,15 @@ public final class Draft {
         positions.stream().sorted(Comparator.comparingInt(Deployment.Carried::symbol)).toList();
   }
 
+  public void restore(Deployment.Code code) {
+    jarHash = code.jarHash();
+    className = code.className();
+    parameters.clear();
+    parameters.putAll(code.parameters());
+    data.clear();
+    data.putAll(code.data());
+  }
+
   /** Takes away the code, state, data and ticks. */
   public void retire() {
     retired = true;
@@ -72,7 +83,7 @@ public final class Draft {
 
   Deployment finish() {
     return new Deployment(
-        base.strategy(),
+        strategy,
         base.name(),
         base.lane(),
         base.home(),

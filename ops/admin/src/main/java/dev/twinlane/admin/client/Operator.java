@@ -17,7 +17,6 @@ import dev.twinlane.server.Telemetry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,14 +25,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
@@ -220,31 +215,14 @@ public final class Operator implements AutoCloseable {
    * one may be unable to commit until another has heard that a site is gone.
    */
   public void commandAllLanes(Entry entry, Duration timeout) throws IOException {
-    List<Callable<Entry>> commands = new ArrayList<>();
-    for (int i = 0; i < config().topology().lanes(); i++) {
-      int lane = i;
-      commands.add(
-          () -> {
-            command(lane, List.of(entry), timeout);
-            return entry;
-          });
-    }
-    ExecutorService threads = Executors.newCachedThreadPool();
-    try {
-      for (Future<Entry> outcome : threads.invokeAll(commands)) {
-        outcome.get();
-      }
-    } catch (ExecutionException e) {
-      if (e.getCause() instanceof RuntimeException refusal) {
-        throw refusal;
-      }
-      throw e.getCause() instanceof IOException failure ? failure : new IOException(e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted, and safe to try again");
-    } finally {
-      threads.shutdown();
-    }
+    List<Integer> lanes = IntStream.range(0, config().topology().lanes()).boxed().toList();
+    Parallel.map(
+        lanes,
+        lanes.size(),
+        lane -> {
+          command(lane, List.of(entry), timeout);
+          return lane;
+        });
   }
 
   /**

@@ -12,11 +12,9 @@ import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -33,6 +31,8 @@ import java.util.stream.Collectors;
 public final class StrategyClient {
   private static final Duration ATTEMPT = Duration.ofSeconds(2);
   private static final int POSITIONS_NAMED = 5;
+  private static final String CLOSE_FIRST =
+      ". Close that first, or give retire --keep-positions to leave it open for good";
   private static final long PAUSE_NS = 20_000_000L;
 
   /** A worker that fetches data or copies state more slowly than this is not waited for. */
@@ -44,7 +44,6 @@ public final class StrategyClient {
   private final int lane;
   private final int worker;
   private final Duration timeout;
-  private long bulkBytes;
 
   /** The survey says which nodes are in reach. */
   public StrategyClient(
@@ -93,10 +92,16 @@ public final class StrategyClient {
    * from this: a log node that is cut off could make it seem that there is nothing to do.
    */
   public AdminMessage.Description describeLatest() throws IOException {
-    return describe(operator.provenLeader(lane, timeout));
+    return describe(provenLeader());
   }
 
-  private AdminMessage.Description describe(String endpoint) throws IOException {
+  /** Returns its lane's leader, once that has shown by a commit that no other has succeeded it. */
+  public String provenLeader() throws IOException {
+    return operator.provenLeader(lane, timeout);
+  }
+
+  /** Returns the strategy as one log node has it. */
+  public AdminMessage.Description describe(String endpoint) throws IOException {
     return operator.insist(
         List.of(endpoint),
         new AdminMessage.Describe(strategy),
@@ -106,49 +111,9 @@ public final class StrategyClient {
   }
 
   /**
-   * Makes jars and data sets durable at both sites.
-   *
-   * @param oneSite whether one site will do while the other is out of reach. It always does while
-   *     the other is declared gone
+   * Waits until the workers in reach have loaded all that a deployment names, with so much data.
    */
-  public void store(List<byte[]> jars, Collection<DataFile> data, boolean oneSite)
-      throws IOException {
-    List<String> endpoints = logsInReach();
-    boolean gone = survey.lane(lane).filter(view -> !view.goneSite().isEmpty()).isPresent();
-    if (endpoints.size() < Site.values().length
-        && !oneSite
-        && !gone
-        && !(jars.isEmpty() && data.isEmpty())) {
-      throw new IOException(
-          "only "
-              + String.join("", endpoints)
-              + " is in reach; pass --one-site to keep the only copy there until the other returns");
-    }
-    for (String endpoint : endpoints) {
-      for (byte[] jar : jars) {
-        operator.insist(List.of(endpoint), new AdminMessage.PutJar(jar), timeout, timeout);
-      }
-    }
-    try {
-      for (DataFile file : data) {
-        bulkBytes += file.bytes();
-        endpoints.parallelStream().forEach(endpoint -> upload(file, endpoint));
-      }
-    } catch (UncheckedIOException e) {
-      throw Objects.requireNonNull(e.getCause());
-    }
-  }
-
-  private void upload(DataFile file, String endpoint) {
-    try {
-      file.upload(operator, endpoint, timeout);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** Waits until the workers in reach have loaded all that a deployment names. */
-  public void prepare(Deployment next) throws IOException {
+  public void prepare(Deployment next, long dataBytes) throws IOException {
     AdminMessage request = new AdminMessage.Prepare(next, Optional.empty());
     List<String> endpoints = workersInReach();
     // Both are set fetching before either is waited for.
@@ -156,7 +121,7 @@ public final class StrategyClient {
       operator.ask(endpoint, AdminMessage.SERVICE, AdminMessage.CODEC, request, timeout);
     }
     for (String endpoint : endpoints) {
-      operator.insist(List.of(endpoint), request, timeout, patience(bulkBytes));
+      operator.insist(List.of(endpoint), request, timeout, patience(dataBytes));
     }
   }
 
@@ -184,6 +149,12 @@ public final class StrategyClient {
       AdminMessage.Description before, Entry.Change.Action action, Deployment next, String who)
       throws IOException {
     commit(new Entry.Change(action, next, before.changes() + 1, who));
+    return describeAfter(before);
+  }
+
+  /** Returns what the log says once the change that follows {@code before} is committed. */
+  public AdminMessage.Description describeAfter(AdminMessage.Description before)
+      throws IOException {
     AdminMessage.Description after = describe();
     if (after.changes() <= before.changes()) {
       throw new IOException("the change is committed, but the log node that knows where has gone");
@@ -254,22 +225,33 @@ public final class StrategyClient {
     return await(now, books -> books.openOrders() == 0);
   }
 
+  /** Throws {@link BadInputException} if it holds shares. Returns the strategy as it found it. */
+  public AdminMessage.Description requireFlat() throws IOException {
+    return requireFlat(describe());
+  }
+
+  private AdminMessage.Description requireFlat(AdminMessage.Description now) throws IOException {
+    String held = held(await(now, books -> true));
+    if (!held.isEmpty()) {
+      throw new BadInputException(now.deployment().name() + " holds " + held + CLOSE_FIRST);
+    }
+    return now;
+  }
+
   private AdminMessage.Description stopFlat(AdminMessage.Description before, String who)
       throws IOException {
-    Deployment deployment = before.deployment();
-    String advice = ". Close that first, or pass --keep-positions to leave it open for good";
-    String held = held(await(before, books -> true));
-    if (!held.isEmpty()) {
-      throw new BadInputException(deployment.name() + " holds " + held + advice);
-    }
+    Deployment deployment = requireFlat(before).deployment();
     // It is flat now, but a resting order can fill, or a new one be sent, before it is retired.
     AdminMessage.Description now =
         before.paused() ? before : change(before, Entry.Change.Action.PAUSE, deployment, who);
     now = change(now, Entry.Change.Action.CANCEL_ORDERS, deployment, who);
-    held = held(await(now, books -> books.openOrders() == 0));
+    String held = held(await(now, books -> books.openOrders() == 0));
     if (!held.isEmpty()) {
       throw new IOException(
-          deployment.name() + " is paused but not retired, since it came to hold " + held + advice);
+          deployment.name()
+              + " is paused but not retired, since it came to hold "
+              + held
+              + CLOSE_FIRST);
     }
     return now;
   }

@@ -49,13 +49,18 @@ public final class Planner {
     }
   }
 
-  /** Returns the worker for a new strategy, whose load is taken to be the average. */
+  /** Returns the worker for a new strategy. */
   public int choose(String name, int lane, long bytes) {
-    double load = layout.tenants().stream().mapToDouble(Planner::load).average().orElse(0);
-    Tenant tenant = new Tenant(-1, name, lane, 0, 0, bytes, load, false);
+    Tenant tenant = newcomer(name, lane, 0, bytes);
     // Deploying needs no worker to be running yet.
     boolean anyRuns = layout.pairs().stream().anyMatch(p -> !p.retired() && p.silent().isEmpty());
     return orRefuse(tenant, best(tenant, 0, anyRuns)).number();
+  }
+
+  /** Returns a new strategy, whose load is taken to be the average. */
+  public Tenant newcomer(String name, int lane, int worker, long bytes) {
+    double load = layout.tenants().stream().mapToDouble(Planner::load).average().orElse(0);
+    return new Tenant(-1, name, lane, worker, 0, bytes, load, false);
   }
 
   /** Requires that a worker is open to strategies, and has room for so much more state. */

@@ -29,7 +29,7 @@ public final class Section {
   /** About three years, so that no sum of a few durations overflows. */
   public static final long MAX_NS = 100_000_000 * SECOND_NS;
 
-  private static final long MAX_FILE_BYTES = 1 << 20;
+  private static final int USUAL_MAX_BYTES = 1 << 20;
   private static final int MAX_SHOWN_CHARS = 60;
   private static final Pattern QUANTITY =
       Pattern.compile("\\s*([+-]?\\d{1,20}(?:\\.\\d{1,20})?)\\s*([A-Za-z]+)\\s*");
@@ -73,12 +73,17 @@ public final class Section {
 
   /** Returns a file's top table. {@code kind} says what the file is, such as "scenario". */
   public static Section read(Path file, String kind) {
+    return read(file, kind, USUAL_MAX_BYTES);
+  }
+
+  public static Section read(Path file, String kind, int maxBytes) {
     try {
       if (!Files.isRegularFile(file)) {
         throw new BadInputException(file + ": there is no such " + kind + " file");
       }
-      if (Files.size(file) > MAX_FILE_BYTES) {
-        throw new BadInputException(file + ": a " + kind + " file must be at most 1MB");
+      if (Files.size(file) > maxBytes) {
+        throw new BadInputException(
+            file + ": a " + kind + " file must be at most " + Units.BYTES.show(maxBytes));
       }
       return parse(Files.readString(file), file, kind);
     } catch (CharacterCodingException e) {
@@ -105,6 +110,11 @@ public final class Section {
   /** Returns the error for a key's value, or for the table if the key is absent. */
   public BadInputException refusal(String key, String cause) {
     return refusal(file, lineOf(key), cause);
+  }
+
+  /** Returns a key's file and line. */
+  public String where(String key) {
+    return file + ":" + lineOf(key);
   }
 
   public void require(boolean condition, String key, String cause) {

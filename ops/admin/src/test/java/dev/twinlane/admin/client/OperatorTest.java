@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -165,7 +166,7 @@ class OperatorTest {
   private static UnaryOperator<AdminMessage> describing(long changes, Answer toCommands) {
     return request ->
         request instanceof AdminMessage.Describe
-            ? new AdminMessage.Description(DEPLOYMENT, changes, 9, "", false, "")
+            ? new AdminMessage.Description(DEPLOYMENT, changes, 9, "", false, "", Optional.empty())
             : toCommands;
   }
 

@@ -1,5 +1,6 @@
 package dev.twinlane.cli.author;
 
+import dev.twinlane.admin.fleet.Limit;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.backtest.Backtest;
@@ -127,9 +128,14 @@ public final class BacktestCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Deployment.Limits limits = terms.limits(Deployment.Limits.DEFAULTS);
-    long stateBytes = terms.stateBytes(Terms.USUAL_STATE_MB << 20);
-    Ranges.check("--latency-us", latencyUs, 1, limits.maxAgeNs() / 1000);
+    Map<String, Long> limits = terms.given();
+    Ranges.check(
+        "--latency-us",
+        latencyUs,
+        1,
+        limits.getOrDefault(
+                Limit.MAX_AGE_MS.key(), Deployment.Limits.DEFAULTS.maxAgeNs() / 1_000_000)
+            * 1000);
     Strategy code = load(Uploads.readJar(jarFile));
     Map<String, DataSet> data = new TreeMap<>();
     for (Map.Entry<String, Path> file : attached.entrySet()) {
@@ -145,8 +151,14 @@ public final class BacktestCommand implements Callable<Integer> {
     long readNs = System.nanoTime();
     market.notes().forEach(out::println);
     Deployment deployment =
-        LocalLane.deployment(
-            code.getClass().getName(), terms.parameters, inNamedOrder(market), stateBytes, limits);
+        Limit.apply(
+            limits,
+            LocalLane.deployment(
+                code.getClass().getName(),
+                terms.parameters,
+                inNamedOrder(market),
+                Limit.USUAL_STATE_MB << 20,
+                Deployment.Limits.DEFAULTS));
     Replica replica = Replica.start(deployment, 1, code, data);
     if (!replica.fault().isEmpty()) {
       throw new BadInputException(deployment.className() + " does not start: " + replica.fault());

@@ -1,74 +1,65 @@
 package dev.twinlane.cli.fleet;
 
-import dev.twinlane.admin.client.DataFile;
-import dev.twinlane.admin.client.Operator;
-import dev.twinlane.admin.client.StrategyClient;
-import dev.twinlane.admin.client.SymbolNames;
-import dev.twinlane.engine.Replica;
-import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.wire.Deployment;
-import dev.twinlane.wire.Draft;
-import dev.twinlane.wire.Entry;
+import dev.twinlane.admin.fleet.Edit;
+import dev.twinlane.desk.FleetRoutes;
+import dev.twinlane.desk.client.ApiClient;
+import dev.twinlane.desk.client.ApiClients;
 import java.io.IOException;
 import java.io.PrintStream;
-import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;
 
-/** A command that edits a strategy's deployment. The change is tried before it is made. */
-abstract class ReviseCommand extends ChangeCommand {
+/** A command that edits strategies' deployments. Each change is tried before any is made. */
+abstract class ReviseCommand extends RolloutCommand {
   @Option(
       names = "--dry-run",
       description = "Tries it on the strategy's present state, and changes nothing.")
   boolean dryRun;
 
-  /** What {@link #edit} finds that the cluster must store. */
-  final List<byte[]> jars = new ArrayList<>();
-
-  private final List<DataFile> data = new ArrayList<>();
-  private final String done;
-  private boolean oneSite;
-
-  /** {@code done} says how the strategy stands afterwards. */
-  ReviseCommand(PrintStream out, String done) {
-    super(out);
-    this.done = done;
+  /** The parts of an {@link Edit}, of which each command fills in its own. */
+  static final class Parts {
+    String strategy = "";
+    String jar = "";
+    String className = "";
+    Terms terms = new Terms();
+    DataOption data = new DataOption();
+    List<String> unset = List.of();
+    List<String> add = List.of();
+    List<String> drop = List.of();
+    List<String> detach = List.of();
+    List<String> positions = List.of();
+    boolean rollback;
   }
 
-  abstract void edit(Draft draft, Operator operator);
-
-  Entry.Change.Action action() {
-    return Entry.Change.Action.REVISE;
+  ReviseCommand(PrintStream out, String action) {
+    super(out, action);
   }
 
-  final void attach(Draft draft, Uploads uploads) {
-    oneSite = uploads.oneSite;
-    uploads
-        .dataFiles()
-        .forEach(
-            (key, file) -> {
-              draft.data.put(key, file.hash());
-              data.add(file);
-            });
-  }
+  abstract void fill(Parts parts);
 
   @Override
-  protected final int run(Operator operator, StrategyClient client) throws IOException {
-    AdminMessage.Description now = client.describeLatest();
-    Deployment next = now.deployment().with(draft -> edit(draft, operator));
-    next.checkFollows(now.deployment());
-    client.store(jars, data, oneSite);
-    // The same start-of-day positions mean something new on each day.
-    if (action() == Entry.Change.Action.REVISE && next.isSameAs(now.deployment())) {
-      return report(client, now, "needs no change, and is as asked");
+  protected final int run(ApiClients desks) throws IOException {
+    Parts parts = new Parts();
+    fill(parts);
+    Edit edit =
+        new Edit(
+            parts.strategy,
+            parts.jar,
+            parts.className,
+            parts.terms.parameters,
+            parts.unset,
+            parts.terms.given(),
+            parts.add,
+            parts.drop,
+            parts.data.hashes(),
+            parts.detach,
+            parts.positions,
+            parts.rollback);
+    FleetRoutes.Change change = change(null, edit, dryRun, parts.data.uploads);
+    ApiClient desk = desks.best();
+    if (!edit.jar().isEmpty() || !edit.data().isEmpty()) {
+      parts.data.uploads.send(plan(desk, change), desk, timeout());
     }
-    Replica.Rehearsal rehearsal = rehearse(client, action(), next);
-    out.println("The dry run passed: " + rehearsal.fate() + ".");
-    if (action() == Entry.Change.Action.SET_POSITIONS) {
-      boolean flat = rehearsal.holdings().stream().allMatch(held -> held.quantity() == 0);
-      out.println(flat ? "That leaves no position." : "With today's fills, that gives:");
-      ShowCommand.printHoldings(out, rehearsal.holdings(), new SymbolNames(operator));
-    }
-    return dryRun ? 0 : report(client, commit(client, now, action(), next), done);
+    return carryOut(desk, change);
   }
 }

@@ -1,22 +1,9 @@
 package dev.twinlane.cli.fleet;
 
-import dev.twinlane.admin.client.Operator;
-import dev.twinlane.admin.client.SymbolNames;
-import dev.twinlane.api.Prices;
-import dev.twinlane.api.Strategy;
-import dev.twinlane.engine.sandbox.StrategyCode;
-import dev.twinlane.io.BadInputException;
-import dev.twinlane.wire.Deployment;
-import dev.twinlane.wire.Draft;
-import dev.twinlane.wire.Entry;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,19 +18,22 @@ public final class ReviseCommands {
       sortOptions = false,
       description = "Changes a strategy's parameters or limits.")
   public static final class SetTerms extends ReviseCommand {
+    @Mixin Selection selection = new Selection();
+
     @Mixin Terms terms = new Terms();
 
     @Option(names = "--unset", paramLabel = "KEY", description = "A parameter to remove.")
     List<String> unset = new ArrayList<>();
 
     public SetTerms(PrintStream out) {
-      super(out, "has the new settings");
+      super(out, "set");
     }
 
     @Override
-    protected void edit(Draft draft, Operator operator) {
-      unset.forEach(draft.parameters::remove);
-      terms.applyTo(draft);
+    void fill(Parts parts) {
+      parts.strategy = selection.text();
+      parts.terms = terms;
+      parts.unset = unset;
     }
   }
 
@@ -52,6 +42,8 @@ public final class ReviseCommands {
       sortOptions = false,
       description = "Changes a strategy's symbols. Positions and orders in a dropped one stay.")
   public static final class Subscribe extends ReviseCommand {
+    @Mixin Selection selection = new Selection();
+
     @Option(names = "--add", split = ",", paramLabel = "SYMBOL", description = "Symbols to add.")
     List<String> add = new ArrayList<>();
 
@@ -59,14 +51,14 @@ public final class ReviseCommands {
     List<String> drop = new ArrayList<>();
 
     public Subscribe(PrintStream out) {
-      super(out, "has the new symbols");
+      super(out, "subscribe");
     }
 
     @Override
-    protected void edit(Draft draft, Operator operator) {
-      SymbolNames symbols = new SymbolNames(operator);
-      Arrays.stream(symbols.numbers("--add", add)).forEach(draft::subscribe);
-      Arrays.stream(symbols.numbers("--drop", drop)).forEach(draft::unsubscribe);
+    void fill(Parts parts) {
+      parts.strategy = selection.text();
+      parts.add = add;
+      parts.drop = drop;
     }
   }
 
@@ -75,19 +67,22 @@ public final class ReviseCommands {
       sortOptions = false,
       description = "Gives a strategy read-only data sets, or replaces those of the same names.")
   public static final class Attach extends ReviseCommand {
-    @Mixin Uploads uploads = new Uploads();
+    @Mixin Selection selection = new Selection();
+
+    @Mixin DataOption data = new DataOption();
 
     @Option(names = "--detach", paramLabel = "NAME", description = "A data set to take away.")
     List<String> detach = new ArrayList<>();
 
     public Attach(PrintStream out) {
-      super(out, "has the new data");
+      super(out, "attach");
     }
 
     @Override
-    protected void edit(Draft draft, Operator operator) {
-      detach.forEach(draft.data::remove);
-      attach(draft, uploads);
+    void fill(Parts parts) {
+      parts.strategy = selection.text();
+      parts.data = data;
+      parts.detach = detach;
     }
   }
 
@@ -97,8 +92,8 @@ public final class ReviseCommands {
       description =
           "Sets a strategy's start-of-day positions, in place of all earlier ones. Today's fills add to them.")
   public static final class Positions extends ReviseCommand {
-    private static final Pattern FORM =
-        Pattern.compile("(.+)=([-+]?\\d{1,10})@(\\d{1,9}(?:\\.\\d{1,4})?)");
+    @Parameters(index = "0", paramLabel = "STRATEGY", description = "The strategy's name.")
+    String name = "";
 
     @Parameters(
         index = "1..*",
@@ -109,33 +104,13 @@ public final class ReviseCommands {
     List<String> positions = new ArrayList<>();
 
     public Positions(PrintStream out) {
-      super(out, "has the new start-of-day positions");
+      super(out, "set-positions");
     }
 
     @Override
-    protected void edit(Draft draft, Operator operator) {
-      SymbolNames symbols = new SymbolNames(operator);
-      draft.carry(
-          positions.stream()
-              .map(text -> parse(text, symbols))
-              .filter(held -> held.quantity() != 0)
-              .toList());
-    }
-
-    @Override
-    Entry.Change.Action action() {
-      return Entry.Change.Action.SET_POSITIONS;
-    }
-
-    private static Deployment.Carried parse(String text, SymbolNames symbols) {
-      Matcher parts = FORM.matcher(text);
-      if (!parts.matches()) {
-        throw new BadInputException("'" + text + "' is not a position such as AAPL=-300@187.25");
-      }
-      return new Deployment.Carried(
-          symbols.number(text, parts.group(1)),
-          Long.parseLong(parts.group(2)),
-          Prices.of(Double.parseDouble(parts.group(3))));
+    void fill(Parts parts) {
+      parts.strategy = name;
+      parts.positions = positions;
     }
   }
 
@@ -145,6 +120,8 @@ public final class ReviseCommands {
       description =
           "Gives a strategy new code, keeping its state, orders and timers. It ends a fault.")
   public static final class Upgrade extends ReviseCommand {
+    @Mixin Selection selection = new Selection();
+
     @Option(names = "--jar", required = true, paramLabel = "JAR", description = "The new jar.")
     Path jarFile = Path.of("");
 
@@ -152,34 +129,41 @@ public final class ReviseCommands {
         names = "--class",
         paramLabel = "CLASS",
         description = "Its class (default: as before).")
-    @Nullable String className;
+    String className = "";
 
     @Mixin Terms terms = new Terms();
-    @Mixin Uploads uploads = new Uploads();
+    @Mixin DataOption data = new DataOption();
 
     public Upgrade(PrintStream out) {
-      super(out, "runs the new code");
+      super(out, "upgrade");
     }
 
     @Override
-    protected void edit(Draft draft, Operator operator) {
-      byte[] jar = Uploads.readJar(jarFile);
-      draft.jarHash = Operator.jarHash(jar);
-      draft.className = className == null ? draft.className : className;
-      if (!draft.className.isEmpty()) {
-        check(jar, draft.className);
-      }
-      jars.add(jar);
-      terms.applyTo(draft);
-      attach(draft, uploads);
+    void fill(Parts parts) {
+      parts.strategy = selection.text();
+      parts.jar = data.uploads.jar(jarFile);
+      parts.className = className;
+      parts.terms = terms;
+      parts.data = data;
+    }
+  }
+
+  @Command(
+      name = "rollback",
+      sortOptions = false,
+      description =
+          "Returns a strategy to the code, parameters and data that it had before its last upgrade.")
+  public static final class Rollback extends ReviseCommand {
+    @Mixin Selection selection = new Selection();
+
+    public Rollback(PrintStream out) {
+      super(out, "rollback");
     }
 
-    private void check(byte[] jar, String named) {
-      try {
-        Strategy unused = new StrategyCode(jar).create(named);
-      } catch (BadInputException e) {
-        throw new BadInputException(jarFile + ": " + e.getMessage());
-      }
+    @Override
+    void fill(Parts parts) {
+      parts.strategy = selection.text();
+      parts.rollback = true;
     }
   }
 }

@@ -1,10 +1,8 @@
 package dev.twinlane.cli.fleet;
 
+import dev.twinlane.admin.fleet.Limit;
 import dev.twinlane.cli.Ranges;
 import dev.twinlane.wire.Deployment;
-import dev.twinlane.wire.Draft;
-import dev.twinlane.wire.Guards;
-import dev.twinlane.wire.Ticks;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -14,18 +12,14 @@ import picocli.CommandLine.Option;
  * The options that set a strategy's parameters and limits. One that is left out changes nothing.
  */
 public final class Terms {
-  public static final long USUAL_STATE_MB = 8;
-
-  private static final long MAX_STATE_MB = 1 << 20;
-  private static final long DAY_MS = 86_400_000;
-
   @Option(names = "--param", paramLabel = "KEY=VALUE", description = "One of its parameters.")
   public Map<String, String> parameters = new TreeMap<>();
 
   @Option(
       names = "--state-mb",
       paramLabel = "N",
-      description = "The most state that it may declare, in MiB (at first " + USUAL_STATE_MB + ").")
+      description =
+          "The most state that it may declare, in MiB (at first " + Limit.USUAL_STATE_MB + ").")
   @Nullable Long stateMb;
 
   @Option(
@@ -78,41 +72,25 @@ public final class Terms {
           "The most steps in one callback (at first " + Deployment.Limits.USUAL_STEPS + ").")
   @Nullable Long maxSteps;
 
-  public long stateBytes(long otherwise) {
-    return choose("--state-mb", stateMb, MAX_STATE_MB, 1 << 20, otherwise);
+  /** Returns the limits that were given, by their keys. */
+  public Map<String, Long> given() {
+    Map<String, Long> given = new TreeMap<>();
+    put(given, Limit.STATE_MB, stateMb);
+    put(given, Limit.MAX_AGE_MS, maxAgeMs);
+    put(given, Limit.MAX_QUANTITY, maxQuantity);
+    put(given, Limit.MAX_POSITION, maxPosition);
+    put(given, Limit.MAX_STEPS, maxSteps);
+    put(given, Limit.MAX_NOTIONAL, maxNotional);
+    put(given, Limit.PRICE_BAND_BPS, priceBandBps);
+    put(given, Limit.MAX_ORDER_RATE, maxOrderRate);
+    put(given, Limit.RUNAWAY_DENIALS, runawayDenials);
+    return given;
   }
 
-  public Deployment.Limits limits(Deployment.Limits old) {
-    return new Deployment.Limits(
-        choose("--max-age-ms", maxAgeMs, DAY_MS, 1_000_000, old.maxAgeNs()),
-        choose("--max-quantity", maxQuantity, Ticks.MAX_SIZE, 1, old.maxOrderQuantity()),
-        choose("--max-position", maxPosition, Long.MAX_VALUE / 4, 1, old.maxPosition()),
-        old.openOrders(),
-        old.outboxIntents(),
-        choose("--max-steps", maxSteps, Integer.MAX_VALUE, 1, old.steps()),
-        guards(old.guards()));
-  }
-
-  private Guards guards(Guards old) {
-    return new Guards(
-        choose("--max-notional", maxNotional, Guards.MOST_NOTIONAL, 1, old.maxNotional()),
-        choose("--price-band-bps", priceBandBps, Guards.MOST_BPS, 1, old.priceBandBps()),
-        choose("--max-order-rate", maxOrderRate, Guards.MOST_A_SECOND, 1, old.ordersPerSecond()),
-        choose("--runaway-denials", runawayDenials, Guards.MOST_A_SECOND, 1, old.runawayDenials()));
-  }
-
-  void applyTo(Draft draft) {
-    draft.parameters.putAll(parameters);
-    draft.stateBytes = stateBytes(draft.stateBytes);
-    draft.limits = limits(draft.limits);
-  }
-
-  private static long choose(
-      String option, @Nullable Long given, long most, long unit, long otherwise) {
-    if (given == null) {
-      return otherwise;
+  private static void put(Map<String, Long> given, Limit limit, @Nullable Long value) {
+    if (value != null) {
+      Ranges.check("--" + limit.key().replace('_', '-'), value, 1, limit.most());
+      given.put(limit.key(), value);
     }
-    Ranges.check(option, given, 1, most);
-    return given * unit;
   }
 }

@@ -1,10 +1,10 @@
 package dev.twinlane.cli.lab;
 
 import dev.twinlane.admin.client.Operator;
+import dev.twinlane.cli.ClusterCommand;
 import dev.twinlane.cli.ClusterOption;
 import dev.twinlane.cli.CoresOption;
 import dev.twinlane.cli.NodeCommand;
-import dev.twinlane.cli.OperatorCommand;
 import dev.twinlane.lab.Audit;
 import dev.twinlane.lab.child.AuditedNode;
 import java.io.IOException;
@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
     name = "audit",
     sortOptions = false,
     description = "Plays a scenario on a cluster on other machines, and judges the promises.")
-public final class AuditCommand extends OperatorCommand {
+public final class AuditCommand extends ClusterCommand {
   @Parameters(paramLabel = "FILE", description = "The scenario that the cluster was made for.")
   Path scenario = Path.of("");
 
@@ -34,12 +34,12 @@ public final class AuditCommand extends OperatorCommand {
   boolean keep;
 
   public AuditCommand(PrintStream out) {
-    super(out, SURVEY_SECONDS);
+    super(out, 3);
   }
 
   @Override
-  protected int run(Operator operator) throws IOException {
-    try {
+  public Integer call() throws IOException {
+    try (Operator operator = new Operator(cluster.directory)) {
       return new Audit(scenario, operator, out).run(directory, keep) ? 0 : 1;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

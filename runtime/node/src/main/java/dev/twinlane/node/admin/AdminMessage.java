@@ -116,7 +116,8 @@ public sealed interface AdminMessage {
       long position,
       String operator,
       boolean paused,
-      String halt)
+      String halt,
+      Optional<Deployment.Code> formerCode)
       implements AdminMessage {}
 
   /**

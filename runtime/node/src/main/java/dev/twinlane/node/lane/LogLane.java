@@ -129,7 +129,7 @@ public final class LogLane implements Agent {
     network.listen(Control.SERVICE, workers, controls);
     network.listen(Streaming.SERVICE, workers, streams);
     network.listen(JarClient.SERVICE, workers.or(peer::equals), jars);
-    network.listen(DataMessage.SERVICE, workers.or(peer::equals).or(Names.OPERATOR::equals), data);
+    network.listen(DataMessage.SERVICE, workers.or(peer::equals).or(Names::mayOperate), data);
     AdminService.listen(environment, this::onRequest);
   }
 

@@ -72,7 +72,7 @@ public final class DataStore extends FileStore implements Agent, LinkHandler {
   @Override
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
     if (Codec.tag(buffer, offset) == PieceFrame.TAG) {
-      MalformedException.check(link.peer().equals(Names.OPERATOR), "only an operator adds data");
+      MalformedException.check(Names.mayOperate(link.peer()), "only an operator adds data");
       take(link, PieceFrame.read(buffer, offset, length));
       return;
     }

@@ -1,11 +1,13 @@
 package dev.twinlane.node.lane.state;
 
+import dev.twinlane.io.Since;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -16,15 +18,17 @@ import java.util.stream.Stream;
  * @param operator who asked for it
  * @param formerFiles the jars and data sets of earlier deployments that a replica may still run
  *     under, since a change that fails leaves the old one in force
+ * @param formerCode what it ran before its last upgrade, until it goes back to that
  */
 public record ChangeHistory(
     List<Entry.Change> last,
     long position,
     String operator,
     boolean paused,
-    List<String> formerFiles) {
+    List<String> formerFiles,
+    @Since(2) Optional<Deployment.Code> formerCode) {
   static ChangeHistory none(long deployedAt, String operator) {
-    return new ChangeHistory(List.of(), deployedAt, operator, false, List.of());
+    return new ChangeHistory(List.of(), deployedAt, operator, false, List.of(), Optional.empty());
   }
 
   ChangeHistory with(Entry.Change change, long at, Deployment before) {
@@ -36,7 +40,21 @@ public record ChangeHistory(
         change.deployment().retired()
             ? List.of()
             : Stream.concat(formerFiles.stream(), before.files()).distinct().toList();
-    return new ChangeHistory(List.of(change), at, change.operator(), nowPaused, former);
+    return new ChangeHistory(
+        List.of(change),
+        at,
+        change.operator(),
+        nowPaused,
+        former,
+        codeBefore(change.deployment(), before));
+  }
+
+  /** Going back uses the former code up, so that a repeated rollback does not undo itself. */
+  private Optional<Deployment.Code> codeBefore(Deployment next, Deployment before) {
+    if (next.retired() || formerCode.filter(code -> code.runsIn(next)).isPresent()) {
+      return Optional.empty();
+    }
+    return next.hasSameCode(before) ? formerCode : Optional.of(before.code());
   }
 
   /** A failed change faults a strategy, so one that has decided something since took it up. */
@@ -45,7 +63,9 @@ public record ChangeHistory(
         !formerFiles.isEmpty()
             && order.kind != Order.Kind.CANCEL
             && OrderIds.position(order.id) > position;
-    return proves ? new ChangeHistory(last, position, operator, paused, List.of()) : this;
+    return proves
+        ? new ChangeHistory(last, position, operator, paused, List.of(), formerCode)
+        : this;
   }
 
   public long count() {

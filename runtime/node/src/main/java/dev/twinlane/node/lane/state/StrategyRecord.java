@@ -128,7 +128,11 @@ public final class StrategyRecord {
   }
 
   private Stream<String> filesInForce() {
-    return Stream.concat(current().files(), changes.formerFiles().stream());
+    return Stream.of(
+            current().files(),
+            changes.formerFiles().stream(),
+            changes.formerCode().stream().flatMap(Deployment.Code::files))
+        .flatMap(files -> files);
   }
 
   public AdminMessage.Description describe() {
@@ -138,7 +142,8 @@ public final class StrategyRecord {
         changes.position(),
         changes.operator(),
         changes.paused(),
-        hold.describe());
+        hold.describe(),
+        changes.formerCode());
   }
 
   /** Returns how an operator has stopped it, or empty. */

@@ -1,0 +1,112 @@
+package dev.twinlane.admin.fleet;
+
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.admin.health.Health;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * What it takes to make the cluster's strategies match some {@link Spec}s.
+ *
+ * @param steps the deployments and changes
+ * @param running the listed strategies that run already, as they are now
+ * @param unlisted the running strategies that no spec names
+ */
+record Difference(
+    List<Step> steps, List<Deployment> running, List<Health.StrategyHealth> unlisted) {
+  /**
+   * Compares, and finds each new strategy a place.
+   *
+   * @param deployOnly whether a spec of a running strategy must repeat its first deployment
+   */
+  static Difference of(Roster roster, List<Spec> specs, boolean deployOnly) throws IOException {
+    Set<String> names = new HashSet<>();
+    for (Spec spec : specs) {
+      at(
+          spec,
+          () -> {
+            Deployment.checkName(spec.name());
+            if (!names.add(spec.name())) {
+              throw new BadInputException("it is listed twice");
+            }
+            return spec.symbolNumbers(roster.symbols);
+          });
+    }
+    List<Health.StrategyHealth> all = roster.all();
+    List<Health.StrategyHealth> listed =
+        all.stream().filter(one -> names.contains(one.name())).toList();
+    List<AdminMessage.Description> described = roster.describe(listed);
+    Map<String, Integer> indexes = new HashMap<>();
+    IntStream.range(0, listed.size()).forEach(i -> indexes.put(listed.get(i).name(), i));
+    List<String> fresh = names.stream().filter(name -> !indexes.containsKey(name)).toList();
+    Newcomers newcomers =
+        new Newcomers(
+            roster.layout(),
+            roster.symbols,
+            fresh.isEmpty() ? List.of() : roster.operator.claims(fresh, roster.timeout));
+    List<Step> steps = new ArrayList<>();
+    for (Spec spec : specs) {
+      Integer index = indexes.get(spec.name());
+      steps.add(
+          at(
+              spec,
+              () ->
+                  index == null
+                      ? Step.deploying(newcomers.place(spec), spec.where())
+                      : again(
+                          spec,
+                          described.get(index),
+                          listed.get(index).worker(),
+                          deployOnly,
+                          roster.symbols)));
+    }
+    steps.removeIf(Step::changesNothing);
+    return new Difference(
+        steps,
+        described.stream().map(AdminMessage.Description::deployment).toList(),
+        all.stream().filter(one -> Roster.isLive(one) && !names.contains(one.name())).toList());
+  }
+
+  private static Step again(
+      Spec spec,
+      AdminMessage.Description now,
+      int worker,
+      boolean deployOnly,
+      SymbolNames symbols) {
+    Deployment running = now.deployment();
+    if (spec.worker() != 0 && spec.worker() != worker) {
+      throw new BadInputException("it is on worker " + worker + "; twinlane move changes that");
+    } else if (deployOnly) {
+      // The lane's leader takes this as a repeat, or refuses it.
+      Site home = spec.homeSite().orElse(running.home());
+      return Step.deploying(
+          spec.start(running.strategy(), running.lane(), home, worker, symbols), spec.where());
+    }
+    return new Step(
+        now, Entry.Change.Action.REVISE, spec.applyTo(running, symbols), worker, spec.where());
+  }
+
+  private static <T> T at(Spec spec, Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (BadInputException refused) {
+      throw refusal(spec.where(), spec.name() + ": " + refused.getMessage());
+    }
+  }
+
+  static BadInputException refusal(String where, String cause) {
+    return new BadInputException(where.isEmpty() ? cause : where + ": " + cause);
+  }
+}

@@ -1,0 +1,102 @@
+package dev.twinlane.admin.fleet;
+
+import dev.twinlane.admin.client.Parallel;
+import dev.twinlane.admin.health.Health;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Deployment;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/**
+ * The operator's requests to deploy and change strategies. Each is safe to repeat. It throws {@link
+ * BadInputException} only if nothing has changed.
+ *
+ * @param who the name that the log records
+ */
+public record Fleet(Roster roster, String who) {
+  /**
+   * What the cluster's strategies are to be.
+   *
+   * @param prune whether to retire those that are not listed
+   */
+  public record Target(List<Spec> strategies, boolean prune) {}
+
+  /** Compares the cluster with a target. {@code deployOnly} is as for {@link #deploy}. */
+  public Plan plan(Target target, boolean deployOnly) throws IOException {
+    Difference difference = Difference.of(roster, target.strategies, deployOnly);
+    List<String> lines = new ArrayList<>();
+    difference.steps().forEach(step -> lines.add(step.describe(roster.symbols)));
+    for (Health.StrategyHealth one : difference.unlisted()) {
+      lines.add(
+          target.prune
+              ? "- " + one.name() + ": is retired"
+              : "  " + one.name() + ": is not listed, and stays");
+    }
+    int retired = target.prune ? difference.unlisted().size() : 0;
+    return Plan.of(
+        difference.steps(), difference.running(), lines, difference.steps().size() + retired);
+  }
+
+  public Plan plan(Edit edit) throws IOException {
+    List<Step> steps = steps(edit);
+    return Plan.of(steps, List.of(), List.of(), steps.size());
+  }
+
+  /** Starts strategies. One that runs already must be exactly as it was first deployed. */
+  public Outcome deploy(List<Spec> specs, long dataBytes) throws IOException {
+    return roll(Difference.of(roster, specs, true), dataBytes);
+  }
+
+  public Outcome apply(Target target, long dataBytes) throws IOException {
+    Difference difference = Difference.of(roster, target.strategies, false);
+    List<Health.StrategyHealth> leaving = target.prune ? difference.unlisted() : List.of();
+    Parallel.map(leaving, one -> roster.client(one).requireFlat());
+    Outcome rolled = roll(difference, dataBytes);
+    return Outcome.join(
+        List.of(rolled, new Steering(roster, who).retireEach(leaving, false, true)));
+  }
+
+  /** Changes strategies. {@code done} says how one stands afterwards. */
+  public Outcome revise(Edit edit, long dataBytes, boolean dryRun, String done) throws IOException {
+    Map<Boolean, List<Step>> byIdle =
+        steps(edit).stream().collect(Collectors.partitioningBy(Step::changesNothing));
+    Rollout rollout = new Rollout(roster, who, byIdle.getOrDefault(false, List.of()));
+    List<Outcome> outcomes = new ArrayList<>(List.of(rollout.rehearse(dataBytes)));
+    if (!dryRun) {
+      outcomes.add(rollout.commit(done));
+    }
+    String idle =
+        edit.rollback()
+            ? "has no earlier code to go back to, and is unchanged"
+            : "needs no change, and is as asked";
+    outcomes.addAll(
+        Parallel.map(
+            byIdle.getOrDefault(true, List.of()),
+            step ->
+                Outcome.past(roster.client(step), Objects.requireNonNull(step.before()), idle)));
+    return Outcome.join(outcomes);
+  }
+
+  private Outcome roll(Difference difference, long dataBytes) throws IOException {
+    Rollout rollout = new Rollout(roster, who, difference.steps());
+    rollout.rehearse(dataBytes);
+    return rollout.commit("is as listed");
+  }
+
+  private List<Step> steps(Edit edit) throws IOException {
+    List<Health.StrategyHealth> chosen = roster.select(edit.strategy());
+    List<AdminMessage.Description> described = roster.describe(chosen);
+    List<Step> steps = new ArrayList<>();
+    for (int i = 0; i < chosen.size(); i++) {
+      AdminMessage.Description now = described.get(i);
+      Deployment next = edit.applyTo(now, roster.symbols);
+      next.checkFollows(now.deployment());
+      steps.add(new Step(now, edit.action(), next, chosen.get(i).worker(), ""));
+    }
+    return steps;
+  }
+}

@@ -1,0 +1,118 @@
+package dev.twinlane.admin.fleet;
+
+import dev.twinlane.admin.toml.Section;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Deployment;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.tomlj.Toml;
+
+/** A fleet as TOML: one {@code [[strategies]]} table for each. */
+public final class FleetFile {
+  private static final int MAX_BYTES = 8 << 20;
+  private static final String STORED = "sha256:";
+
+  /** Takes note of a file that a strategy names, and returns its SHA-256. */
+  public interface Hasher {
+    String hash(Path file);
+  }
+
+  private FleetFile() {}
+
+  /** Reads a file, or throws {@link BadInputException} with the line and the cause. */
+  public static List<Spec> read(Path file, Hasher jars, Hasher dataSets) {
+    Section top = Section.read(file, "fleet", MAX_BYTES).allow("strategies");
+    top.require(
+        top.has("strategies"),
+        "strategies",
+        "the fleet needs a [[strategies]] table for each strategy");
+    return top.tables("strategies").stream().map(table -> spec(table, jars, dataSets)).toList();
+  }
+
+  private static Spec spec(Section table, Hasher jars, Hasher dataSets) {
+    table.allow(
+        Stream.concat(
+                Stream.of("name", "jar", "class", "symbols", "home", "parameters", "data"),
+                Stream.of(Limit.values()).map(Limit::key))
+            .toArray(String[]::new));
+    String name = table.text("name");
+    table.check("name", () -> Deployment.checkName(name));
+    Map<String, Long> limits = new TreeMap<>();
+    for (Limit limit : Limit.values()) {
+      if (table.has(limit.key())) {
+        limits.put(limit.key(), table.whole(limit.key(), 1, limit.most()));
+      }
+    }
+    Section parameters = table.table("parameters");
+    Section data = table.table("data");
+    return new Spec(
+        table.where("name"),
+        name,
+        hash(table, "jar", jars),
+        table.text("class"),
+        table.texts("symbols").stream()
+            .flatMap(listed -> Stream.of(listed.split(",", -1)))
+            .toList(),
+        table.has("home")
+            ? table.choice("home", List.of(Site.NORTH.label(), Site.SOUTH.label()))
+            : "",
+        0,
+        parameters.keys().stream().collect(Collectors.toMap(key -> key, parameters::scalar)),
+        limits,
+        table.has("data")
+            ? data.keys().stream()
+                .collect(Collectors.toMap(key -> key, key -> hash(data, key, dataSets)))
+            : null);
+  }
+
+  private static String hash(Section table, String key, Hasher files) {
+    String text = table.text(key);
+    if (text.startsWith(STORED)) {
+      table.require(text.matches(STORED + "[0-9a-f]{64}"), key, "a hash has 64 hexadecimal digits");
+      return text.substring(STORED.length());
+    }
+    Path file = table.path(key);
+    return table.at(key, () -> files.hash(file));
+  }
+
+  /**
+   * Returns the lines of a file. It names jars and data sets by the hashes that the cluster holds.
+   */
+  public static List<String> write(List<Spec> specs) {
+    List<String> lines = new ArrayList<>();
+    for (Spec spec : specs) {
+      lines.add("[[strategies]]");
+      lines.add("name = " + quote(spec.name()));
+      lines.add("jar = " + quote(STORED + spec.jar()));
+      lines.add("class = " + quote(spec.className()));
+      lines.add(
+          spec.symbols().stream()
+              .map(FleetFile::quote)
+              .collect(Collectors.joining(", ", "symbols = [", "]")));
+      lines.add("home = " + quote(spec.home()));
+      lines.add("parameters = " + table(spec.parameters(), ""));
+      lines.add("data = " + table(Objects.requireNonNullElse(spec.data(), Map.of()), STORED));
+      new TreeMap<>(spec.limits()).forEach((key, value) -> lines.add(key + " = " + value));
+      lines.add("");
+    }
+    return specs.isEmpty() ? List.of("strategies = []") : lines;
+  }
+
+  private static String table(Map<String, String> values, String prefix) {
+    return new TreeMap<>(values)
+        .entrySet().stream()
+            .map(entry -> quote(entry.getKey()) + " = " + quote(prefix + entry.getValue()))
+            .collect(Collectors.joining(", ", "{", "}"));
+  }
+
+  private static String quote(String text) {
+    return "\"" + Toml.tomlEscape(text) + "\"";
+  }
+}

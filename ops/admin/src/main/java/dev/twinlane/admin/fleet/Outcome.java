@@ -1,0 +1,44 @@
+package dev.twinlane.admin.fleet;
+
+import dev.twinlane.admin.client.StrategyClient;
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.engine.orders.Holding;
+import dev.twinlane.node.admin.AdminMessage;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * What a request did, in words.
+ *
+ * @param good false if a strategy is faulted afterwards, or was not dealt with
+ */
+public record Outcome(List<String> lines, boolean good) {
+  static Outcome of(String line) {
+    return new Outcome(List.of(line), true);
+  }
+
+  static Outcome join(List<Outcome> parts) {
+    return new Outcome(
+        parts.stream().flatMap(part -> part.lines.stream()).toList(),
+        parts.stream().allMatch(Outcome::good));
+  }
+
+  /** Waits for a replica to get past a change, and says how the strategy then stands. */
+  static Outcome past(StrategyClient client, AdminMessage.Description after, String done)
+      throws IOException {
+    String problem = client.await(after, books -> true).problem();
+    String line =
+        after.deployment().name() + " " + done + " from position " + after.position() + ".";
+    return problem.isEmpty()
+        ? of(line)
+        : new Outcome(
+            List.of(
+                line,
+                "It is faulted: " + problem + ". Upgrade it, or resume it to try its code again."),
+            false);
+  }
+
+  Outcome followedBy(List<Holding> holdings, SymbolNames symbols) {
+    return join(List.of(this, new Outcome(StrategyText.holdings(holdings, symbols), true)));
+  }
+}

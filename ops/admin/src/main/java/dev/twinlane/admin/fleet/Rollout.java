@@ -1,0 +1,164 @@
+package dev.twinlane.admin.fleet;
+
+import dev.twinlane.admin.client.Parallel;
+import dev.twinlane.admin.client.StrategyClient;
+import dev.twinlane.admin.health.Health;
+import dev.twinlane.engine.Replica;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Takes some steps: it tries them all before it logs any, and then logs a few at a time. */
+final class Rollout {
+  /**
+   * A worker revises one strategy of a lane at a time, and a replica stands still from its change
+   * until its turn. So a lane of a worker gets only this many changes at once.
+   */
+  private static final int CHANGES_AT_ONCE = 8;
+
+  private final Roster roster;
+  private final String who;
+  private final List<Step> steps;
+
+  Rollout(Roster roster, String who, List<Step> steps) {
+    this.roster = roster;
+    this.who = who;
+    this.steps = steps;
+  }
+
+  /**
+   * Has the workers load what each step names, and one replica try each change. Throws {@link
+   * BadInputException} if one would fault.
+   */
+  Outcome rehearse(long dataBytes) throws IOException {
+    return Outcome.join(Parallel.map(steps, step -> rehearse(step, dataBytes)));
+  }
+
+  private Outcome rehearse(Step step, long dataBytes) throws IOException {
+    StrategyClient client = roster.client(step);
+    try {
+      client.prepare(step.next(), dataBytes);
+      if (step.before() == null) {
+        return Outcome.join(List.of());
+      }
+      Replica.Rehearsal rehearsal = client.rehearse(step.action(), step.next());
+      if (!rehearsal.problem().isEmpty()) {
+        throw new BadInputException(
+            step.name() + " is unchanged, since in a dry run " + rehearsal.problem());
+      }
+      String whose = steps.size() == 1 ? "" : " for " + step.name();
+      Outcome passed = Outcome.of("The dry run passed" + whose + ": " + rehearsal.fate() + ".");
+      if (step.action() != Entry.Change.Action.SET_POSITIONS) {
+        return passed;
+      }
+      boolean flat = rehearsal.holdings().stream().allMatch(held -> held.quantity() == 0);
+      return Outcome.join(
+              List.of(
+                  passed,
+                  Outcome.of(
+                      flat ? "That leaves no position." : "With today's fills, that gives:")))
+          .followedBy(rehearsal.holdings(), roster.symbols);
+    } catch (BadInputException refused) {
+      throw Difference.refusal(step.where(), String.valueOf(refused.getMessage()));
+    }
+  }
+
+  /** Logs the steps. {@code done} says how a changed strategy then stands. */
+  Outcome commit(String done) throws IOException {
+    List<Outcome> outcomes = new ArrayList<>();
+    try {
+      List<Step> fresh = claim(steps.stream().filter(step -> step.before() == null).toList());
+      log(fresh);
+      fresh.forEach(step -> outcomes.add(deployed(step)));
+      for (List<Step> wave : waves()) {
+        log(wave);
+        outcomes.addAll(Parallel.map(wave, step -> changed(step, done)));
+      }
+    } catch (BadInputException refused) {
+      // A refusal promises that nothing has changed, which only a single step can keep.
+      if (steps.size() == 1) {
+        throw refused;
+      }
+      throw new IOException(
+          "some steps may be done, and a repeat goes on from there: " + refused.getMessage(),
+          refused);
+    }
+    return Outcome.join(outcomes);
+  }
+
+  /** Returns the deployments with the numbers that the cluster has reserved for their names. */
+  private List<Step> claim(List<Step> deployments) throws IOException {
+    if (deployments.isEmpty()) {
+      return deployments;
+    }
+    Set<String> running =
+        roster.all().stream().map(Health.StrategyHealth::name).collect(Collectors.toSet());
+    List<Entry.Claim> wishes =
+        deployments.stream()
+            .filter(step -> !running.contains(step.name()))
+            .map(step -> new Entry.Claim(step.name(), step.next().strategy(), step.next().lane()))
+            .toList();
+    Map<String, Entry.Claim> claims = new HashMap<>();
+    roster.operator.claim(wishes, roster.timeout).forEach(claim -> claims.put(claim.name(), claim));
+    List<Step> numbered = new ArrayList<>();
+    for (Step step : deployments) {
+      Entry.Claim claim = claims.get(step.name());
+      if (claim != null && claim.lane() != step.next().lane()) {
+        Newcomers.checkLane(
+            claim.lane(), step.next().home(), roster.operator.config().topology().lanes());
+        throw new IOException("another deployment of " + step.name() + " is under way; try again");
+      }
+      numbered.add(
+          claim == null
+              ? step
+              : Step.deploying(step.next().withNumber(claim.strategy()), step.where()));
+    }
+    return numbered;
+  }
+
+  private Collection<List<Step>> waves() {
+    Map<List<Integer>, Integer> counts = new HashMap<>();
+    Map<Integer, List<Step>> waves = new TreeMap<>();
+    for (Step step : steps) {
+      if (step.before() != null) {
+        int turn = counts.merge(List.of(step.next().lane(), step.worker()), 1, Integer::sum) - 1;
+        waves.computeIfAbsent(turn / CHANGES_AT_ONCE, any -> new ArrayList<>()).add(step);
+      }
+    }
+    return waves.values();
+  }
+
+  private void log(List<Step> some) throws IOException {
+    Parallel.map(
+        some.stream().collect(Collectors.groupingBy(step -> step.next().lane())).entrySet(),
+        lane -> {
+          roster.operator.command(
+              lane.getKey(),
+              lane.getValue().stream().map(step -> step.entry(who)).toList(),
+              roster.timeout);
+          return lane;
+        });
+  }
+
+  private static Outcome deployed(Step step) {
+    Deployment first = step.next();
+    return Outcome.of(
+        "%s is deployed as strategy %d, in lane %d on worker %d."
+            .formatted(first.name(), first.strategy(), first.lane(), first.worker()));
+  }
+
+  private Outcome changed(Step step, String done) throws IOException {
+    StrategyClient client = roster.client(step);
+    return Outcome.past(client, client.describeAfter(Objects.requireNonNull(step.before())), done);
+  }
+}

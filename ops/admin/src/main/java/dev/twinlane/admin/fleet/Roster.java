@@ -1,0 +1,120 @@
+package dev.twinlane.admin.fleet;
+
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.Parallel;
+import dev.twinlane.admin.client.StrategyClient;
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.admin.health.Health;
+import dev.twinlane.admin.health.StrategyState;
+import dev.twinlane.admin.placement.Layout;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.admin.AdminMessage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.commons.io.FilenameUtils;
+
+/** The deployed strategies as one request finds them, and the way to each. */
+public final class Roster {
+  final Operator operator;
+  final SymbolNames symbols;
+  final Duration timeout;
+  private final Map<Integer, String> leaders = new HashMap<>();
+  private Survey survey;
+
+  public Roster(Operator operator, Survey survey, SymbolNames symbols, Duration timeout) {
+    this.operator = operator;
+    this.survey = survey;
+    this.symbols = symbols;
+    this.timeout = timeout;
+  }
+
+  /** Returns the strategies of all lanes, once each has a leader. A part could mislead. */
+  List<Health.StrategyHealth> all() throws IOException {
+    if (!IntStream.range(0, operator.config().topology().lanes()).allMatch(survey::hasLeader)) {
+      survey = operator.surveyWhenLed(timeout);
+    }
+    return known();
+  }
+
+  Layout layout() throws IOException {
+    all();
+    return Layout.of(operator.config(), survey);
+  }
+
+  /**
+   * Returns the strategies that some names or patterns select. In a pattern, * stands for any text
+   * and ? for one character, and retired strategies are passed over.
+   */
+  List<Health.StrategyHealth> select(String selection) throws IOException {
+    List<String> wishes = Arrays.stream(selection.split(",", -1)).map(String::strip).toList();
+    List<Health.StrategyHealth> among = known();
+    if (!among.stream()
+        .map(Health.StrategyHealth::name)
+        .collect(Collectors.toSet())
+        .containsAll(wishes)) {
+      among = all();
+    }
+    Map<Integer, Health.StrategyHealth> chosen = new TreeMap<>();
+    for (String wish : wishes) {
+      boolean pattern = wish.contains("*") || wish.contains("?");
+      List<Health.StrategyHealth> matching =
+          among.stream()
+              .filter(
+                  pattern
+                      ? one -> isLive(one) && FilenameUtils.wildcardMatch(one.name(), wish)
+                      : one -> one.name().equals(wish))
+              .toList();
+      if (matching.isEmpty()) {
+        throw new BadInputException(
+            (pattern ? "no strategy matches " : "no strategy is named ") + wish);
+      }
+      matching.forEach(one -> chosen.put(one.number(), one));
+    }
+    return List.copyOf(chosen.values());
+  }
+
+  static boolean isLive(Health.StrategyHealth strategy) {
+    return strategy.state() != StrategyState.RETIRED;
+  }
+
+  /** Returns strategies with every change so far. Each lane's leader is proven once. */
+  List<AdminMessage.Description> describe(List<Health.StrategyHealth> strategies)
+      throws IOException {
+    for (Health.StrategyHealth one : strategies) {
+      if (!leaders.containsKey(one.lane())) {
+        leaders.put(one.lane(), client(one).provenLeader());
+      }
+    }
+    return Parallel.map(
+        strategies, one -> client(one).describe(Objects.requireNonNull(leaders.get(one.lane()))));
+  }
+
+  /** Returns the running fleet, as a file would state it. */
+  public List<Spec> specs() throws IOException {
+    return describe(all().stream().filter(Roster::isLive).toList()).stream()
+        .map(now -> Spec.of(now.deployment(), symbols))
+        .toList();
+  }
+
+  StrategyClient client(Health.StrategyHealth one) {
+    return new StrategyClient(operator, survey, one.number(), one.lane(), one.worker(), timeout);
+  }
+
+  StrategyClient client(Step step) {
+    return new StrategyClient(
+        operator, survey, step.next().strategy(), step.next().lane(), step.worker(), timeout);
+  }
+
+  private List<Health.StrategyHealth> known() {
+    return Health.of(operator.config().topology(), survey).strategies();
+  }
+}

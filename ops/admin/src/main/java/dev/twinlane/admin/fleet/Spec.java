@@ -1,0 +1,119 @@
+package dev.twinlane.admin.fleet;
+
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Deployment;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one strategy is to be, as a fleet file or {@code deploy} states it.
+ *
+ * @param where its place in a file, for messages, or empty
+ * @param jar the SHA-256 of its jar
+ * @param home a site's name, or empty to leave that to the cluster
+ * @param worker the worker that a new strategy starts on, or 0 to leave that to the cluster
+ * @param limits by {@link Limit#key}. One that is left out stays as it is
+ * @param data the SHA-256 of each data set. If null, the data sets stay as they are
+ */
+public record Spec(
+    String where,
+    String name,
+    String jar,
+    String className,
+    List<String> symbols,
+    String home,
+    int worker,
+    Map<String, String> parameters,
+    Map<String, Long> limits,
+    @Nullable Map<String, String> data) {
+  public Spec {
+    parameters = Map.copyOf(Objects.requireNonNullElse(parameters, Map.of()));
+    limits = Map.copyOf(Objects.requireNonNullElse(limits, Map.of()));
+    data = data == null ? null : Map.copyOf(data);
+  }
+
+  /** Describes a running strategy. */
+  static Spec of(Deployment deployment, SymbolNames symbols) {
+    return new Spec(
+        "",
+        deployment.name(),
+        deployment.jarHash(),
+        deployment.className(),
+        Arrays.stream(deployment.subscribed()).mapToObj(symbols::name).toList(),
+        deployment.home().label(),
+        0,
+        deployment.parameters(),
+        Limit.of(deployment),
+        deployment.data());
+  }
+
+  Optional<Site> homeSite() {
+    Optional<Site> site =
+        Stream.of(Site.values()).filter(each -> each.label().equals(home)).findAny();
+    if (site.isEmpty() && !home.isEmpty()) {
+      throw new BadInputException("home must be north or south");
+    }
+    return site;
+  }
+
+  int[] symbolNumbers(SymbolNames names) {
+    return names.numbers(where.isEmpty() ? "--symbols" : "symbols", symbols);
+  }
+
+  /** Returns its first deployment. */
+  Deployment start(int number, int lane, Site site, int firstWorker, SymbolNames names) {
+    return applyTo(
+        new Deployment(
+            number,
+            name,
+            lane,
+            site,
+            firstWorker,
+            "",
+            "",
+            Map.of(),
+            new int[0],
+            Limit.USUAL_STATE_MB << 20,
+            Deployment.Limits.DEFAULTS),
+        names);
+  }
+
+  /** Returns what a deployment must become. Throws {@link BadInputException} if it cannot. */
+  Deployment applyTo(Deployment now, SymbolNames names) {
+    if (now.retired()) {
+      throw new BadInputException("it is retired, and a name is never used again");
+    } else if (homeSite().filter(site -> site != now.home()).isPresent()) {
+      throw new BadInputException("its home is " + now.home().label() + ", which cannot change");
+    } else if (symbols.isEmpty()) {
+      throw new BadInputException("it needs at least one symbol");
+    }
+    int[] wanted = symbolNumbers(names);
+    Deployment next =
+        Limit.apply(limits, now)
+            .with(
+                draft -> {
+                  draft.jarHash = jar;
+                  draft.className = className;
+                  draft.parameters.clear();
+                  draft.parameters.putAll(parameters);
+                  if (data != null) {
+                    draft.data.clear();
+                    draft.data.putAll(data);
+                  }
+                  Arrays.stream(now.symbols()).forEach(draft::unsubscribe);
+                  Arrays.stream(wanted).forEach(draft::subscribe);
+                });
+    if (!Arrays.equals(next.subscribed(), wanted)) {
+      throw new BadInputException(
+          "each symbol keeps its index, so list the present ones in their order, and new ones after them");
+    }
+    return next;
+  }
+}

@@ -1,0 +1,104 @@
+package dev.twinlane.admin.fleet;
+
+import dev.twinlane.admin.client.Parallel;
+import dev.twinlane.admin.client.StrategyClient;
+import dev.twinlane.admin.health.Health;
+import dev.twinlane.host.Failures;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Entry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Stops strategies and starts them again. One that cannot be dealt with does not hold up the rest.
+ *
+ * @param who the name that the log records
+ */
+public record Steering(Roster roster, String who) {
+  public Outcome pause(String selection, boolean cancelOrders) throws IOException {
+    return each(
+        roster.select(selection),
+        false,
+        one -> {
+          StrategyClient client = roster.client(one);
+          AdminMessage.Description now = client.describeLatest();
+          if (!now.paused()) {
+            now = client.change(now, Entry.Change.Action.PAUSE, now.deployment(), who);
+          }
+          List<String> lines = new ArrayList<>(List.of(one.name() + " is paused."));
+          if (cancelOrders) {
+            client.await(
+                client.change(now, Entry.Change.Action.CANCEL_ORDERS, now.deployment(), who),
+                books -> books.openOrders() == 0);
+            lines.add("It has no open orders.");
+          }
+          return new Outcome(lines, true);
+        });
+  }
+
+  public Outcome resume(String selection) throws IOException {
+    return each(
+        roster.select(selection),
+        false,
+        one -> {
+          StrategyClient client = roster.client(one);
+          AdminMessage.Description now = client.resume(who);
+          return Outcome.past(
+              client,
+              now,
+              now.halt().isEmpty() ? "is running" : "waits only for its halt to be lifted,");
+        });
+  }
+
+  public Outcome retire(String selection, boolean keepPositions) throws IOException {
+    List<Health.StrategyHealth> chosen = roster.select(selection);
+    if (!keepPositions) {
+      Parallel.map(
+          chosen.stream().filter(Roster::isLive).toList(), one -> roster.client(one).requireFlat());
+    }
+    return retireEach(chosen, keepPositions, false);
+  }
+
+  Outcome retireEach(List<Health.StrategyHealth> chosen, boolean keepPositions, boolean begun)
+      throws IOException {
+    return each(
+        chosen,
+        begun,
+        one ->
+            Outcome.of(one.name() + " is retired, and has no open orders.")
+                .followedBy(
+                    roster.client(one).retire(who, keepPositions).holdings(), roster.symbols));
+  }
+
+  /**
+   * A lane's leader takes one command at a time, so only lanes are dealt with side by side.
+   *
+   * @param begun whether the request has changed something already, and so cannot be refused
+   */
+  private static Outcome each(
+      List<Health.StrategyHealth> chosen,
+      boolean begun,
+      Parallel.Call<Health.StrategyHealth, Outcome> action)
+      throws IOException {
+    if (chosen.size() == 1 && !begun) {
+      return action.make(chosen.get(0));
+    }
+    return Outcome.join(
+        Parallel.map(
+            chosen.stream().collect(Collectors.groupingBy(Health.StrategyHealth::lane)).values(),
+            lane -> Outcome.join(lane.stream().map(one -> attempt(one, action)).toList())));
+  }
+
+  private static Outcome attempt(
+      Health.StrategyHealth one, Parallel.Call<Health.StrategyHealth, Outcome> action) {
+    try {
+      return action.make(one);
+    } catch (IOException | BadInputException failure) {
+      return new Outcome(
+          List.of("NOT DONE for " + one.name() + ": " + Failures.reason(failure)), false);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package dev.twinlane.admin.fleet;
+
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is to be logged for one strategy.
+ *
+ * @param before the strategy as the log has it, or null if this deploys it
+ * @param where the place in a file that asks for it, or empty
+ */
+record Step(
+    AdminMessage.@Nullable Description before,
+    Entry.Change.Action action,
+    Deployment next,
+    int worker,
+    String where) {
+  static Step deploying(Deployment first, String where) {
+    return new Step(null, Entry.Change.Action.REVISE, first, first.worker(), where);
+  }
+
+  String name() {
+    return next.name();
+  }
+
+  /** The same start-of-day positions mean something new on each day, so they always count. */
+  boolean changesNothing() {
+    return before != null
+        && action == Entry.Change.Action.REVISE
+        && next.isSameAs(before.deployment());
+  }
+
+  Entry entry(String who) {
+    return before == null
+        ? new Entry.Deploy(next, who)
+        : new Entry.Change(action, next, before.changes() + 1, who);
+  }
+
+  /** Says in one line what it does. */
+  String describe(SymbolNames symbols) {
+    if (before == null) {
+      return "+ %s: %s in jar %s, %d symbols, home %s"
+          .formatted(
+              name(), next.className(), next.version(), next.symbols().length, next.home().label());
+    }
+    Map<String, String> was = facts(before.deployment(), symbols);
+    Map<String, String> is = facts(next, symbols);
+    return Stream.concat(was.keySet().stream(), is.keySet().stream())
+        .distinct()
+        .filter(key -> !Objects.equals(was.get(key), is.get(key)))
+        .map(
+            key ->
+                key
+                    + " "
+                    + was.getOrDefault(key, "(none)")
+                    + " -> "
+                    + is.getOrDefault(key, "(none)"))
+        .collect(Collectors.joining("; ", "~ " + name() + ": ", ""));
+  }
+
+  private static Map<String, String> facts(Deployment deployment, SymbolNames symbols) {
+    Map<String, String> facts = new LinkedHashMap<>();
+    facts.put("jar", deployment.version());
+    facts.put("class", deployment.className());
+    facts.put("symbols", String.join(",", Spec.of(deployment, symbols).symbols()));
+    Limit.of(deployment).forEach((key, value) -> facts.put(key, value.toString()));
+    deployment.parameters().forEach((key, value) -> facts.put("parameters." + key, value));
+    deployment.data().forEach((key, hash) -> facts.put("data." + key, hash));
+    return facts;
+  }
+}

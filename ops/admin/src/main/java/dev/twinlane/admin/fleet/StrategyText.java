@@ -1,0 +1,97 @@
+package dev.twinlane.admin.fleet;
+
+import dev.twinlane.admin.client.Parallel;
+import dev.twinlane.admin.client.StrategyClient;
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.engine.orders.Holding;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Deployment;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** One strategy's code, settings and books, for a person. */
+public final class StrategyText {
+  private StrategyText() {}
+
+  /** It needs no majority. */
+  public static Outcome show(Roster roster, String selection) throws IOException {
+    return Outcome.join(
+        Parallel.map(roster.select(selection), one -> show(roster.client(one), roster.symbols)));
+  }
+
+  private static Outcome show(StrategyClient client, SymbolNames symbols) throws IOException {
+    AdminMessage.Description now = client.describe();
+    Deployment deployment = now.deployment();
+    List<String> lines = new ArrayList<>();
+    String what = now.changes() == 0 ? "deployed" : "change " + now.changes();
+    String who = now.operator().isEmpty() ? "" : " by " + now.operator();
+    String active = now.halt().isEmpty() ? "active" : "halted";
+    lines.add(
+        line(
+            deployment.name(),
+            deployment.retired() ? "retired" : now.paused() ? "paused" : active));
+    if (!now.halt().isEmpty()) {
+      lines.add(line("HALTED", now.halt()));
+    }
+    lines.add(line("last", what + who + " at position " + now.position()));
+    if (!deployment.retired()) {
+      lines.add(line("code", deployment.className() + " in jar " + deployment.jarHash()));
+      now.formerCode()
+          .ifPresent(
+              code -> lines.add(line("before", code.className() + " in jar " + code.jarHash())));
+      lines.add(line("symbols", String.join(",", Spec.of(deployment, symbols).symbols())));
+      lines.add(line("limits", limits(deployment)));
+      deployment
+          .parameters()
+          .forEach((key, value) -> lines.add(line("parameter", key + "=" + value)));
+      deployment.data().forEach((key, hash) -> lines.add(line("data", key + " " + hash)));
+    }
+    AdminMessage.Books books = client.await(now, any -> true);
+    if (!books.problem().isEmpty()) {
+      lines.add(line("FAULTED", books.problem()));
+      books.trace().lines().forEach(frame -> lines.add(line("", frame.replace("\t", "    "))));
+    }
+    lines.add(line("denied", books.denials().describe()));
+    lines.add(line("orders", books.openOrders() + " open at position " + books.position()));
+    return new Outcome(lines, true).followedBy(books.holdings(), symbols);
+  }
+
+  private static String limits(Deployment deployment) {
+    Deployment.Limits limits = deployment.limits();
+    return String.format(
+        Locale.ROOT,
+        "state %d bytes, age %d ms, quantity %d, position %d, steps %d, notional %d, band %d bps, rate %d/s, runaway %d/s",
+        deployment.stateBytes(),
+        limits.maxAgeNs() / 1_000_000,
+        limits.maxOrderQuantity(),
+        limits.maxPosition(),
+        limits.steps(),
+        limits.guards().maxNotional(),
+        limits.guards().priceBandBps(),
+        limits.guards().ordersPerSecond(),
+        limits.guards().runawayDenials());
+  }
+
+  static List<String> holdings(List<Holding> holdings, SymbolNames symbols) {
+    return holdings.stream()
+        .filter(held -> held.quantity() != 0 || held.realizedPnl() != 0)
+        .map(
+            held ->
+                String.format(
+                    Locale.ROOT,
+                    "%s %d, cost %.2f, realized %.2f",
+                    symbols.name(held.symbolId()),
+                    held.quantity(),
+                    BigDecimal.valueOf(held.cost(), 4),
+                    BigDecimal.valueOf(held.realizedPnl(), 4)))
+        .map(text -> line("position", text))
+        .toList();
+  }
+
+  private static String line(String label, String text) {
+    return "%-10s %s".formatted(label, text);
+  }
+}
