@@ -1,5 +1,6 @@
 package dev.twinlane.cli;
 
+import dev.twinlane.desk.CancelledRoutes;
 import dev.twinlane.desk.HaltRoutes;
 import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.client.HaltCall;
@@ -84,6 +85,26 @@ final class HaltCommands {
     protected int run(ApiClients doors) throws IOException {
       return act(
           doors, "/api/lift", new HaltRoutes.Lift(scope.strategy(), List.of(), timeoutSeconds));
+    }
+  }
+
+  @Command(
+      name = "acknowledge",
+      sortOptions = false,
+      description = "Takes the intents that were cancelled unsent off the dashboard.")
+  static final class Acknowledge extends DeskAction {
+    @Mixin Scope scope = new Scope();
+
+    Acknowledge(PrintStream out) {
+      super(out, 30);
+    }
+
+    @Override
+    protected int run(ApiClients doors) throws IOException {
+      return act(
+          doors,
+          "/api/acknowledge",
+          new CancelledRoutes.Acknowledge(scope.strategy(), null, timeoutSeconds));
     }
   }
 }

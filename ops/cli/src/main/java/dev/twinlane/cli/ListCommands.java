@@ -91,13 +91,31 @@ final class ListCommands {
   static final class Cancelled extends OfStrategies {
     @Mixin Window window = new Window();
 
+    @Option(
+        names = "--unacknowledged",
+        description = "Lists those that nobody has acknowledged, however old.")
+    boolean unacknowledged;
+
     Cancelled(PrintStream out) {
       super(out);
     }
 
     @Override
     protected int run(ApiClients doors) throws IOException {
-      return window.list(this, doors, "cancelled-unsent", 900);
+      if (!unacknowledged) {
+        return window.list(this, doors, "cancelled-unsent", 900);
+      } else if (window.seconds != null) {
+        throw new BadInputException("--seconds does not go with --unacknowledged");
+      }
+      return show(
+          doors,
+          "/api/unacknowledged",
+          "strategy",
+          strategy,
+          "limit",
+          Objects.toString(window.limit, ""),
+          "fresh",
+          true);
     }
   }
 

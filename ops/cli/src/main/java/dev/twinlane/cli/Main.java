@@ -86,7 +86,8 @@ public final class Main {
                 new ExposureCommands.Unhedged(out),
                 new InspectCommand(out),
                 new ListCommands.Orders(out),
-                new ListCommands.Cancelled(out))
+                new ListCommands.Cancelled(out),
+                new HaltCommands.Acknowledge(out))
             .section(
                 "Stop and resume trading",
                 new HaltCommands.Halt(out),

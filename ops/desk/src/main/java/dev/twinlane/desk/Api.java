@@ -19,6 +19,7 @@ final class Api {
     routes.addAll(new ExposureRoutes(desk, stocktaking).routes());
     routes.addAll(new InsightRoutes(desk).routes());
     routes.addAll(new RecentOrders(desk).routes());
+    routes.addAll(new CancelledRoutes(desk).routes());
     routes.addAll(new ControlRoutes(desk).routes());
     routes.addAll(new RepairRoutes(desk).routes());
     routes.addAll(new PlacementRoutes(desk).routes());

@@ -28,6 +28,7 @@ final class BoardRoutes {
   record Answer(
       String desk,
       Map<String, String> desks,
+      List<String> silentDesks,
       String user,
       Users.Role role,
       long timeMs,
@@ -55,6 +56,7 @@ final class BoardRoutes {
         new Answer(
             desk.name(),
             desks,
+            desk.monitor().silentDesks(),
             request.user().name(),
             request.user().role(),
             drawn.view.timeMs(),

@@ -41,7 +41,7 @@ final class BookRoutes {
     Stock stock = stock(request);
     Listing listing =
         new Listing(
-            "strategy state lane worker home emitter epoch standbyLagMs hashes openOrders netShares dayPnl pnl denials cancelledUnsent note",
+            "strategy state lane worker home emitter epoch standbyLagMs hashes openOrders netShares dayPnl pnl denials cancelledUnsent code note",
             stock.gaps());
     for (StrategyHealth one : stock.strategies()) {
       Inventory inventory = stock.inventories().get(one.number());
@@ -62,6 +62,7 @@ final class BookRoutes {
           value == null ? null : Listing.moneySum(value.realizedPnl() + value.unrealizedPnl()),
           one.risk().denials(),
           one.cancelledUnsent(),
+          one.code().isEmpty() ? null : one.code(),
           one.state() == StrategyState.HALTED ? "halted " + one.detail() : one.detail());
     }
     return listing.reply("strategies");

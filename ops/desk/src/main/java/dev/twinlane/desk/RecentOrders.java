@@ -9,24 +9,12 @@ import dev.twinlane.desk.http.TextTable;
 import dev.twinlane.node.admin.AdminMessage;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import org.jspecify.annotations.Nullable;
 
 /** The last orders whose outcome the log holds, from the audit trail. */
 record RecentOrders(Desk desk) {
   private static final int MAX_SECONDS = 7 * 86_400;
-  private static final int MAX_ROWS = 10_000;
-
-  private static final String COLUMNS =
-      "causeTime orderId strategy kind symbol side quantity price cause outcome site";
-  private static final List<String> SOURCES =
-      List.of(
-          "cause_time order_id strategy kind symbol side quantity price cause outcome site"
-              .split(" "));
 
   List<Route> routes() {
     return List.of(
@@ -34,35 +22,20 @@ record RecentOrders(Desk desk) {
   }
 
   private Reply list(Request request) throws IOException {
-    long limit = request.number("limit", 1, MAX_ROWS, 100);
+    int limit = OrderRows.limit(request);
     Instant from = logTime().minusSeconds(request.number("seconds", 1, MAX_SECONDS, 60));
     Filter filter =
         Filter.parse(
             "orders", request.text("strategy"), request.text("outcome"), "", from.toString(), "");
     Selection selection = desk.audit().select(filter, true);
-    int[] places = SOURCES.stream().mapToInt(selection.columns()::indexOf).toArray();
-    // Times are all as long, and so sort as text. IDs order the intents of one cause.
-    Comparator<@Nullable Object[]> age =
-        Comparator.comparing((@Nullable Object[] row) -> String.valueOf(row[places[0]]))
-            .thenComparing(row -> String.valueOf(row[places[1]]));
-    PriorityQueue<@Nullable Object[]> newest = new PriorityQueue<>(age);
-    long[] count = {0};
-    selection.read(
-        row -> {
-          newest.add(row);
-          if (++count[0] > limit) {
-            newest.remove();
-          }
-        });
-    Listing listing = new Listing(COLUMNS, selection.shortcomings());
-    newest.stream()
-        .sorted(age)
-        .forEach(row -> listing.add(Arrays.stream(places).mapToObj(place -> row[place]).toArray()));
+    OrderRows rows = new OrderRows(selection, limit);
+    selection.read(rows::add);
     String since = TextTable.time(from.toEpochMilli());
-    return listing.reply(
-        "orders",
-        Map.of("since", since, "total", count[0]),
-        "The last %d of %d since %s.".formatted(newest.size(), count[0], since));
+    return rows.listing()
+        .reply(
+            "orders",
+            Map.of("since", since, "total", rows.offered()),
+            "The last %d of %d since %s.".formatted(rows.size(), rows.offered(), since));
   }
 
   /** The exchange's clock need not agree with the desk's. */

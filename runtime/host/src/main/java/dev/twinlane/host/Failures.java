@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.Locale;
 
 /** Puts failures into words for an operator. */
 public final class Failures {
@@ -23,8 +24,12 @@ public final class Failures {
       message += ": a file is in the way";
     } else if (cause instanceof OutOfMemoryError) {
       message = "out of memory: " + message;
-    } else if (message == null || isBug(cause)) {
+    } else if (isBug(cause)) {
       message = cause.toString();
+    } else if (message == null) {
+      // ClosedChannelException becomes "closed channel".
+      String kind = cause.getClass().getSimpleName().replaceAll("^Stackless|Exception$", "");
+      message = kind.replaceAll("(?<=[a-z])(?=[A-Z])", " ").toLowerCase(Locale.ROOT);
     }
     return message.replaceAll("\\s*\\R\\s*", " ");
   }

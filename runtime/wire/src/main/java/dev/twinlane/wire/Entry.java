@@ -40,7 +40,8 @@ public sealed interface Entry {
               Rules.class,
               Claim.class,
               LeaseLimit.class,
-              ReduceOnly.class));
+              ReduceOnly.class,
+              Acknowledge.class));
 
   /** Moves log time on and fires timers. It also records where both inputs continue. */
   record Clock(long timeNs, long nextFeedSequence, long nextReportSequence) implements Entry {}
@@ -282,4 +283,9 @@ public sealed interface Entry {
 
   /** Names the streams that the lane's cursors count in. */
   record Sources(StreamMessage.Source feed, StreamMessage.Source reports) implements Entry {}
+
+  /**
+   * An operator has seen the first {@code count} intents of a strategy that were cancelled unsent.
+   */
+  record Acknowledge(int strategy, long count, String operator) implements Entry {}
 }

@@ -10,13 +10,13 @@ import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,8 +82,7 @@ public final class Surveyor {
   /**
    * Those that the others miss get as long again as the others took, in case only a link is cut.
    */
-  private static void awaitAllButTheMissed(
-      Map<String, CompletableFuture<StatusCall.Result>> calls) {
+  private void awaitAllButTheMissed(Map<String, CompletableFuture<StatusCall.Result>> calls) {
     long startNs = System.nanoTime();
     while (!onlyTheMissedAreSilent(calls)) {
       LockSupport.parkNanos(LOOK_EVERY_NS);
@@ -94,17 +93,27 @@ public final class Surveyor {
   }
 
   /** A site whose log node is missed may be silent as a whole, so its workers count as missed. */
-  private static boolean onlyTheMissedAreSilent(
-      Map<String, CompletableFuture<StatusCall.Result>> calls) {
-    Set<String> missed =
-        calls.values().stream()
-            .flatMap(call -> members(call.getNow(MISSED).status()))
-            .flatMap(member -> member.troubles().stream())
-            .filter(trouble -> trouble.kind() == Trouble.Kind.OUT_OF_TOUCH)
-            .map(trouble -> place(trouble.peer()))
-            .collect(Collectors.toSet());
+  private boolean onlyTheMissedAreSilent(Map<String, CompletableFuture<StatusCall.Result>> calls) {
+    long leaseNs = operator.config().topology().settings().leaseNs();
+    Set<String> missed = new HashSet<>();
+    for (CompletableFuture<StatusCall.Result> call : calls.values()) {
+      AdminMessage status = call.getNow(MISSED).status();
+      members(status)
+          .flatMap(member -> member.troubles().stream())
+          .filter(trouble -> trouble.kind() == Trouble.Kind.OUT_OF_TOUCH)
+          .forEach(trouble -> missed.add(place(trouble.peer())));
+      if (status instanceof LaneStatus lane) {
+        lane.paths().stream()
+            .filter(path -> path.silentNs() > leaseNs)
+            .forEach(path -> missed.add(path.worker()));
+      }
+    }
     return calls.entrySet().stream()
-        .allMatch(call -> call.getValue().isDone() || missed.contains(place(call.getKey())));
+        .allMatch(
+            call ->
+                call.getValue().isDone()
+                    || missed.contains(place(call.getKey()))
+                    || missed.contains(Names.nodeOf(call.getKey())));
   }
 
   private static Stream<MemberStatus> members(@Nullable AdminMessage status) {

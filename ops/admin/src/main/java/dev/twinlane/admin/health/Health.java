@@ -54,6 +54,10 @@ public record Health(
    * @param canSend whether a site could send its orders now, if it made any
    * @param standbyLagNs -1 if it has no standby
    * @param hashes "agree", "differ" or "unchecked"
+   * @param unacknowledged how many of its intents that were cancelled unsent nobody has
+   *     acknowledged
+   * @param code the start of its jar's hash, or empty if it is retired
+   * @param away why it does not emit from home, or empty
    * @param stopped "halted", "runaway", "paused", "retired" or empty
    * @param waiting why no site can send its orders or it has no ready standby, or empty
    */
@@ -75,6 +79,9 @@ public record Health(
       String hashes,
       long agreedPosition,
       long cancelledUnsent,
+      long unacknowledged,
+      String code,
+      String away,
       String stopped,
       String waiting,
       RiskHealth risk) {}
@@ -138,7 +145,7 @@ public record Health(
         worker ->
             retired.contains(worker) && strategies.stream().noneMatch(s -> s.worker == worker);
     List<Alert> alerts = new ArrayList<>(NodeAlerts.of(topology, survey, members, spare));
-    List<Alert> slow = SlowParts.of(topology, members);
+    List<Alert> slow = SlowParts.of(topology, survey, members);
     alerts.addAll(slow);
     alerts.addAll(StrategyAlerts.of(topology.lanes(), survey, strategies, slow));
     Map<String, WorkerHealth> workers = new TreeMap<>();

@@ -1,9 +1,11 @@
 package dev.twinlane.admin.health;
 
+import dev.twinlane.admin.client.Survey;
 import dev.twinlane.io.Names;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.Trouble;
 import dev.twinlane.log.timing.Delay;
+import dev.twinlane.node.admin.WorkerPath;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +20,7 @@ final class SlowParts {
   private SlowParts() {}
 
   /** Takes each node's lanes. */
-  static List<Alert> of(Topology topology, Map<String, List<MemberStatus>> members) {
+  static List<Alert> of(Topology topology, Survey survey, Map<String, List<MemberStatus>> members) {
     long excessNs = Math.max(LEAST_EXCESS_NS, topology.settings().failureTimeoutNs() / 4);
     Map<String, List<Delay>> slow = new TreeMap<>();
     members.forEach(
@@ -55,6 +57,17 @@ final class SlowParts {
             }
           }
         });
+    for (int lane = 0; lane < topology.lanes(); lane++) {
+      // A worker that is silent, or in a lane with no leader, has other alerts.
+      List<WorkerPath> paths =
+          survey.hasLeader(lane) ? survey.lane(lane).orElseThrow().paths() : List.of();
+      for (WorkerPath path : paths) {
+        if (!path.sickness().isEmpty()
+            && survey.workers().containsKey(Names.endpoint(path.worker(), lane))) {
+          alerts.add(Alert.of(AlertKind.PART_SLOW, path.worker(), path.sickness()));
+        }
+      }
+    }
     return Alert.tidy(alerts);
   }
 

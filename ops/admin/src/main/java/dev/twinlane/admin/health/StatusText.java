@@ -43,12 +43,18 @@ public final class StatusText {
         .forEach((how, group) -> lines.add(format("%-8s %s", how, names(group))));
     addGroups(
         lines, strategies, "faulted", s -> s.state() == StrategyState.FAULTED ? s.detail() : "");
+    addGroups(lines, strategies, "away", StrategyHealth::away);
     addGroups(lines, strategies, "halt", s -> s.risk().halt());
     addGroups(lines, strategies, "denied", s -> s.risk().lastDenial());
     addGroups(lines, strategies, "waiting", StrategyHealth::waiting);
     long cancelled = strategies.stream().mapToLong(StrategyHealth::cancelledUnsent).sum();
     if (cancelled > 0) {
-      lines.add("note     intents cancelled unsent so far: " + cancelled);
+      long unseen = strategies.stream().mapToLong(StrategyHealth::unacknowledged).sum();
+      lines.add(
+          "note     intents cancelled unsent so far: "
+              + cancelled
+              + ", not acknowledged: "
+              + unseen);
     }
     if (health.tradingDay() > 0) {
       lines.add("day      " + health.tradingDay());

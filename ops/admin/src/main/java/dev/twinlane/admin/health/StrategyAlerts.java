@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** The alerts about strategies that one {@link Survey} shows. */
 final class StrategyAlerts {
@@ -137,8 +138,11 @@ final class StrategyAlerts {
     if (key.kind == AlertKind.STANDBY_LAGGING) {
       long lagNs = group.stream().mapToLong(StrategyHealth::standbyLagNs).max().orElseThrow();
       why = "up to " + TimeUnit.NANOSECONDS.toMillis(lagNs) + " ms behind";
-    } else if (key.kind == AlertKind.STRATEGY_NOT_TRADING && !slowParts.isEmpty()) {
-      why += "; " + Alert.some(slowParts.stream().map(Alert::text).toList(), "; ");
+    } else if (key.kind == AlertKind.STRATEGY_NOT_TRADING) {
+      // The reason already has what the worker measures. The log's members may know the root.
+      Stream<String> roots =
+          slowParts.stream().filter(part -> Names.workerOf(part.subject()) == 0).map(Alert::text);
+      why = Alert.some(Stream.concat(Stream.of(why), roots).toList(), "; ");
     }
     String names = Alert.some(group.stream().map(StrategyHealth::name).toList(), ", ");
     alerts.add(Alert.of(key.kind, key.subject, names + ": " + why));

@@ -4,10 +4,12 @@ import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.Trouble;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
+import dev.twinlane.node.admin.WorkerPath;
 import dev.twinlane.wire.Topology;
 import java.util.HashMap;
 import java.util.Locale;
@@ -58,6 +60,9 @@ final class StrategyDiagnosis {
         status.twins().hashes().name().toLowerCase(Locale.ROOT),
         status.twins().agreedPosition(),
         status.cancelledUnsent(),
+        status.mishaps().unacknowledged(),
+        status.code(),
+        status.emission().away(),
         stopped,
         waiting,
         risk);
@@ -79,7 +84,7 @@ final class StrategyDiagnosis {
       return new Verdict(StrategyState.FAULTED, problem);
     }
     String detail = risk.halt().isEmpty() ? waiting : "a halt is on its way " + risk.halt();
-    if (!status.trading() || !survey.hasLeader(lane) || logsNoTicks(lane)) {
+    if (!status.trading() || !survey.hasLeader(lane) || !withoutTicks(lane).isEmpty()) {
       return new Verdict(StrategyState.WAITING, detail);
     } else if (status.reduceOnly()) {
       return new Verdict(StrategyState.REDUCE_ONLY, detail);
@@ -92,22 +97,32 @@ final class StrategyDiagnosis {
     Site emitter = status.emitter().equals(away.label()) ? away : status.home();
     if (!status.suspended().isEmpty()) {
       return Health.SUSPENDED + status.suspended();
-    } else if (!status.trading() || !survey.hasLeader(lane)) {
-      return "not trading: " + obstacle(emitter, status, lane);
-    } else if (logsNoTicks(lane)) {
-      return "not trading: the leader of lane " + lane + " has a full disk, and logs no ticks";
+    } else if (!survey.hasLeader(lane)) {
+      return "not trading: lane " + lane + " has no leader";
+    } else if (!withoutTicks(lane).isEmpty()) {
+      return "not trading: " + withoutTicks(lane);
+    } else if (!status.trading()) {
+      return "not trading: " + status.emission().obstacle();
     }
     return status.standbyReady()
         ? Copies.single(topology, survey, lane, status)
         : "no standby: " + obstacle(emitter.other(), status, lane);
   }
 
-  private boolean logsNoTicks(int lane) {
-    return survey.lanes().values().stream()
-        .map(LaneStatus::member)
-        .filter(member -> member.lane() == lane && member.role().equals("leader"))
-        .flatMap(leader -> leader.troubles().stream())
-        .anyMatch(trouble -> trouble.kind() == Trouble.Kind.DISK_FULL);
+  /** Returns why a lane's leader logs no ticks, or empty. */
+  private String withoutTicks(int lane) {
+    for (Map.Entry<String, LaneStatus> log : survey.lanes().entrySet()) {
+      MemberStatus member = log.getValue().member();
+      if (member.lane() == lane && member.role().equals("leader")) {
+        String leader = Names.nodeOf(log.getKey()) + ", the leader of lane " + lane;
+        if (member.troubles().stream().anyMatch(one -> one.kind() == Trouble.Kind.DISK_FULL)) {
+          return leader + ", has a full disk, and logs no ticks";
+        } else if (!log.getValue().hasInputs()) {
+          return leader + ", does not hear the exchange";
+        }
+      }
+    }
+    return "";
   }
 
   /** Returns the first thing amiss on the way from the log to one site's replica. */
@@ -116,9 +131,7 @@ final class StrategyDiagnosis {
     String endpoint = Names.endpoint(Names.worker(site, status.worker()), lane);
     LaneStatus log = survey.lanes().get(logEndpoint);
     WorkerStatus worker = survey.workers().get(endpoint);
-    if (!survey.hasLeader(lane)) {
-      return "lane " + lane + " has no leader";
-    } else if (log == null) {
+    if (log == null) {
       return logEndpoint + " is unreachable";
     } else if (!log.member().waiting().isEmpty()) {
       return logEndpoint + " is not serving";
@@ -130,7 +143,10 @@ final class StrategyDiagnosis {
     } else if (worker.loading() > 0) {
       return endpoint + " is loading or catching up";
     }
-    return endpoint
-        + " has no fresh lease and grant: it is starting, behind, or cannot reach the exchange";
+    return log.paths().stream()
+        .filter(path -> path.worker().equals(Names.nodeOf(endpoint)) && !path.sickness().isEmpty())
+        .map(WorkerPath::sickness)
+        .findAny()
+        .orElse(endpoint + " is starting or behind");
   }
 }

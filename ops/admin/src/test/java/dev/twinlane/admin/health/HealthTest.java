@@ -199,6 +199,7 @@ class HealthTest {
     return new StrategyStatus(
         number,
         "maker",
+        "",
         Site.NORTH,
         1,
         0,

@@ -39,6 +39,7 @@ public record Board(
       String name,
       List<Node> nodes,
       boolean handedOver,
+      boolean gone,
       List<String> obstacles,
       int obstacleCount) {}
 
@@ -90,6 +91,13 @@ public record Board(
         site.label(),
         nodes,
         nodes.stream().filter(node -> Names.workerOf(node.name()) > 0).allMatch(Node::handedOver),
+        IntStream.range(0, topology.lanes())
+            .allMatch(
+                lane ->
+                    survey
+                        .lane(lane)
+                        .filter(view -> view.goneSite().equals(site.label()))
+                        .isPresent()),
         obstacles.stream().limit(MAX_OBSTACLES).toList(),
         obstacles.size());
   }

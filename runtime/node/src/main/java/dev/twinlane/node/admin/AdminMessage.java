@@ -257,6 +257,7 @@ public sealed interface AdminMessage {
   /**
    * One strategy, as the log knows it.
    *
+   * @param code the first digits of its jar's hash
    * @param movingTo the worker that it is moving to, or 0
    * @param emitter the site whose grant stands, or empty
    * @param trading whether nothing keeps that site from sending its orders in time
@@ -270,6 +271,7 @@ public sealed interface AdminMessage {
   record StrategyStatus(
       int strategy,
       String name,
+      String code,
       Site home,
       int worker,
       int movingTo,

@@ -1,20 +1,36 @@
 package dev.twinlane.node.admin;
 
+import dev.twinlane.io.Since;
+
 /**
  * What went wrong for a strategy and was over too soon for a monitor to see. Times are log time, or
  * 0 for never.
  *
  * @param mismatches how often its replicas were rebuilt because their hashes differed
  * @param lastCancelledNs when an intent was last cancelled unsent
+ * @param unacknowledged how many of those intents no operator has acknowledged. They are the latest
+ * @param oldestCauseNs no such intent has an earlier cause
  */
-public record Mishaps(long mismatches, long lastMismatchNs, long lastCancelledNs) {
-  public static final Mishaps NONE = new Mishaps(0, 0, 0);
+public record Mishaps(
+    long mismatches,
+    long lastMismatchNs,
+    long lastCancelledNs,
+    @Since(2) long unacknowledged,
+    @Since(2) long oldestCauseNs) {
+  public static final Mishaps NONE = new Mishaps(0, 0, 0, 0, 0);
 
   public Mishaps withMismatch(long timeNs) {
-    return new Mishaps(mismatches + 1, timeNs, lastCancelledNs);
+    return new Mishaps(mismatches + 1, timeNs, lastCancelledNs, unacknowledged, oldestCauseNs);
   }
 
-  public Mishaps withCancellation(long timeNs) {
-    return new Mishaps(mismatches, lastMismatchNs, timeNs);
+  public Mishaps withCancellation(long timeNs, int intents, long causeNs) {
+    long oldestNs = unacknowledged == 0 ? causeNs : Math.min(oldestCauseNs, causeNs);
+    return new Mishaps(mismatches, lastMismatchNs, timeNs, unacknowledged + intents, oldestNs);
+  }
+
+  /** Acknowledges all but the latest {@code unseen}. */
+  public Mishaps acknowledgedBut(long unseen) {
+    long left = Math.max(0, Math.min(unacknowledged, unseen));
+    return new Mishaps(mismatches, lastMismatchNs, lastCancelledNs, left, oldestCauseNs);
   }
 }

@@ -88,6 +88,8 @@ final class Commands {
         require(!lift.operator().isBlank(), "lifting a halt needs its operator's name");
         checkOperator(lift.operator());
         require(bytes.length <= Appender.MAX_BODY_BYTES, "a lifting is too large");
+      } else if (entry instanceof Entry.Acknowledge seen) {
+        checkOperator(seen.operator());
       } else if (entry instanceof Entry.Move move) {
         check(move, state);
       } else if (entry instanceof Entry.DrainWorker retire) {

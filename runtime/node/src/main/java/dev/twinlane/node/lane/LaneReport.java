@@ -15,6 +15,8 @@ import java.util.List;
 
 /** Describes a lane for operators. */
 final class LaneReport {
+  private static final int CODE_DIGITS = 8;
+
   private LaneReport() {}
 
   static AdminMessage of(
@@ -84,6 +86,7 @@ final class LaneReport {
     return new AdminMessage.StrategyStatus(
         deployment.strategy(),
         deployment.name(),
+        deployment.jarHash().substring(0, Math.min(CODE_DIGITS, deployment.jarHash().length())),
         deployment.home(),
         hosted.worker(),
         hosted.hosting().target(),

@@ -37,6 +37,17 @@ class LaneStateTest {
   }
 
   @Test
+  void anAcknowledgementLeavesWhatItsOperatorHadNotSeen() {
+    log.commitCancellation(0, epoch, 1);
+    log.commitCancellation(0, epoch, 0);
+
+    log.commit(new Entry.Acknowledge(0, 2, "ann"));
+    assertThat(log.hosted(0).mishaps.unacknowledged()).isEqualTo(1);
+    log.commit(new Entry.Acknowledge(0, 3, "ann"), new Entry.Acknowledge(0, 2, "late"));
+    assertThat(log.hosted(0).mishaps.unacknowledged()).isZero();
+  }
+
+  @Test
   void eachLegOfACancelledGroupCounts() {
     log.commitCancellation(0, epoch, 1);
     log.commitCancellation(0, epoch, 0);

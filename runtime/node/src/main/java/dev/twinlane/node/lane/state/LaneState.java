@@ -227,7 +227,7 @@ public final class LaneState {
       hosted.right = hosted.right.withFence();
     } else if (report.epoch == hosted.right.epoch() && !fromExchange) {
       hosted.right = hosted.right.withCancelled(intents);
-      hosted.mishaps = hosted.mishaps.withCancellation(timeNs);
+      hosted.mishaps = hosted.mishaps.withCancellation(timeNs, intents, report.order.causeTimeNs);
       listener.onCancelled(hosted, report.order.id);
     }
   }
@@ -321,6 +321,12 @@ public final class LaneState {
           hosted ->
               hosted.revise(hosted.changes.with(order, position, hosted.current()), position));
       listener.onPassing(order);
+    } else if (entry instanceof Entry.Acknowledge seen) {
+      change(
+          seen.strategy(),
+          hosted ->
+              hosted.mishaps =
+                  hosted.mishaps.acknowledgedBut(hosted.right.cancellations() - seen.count()));
     } else if (entry instanceof Entry.Rebuild order) {
       change(
           order.strategy(),

@@ -1,0 +1,185 @@
+package dev.twinlane.desk;
+
+import dev.twinlane.admin.audit.Audit;
+import dev.twinlane.admin.audit.Filter;
+import dev.twinlane.admin.audit.Selection;
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.desk.http.Reply;
+import dev.twinlane.desk.http.Request;
+import dev.twinlane.desk.http.Route;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
+import dev.twinlane.node.admin.Mishaps;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Report;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The intents that were cancelled unsent, until an operator acknowledges them in the log. */
+public final class CancelledRoutes {
+  private static final long FIRST_SPAN_NS = 60_000_000_000L;
+  private static final int MAX_BODY_BYTES = 4 << 20;
+
+  /**
+   * {@code strategy} is a name, or * for all.
+   *
+   * @param seen by name, each strategy's {@code cancelledUnsent} when the user looked. If it is
+   *     given, later intents and other strategies stay listed
+   */
+  public record Acknowledge(
+      String strategy, @Nullable Map<String, Long> seen, int timeoutSeconds) {}
+
+  /**
+   * A listing holds until its strategies' counts change. Reading the trail is slow, and pages ask
+   * often.
+   */
+  private record Known(Map<String, Mishaps> pending, int limit, Reply reply) {}
+
+  private final Desk desk;
+  private @Nullable Known last;
+
+  CancelledRoutes(Desk desk) {
+    this.desk = desk;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.report("/api/unacknowledged", this::list, "strategy", "limit", "fresh"),
+        Route.action("/api/acknowledge", Acknowledge.class, this::acknowledge)
+            .withBodyOfUpTo(MAX_BODY_BYTES));
+  }
+
+  private synchronized Reply list(Request request) throws IOException {
+    int limit = OrderRows.limit(request);
+    Survey survey = desk.lookout().view(request.flag("fresh")).survey();
+    String name = request.text("strategy").isEmpty() ? Entry.Halt.ALL : request.text("strategy");
+    Map<String, Mishaps> pending = new TreeMap<>();
+    pending(survey, name)
+        .values()
+        .forEach(lane -> lane.forEach(one -> pending.put(one.name(), one.mishaps())));
+    boolean sure =
+        IntStream.range(0, desk.config().topology().lanes())
+            .allMatch(lane -> survey.doubt(lane).isEmpty());
+    if (sure && last != null && last.limit == limit && last.pending.equals(pending)) {
+      return last.reply;
+    }
+    long total = pending.values().stream().mapToLong(Mishaps::unacknowledged).sum();
+    OrderRows rows = newest(survey, pending, (int) Math.min(limit, total));
+    Reply reply =
+        rows.listing()
+            .reply(
+                "orders",
+                Map.of("total", total),
+                "The last %d of %d that nobody has acknowledged.".formatted(rows.size(), total));
+    last =
+        reply.good() && rows.size() == Math.min(limit, total)
+            ? new Known(pending, limit, reply)
+            : null;
+    return reply;
+  }
+
+  /** Looks back ever further, since the oldest may be weeks old and the newest suffice. */
+  private OrderRows newest(Survey survey, Map<String, Mishaps> pending, int wanted)
+      throws IOException {
+    long latestNs = pending.values().stream().mapToLong(Mishaps::lastCancelledNs).max().orElse(0);
+    long oldestNs = pending.values().stream().mapToLong(Mishaps::oldestCauseNs).min().orElse(0);
+    Audit audit = Audit.of(desk.operator(), survey, desk.symbols()::name);
+    for (long spanNs = FIRST_SPAN_NS; ; spanNs *= 8) {
+      long fromNs = Math.max(oldestNs, latestNs - spanNs);
+      // No intent is cancelled before its cause, but log time may trail a tick's by a moment.
+      Filter filter =
+          new Filter(
+              List.of(Report.Type.CANCELLED_UNSENT),
+              List.of(),
+              fromNs,
+              latestNs + FIRST_SPAN_NS,
+              0);
+      OrderRows rows = read(audit.select(filter, true), pending, wanted);
+      if (rows.size() == wanted || fromNs == oldestNs) {
+        return rows;
+      }
+    }
+  }
+
+  /** A strategy's unacknowledged intents are its last in the log. */
+  private static OrderRows read(Selection selection, Map<String, Mishaps> pending, int wanted)
+      throws IOException {
+    OrderRows rows = new OrderRows(selection, wanted);
+    Map<String, Deque<@Nullable Object[]>> latest = new HashMap<>();
+    selection.read(
+        row -> {
+          Mishaps mishaps = pending.get(rows.strategy(row));
+          if (mishaps != null
+              && !Instant.parse(rows.causeTime(row))
+                  .isBefore(Instant.EPOCH.plusNanos(mishaps.oldestCauseNs()))) {
+            Deque<@Nullable Object[]> own =
+                latest.computeIfAbsent(rows.strategy(row), name -> new ArrayDeque<>());
+            own.add(row);
+            if (own.size() > Math.min(wanted, mishaps.unacknowledged())) {
+              own.remove();
+            }
+          }
+        });
+    latest.values().forEach(own -> own.forEach(rows::add));
+    return rows;
+  }
+
+  private Reply acknowledge(Acknowledge body, String user) throws IOException {
+    Duration timeout = Timeouts.of(body.timeoutSeconds, 30);
+    Survey survey = desk.survey();
+    survey.requireLeaders(desk.config().topology().lanes());
+    long done = 0;
+    long left = 0;
+    for (Map.Entry<Integer, List<StrategyStatus>> lane :
+        pending(survey, body.strategy).entrySet()) {
+      List<Entry> entries = new ArrayList<>();
+      for (StrategyStatus one : lane.getValue()) {
+        long all = one.cancelledUnsent();
+        Long seen = body.seen == null ? Long.valueOf(all) : body.seen.get(one.name());
+        long count = seen == null ? 0 : Math.max(0, Math.min(all, seen));
+        long unseen = one.mishaps().acknowledgedBut(all - count).unacknowledged();
+        done += one.mishaps().unacknowledged() - unseen;
+        left += unseen;
+        entries.add(new Entry.Acknowledge(one.strategy(), count, user));
+      }
+      desk.operator().command(lane.getKey(), entries, timeout);
+    }
+    return Reply.message(
+        "Acknowledged "
+            + done
+            + " intents."
+            + (left == 0 ? "" : " " + left + " newer ones stay listed."));
+  }
+
+  /** Returns, by lane, the strategies of a name that have anything to acknowledge. */
+  private Map<Integer, List<StrategyStatus>> pending(Survey survey, String name)
+      throws IOException {
+    int lanes = desk.config().topology().lanes();
+    Map<Integer, List<StrategyStatus>> pending = new TreeMap<>();
+    boolean known = name.equals(Entry.Halt.ALL);
+    for (int lane = 0; lane < lanes; lane++) {
+      List<StrategyStatus> named =
+          survey.lane(lane).stream()
+              .flatMap(view -> view.strategies().stream())
+              .filter(one -> name.equals(Entry.Halt.ALL) || name.equals(one.name()))
+              .toList();
+      known |= !named.isEmpty();
+      pending.put(lane, named.stream().filter(one -> one.mishaps().unacknowledged() > 0).toList());
+    }
+    if (!known) {
+      survey.requireLeaders(lanes);
+      throw new BadInputException("no strategy is named " + name);
+    }
+    return pending;
+  }
+}
