@@ -1,6 +1,7 @@
 package dev.twinlane.bench;
 
 import dev.twinlane.bench.aeron.AeronRun;
+import dev.twinlane.bench.floor.FloorRun;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.lab.scenario.Scenario;
 import java.io.IOException;
@@ -134,6 +135,22 @@ public final class Main {
         Rotation.once(new AeronRun(file, overrides.properties)::run, output.directory);
     out.println("aeron: " + outcome.line(output.directory));
     return outcome.passed() ? 0 : 1;
+  }
+
+  @Command(
+      name = "floor",
+      description = "Times an order's hops, bytes and one sync alone, on one machine or several.")
+  int floor(
+      @Parameters(paramLabel = "FILE", description = "The scenario.") Path file,
+      @Mixin Output output,
+      @Mixin FloorOptions options)
+      throws IOException, InterruptedException {
+    FloorRun run = options.of(Scenario.load(file));
+    Outcome outcome = Rotation.once(run::run, output.directory);
+    out.println(
+        "floor: "
+            + (run.measures() ? outcome.line(output.directory) : "see the exchange's output"));
+    return 0;
   }
 
   private void measure(List<Series> all, int runs, Path directory)

@@ -8,9 +8,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.BeforeEach;
@@ -149,6 +151,54 @@ class MainTest {
     Path data = Files.createDirectories(directory.resolve("out/a-1/data"));
     assertThat(run("series DIR/a.toml --out DIR/out")).isEqualTo(2);
     assertThat(data).exists();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 3000", "' --down north', 21000"})
+  void theFloorPaysForEachLinkOnAnOrdersWay(String option, double linksUs) throws Exception {
+    assertThat(run("floor DIR/a.toml --out DIR/out" + option)).as(err::toString).isZero();
+    JsonNode floor = json("out/report.json");
+    assertThat(floor.at("/tick_to_order_us/count").asInt()).isBetween(396, 404);
+    assertThat(floor.at("/percentiles_us/0/1").asDouble()).isGreaterThan(linksUs);
+    assertThat(directory.resolve("out").toFile().list()).containsExactly("report.json");
+  }
+
+  @Test
+  void theFloorsNodesFindEachOtherByTheirHosts() throws Exception {
+    String floor =
+        "floor DIR/a.toml --down north --port %d --host exchange=%2$s,witness=%2$s,south.log=%2$s,south.worker1=%2$s"
+            .formatted(freePorts(10), "127.0.0.1");
+    CompletableFuture<Integer> others =
+        CompletableFuture.supplyAsync(
+            () -> run(floor + " --out DIR/others --as witness,south.log,south.worker1"));
+    assertThat(run(floor + " --out DIR/out --as exchange")).as(err::toString).isZero();
+    assertThat(others.get()).isZero();
+    assertThat(json("out/report.json").at("/tick_to_order_us/count").asInt()).isBetween(396, 404);
+    assertThat(directory.resolve("others")).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--as exchange, go together",
+    "--as exchange --host exchange=127.0.0.1, north.log has none",
+    "--down west, neither north nor south"
+  })
+  void theFloorRefusesPlacesThatDoNotFit(String options, String cause) {
+    assertThat(run("floor DIR/a.toml --out DIR/out " + options)).isEqualTo(2);
+    assertThat(err.toString(UTF_8)).contains(cause);
+  }
+
+  /** Returns the first of some consecutive free ports, below those that the kernel hands out. */
+  private static int freePorts(int count) {
+    int first = 8860;
+    for (int port = first; port < first + count; port++) {
+      try {
+        new ServerSocket(port).close();
+      } catch (IOException taken) {
+        first = port + 1;
+      }
+    }
+    return first;
   }
 
   private void assertNothingIsLeft(String run) {

@@ -132,7 +132,7 @@ final class ClientMain implements EgressListener {
     Market answered = Market.load(config, scenario.seed(), durationNs);
     Replies these =
         new Replies(
-            answered, sent.ticksBefore(durationNs), Replies.stride(scenario), scenario.measure());
+            answered, sent.ticksBefore(durationNs), scenario.ticksPerOrder(), scenario.measure());
     Feed feed = new Feed(cluster, sent, these);
     replies = these;
     openNs = System.nanoTime() + LEAD_NS;

@@ -27,18 +27,6 @@ final class Replies {
     this.window = window;
   }
 
-  /** Returns the stride that gives as many replies as the scenario has orders. */
-  static long stride(Scenario scenario) {
-    double orders = 0;
-    long endNs = scenario.durationNs();
-    for (int i = scenario.venue().orderRates().size() - 1; i >= 0; i--) {
-      Scenario.OrderRate rate = scenario.venue().orderRates().get(i);
-      orders += rate.perSecond() * (double) Math.max(0, endNs - rate.fromNs()) / SECOND_NS;
-      endNs = Math.min(endNs, rate.fromNs());
-    }
-    return Math.max(1, Math.round((double) scenario.venue().ticks() / Math.max(1, orders)));
-  }
-
   long ticks() {
     return ticks;
   }

@@ -50,7 +50,7 @@ class RepliesTest {
   @Test
   void thereAreAsManyRepliesAsOrders() {
     Scenario open = Scenario.load(Path.of("../../scenarios/open.toml"));
-    assertThat(Replies.stride(open)).isEqualTo(673);
+    assertThat(open.ticksPerOrder()).isEqualTo(673);
   }
 
   /** Plays a tick a millisecond for 4 s, of which every tenth asks. */

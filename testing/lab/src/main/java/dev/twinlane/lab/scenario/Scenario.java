@@ -117,6 +117,18 @@ public record Scenario(
     return (double) venue.ticks * 1e9 / (double) durationNs >= HEAVY_TICKS_PER_SECOND;
   }
 
+  /** Returns how many ticks there are to each order, over the whole run. */
+  public long ticksPerOrder() {
+    double orders = 0;
+    long endNs = durationNs;
+    for (int i = venue.orderRates.size() - 1; i >= 0; i--) {
+      OrderRate rate = venue.orderRates.get(i);
+      orders += rate.perSecond * (double) Math.max(0, endNs - rate.fromNs) / 1e9;
+      endNs = Math.min(endNs, rate.fromNs);
+    }
+    return Math.max(1, Math.round((double) venue.ticks / Math.max(1, orders)));
+  }
+
   /** Returns the same load and faults on a cluster that has its own shape and settings. */
   public Scenario on(Topology real) {
     Cluster shape =

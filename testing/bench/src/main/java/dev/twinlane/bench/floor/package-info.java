@@ -1,0 +1,2 @@
+/** The hops, bytes and one sync of an order, with nothing else on the way. */
+package dev.twinlane.bench.floor;
