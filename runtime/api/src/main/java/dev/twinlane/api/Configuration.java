@@ -10,6 +10,27 @@ public interface Configuration {
 
   int symbolCount();
 
+  /**
+   * Returns a symbol's name, such as AAPL. If the market gives it none, that is its feed number.
+   */
+  String symbolName(int symbol);
+
+  /** Returns whether it has a symbol of that name, even a dropped one. */
+  boolean hasSymbol(String name);
+
+  /**
+   * Returns the index of a symbol. Look it up once, in {@link Strategy#declare}.
+   *
+   * @throws IllegalArgumentException if the strategy has no symbol of that name
+   */
+  int symbol(String name);
+
+  /** Returns the step between a symbol's prices, in units of price. See {@link Prices}. */
+  long tickSize(int symbol);
+
+  /** Returns the step between a symbol's quantities. */
+  long lotSize(int symbol);
+
   /** Returns the number by which the feed and the exchange know a symbol. */
   int symbolId(int symbol);
 

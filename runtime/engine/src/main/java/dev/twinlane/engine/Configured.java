@@ -27,6 +27,31 @@ abstract class Configured implements Configuration {
   }
 
   @Override
+  public final String symbolName(int symbol) {
+    return subscription.symbolName(symbol);
+  }
+
+  @Override
+  public final boolean hasSymbol(String name) {
+    return subscription.hasSymbol(name);
+  }
+
+  @Override
+  public final int symbol(String name) {
+    return subscription.symbol(name);
+  }
+
+  @Override
+  public final long tickSize(int symbol) {
+    return subscription.tickSize(symbol);
+  }
+
+  @Override
+  public final long lotSize(int symbol) {
+    return subscription.lotSize(symbol);
+  }
+
+  @Override
   public final boolean isSubscribed(int symbol) {
     return subscription.isSubscribed(symbol);
   }

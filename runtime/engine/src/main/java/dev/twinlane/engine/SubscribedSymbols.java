@@ -3,17 +3,23 @@ package dev.twinlane.engine;
 import dev.twinlane.api.Configuration;
 import dev.twinlane.api.Parameters;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Instrument;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.agrona.collections.Long2LongHashMap;
 
-/** A deployment's parameters, and its symbols under both their names: index and feed number. */
+/** A deployment's parameters, and its symbols by index, by feed number and by name. */
 public final class SubscribedSymbols implements Configuration {
   private final Parameters parameters;
   private final int[] symbolIds;
+  private final List<Instrument> instruments;
+  private final Map<String, Integer> byName = new HashMap<>();
   private final Set<String> read = new TreeSet<>();
   private boolean notesReads = true;
   private final BitSet dropped = new BitSet();
@@ -24,6 +30,13 @@ public final class SubscribedSymbols implements Configuration {
     symbolIds = Arrays.stream(deployment.symbols()).distinct().toArray();
     for (int symbol = 0; symbol < symbolIds.length; symbol++) {
       symbols.put(symbolIds[symbol], symbol);
+    }
+    instruments =
+        deployment.instruments().isEmpty()
+            ? Arrays.stream(symbolIds).mapToObj(Instrument::numbered).toList()
+            : deployment.instruments().unpack();
+    for (int symbol = 0; symbol < symbolIds.length; symbol++) {
+      byName.putIfAbsent(instruments.get(symbol).name(), symbol);
     }
     dropped.set(0, symbolIds.length);
     Arrays.stream(deployment.subscribed()).map(this::symbol).forEach(dropped::clear);
@@ -42,6 +55,35 @@ public final class SubscribedSymbols implements Configuration {
   @Override
   public int symbolId(int symbol) {
     return symbolIds[symbol];
+  }
+
+  @Override
+  public String symbolName(int symbol) {
+    return instruments.get(symbol).name();
+  }
+
+  @Override
+  public boolean hasSymbol(String name) {
+    return byName.containsKey(name);
+  }
+
+  @Override
+  public int symbol(String name) {
+    Integer symbol = byName.get(name);
+    if (symbol == null) {
+      throw new IllegalArgumentException("it has no symbol named " + name);
+    }
+    return symbol;
+  }
+
+  @Override
+  public long tickSize(int symbol) {
+    return instruments.get(symbol).tickSize();
+  }
+
+  @Override
+  public long lotSize(int symbol) {
+    return instruments.get(symbol).lotSize();
   }
 
   @Override

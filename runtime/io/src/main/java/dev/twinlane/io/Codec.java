@@ -24,6 +24,14 @@ public final class Codec<T> {
 
   private static final int VERSION_FOLLOWS = 0x80;
 
+  private static final ClassValue<Shape> FIRST_VERSIONS =
+      new ClassValue<>() {
+        @Override
+        protected Shape computeValue(Class<?> type) {
+          return Shape.firstVersionOf(type);
+        }
+      };
+
   private final Class<T> family;
   private final int firstTag;
   private final List<Class<? extends T>> types;
@@ -91,6 +99,15 @@ public final class Codec<T> {
   public byte[] toBytes(T message) {
     ExpandableArrayBuffer scratch = SCRATCH.get();
     int length = encode(message, scratch, 0);
+    return Arrays.copyOf(scratch.byteArray(), length);
+  }
+
+  /** Encodes a record as version 1 did. All that it has gained since must lie at its end. */
+  public byte[] toFirstVersion(T message) {
+    int tag = tagOf(message.getClass());
+    ExpandableArrayBuffer scratch = SCRATCH.get();
+    scratch.putByte(0, (byte) tag);
+    int length = FIRST_VERSIONS.get(message.getClass()).write(message, scratch, 1);
     return Arrays.copyOf(scratch.byteArray(), length);
   }
 

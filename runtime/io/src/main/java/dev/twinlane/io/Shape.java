@@ -127,7 +127,7 @@ final class Shape {
     } else if (raw.isArray()) {
       return array(raw.getComponentType(), of(raw.getComponentType()));
     } else if (raw.isRecord()) {
-      return record(raw);
+      return record(raw, Integer.MAX_VALUE);
     }
     throw new IllegalArgumentException("cannot encode " + type);
   }
@@ -245,8 +245,14 @@ final class Shape {
         });
   }
 
-  private static Shape record(Class<?> type) {
+  /** Returns a shape that writes a record without the components that it has gained. */
+  static Shape firstVersionOf(Class<?> type) {
+    return record(type, 1);
+  }
+
+  private static Shape record(Class<?> type, int writtenVersion) {
     RecordComponent[] components = type.getRecordComponents();
+    long written = Arrays.stream(components).filter(one -> since(one) <= writtenVersion).count();
     Method[] accessors = new Method[components.length];
     Shape[] shapes = new Shape[components.length];
     Class<?>[] types = new Class<?>[components.length];
@@ -261,7 +267,7 @@ final class Shape {
     return new Shape(
         (value, buffer, at) -> {
           int next = at;
-          for (int i = 0; i < shapes.length; i++) {
+          for (int i = 0; i < written; i++) {
             Method accessor = accessors[i];
             next =
                 shapes[i].write(reflect(() -> accessor.invoke(value, NO_ARGUMENTS)), buffer, next);

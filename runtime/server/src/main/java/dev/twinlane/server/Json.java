@@ -19,8 +19,10 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.twinlane.exchange.market.FileOptions;
+import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,16 +34,19 @@ import java.util.Objects;
 public final class Json {
   private static final String WHOLE_DISK = "whole disk";
   private static final String NO_TEXT = "no text";
+  private static final String NO_ITEMS = "no items";
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .addModule(new SimpleModule().addSerializer(Path.class, ToStringSerializer.instance))
           .addMixIn(Settings.class, AddedSettings.class)
           .addMixIn(FileOptions.class, AddedFileOptions.class)
+          .addMixIn(MarketConfig.class, AddedMarketConfig.class)
           .injectableValues(
               new InjectableValues.Std()
                   .addValue(WHOLE_DISK, Settings.WHOLE_DISK)
-                  .addValue(NO_TEXT, ""))
+                  .addValue(NO_TEXT, "")
+                  .addValue(NO_ITEMS, List.of()))
           .enable(SerializationFeature.INDENT_OUTPUT)
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
@@ -70,6 +75,12 @@ public final class Json {
   interface AddedFileOptions {
     @JacksonInject(value = NO_TEXT, useInput = OptBoolean.TRUE)
     String timeZone();
+  }
+
+  /** Likewise. */
+  interface AddedMarketConfig {
+    @JacksonInject(value = NO_ITEMS, useInput = OptBoolean.TRUE)
+    List<Instrument> listings();
   }
 
   private Json() {}

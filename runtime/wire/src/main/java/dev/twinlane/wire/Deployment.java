@@ -2,6 +2,7 @@ package dev.twinlane.wire;
 
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import java.util.Arrays;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
  * @param data the SHA-256 of each of its data sets, by name
  * @param carried its start-of-day positions
  * @param retired whether it has ended for good, leaving only its books
+ * @param instruments what each of its symbols is, or none if only their numbers are known
  */
 public record Deployment(
     int strategy,
@@ -41,11 +43,15 @@ public record Deployment(
     int[] dropped,
     Map<String, String> data,
     List<Carried> carried,
-    boolean retired) {
+    boolean retired,
+    @Since(2) Instruments instruments) {
   private static final Codec<Deployment> CODEC =
       new Codec<>(Deployment.class, 1, List.of(Deployment.class));
 
   public Deployment {
+    if (!instruments.isEmpty() && instruments.unpack().size() != symbols.length) {
+      throw new BadInputException(name + " must describe all its symbols or none");
+    }
     int[] named =
         IntStream.concat(Arrays.stream(dropped), carried.stream().mapToInt(Carried::symbol))
             .toArray();
@@ -89,7 +95,8 @@ public record Deployment(
         new int[0],
         Map.of(),
         List.of(),
-        false);
+        false,
+        Instruments.NONE);
   }
 
   /** Throws {@link BadInputException} unless a new strategy may have this name. */
@@ -103,8 +110,9 @@ public record Deployment(
     return CODEC.fromBytes(bytes);
   }
 
+  /** These bytes are hashed, so one that version 1 can hold stays in that version. */
   public byte[] toBytes() {
-    return CODEC.toBytes(this);
+    return instruments.isEmpty() ? CODEC.toFirstVersion(this) : CODEC.toBytes(this);
   }
 
   /** Compares by content, which {@code equals} does not do for arrays. */

@@ -2,12 +2,16 @@ package dev.twinlane.wire;
 
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** The parts of a {@link Deployment} that can change, open for editing. */
 public final class Draft {
@@ -28,6 +32,7 @@ public final class Draft {
   private final Set<Integer> dropped = new TreeSet<>();
   private List<Deployment.Carried> carried;
   private boolean retired;
+  private final Map<Integer, Instrument> instruments = new HashMap<>();
 
   Draft(Deployment base) {
     this.base = base;
@@ -43,6 +48,8 @@ public final class Draft {
     retired = base.retired();
     Arrays.stream(base.symbols()).forEach(symbols::add);
     Arrays.stream(base.dropped()).forEach(dropped::add);
+    List<Instrument> known = base.instruments().unpack();
+    IntStream.range(0, known.size()).forEach(i -> instruments.put(base.symbols()[i], known.get(i)));
   }
 
   public void subscribe(int symbol) {
@@ -54,6 +61,12 @@ public final class Draft {
     if (symbols.contains(symbol)) {
       dropped.add(symbol);
     }
+  }
+
+  /** Says what its symbols are, as far as {@code directory} knows them. */
+  public void describeSymbols(IntFunction<Optional<Instrument>> directory) {
+    symbols.forEach(
+        symbol -> directory.apply(symbol).ifPresent(found -> instruments.put(symbol, found)));
   }
 
   /** Sets the start-of-day positions, in place of all earlier ones. */
@@ -79,6 +92,7 @@ public final class Draft {
     stateBytes = 0;
     parameters.clear();
     data.clear();
+    instruments.clear();
   }
 
   Deployment finish() {
@@ -97,7 +111,14 @@ public final class Draft {
         numbers(dropped),
         data,
         carried,
-        retired);
+        retired,
+        instruments.isEmpty()
+            ? Instruments.NONE
+            : Instruments.of(symbols.stream().map(this::instrument).toList()));
+  }
+
+  private Instrument instrument(int symbol) {
+    return instruments.computeIfAbsent(symbol, Instrument::numbered);
   }
 
   private static int[] numbers(Set<Integer> symbols) {

@@ -15,6 +15,7 @@ import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Guards;
+import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
@@ -23,8 +24,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -60,7 +63,7 @@ public final class Harness implements AutoCloseable {
 
   private Harness(Builder setup) {
     type = setup.type;
-    symbols = setup.symbols;
+    symbols = List.copyOf(setup.symbols.keySet());
     data = Map.copyOf(setup.data);
     nowNs = Duration.between(Instant.EPOCH, setup.time).toNanos();
     replica = Replica.start(setup.deployment(), 1, ClassPath.load(type), data);
@@ -327,7 +330,7 @@ public final class Harness implements AutoCloseable {
     private final Class<? extends Strategy> type;
     private final Map<String, String> parameters = new HashMap<>();
     private final Map<String, DataSet> data = new HashMap<>();
-    private List<String> symbols = List.of();
+    private final Map<String, Instrument> symbols = new LinkedHashMap<>();
     private Instant time = Instant.parse("2024-01-02T14:30:00Z");
     private long stateBytes = 8 << 20;
     private long maxPosition = Deployment.Limits.DEFAULTS.maxPosition();
@@ -342,7 +345,14 @@ public final class Harness implements AutoCloseable {
 
     /** Subscribes to symbols. The strategy knows the first as 0. */
     public Builder symbols(String... names) {
-      symbols = Stream.of(names).distinct().toList();
+      symbols.clear();
+      Stream.of(names).forEach(name -> symbols.put(name, Instrument.named(name)));
+      return this;
+    }
+
+    /** Adds a symbol behind the others, or gives one of them other steps than 0.0001 and 1. */
+    public Builder symbol(String name, double tickSize, long lotSize) {
+      symbols.put(name, new Instrument(name, Prices.of(tickSize), lotSize));
       return this;
     }
 
@@ -408,19 +418,21 @@ public final class Harness implements AutoCloseable {
 
     private Deployment deployment() {
       Deployment.Limits usual = Deployment.Limits.DEFAULTS;
+      List<Instrument> instruments = List.copyOf(symbols.values());
       return LocalLane.deployment(
-          type.getName(),
-          parameters,
-          IntStream.range(0, symbols.size()).toArray(),
-          stateBytes,
-          new Deployment.Limits(
-              usual.maxAgeNs(),
-              maxQuantity,
-              maxPosition,
-              usual.openOrders(),
-              usual.outboxIntents(),
-              maxSteps,
-              guards));
+              type.getName(),
+              parameters,
+              IntStream.range(0, symbols.size()).toArray(),
+              stateBytes,
+              new Deployment.Limits(
+                  usual.maxAgeNs(),
+                  maxQuantity,
+                  maxPosition,
+                  usual.openOrders(),
+                  usual.outboxIntents(),
+                  maxSteps,
+                  guards))
+          .with(draft -> draft.describeSymbols(symbol -> Optional.of(instruments.get(symbol))));
     }
   }
 }

@@ -84,6 +84,35 @@ class HarnessTest {
   private final Harness market =
       Harness.of(Joiner.class).symbols("A", "B").data("sizes", new byte[] {10}).start();
 
+  /** Bids one tick above the market for one lot, but only in the symbol that it knows by name. */
+  public static final class ByName implements Strategy {
+    private int wanted;
+
+    @Override
+    public void declare(Setup setup) {
+      wanted = setup.symbol("B");
+    }
+
+    @Override
+    public void onQuote(Context context, Tick quote) {
+      context.log(context.symbolName(quote.symbol()));
+      if (quote.symbol() == wanted) {
+        context.buy(wanted, context.lotSize(wanted), quote.price() + context.tickSize(wanted));
+      }
+    }
+  }
+
+  @Test
+  void aStrategyKnowsItsSymbolsByNameWithTheirTickAndLotSizes() {
+    try (Harness named = Harness.of(ByName.class).symbols("A").symbol("B", 0.05, 20).start()) {
+      named.bid("A", 10, 1).bid("B", 10, 1).expectOrder("BUY 20 B at 10.05");
+      assertThat(named.log()).containsExactly("A", "B");
+      named.failover().bid("B", 11, 1).expectOrder("BUY 20 B at 11.05");
+    }
+    assertThatThrownBy(() -> Harness.of(ByName.class).symbols("A").start())
+        .hasMessageContaining("no symbol named B");
+  }
+
   @Test
   void fillsAndTimersReachTheStrategy() {
     market.bid("B", 12.3, 1).expectOrder("SELL 1 B at market");

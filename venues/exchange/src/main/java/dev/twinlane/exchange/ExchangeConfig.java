@@ -78,14 +78,16 @@ public record ExchangeConfig(
         journalKeptNs);
   }
 
-  /** Returns whether both give the same ticks and answers, whatever their pace and retention. */
+  /**
+   * Returns whether {@code other} goes on with this market. Pace, retention and listings may
+   * change.
+   */
   public boolean hasSameMarket(ExchangeConfig other) {
-    return marketParts().equals(other.marketParts());
+    return marketParts().equals(other.marketParts()) && other.market.continues(market);
   }
 
   private List<?> marketParts() {
-    return List.of(
-        seed, market, durationNs, reportDelayNs, rejectRatio, cancelRatio, days, nightNs);
+    return List.of(seed, durationNs, reportDelayNs, rejectRatio, cancelRatio, days, nightNs);
   }
 
   /** Returns a configuration of one day, with the default cancel ratio and feed history. */

@@ -1,15 +1,20 @@
 package dev.twinlane.admin.client;
 
 import dev.twinlane.exchange.ExchangeConfig;
+import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Ticks;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The market's symbols, by name and by number. */
 public final class SymbolNames {
   private final List<String> listed;
   private final int count;
+  private final @Nullable MarketConfig market;
 
   public SymbolNames(Operator operator) {
     this(operator.config().exchange());
@@ -17,6 +22,7 @@ public final class SymbolNames {
 
   public SymbolNames(@Nullable ExchangeConfig exchange) {
     listed = exchange == null ? List.of() : exchange.loadMarket().symbols();
+    market = exchange == null ? null : exchange.market();
     count = exchange == null ? Ticks.MAX_SYMBOLS : listed.size();
   }
 
@@ -49,6 +55,23 @@ public final class SymbolNames {
               + count);
     }
     return number;
+  }
+
+  /**
+   * Returns the deployment that follows another, with the names, tick sizes and lot sizes of
+   * today's market. One that has never had them gains them only along with some other change.
+   */
+  public Deployment describe(Deployment next, Deployment before) {
+    boolean untouched = before.instruments().isEmpty() && next.isSameAs(before);
+    return next.retired() || untouched
+        ? next
+        : next.with(draft -> draft.describeSymbols(this::instrument));
+  }
+
+  private Optional<Instrument> instrument(int number) {
+    return market == null || number >= listed.size()
+        ? Optional.empty()
+        : Optional.of(market.instrument(listed.get(number)));
   }
 
   public String name(int number) {

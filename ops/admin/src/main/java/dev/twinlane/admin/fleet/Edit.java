@@ -51,28 +51,30 @@ public record Edit(
   }
 
   Deployment applyTo(AdminMessage.Description now, SymbolNames symbols) {
-    return Limit.apply(limits, now.deployment())
-        .with(
-            draft -> {
-              if (rollback) {
-                now.formerCode().ifPresent(draft::restore);
-              }
-              draft.jarHash = jar.isEmpty() ? draft.jarHash : jar;
-              draft.className = className.isEmpty() ? draft.className : className;
-              unset.forEach(draft.parameters::remove);
-              draft.parameters.putAll(parameters);
-              detach.forEach(draft.data::remove);
-              draft.data.putAll(data);
-              Arrays.stream(symbols.numbers("--add", add)).forEach(draft::subscribe);
-              Arrays.stream(symbols.numbers("--drop", drop)).forEach(draft::unsubscribe);
-              if (!positions.isEmpty()) {
-                draft.carry(
-                    positions.stream()
-                        .map(text -> parse(text, symbols))
-                        .filter(held -> held.quantity() != 0)
-                        .toList());
-              }
-            });
+    Deployment next =
+        Limit.apply(limits, now.deployment())
+            .with(
+                draft -> {
+                  if (rollback) {
+                    now.formerCode().ifPresent(draft::restore);
+                  }
+                  draft.jarHash = jar.isEmpty() ? draft.jarHash : jar;
+                  draft.className = className.isEmpty() ? draft.className : className;
+                  unset.forEach(draft.parameters::remove);
+                  draft.parameters.putAll(parameters);
+                  detach.forEach(draft.data::remove);
+                  draft.data.putAll(data);
+                  Arrays.stream(symbols.numbers("--add", add)).forEach(draft::subscribe);
+                  Arrays.stream(symbols.numbers("--drop", drop)).forEach(draft::unsubscribe);
+                  if (!positions.isEmpty()) {
+                    draft.carry(
+                        positions.stream()
+                            .map(text -> parse(text, symbols))
+                            .filter(held -> held.quantity() != 0)
+                            .toList());
+                  }
+                });
+    return symbols.describe(next, now.deployment());
   }
 
   private static Deployment.Carried parse(String text, SymbolNames symbols) {

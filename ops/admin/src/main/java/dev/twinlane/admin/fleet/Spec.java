@@ -114,6 +114,6 @@ public record Spec(
       throw new BadInputException(
           "each symbol keeps its index, so list the present ones in their order, and new ones after them");
     }
-    return next;
+    return names.describe(next, now);
   }
 }

@@ -4,6 +4,8 @@ import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Instrument;
+import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +25,8 @@ record Step(
     Deployment next,
     int worker,
     String where) {
+  private static final int FACTS_SHOWN = 50;
+
   static Step deploying(Deployment first, String where) {
     return new Step(null, Entry.Change.Action.REVISE, first, first.worker(), where);
   }
@@ -56,6 +60,7 @@ record Step(
     return Stream.concat(was.keySet().stream(), is.keySet().stream())
         .distinct()
         .filter(key -> !Objects.equals(was.get(key), is.get(key)))
+        .limit(FACTS_SHOWN)
         .map(
             key ->
                 key
@@ -71,9 +76,15 @@ record Step(
     facts.put("jar", deployment.version());
     facts.put("class", deployment.className());
     facts.put("symbols", String.join(",", Spec.of(deployment, symbols).symbols()));
+
     Limit.of(deployment).forEach((key, value) -> facts.put(key, value.toString()));
     deployment.parameters().forEach((key, value) -> facts.put("parameters." + key, value));
     deployment.data().forEach((key, hash) -> facts.put("data." + key, hash));
+    for (Instrument one : deployment.instruments().unpack()) {
+      facts.put(
+          "listing." + one.name(),
+          "tick " + BigDecimal.valueOf(one.tickSize(), 4) + " lot " + one.lotSize());
+    }
     return facts;
   }
 }

@@ -30,7 +30,9 @@ final class Changes {
             before.exchange() == null
                 || (after.exchange() != null && before.exchange().hasSameMarket(after.exchange())),
             "market",
-            "the market" + FIXED);
+            "the market"
+                + FIXED
+                + ", except for sizes and further names at the end of its listings");
     ClusterConfig.nodeNames(before.topology()).forEach(this::checkNode);
     checkCopies();
   }
@@ -48,7 +50,9 @@ final class Changes {
   private boolean hasNews(String node) {
     boolean settingsDiffer = !before.topology().settings().equals(after.topology().settings());
     if (Names.isDesk(node)) {
-      return settingsDiffer || !before.desk(node).equals(after.desk(node));
+      return settingsDiffer
+          || !Objects.equals(before.exchange(), after.exchange())
+          || !before.desk(node).equals(after.desk(node));
     }
     return (node.equals(Names.EXCHANGE)
             ? !Objects.equals(before.exchange(), after.exchange())

@@ -2,6 +2,7 @@ package dev.twinlane.cli.author;
 
 import dev.twinlane.admin.fleet.Limit;
 import dev.twinlane.api.DataSet;
+import dev.twinlane.api.Prices;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.backtest.Backtest;
 import dev.twinlane.cli.Ranges;
@@ -17,18 +18,22 @@ import dev.twinlane.exchange.market.MarketFile;
 import dev.twinlane.exchange.market.RecordedMarket;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Instrument;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,6 +67,18 @@ public final class BacktestCommand implements Callable<Integer> {
       description =
           "Its symbols, in the order of their indexes (default: all in the file, busiest first).")
   List<String> symbols = new ArrayList<>();
+
+  @Option(
+      names = "--tick-size",
+      paramLabel = "SYMBOL=X",
+      description = "The step between a symbol's prices (default: 0.0001).")
+  Map<String, Double> tickSizes = new TreeMap<>();
+
+  @Option(
+      names = "--lot-size",
+      paramLabel = "SYMBOL=N",
+      description = "The step between a symbol's quantities (default: 1).")
+  Map<String, Long> lotSizes = new TreeMap<>();
 
   @Option(
       names = "--out",
@@ -152,13 +169,17 @@ public final class BacktestCommand implements Callable<Integer> {
     market.notes().forEach(out::println);
     Deployment deployment =
         Limit.apply(
-            limits,
-            LocalLane.deployment(
-                code.getClass().getName(),
-                terms.parameters,
-                inNamedOrder(market),
-                Limit.USUAL_STATE_MB << 20,
-                Deployment.Limits.DEFAULTS));
+                limits,
+                LocalLane.deployment(
+                    code.getClass().getName(),
+                    terms.parameters,
+                    inNamedOrder(market),
+                    Limit.USUAL_STATE_MB << 20,
+                    Deployment.Limits.DEFAULTS))
+            .with(
+                draft ->
+                    draft.describeSymbols(
+                        symbol -> Optional.of(instrument(market.symbols().get(symbol)))));
     Replica replica = Replica.start(deployment, 1, code, data);
     if (!replica.fault().isEmpty()) {
       throw new BadInputException(deployment.className() + " does not start: " + replica.fault());
@@ -185,12 +206,20 @@ public final class BacktestCommand implements Callable<Integer> {
     List<String> names = symbols.isEmpty() ? market.symbols() : symbols;
     Map<String, Integer> numbers = new HashMap<>();
     market.symbols().forEach(name -> numbers.put(name, numbers.size()));
-    for (String name : names) {
+    for (String name :
+        Stream.of(names, tickSizes.keySet(), lotSizes.keySet())
+            .flatMap(Collection::stream)
+            .toList()) {
       if (!numbers.containsKey(name)) {
         throw new BadInputException(dataFile + " has no ticks of " + name);
       }
     }
     return names.stream().distinct().mapToInt(numbers::get).toArray();
+  }
+
+  private Instrument instrument(String name) {
+    long tickSize = tickSizes.containsKey(name) ? Prices.of(tickSizes.get(name)) : 1;
+    return new Instrument(name, tickSize, lotSizes.getOrDefault(name, 1L));
   }
 
   private void printSymbols(RecordedMarket market, int[] numbers) {

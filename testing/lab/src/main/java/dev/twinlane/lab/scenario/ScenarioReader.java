@@ -5,9 +5,11 @@ import static dev.twinlane.admin.toml.Section.SECOND_NS;
 
 import dev.twinlane.admin.toml.ClusterTable;
 import dev.twinlane.admin.toml.Section;
+import dev.twinlane.api.Prices;
 import dev.twinlane.exchange.market.FileOptions;
 import dev.twinlane.exchange.market.Market;
 import dev.twinlane.exchange.market.MarketConfig;
+import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Ticks;
@@ -54,8 +56,17 @@ final class ScenarioReader {
     Scenario.Cluster cluster = cluster(top.table("cluster"), links);
 
     Section market = top.table("market");
-    MarketConfig config = market.has("file") ? recorded(market) : generated(market);
+    MarketConfig unlisted = market.has("file") ? recorded(market) : generated(market);
+    List<Instrument> listings =
+        market.tables("listings").stream().map(ScenarioReader::listing).toList();
+    MarketConfig config = market.at("listings", () -> unlisted.withListings(listings));
     Market ticks = market.at("file", () -> Market.load(config, seed, days.openNs()));
+    for (Instrument listed : listings) {
+      market.require(
+          ticks.symbols().contains(listed.name()),
+          "listings",
+          "the file has no ticks of " + listed.name());
+    }
     Section exchange = top.table("exchange").allow("report_delay", "reject_ratio");
     long reportDelayNs = exchange.duration("report_delay", 0, 30 * SECOND_NS, 0);
     double rejectRatio = exchange.number("reject_ratio", 0, 1, 0);
@@ -155,7 +166,7 @@ final class ScenarioReader {
 
   private static MarketConfig recorded(Section market) {
     market.allow(
-        "file,speed,orders_per_second,columns,time_format,time_zone,decimal_mark,price_scale,size_scale,only"
+        "file,speed,orders_per_second,columns,time_format,time_zone,decimal_mark,price_scale,size_scale,only,listings"
             .split(","));
     Section table = market.table("columns");
     Map<String, String> columns =
@@ -177,7 +188,7 @@ final class ScenarioReader {
   }
 
   private static MarketConfig generated(Section market) {
-    market.allow("symbols", "zipf", "rates", "bursts", "reshuffle_every", "file");
+    market.allow("symbols", "zipf", "rates", "bursts", "reshuffle_every", "listings", "file");
     int symbols = (int) market.whole("symbols", 1, Ticks.MAX_SYMBOLS);
     double zipf = market.number("zipf", 0, 10, 1);
     List<MarketConfig.Rate> rates = new ArrayList<>();
@@ -198,6 +209,22 @@ final class ScenarioReader {
         rates,
         market.has("bursts") ? bursts(market.table("bursts")) : null,
         market.duration("reshuffle_every", MILLISECOND_NS, MAX_NS, 0));
+  }
+
+  private static Instrument listing(Section listing) {
+    listing.allow("name", "tick_size", "lot_size");
+    String name = listing.text("name");
+    listing.require(
+        name.matches("[^,=\\s\\p{C}]{1,32}") && !name.matches("\\d+"),
+        "name",
+        "a symbol's name has up to 32 characters, not only digits, and no space, comma or equals sign");
+    double tickSize = listing.number("tick_size", 0.0001, 1_000, 0.01);
+    listing.require(
+        Prices.toDouble(Prices.of(tickSize)) == tickSize,
+        "tick_size",
+        "a tick size has at most 4 decimals");
+    return new Instrument(
+        name, Prices.of(tickSize), listing.count("lot_size", 1, Integer.MAX_VALUE, 1));
   }
 
   private static MarketConfig.Bursts bursts(Section bursts) {

@@ -4,6 +4,7 @@ import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.toml.Section;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Instrument;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -14,10 +15,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,9 +58,12 @@ public record Workload(Scenario scenario, List<Deployment> deployments, Map<Stri
             drafts.stream().map(draft -> need(scenario, draft)).toList(),
             scenario.cluster().workersPerSite(),
             scenario.cluster().lanes());
+    IntFunction<Optional<Instrument>> directory =
+        symbol -> Optional.of(scenario.venue().market().instrument(scenario.symbols().get(symbol)));
     List<Deployment> deployments =
         IntStream.range(0, drafts.size())
             .mapToObj(i -> deployment(scenario, i, drafts.get(i), seats.get(i), random.nextInt()))
+            .map(bare -> bare.with(draft -> draft.describeSymbols(directory)))
             .toList();
     return new Workload(scenario, deployments, jars);
   }

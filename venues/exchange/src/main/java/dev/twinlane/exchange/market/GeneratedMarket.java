@@ -1,9 +1,12 @@
 package dev.twinlane.exchange.market;
 
+import dev.twinlane.api.Prices;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.wire.Ticks;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A market that is a pure function of its configuration and seed. Ticks come in fives: a bid and an
@@ -13,14 +16,22 @@ import java.util.stream.IntStream;
 final class GeneratedMarket implements Market {
   private static final int PATTERN_TICKS = 5;
   private static final int TRADE_PLACE = 4;
-  private static final long CENT = 100;
+
   private static final long LOT = 10;
   private static final int MAX_LOTS = 50;
 
   /** Each day starts this much further along the walk, so prices gap overnight. */
   private static final long DAY_NS = 86_400_000_000_000L;
 
+  private final MarketConfig config;
+  private final long seed;
+
+  /** How many symbols there are without those that listings add. */
   private final int symbolCount;
+
+  private final List<String> names;
+  private final long[] tickSizes;
+
   private final long reshuffleEveryNs;
   private final Schedule schedule;
   private final Zipf zipf;
@@ -43,7 +54,19 @@ final class GeneratedMarket implements Market {
   private long bid;
 
   GeneratedMarket(MarketConfig config, long seed) {
+    this.config = config;
+    this.seed = seed;
     symbolCount = config.symbols();
+    names =
+        Stream.concat(
+                IntStream.range(0, symbolCount).mapToObj(number -> "S" + number),
+                config.addedNames().stream())
+            .toList();
+    tickSizes = new long[names.size()];
+    Arrays.fill(tickSizes, Prices.CENT);
+    config
+        .listings()
+        .forEach(listed -> tickSizes[names.indexOf(listed.name())] = listed.tickSize());
     long everyNs = config.reshuffleEveryNs();
     reshuffleEveryNs = everyNs == 0 ? NEVER_NS : Math.min(everyNs, NEVER_NS);
     schedule = new Schedule(config.rates(), config.bursts());
@@ -56,7 +79,11 @@ final class GeneratedMarket implements Market {
   }
 
   private GeneratedMarket(GeneratedMarket first, int day) {
+    config = first.config;
+    seed = first.seed;
     symbolCount = first.symbolCount;
+    names = first.names;
+    tickSizes = first.tickSizes;
     reshuffleEveryNs = first.reshuffleEveryNs;
     schedule = first.schedule;
     zipf = first.zipf;
@@ -74,12 +101,20 @@ final class GeneratedMarket implements Market {
 
   @Override
   public List<String> symbols() {
-    return IntStream.range(0, symbolCount).mapToObj(number -> "S" + number).toList();
+    return names;
   }
 
   @Override
   public int symbolCount() {
-    return symbolCount;
+    return names.size();
+  }
+
+  /** A listing leaves the market the same one, so that an exchange's journal goes on. */
+  @Override
+  public long fingerprint(long durationNs) {
+    return config.listings().isEmpty()
+        ? Market.super.fingerprint(durationNs)
+        : new GeneratedMarket(config.withListings(List.of()), seed).fingerprint(durationNs);
   }
 
   @Override
@@ -100,7 +135,7 @@ final class GeneratedMarket implements Market {
     if (tick - isAsk != drawnTick || step != drawnStep) {
       draw(tick - isAsk, step);
     }
-    long spread = CENT * (1 + (symbol & 1));
+    long spread = tickSizes[symbol] * (1 + (symbol & 1));
     return place == TRADE_PLACE
         ? Ticks.firstWord(TickKind.TRADE, symbol, bid + spread * (roll & 1))
         : Ticks.firstWord(isAsk == 0 ? TickKind.BID : TickKind.ASK, symbol, bid + spread * isAsk);
@@ -116,7 +151,12 @@ final class GeneratedMarket implements Market {
     drawnStep = step;
     roll = Dice.roll(symbolKey, tick);
     symbol = symbolOf(zipf.rank(roll), PriceWalk.endOf(step));
-    bid = walk.price(symbol, firstStep + step) / CENT * CENT;
+    if (tickSizes.length > symbolCount) {
+      // An added symbol takes an average share of the ticks, and leaves the rest as they were.
+      int other = Dice.below(Dice.roll(roll, 0), tickSizes.length);
+      symbol = other < symbolCount ? symbol : other;
+    }
+    bid = Math.max(1, walk.price(symbol, firstStep + step) / tickSizes[symbol]) * tickSizes[symbol];
   }
 
   private int symbolOf(int rank, long timeNs) {

@@ -1,8 +1,11 @@
 package dev.twinlane.exchange.market;
 
+import dev.twinlane.api.Prices;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Ticks;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param reshuffleEveryNs how often other symbols become the busy ones, or 0 for never
  * @param file a market data file, or null for a generated market
  * @param speed how many times faster than recorded the file is played
+ * @param listings the symbols that have a tick or lot size of their own. In a generated market,
+ *     each new name is a further symbol, numbered behind the others
  */
 public record MarketConfig(
     int symbols,
@@ -22,7 +27,8 @@ public record MarketConfig(
     long reshuffleEveryNs,
     @Nullable String file,
     double speed,
-    FileOptions options) {
+    FileOptions options,
+    List<Instrument> listings) {
   public static final double MAX_TICKS_PER_SECOND = 100_000_000;
   public static final double MAX_BURST_FACTOR = 100;
 
@@ -47,9 +53,14 @@ public record MarketConfig(
 
   public MarketConfig {
     rates = List.copyOf(rates);
+    listings = List.copyOf(listings);
+    require(
+        listings.stream().map(Instrument::name).distinct().count() == listings.size(),
+        "a symbol is listed twice");
     require(speed > 0 && Double.isFinite(speed), "speed must be above 0");
     if (file == null) {
       require(symbols > 0 && symbols <= Ticks.MAX_SYMBOLS, "symbols must be from 1 to 1048576");
+      require(symbols + listings.size() <= Ticks.MAX_SYMBOLS, "there are too many symbols");
       require(zipf >= 0 && Double.isFinite(zipf), "zipf must be 0 or more");
       require(reshuffleEveryNs >= 0, "reshuffle_every must not be negative");
       require(!rates.isEmpty(), "rates must not be empty");
@@ -62,7 +73,7 @@ public record MarketConfig(
   public static MarketConfig generated(
       int symbols, double zipf, List<Rate> rates, @Nullable Bursts bursts, long reshuffleEveryNs) {
     return new MarketConfig(
-        symbols, zipf, rates, bursts, reshuffleEveryNs, null, 1, FileOptions.NONE);
+        symbols, zipf, rates, bursts, reshuffleEveryNs, null, 1, FileOptions.NONE, List.of());
   }
 
   /** Returns a generated market with one rate and a Zipf exponent of 1. */
@@ -71,7 +82,38 @@ public record MarketConfig(
   }
 
   public static MarketConfig recorded(Path file, double speed, FileOptions options) {
-    return new MarketConfig(0, 0, List.of(), null, 0, file.toString(), speed, options);
+    return new MarketConfig(0, 0, List.of(), null, 0, file.toString(), speed, options, List.of());
+  }
+
+  public MarketConfig withListings(List<Instrument> others) {
+    return new MarketConfig(
+        symbols, zipf, rates, bursts, reshuffleEveryNs, file, speed, options, others);
+  }
+
+  /** Returns the names that listings add to a generated market, in the order of their numbers. */
+  List<String> addedNames() {
+    return listings.stream()
+        .map(Instrument::name)
+        .filter(name -> file == null && !isGenerated(name))
+        .toList();
+  }
+
+  /** Returns whether this is an earlier market, with at most other sizes and further symbols. */
+  public boolean continues(MarketConfig earlier) {
+    return withListings(List.of()).equals(earlier.withListings(List.of()))
+        && Collections.indexOfSubList(addedNames(), earlier.addedNames()) == 0;
+  }
+
+  /** Returns a symbol's tick and lot size. Generated prices are whole cents unless it is listed. */
+  public Instrument instrument(String name) {
+    return listings.stream()
+        .filter(listed -> listed.name().equals(name))
+        .findAny()
+        .orElseGet(() -> new Instrument(name, file == null ? Prices.CENT : 1, 1));
+  }
+
+  private boolean isGenerated(String name) {
+    return name.matches("S(0|[1-9]\\d{0,6})") && Integer.parseInt(name.substring(1)) < symbols;
   }
 
   private static void require(boolean condition, String cause) {

@@ -1,0 +1,57 @@
+package dev.twinlane.wire;
+
+import dev.twinlane.io.BadInputException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * A list of {@link Instrument}, packed small, since every change of a strategy logs it again.
+ *
+ * @param names one on each line
+ * @param runs the sizes, for runs of neighbours that share them
+ */
+public record Instruments(String names, List<Run> runs) {
+  public static final Instruments NONE = new Instruments("", List.of());
+
+  /** The sizes of {@code count} instruments in a row. */
+  public record Run(int count, long tickSize, long lotSize) {}
+
+  public Instruments {
+    if (runs.stream().anyMatch(run -> run.count < 1)
+        || runs.stream().mapToLong(Run::count).sum() != names.lines().count()) {
+      throw new BadInputException("each symbol needs a name, a tick size and a lot size");
+    }
+  }
+
+  public static Instruments of(List<Instrument> all) {
+    List<Run> runs = new ArrayList<>();
+    for (Instrument next : all) {
+      Run last = runs.isEmpty() ? null : runs.get(runs.size() - 1);
+      if (last != null && last.tickSize == next.tickSize() && last.lotSize == next.lotSize()) {
+        runs.set(runs.size() - 1, new Run(last.count + 1, last.tickSize, last.lotSize));
+      } else {
+        runs.add(new Run(1, next.tickSize(), next.lotSize()));
+      }
+    }
+    return new Instruments(
+        all.stream().map(Instrument::name).collect(Collectors.joining("\n")), runs);
+  }
+
+  public boolean isEmpty() {
+    return runs.isEmpty();
+  }
+
+  /** Throws {@link BadInputException} if one of them is impossible. */
+  public List<Instrument> unpack() {
+    Iterator<String> name = names.lines().iterator();
+    List<Instrument> all = new ArrayList<>();
+    for (Run run : runs) {
+      for (int i = 0; i < run.count; i++) {
+        all.add(new Instrument(name.next(), run.tickSize, run.lotSize));
+      }
+    }
+    return all;
+  }
+}
