@@ -57,8 +57,17 @@ public final class NodeJvm {
     // take a full collection.
     int nurseryMb = nurseryMb(node);
     long startMb = nurseryMb + oldMb(topology, node);
-    options.addAll(List.of("-XX:+UseSerialGC", "-Xmn" + nurseryMb + "m", "-XX:MetaspaceSize=256m"));
-    options.add("-XX:MaxTenuringThreshold=1");
+    String gc = System.getenv().getOrDefault("TL_GC", "serial");
+    options.add("-XX:MetaspaceSize=256m");
+    if (gc.equals("serial")) {
+    options.addAll(List.of("-XX:+UseSerialGC", "-Xmn" + nurseryMb + "m", "-XX:MaxTenuringThreshold=1"));
+    } else if (gc.equals("z")) {
+    startMb += 64;
+    options.addAll(List.of("-XX:+UseZGC", "-XX:SoftMaxHeapSize=" + startMb + "m", "-XX:-ZUncommit", "-XX:ConcGCThreads=1", "-XX:ParallelGCThreads=1", "-XX:-ZProactive", "-XX:ZCollectionInterval=2"));
+    } else {
+    startMb += 64;
+    options.addAll(List.of("-XX:+UseShenandoahGC", "-XX:SoftMaxHeapSize=" + startMb + "m", "-XX:+UnlockExperimentalVMOptions", "-XX:-ShenandoahUncommit", "-XX:-ShenandoahPacing", "-XX:ConcGCThreads=1", "-XX:ParallelGCThreads=1", "-XX:ShenandoahGuaranteedGCInterval=2000"));
+    }
     // Compiled code would throw a strategy's commonest exceptions with no stack trace.
     options.add("-XX:-OmitStackTraceInFastThrow");
     // The first touch of a page can take milliseconds in a virtual machine.
