@@ -15,6 +15,7 @@ public final class Affinity {
   private static final int MASK_BYTES = MASK_WORDS * Long.BYTES;
   private static final int THIS_THREAD = 0;
   private static final int NO_SUCH_THREAD = 3;
+private static final int SCHED_BATCH = 3;
 
   static {
     Native.register(Platform.C_LIBRARY_NAME);
@@ -30,6 +31,14 @@ public final class Affinity {
 
   public static void confineThisThread(BitSet cores) {
     confine(THIS_THREAD, cores);
+  }
+
+  /**
+   * Keeps the calling thread from taking a core when it wakes. Linux often wakes a thread on its
+   * waker's core, above all in a virtual machine, and would let it run there for a millisecond.
+   */
+  static boolean wakeThisThreadGently() {
+    return sched_setscheduler(THIS_THREAD, SCHED_BATCH, new int[] {0}) == 0;
   }
 
   /** Confines every thread that this process has now, and so all that they start. */
@@ -54,4 +63,6 @@ public final class Affinity {
 
   private static native int sched_setaffinity(int thread, long bytes, long[] mask)
       throws LastErrorException;
+
+  private static native int sched_setscheduler(int thread, int policy, int[] priority);
 }

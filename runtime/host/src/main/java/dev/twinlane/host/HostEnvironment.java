@@ -88,6 +88,13 @@ public final class HostEnvironment implements Environment {
   }
 
   @Override
+  public Background bulkBackground(String name) {
+    Background background = host.background(name);
+    background.submit(Affinity::wakeThisThreadGently, done -> {});
+    return background;
+  }
+
+  @Override
   public RandomGenerator random() {
     return random;
   }

@@ -29,6 +29,11 @@ public interface Environment {
     return background(name);
   }
 
+  /** Like {@link #background}, for long work that no order waits for. It takes no busy core. */
+  default Background bulkBackground(String name) {
+    return background(name);
+  }
+
   /** Returns randomness that differs in every life of the process. */
   RandomGenerator random();
 

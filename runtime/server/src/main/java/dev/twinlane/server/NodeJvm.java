@@ -12,6 +12,10 @@ import java.util.stream.Collectors;
 
 /** How the JVM of a node is started. */
 public final class NodeJvm {
+  /** A small nursery keeps the simulated exchange's pauses to a millisecond or two. */
+  private static final List<String> EXCHANGE_COLLECTOR =
+      List.of("-XX:+UseSerialGC", "-Xmn16m", "-XX:MaxTenuringThreshold=1", "-XX:PretenureSizeThreshold=128k");
+
   private NodeJvm() {}
 
   /** Returns a process that runs {@code main} with a node's options, on this JVM's class path. */
@@ -52,28 +56,14 @@ public final class NodeJvm {
       options.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms32m", "-Xmx512m"));
       return options;
     }
-    // Little lives on the heap, so one thread empties the nursery in a millisecond or two. A large
-    // one would save up what the start left for one long pause. Growing the heap or metaspace would
-    // take a full collection.
-    int nurseryMb = nurseryMb(node);
-    long startMb = nurseryMb + oldMb(topology, node);
-    String gc = System.getenv().getOrDefault("TL_GC", "serial");
+    // Growing metaspace would take a collection.
     options.add("-XX:MetaspaceSize=256m");
-    if (gc.equals("serial")) {
-    options.addAll(List.of("-XX:+UseSerialGC", "-Xmn" + nurseryMb + "m", "-XX:MaxTenuringThreshold=1"));
-    } else if (gc.equals("z")) {
-    startMb += 64;
-    options.addAll(List.of("-XX:+UseZGC", "-XX:SoftMaxHeapSize=" + startMb + "m", "-XX:-ZUncommit", "-XX:ConcGCThreads=1", "-XX:ParallelGCThreads=1", "-XX:-ZProactive", "-XX:ZCollectionInterval=2"));
-    } else {
-    startMb += 64;
-    options.addAll(List.of("-XX:+UseShenandoahGC", "-XX:SoftMaxHeapSize=" + startMb + "m", "-XX:+UnlockExperimentalVMOptions", "-XX:-ShenandoahUncommit", "-XX:-ShenandoahPacing", "-XX:ConcGCThreads=1", "-XX:ParallelGCThreads=1", "-XX:ShenandoahGuaranteedGCInterval=2000"));
-    }
+    long startMb = usualMb(topology, node);
+    options.addAll(node.equals(Names.EXCHANGE) ? EXCHANGE_COLLECTOR : collector(startMb));
     // Compiled code would throw a strategy's commonest exceptions with no stack trace.
     options.add("-XX:-OmitStackTraceInFastThrow");
     // The first touch of a page can take milliseconds in a virtual machine.
     options.addAll(List.of("-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages"));
-    // The log's chunks live for good, so they skip the nursery instead of being copied through it.
-    options.add("-XX:PretenureSizeThreshold=128k");
     if (Names.workerOf(node) > 0) {
       // A collection can put two lanes' counters in one cache line, and both then run at a third of
       // their speed.
@@ -96,17 +86,34 @@ public final class NodeJvm {
     return options;
   }
 
+  /**
+   * Both collectors work beside the node's threads, and stop them for about 0.2 ms. ZGC maps its
+   * heap three times on Java 17, so it serves only where Shenandoah is left out. The heap passes
+   * its usual size only if it must, as new pages are slow.
+   */
+  private static List<String> collector(long usualMb) {
+    List<String> options = new ArrayList<>(List.of("-XX:ConcGCThreads=1", "-XX:ParallelGCThreads=1"));
+    
+    if (System.getProperty("java.vendor", "").startsWith("Oracle")) {
+      options.addAll(List.of("-XX:+UseZGC", "-XX:-ZUncommit", "-XX:-ZProactive"));
+options.add("-XX:SoftMaxHeapSize=" + usualMb + "m");
+    } else {
+      options.addAll(List.of("-XX:+UseShenandoahGC", "-XX:+UnlockExperimentalVMOptions"));
+      options.addAll(List.of("-XX:-ShenandoahUncommit", "-XX:-ShenandoahPacing"));
+      // A cycle follows about 60 MB of garbage, however much is live.
+      options.addAll(List.of("-XX:ShenandoahGCHeuristics=compact", "-XX:ShenandoahAllocationThreshold=7"));
+      options.add("-XX:ShenandoahGuaranteedGCInterval=0");
+    }
+    return options;
+  }
+
   /** Returns the most that a node's heap may take. */
   public static long heapMb(Topology topology, String node) {
-    return nurseryMb(node) + oldMb(topology, node) + (node.equals(Names.EXCHANGE) ? 2048 : 640);
+    return usualMb(topology, node) + (node.equals(Names.EXCHANGE) ? 2048 : 640);
   }
 
-  private static int nurseryMb(String node) {
-    return Names.isLogNode(node) ? 32 : 16;
-  }
-
-  /** Returns what a node usually keeps on the heap for good. */
-  private static long oldMb(Topology topology, String node) {
+  /** Returns what a node usually keeps on the heap, with room for its garbage. */
+  private static long usualMb(Topology topology, String node) {
     int lanes =
         node.equals(Names.WITNESS)
             ? topology.lanes()
@@ -114,7 +121,7 @@ public final class NodeJvm {
     boolean cachesLog = Names.workerOf(node) == 0 && !node.equals(Names.EXCHANGE);
     long laneMb = topology.settings().logMemoryBytes() >> 20;
     long cacheMb = node.equals(Names.WITNESS) ? Math.min(laneMb, 16) : laneMb;
-    return 96 + (cachesLog ? lanes * (cacheMb + cacheMb / 4) : 0);
+    return 160 + (cachesLog ? lanes * (cacheMb + cacheMb / 4) : 0);
   }
 
   private static long directMb(Topology topology, String node) {

@@ -1,4 +1,5 @@
 package dev.twinlane.server;
+import dev.twinlane.state.PageSupply;
 
 import dev.twinlane.exchange.Exchange;
 import dev.twinlane.host.Console;
@@ -52,6 +53,9 @@ final class RunningNode implements Closeable {
     Identity identity = ClusterFiles.identity(clusterDirectory, config, node);
     directories = new NodeDirectories(config, node);
     addresses = new AddressBook(clusterDirectory, config, node, identity, console);
+    if (Names.workerOf(node) > 0) {
+      PageSupply.install(new KernelPages());
+    }
     List<String> endpoints = ClusterConfig.endpointsOf(config.topology(), node);
     for (String endpoint : endpoints) {
       HostConfig hostConfig =

@@ -1,4 +1,5 @@
 package dev.twinlane.state;
+import dev.twinlane.io.Disk;
 
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
@@ -44,7 +45,11 @@ public final class Block {
     long address = UnsafeApi.allocateMemory(bytes + BitUtil.CACHE_LINE_LENGTH);
     array = null;
     start = (address + BitUtil.CACHE_LINE_LENGTH - 1) & -BitUtil.CACHE_LINE_LENGTH;
-    cleanable = CLEANER.register(this, () -> UnsafeApi.freeMemory(address));
+    cleanable = CLEANER.register(this, () -> {
+      PageSupply.installed().discard(address, bytes);
+      UnsafeApi.freeMemory(address);
+    });
+    PageSupply.installed().populate(start, zeroedBytes);
     // In pieces, because a collection cannot start while any thread is inside the call.
     for (long at = 0; at < zeroedBytes; at += PIECE_BYTES) {
       UnsafeApi.setMemory(start + at, Math.min(PIECE_BYTES, zeroedBytes - at), (byte) 0);
@@ -71,9 +76,14 @@ public final class Block {
     }
   }
 
-  /** Makes a word resident without changing it, even while another thread writes it. */
-  void touch(long offset) {
-    UnsafeApi.getAndAddLong(array, start + offset, 0);
+  /** Makes a range resident without changing it, even while another thread writes it. */
+  void touch(long offset, long bytes) {
+    if (array == null) {
+      PageSupply.installed().populate(start + offset, bytes);
+      for (long at = 0; at < bytes; at += Disk.BLOCK_BYTES) {
+        UnsafeApi.getAndAddLong(null, start + offset + at, 0);
+      }
+    }
     Reference.reachabilityFence(this);
   }
 
@@ -85,6 +95,7 @@ public final class Block {
 
   void copyFrom(long offset, DirectBuffer from, int bytes) {
     from.boundsCheck(0, bytes);
+touch(offset, bytes);
     UnsafeApi.copyMemory(from.byteArray(), from.addressOffset(), array, start + offset, bytes);
     Reference.reachabilityFence(this);
   }

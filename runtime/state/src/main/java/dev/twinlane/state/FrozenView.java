@@ -13,8 +13,8 @@ import org.agrona.MutableDirectBuffer;
  * The reader copies a chunk of live memory and then lays the chunk's saved lines over the copy. A
  * line is published before it is overwritten, so a copy that caught any new byte is always patched.
  *
- * <p>Address space is reserved for every line to be saved once, so saving cannot fail. Only the
- * part that is used becomes resident.
+ * <p>Only the part of the room for saved lines that is used becomes resident. If that room runs
+ * out, the writer goes on and the view is {@linkplain #overflowed spoiled}.
  */
 public final class FrozenView {
   public static final int CHUNK_BYTES = 1 << 20;
@@ -23,7 +23,8 @@ public final class FrozenView {
   /** A saved line follows a word that holds its chunk's previous entry and its own place. */
   private static final int ENTRY_BYTES = Long.BYTES + LINE_BYTES;
 
-  private static final int RESIDENT_AHEAD_BYTES = 4 << 20;
+  /** Lasts a busy writer for seconds, in case the reader has to wait for its disk. */
+  private static final int RESIDENT_AHEAD_BYTES = 32 << 20;
 
   private final Block live;
   private final long bytes;
@@ -39,17 +40,18 @@ public final class FrozenView {
   // The writer's.
   private long endOfEntries;
   private long passedBytes;
+private boolean overflowed;
 
   // The reader's.
   private long residentBytes;
 
   /** Prepares a view, on the reader's thread. The caller keeps {@code live} allocated. */
-  public FrozenView(Block live, long bytes) {
+  public FrozenView(Block live, long bytes, long mostSavedBytes) {
     long lines = (bytes + LINE_BYTES - 1) / LINE_BYTES;
     this.live = live;
     this.bytes = bytes;
     bitmapBytes = (lines / Long.SIZE + 1) * Long.BYTES;
-    capacityBytes = bitmapBytes + lines * ENTRY_BYTES;
+    capacityBytes = bitmapBytes + Math.min(lines, mostSavedBytes / ENTRY_BYTES) * ENTRY_BYTES;
     saved = new Block(capacityBytes, bitmapBytes, bytes);
     newest = new AtomicLongArray((int) (bytes / CHUNK_BYTES + 1));
     endOfEntries = bitmapBytes;
@@ -77,6 +79,10 @@ public final class FrozenView {
   private void save(long lineOffset) {
     int chunk = (int) (lineOffset / CHUNK_BYTES);
     long entry = endOfEntries;
+    if (entry == capacityBytes) {
+      overflowed = true;
+      return;
+    }
     saved.put(entry, newest.getPlain(chunk) * CHUNK_BYTES + lineOffset % CHUNK_BYTES);
     for (int at = 0; at < LINE_BYTES; at += Long.BYTES) {
       saved.put(entry + Long.BYTES + at, live.get(lineOffset + at));
@@ -96,12 +102,18 @@ public final class FrozenView {
     return endOfEntries - bitmapBytes;
   }
 
+  /** Tells the writer whether it has changed a line that there was no room to save. */
+  public boolean overflowed() {
+    return overflowed;
+  }
+
   /** Has the reader take the page faults for the lines that the writer will save next. */
   public void makeRoom(long savedBytes) {
-    long aheadBytes = Math.min(RESIDENT_AHEAD_BYTES, bytes / 16);
+    long aheadBytes = Math.min(RESIDENT_AHEAD_BYTES, bytes / 16) & -Long.BYTES;
     long end = Math.min(capacityBytes, bitmapBytes + savedBytes + aheadBytes);
-    for (; residentBytes < end; residentBytes += Disk.BLOCK_BYTES) {
-      saved.touch(residentBytes);
+    if (end > residentBytes) {
+      saved.touch(residentBytes, end - residentBytes);
+      residentBytes = end;
     }
   }
 

@@ -13,7 +13,7 @@ public final class Rehearsal {
     Memory memory = new Memory(BYTES);
     for (int round = 0; round < ROUNDS; round++) {
       Block live = memory.retain();
-      FrozenView view = new FrozenView(live, BYTES);
+      FrozenView view = new FrozenView(live, BYTES, BYTES / 2);
       memory.freeze(view);
       view.passed(BYTES / 4);
       for (long offset = 0; offset < BYTES; offset += FrozenView.LINE_BYTES / 2) {

@@ -20,7 +20,7 @@ final class FrozenViewTest {
   void readerThreadSeesOneInstantWhileTheWriterRunsOn() {
     for (int round = 0; round < 100; round++) {
       Block live = memory.retain();
-      FrozenView view = new FrozenView(live, BYTES);
+      FrozenView view = new FrozenView(live, BYTES, Long.MAX_VALUE);
       long frozenHash = memory.hash();
       memory.freeze(view);
       AtomicLong passed = new AtomicLong();
@@ -48,7 +48,7 @@ final class FrozenViewTest {
   void savesEachLineOnceAndOutlivesTheMemory() {
     memory.putLong(BYTES - 8, 5);
     long frozenHash = memory.hash();
-    FrozenView view = new FrozenView(memory.retain(), BYTES);
+    FrozenView view = new FrozenView(memory.retain(), BYTES, Long.MAX_VALUE);
     memory.freeze(view);
     for (int at = 0; at < 3 * BYTES; at += 8) {
       memory.putLong(at % BYTES, at + 1);

@@ -50,7 +50,7 @@ public final class TrailKeeper {
     int volumeBytes = Math.max(Pages.PAGE_BYTES, Math.min(MAX_VOLUME_BYTES, segmentBytes / 16));
     pieceBytes = volumeBytes / 2;
     archivist = new Archivist(environment.archive(), clusterId, lane, volumeBytes);
-    background = environment.background("lane" + lane + "-trail");
+    background = environment.bulkBackground("lane" + lane + "-trail");
     filling = new Piece();
     other = new Piece();
     try {

@@ -30,7 +30,7 @@ public final class Archive {
       background = store.upkeep;
       keeper = null;
     } else {
-      background = environment.background(store.prefix + "-archive");
+      background = environment.bulkBackground(store.prefix + "-archive");
       keeper = new ArchiveKeeper(environment, store, policy, background);
     }
   }

@@ -24,7 +24,7 @@ final class Trimmer {
 
   Trimmer(Environment environment, ReplicatedLog log, LogRetention retention) {
     this.retention = retention;
-    this.background = environment.background("summary");
+    this.background = environment.bulkBackground("summary");
     this.log = log;
   }
 

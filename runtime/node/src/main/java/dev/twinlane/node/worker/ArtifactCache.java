@@ -97,7 +97,7 @@ final class ArtifactCache implements Agent {
     this.hooks = hooks;
     this.inUse = inUse;
     String log = seat.logEndpoint(topology);
-    background = environment.background("data");
+    background = environment.bulkBackground("data");
     jarClient = new JarClient(environment, log, this::onJar);
     dataClient =
         new DataClient(

@@ -44,4 +44,12 @@ final class Chunk {
     into.setMemory(count, bytes - count, (byte) 0);
     return into;
   }
+
+  /** Lets a strategy's thread that waits for this core have it, about every 0.1 ms of a walk. */
+  @SuppressWarnings("ThreadPriorityCheck") // a hint that no result depends on
+  static void giveWayAt(int offset) {
+    if (offset % (128 << 10) == (64 << 10)) {
+      Thread.yield();
+    }
+  }
 }

@@ -18,6 +18,9 @@ final class SnapshotAccount {
   /** Jobs of {@link Trust} that have not ended. */
   int trustJobs;
 
+  /** How often in a row a pass has run out of room for saved lines. */
+  int overflows;
+
   long dueNs;
   long scanDueNs;
 

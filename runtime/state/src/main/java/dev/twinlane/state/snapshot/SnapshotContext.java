@@ -25,7 +25,7 @@ final class SnapshotContext implements Background {
     this.environment = environment;
     this.config = config;
     store = new SnapshotStore(environment.disk(), config.clusterId());
-    background = environment.background("snapshots");
+    background = environment.bulkBackground("snapshots");
   }
 
   long nowNs() {
@@ -43,10 +43,9 @@ final class SnapshotContext implements Background {
     background.submit(
         new Job() {
           @Override
-          @SuppressWarnings("ThreadPriorityCheck") // a hint that no result depends on
+          
           public void run() throws IOException {
-            // The kernel may have woken this thread on the agent's core, in the agent's place.
-            Thread.yield();
+            
             job.run();
           }
 

@@ -15,17 +15,20 @@ import org.jspecify.annotations.Nullable;
  * it writes the changed pages to a slot on the way, and seals the slot if the hashes agree.
  */
 final class SnapshotPass extends Pass {
-  /**
-   * Once saved lines take more than this and a quarter of the memory, the pace no longer applies.
-   */
-  private static final long SMALLEST_BUDGET_BYTES = 16 << 20;
+  /** Once saved lines take more than this and an eighth of the memory, the pace ends. */
+  private static final long HURRY_BYTES = 16 << 20;
 
-  private static final int BUDGET_SHARE = 4;
+  /** They may take this and a quarter of the memory together. */
+  private static final long SLACK_BYTES = 20 << 20;
+
+  /** The first overflow ends the pace. After this many, a snapshot matters more than the limit. */
+  private static final int MOST_OVERFLOWS = 2;
 
   private final Stateful source;
   private final Memory memory;
   private final Block live;
   private final boolean writes;
+private final int overflows;
   private @Nullable FrozenView view;
   private @Nullable SlotWriter writer;
   private @Nullable Header header;
@@ -45,6 +48,7 @@ final class SnapshotPass extends Pass {
     super(context, account, pace);
     this.source = source;
     this.writes = writes;
+overflows = account.overflows;
     memory = source.memory();
     live = memory.retain();
   }
@@ -71,7 +75,8 @@ final class SnapshotPass extends Pass {
   private void work(SlotPair shelf) throws IOException {
     if (view == null || header == null) {
       writer = writes ? new SlotWriter(shelf.toOverwrite(), memory.bytes()) : null;
-      view = new FrozenView(live, Memory.padded(memory.bytes()));
+      long mostBytes = overflows < MOST_OVERFLOWS ? memory.bytes() / 4 + SLACK_BYTES : Long.MAX_VALUE;
+      view = new FrozenView(live, Memory.padded(memory.bytes()), mostBytes);
       return;
     }
     view.makeRoom(savedBytes);
@@ -89,7 +94,10 @@ final class SnapshotPass extends Pass {
     UnsafeBuffer content = context.store.chunk().content(length);
     from.read(offset, content);
     if (writer == null) {
-      contentHash += WordHash.of(offset, content, 0, length);
+      for (int at = 0; at < length; at += PageHashes.PAGE_BYTES) {
+        Chunk.giveWayAt(at);
+        contentHash += WordHash.of(offset + at, content, at, PageHashes.PAGE_BYTES);
+      }
     } else {
       long before = writer.writtenBytes();
       contentHash += writer.write(offset, length);
@@ -110,6 +118,10 @@ final class SnapshotPass extends Pass {
     if (header == null) {
       return !freeze(frozen);
     }
+    if (frozen.overflowed()) {
+      onOverflow();
+      return true;
+    }
     frozen.passed(offset);
     savedBytes = frozen.savedBytes();
     if (held == null) {
@@ -117,11 +129,20 @@ final class SnapshotPass extends Pass {
     }
     completed = true;
     account.held = held;
+    account.overflows = savedBytes > hurryBytes() ? overflows : 0;
     account.damaged = contentHash != header.hash();
     if (writes && !account.damaged) {
       context.taken++;
     }
     return true;
+  }
+
+  private void onOverflow() {
+    account.scanDueNs = context.nowNs();
+    account.dueNs = writes ? context.nowNs() : account.dueNs;
+    if (++account.overflows == MOST_OVERFLOWS) {
+      context.store.alarm("strategy " + account.strategy + " changes its state faster than the disk takes it: a snapshot may double its memory");
+    }
   }
 
   /** Takes the position, the hash and the content at one instant, so they cannot disagree. */
@@ -143,7 +164,11 @@ final class SnapshotPass extends Pass {
 
   @Override
   boolean isUrgent() {
-    return savedBytes > Math.max(SMALLEST_BUDGET_BYTES, memory.bytes() / BUDGET_SHARE);
+    return overflows > 0 || savedBytes > hurryBytes();
+  }
+
+  private long hurryBytes() {
+    return Math.max(HURRY_BYTES, memory.bytes() / 8);
   }
 
   @Override

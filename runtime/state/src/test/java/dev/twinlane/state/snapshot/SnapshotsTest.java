@@ -85,6 +85,19 @@ final class SnapshotsTest {
   }
 
   @Test
+  void writerThatOutrunsTheDiskSpoilsASnapshotButIsNotTakenForDamaged() {
+    Twins large = new Twins(1, 32 << 20);
+    FakeEndpoint<Owner> north = large.startWith(NORTH);
+    large.beginSnapshotAt(north, 100);
+    large.world.runUntil(() -> north.agent().snapshots.counts().bytesWritten() > 0, LIMIT_NS);
+    north.call(owner -> owner.advance(3_000_000));
+
+    large.world.runUntil(() -> north.agent().lastHeld().get(1) > 0, LIMIT_NS);
+    assertThat(large.rebootAndRestore(north)).isEqualTo(3_000_100);
+    assertThat(north.node().alarms()).isEmpty();
+  }
+
+  @Test
   void hurriesWhenSavedLinesPassTheBudget() {
     Twins large = new Twins(1, 32 << 20);
     FakeEndpoint<Owner> north = large.startWith(NORTH);

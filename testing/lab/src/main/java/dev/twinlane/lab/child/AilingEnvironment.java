@@ -69,6 +69,11 @@ final class AilingEnvironment implements Environment {
   }
 
   @Override
+  public Background bulkBackground(String name) {
+    return real.bulkBackground(name);
+  }
+
+  @Override
   public Background urgentBackground(String name) {
     return real.urgentBackground(name);
   }

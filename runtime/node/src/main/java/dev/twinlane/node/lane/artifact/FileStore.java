@@ -19,7 +19,7 @@ abstract class FileStore implements ArtifactSweeper.Shelf {
   FileStore(Environment environment, String thread, String prefix, ArtifactSweeper sweeper) {
     // Not the data disk: a log counts as recovered before it knows which files it has to get back.
     disk = environment.archive();
-    background = environment.background(thread);
+    background = environment.bulkBackground(thread);
     this.prefix = prefix;
     this.sweeper = sweeper;
   }
