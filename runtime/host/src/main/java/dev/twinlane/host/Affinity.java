@@ -15,7 +15,7 @@ public final class Affinity {
   private static final int MASK_BYTES = MASK_WORDS * Long.BYTES;
   private static final int THIS_THREAD = 0;
   private static final int NO_SUCH_THREAD = 3;
-private static final int SCHED_BATCH = 3;
+  private static final int SCHED_BATCH = 3;
 
   static {
     Native.register(Platform.C_LIBRARY_NAME);

@@ -63,7 +63,7 @@ final class BackgroundThread implements Background {
   private void runJobs(String coreOwner) {
     try {
       OwnCores.moveTo(coreOwner);
-      
+
       while (host.isRunning()) {
         Job job = submitted.poll();
         if (job == null) {

@@ -14,7 +14,11 @@ import java.util.stream.Collectors;
 public final class NodeJvm {
   /** A small nursery keeps the simulated exchange's pauses to a millisecond or two. */
   private static final List<String> EXCHANGE_COLLECTOR =
-      List.of("-XX:+UseSerialGC", "-Xmn16m", "-XX:MaxTenuringThreshold=1", "-XX:PretenureSizeThreshold=128k");
+      List.of(
+          "-XX:+UseSerialGC",
+          "-Xmn16m",
+          "-XX:MaxTenuringThreshold=1",
+          "-XX:PretenureSizeThreshold=128k");
 
   private NodeJvm() {}
 
@@ -92,17 +96,21 @@ public final class NodeJvm {
    * its usual size only if it must, as new pages are slow.
    */
   private static List<String> collector(long usualMb) {
-    List<String> options = new ArrayList<>(List.of("-XX:ConcGCThreads=1", "-XX:ParallelGCThreads=1"));
-    
+    List<String> options =
+        new ArrayList<>(List.of("-XX:ConcGCThreads=1", "-XX:ParallelGCThreads=1"));
+
     if (System.getProperty("java.vendor", "").startsWith("Oracle")) {
       options.addAll(List.of("-XX:+UseZGC", "-XX:-ZUncommit", "-XX:-ZProactive"));
-options.add("-XX:SoftMaxHeapSize=" + usualMb + "m");
+      options.add("-XX:SoftMaxHeapSize=" + usualMb + "m");
     } else {
       options.addAll(List.of("-XX:+UseShenandoahGC", "-XX:+UnlockExperimentalVMOptions"));
       options.addAll(List.of("-XX:-ShenandoahUncommit", "-XX:-ShenandoahPacing"));
       // A cycle follows about 60 MB of garbage, however much is live.
-      options.addAll(List.of("-XX:ShenandoahGCHeuristics=compact", "-XX:ShenandoahAllocationThreshold=7"));
+      options.addAll(
+          List.of("-XX:ShenandoahGCHeuristics=compact", "-XX:ShenandoahAllocationThreshold=7"));
       options.add("-XX:ShenandoahGuaranteedGCInterval=0");
+      // The log's chunks would waste half of a smaller region.
+      options.add("-XX:ShenandoahRegionSize=2m");
     }
     return options;
   }

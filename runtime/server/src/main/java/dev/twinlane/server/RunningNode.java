@@ -1,5 +1,4 @@
 package dev.twinlane.server;
-import dev.twinlane.state.PageSupply;
 
 import dev.twinlane.exchange.Exchange;
 import dev.twinlane.host.Console;
@@ -18,6 +17,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.state.PageSupply;
 import dev.twinlane.trail.StoredTrail;
 import dev.twinlane.trail.TrailService;
 import dev.twinlane.wire.Topology;

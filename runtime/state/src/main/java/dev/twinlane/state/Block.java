@@ -1,6 +1,6 @@
 package dev.twinlane.state;
-import dev.twinlane.io.Disk;
 
+import dev.twinlane.io.Disk;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -45,10 +45,13 @@ public final class Block {
     long address = UnsafeApi.allocateMemory(bytes + BitUtil.CACHE_LINE_LENGTH);
     array = null;
     start = (address + BitUtil.CACHE_LINE_LENGTH - 1) & -BitUtil.CACHE_LINE_LENGTH;
-    cleanable = CLEANER.register(this, () -> {
-      PageSupply.installed().discard(address, bytes);
-      UnsafeApi.freeMemory(address);
-    });
+    cleanable =
+        CLEANER.register(
+            this,
+            () -> {
+              PageSupply.installed().discard(address, bytes);
+              UnsafeApi.freeMemory(address);
+            });
     PageSupply.installed().populate(start, zeroedBytes);
     // In pieces, because a collection cannot start while any thread is inside the call.
     for (long at = 0; at < zeroedBytes; at += PIECE_BYTES) {
@@ -95,7 +98,7 @@ public final class Block {
 
   void copyFrom(long offset, DirectBuffer from, int bytes) {
     from.boundsCheck(0, bytes);
-touch(offset, bytes);
+    touch(offset, bytes);
     UnsafeApi.copyMemory(from.byteArray(), from.addressOffset(), array, start + offset, bytes);
     Reference.reachabilityFence(this);
   }

@@ -1,6 +1,5 @@
 package dev.twinlane.state;
 
-import dev.twinlane.io.Disk;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.agrona.MutableDirectBuffer;
@@ -40,7 +39,7 @@ public final class FrozenView {
   // The writer's.
   private long endOfEntries;
   private long passedBytes;
-private boolean overflowed;
+  private boolean overflowed;
 
   // The reader's.
   private long residentBytes;

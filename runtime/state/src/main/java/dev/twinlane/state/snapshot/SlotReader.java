@@ -45,7 +45,7 @@ final class SlotReader {
     long chunkHash = 0;
     for (int at = 0; at < length; at += PageHashes.PAGE_BYTES) {
       Chunk.giveWayAt(at);
-long pageHash = WordHash.of(offset + at, content, at, PageHashes.PAGE_BYTES);
+      long pageHash = WordHash.of(offset + at, content, at, PageHashes.PAGE_BYTES);
       pages.update(offset + at, pageHash);
       chunkHash += pageHash;
     }

@@ -41,7 +41,7 @@ final class SlotWriter {
     try (DiskFile file = slot.open()) {
       for (int at = 0; at < length; at += PageHashes.PAGE_BYTES) {
         Chunk.giveWayAt(at);
-long pageHash = WordHash.of(offset + at, content, at, PageHashes.PAGE_BYTES);
+        long pageHash = WordHash.of(offset + at, content, at, PageHashes.PAGE_BYTES);
         hash += pageHash;
         if (pages.update(offset + at, pageHash)) {
           if (runEnd == 0 || at - runEnd > LARGEST_GAP_BYTES) {

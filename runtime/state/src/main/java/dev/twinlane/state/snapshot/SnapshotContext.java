@@ -43,9 +43,8 @@ final class SnapshotContext implements Background {
     background.submit(
         new Job() {
           @Override
-          
           public void run() throws IOException {
-            
+
             job.run();
           }
 

@@ -28,7 +28,7 @@ final class SnapshotPass extends Pass {
   private final Memory memory;
   private final Block live;
   private final boolean writes;
-private final int overflows;
+  private final int overflows;
   private @Nullable FrozenView view;
   private @Nullable SlotWriter writer;
   private @Nullable Header header;
@@ -48,7 +48,7 @@ private final int overflows;
     super(context, account, pace);
     this.source = source;
     this.writes = writes;
-overflows = account.overflows;
+    overflows = account.overflows;
     memory = source.memory();
     live = memory.retain();
   }
@@ -75,7 +75,8 @@ overflows = account.overflows;
   private void work(SlotPair shelf) throws IOException {
     if (view == null || header == null) {
       writer = writes ? new SlotWriter(shelf.toOverwrite(), memory.bytes()) : null;
-      long mostBytes = overflows < MOST_OVERFLOWS ? memory.bytes() / 4 + SLACK_BYTES : Long.MAX_VALUE;
+      long mostBytes =
+          overflows < MOST_OVERFLOWS ? memory.bytes() / 4 + SLACK_BYTES : Long.MAX_VALUE;
       view = new FrozenView(live, Memory.padded(memory.bytes()), mostBytes);
       return;
     }
@@ -141,7 +142,10 @@ overflows = account.overflows;
     account.scanDueNs = context.nowNs();
     account.dueNs = writes ? context.nowNs() : account.dueNs;
     if (++account.overflows == MOST_OVERFLOWS) {
-      context.store.alarm("strategy " + account.strategy + " changes its state faster than the disk takes it: a snapshot may double its memory");
+      context.store.alarm(
+          "strategy "
+              + account.strategy
+              + " changes its state faster than the disk takes it: a snapshot may double its memory");
     }
   }
 
