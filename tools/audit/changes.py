@@ -14,7 +14,9 @@ from .record import Change, Record, Row, seconds
 
 # What each command may log, once each.
 ACTIONS = {
-    **dict.fromkeys(("set", "upgrade", "attach", "subscribe", "retire"), ("REVISE",)),
+    **dict.fromkeys(
+        ("set", "upgrade", "attach", "subscribe", "retire", "apply", "rollback"), ("REVISE",)
+    ),
     "set-positions": ("SET_POSITIONS",),
     "pause": ("PAUSE", "CANCEL_ORDERS"),
     "resume": ("RESUME",),
@@ -54,6 +56,8 @@ class State:
     mark: int = 0
     data: int = 0
     limits: Limits = Limits()
+    # The code, mark and data before the last change of code, until it returns to that code.
+    former: tuple[int, int, int] | None = field(default=None, compare=False)
     # Whether it may be latched off as a runaway.
     suspect: bool = field(default=False, compare=False)
 
@@ -68,10 +72,17 @@ class State:
         if verb in ("deploy", "set") and "--param" not in command.words:
             limits = self.limits.asked(command)
             return replace(self, limits=limits, suspect=self.suspect or limits.runaway_denials == 1)
-        if verb in ("set", "upgrade"):
+        if verb in ("set", "upgrade", "apply"):
             code = {"": self.code, "Probe": 1}.get(command.option("--class"), 2)
-            return replace(self, code=code, mark=int(command.option("--param").split("=")[1]))
+            return self._running(code, int(command.option("--param").split("=")[1]), self.data)
+        if verb == "rollback" and self.former:
+            return self._running(*self.former)
         return replace(self, retired=self.retired or verb == "retire")
+
+    def _running(self, code: int, mark: int, data: int) -> State:
+        former = self.former if code == self.code else (self.code, self.mark, self.data)
+        returns = self.former and self.former[0] == code
+        return replace(self, code=code, mark=mark, data=data, former=None if returns else former)
 
 
 def history(record: Record, strategy: str) -> list[tuple[Change, Command]]:

@@ -25,7 +25,7 @@ SLOW_WORK = 50_000
 WEIGHTS = {
     "set": 4, "upgrade": 4, "attach": 2, "subscribe": 1, "set-positions": 1, "pause": 3,
     "retire": 1, "move": 6, "drain": 1, "rebalance": 1, "maintenance": 2, "deploy": 4, "export": 1,
-    "reduce-only": 3,
+    "reduce-only": 3, "apply": 3, "rollback": 3,
 }  # fmt: skip
 
 
@@ -159,6 +159,8 @@ def _draw_steps(
     words = {
         "set": (probe, *terms),
         "upgrade": (probe, *code, *terms, *one_site),
+        "apply": (probe, *code, *terms, *one_site),
+        "rollback": (probe,),
         "attach": (probe, "--data", f"mark=probe/{mark}.data", *one_site),
         "subscribe": (probe, "--add", symbol),
         "set-positions": (probe, f"{symbol}={mark}@10"),

@@ -145,6 +145,8 @@ def _add_user(name: str, cluster: Path) -> str:
 def _run(
     author: str, words: Sequence[str], credentials: str, cluster: Path, directory: Path
 ) -> tuple[int, str]:
+    if words[0] == "apply":
+        words = _fleet_file(words, directory.with_name(f"{directory.name}-{author}.toml"))
     signatures = {
         "status": (),
         "export": ("--out", f"{directory.name}/{EXPORT.format(author)}"),
@@ -156,6 +158,23 @@ def _run(
     variables = os.environ | ({"TWINLANE_CREDENTIALS": credentials} if credentials else {})
     done = subprocess.run(line, cwd=directory.parent, env=variables, capture_output=True, text=True)
     return done.returncode, done.stdout + done.stderr
+
+
+def _fleet_file(words: Sequence[str], path: Path) -> tuple[str, ...]:
+    """Turns the options of an `upgrade` into a file, and returns the words that apply it."""
+    options = list(zip(words[2::2], words[3::2]))
+    parameters = ", ".join(value for option, value in options if option == "--param")
+    path.write_text(
+        f"""[[strategies]]
+name = "{words[1]}"
+jar = "{dict(options)["--jar"]}"
+class = "{dict(options)["--class"]}"
+symbols = ["0", "1", "2"]
+parameters = {{ {parameters} }}
+""",
+        encoding="utf-8",
+    )
+    return ("apply", path.name, "--yes", *(word for word in words if word == "--one-site"))
 
 
 def _post_halt(

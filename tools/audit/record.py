@@ -21,12 +21,12 @@ Row = dict[str, str]
 TAKEN = ("accepted", "rejected")
 PRICE_UNIT = 10_000
 _NEVER_NS = 2**63 - 1
-_CHANGE = re.compile(r"(\S+): change (\d+) \((\w+)\) by (\S+) at position (\d+)\n")
+_CHANGE = re.compile(r"(\S+): change (\d+) \((\w+)\) by (\S+)(?: via \S+)? at position (\d+)\n")
 _HOLD = re.compile(
     r"/(\d+) note: halt of (\S+) (lifted )?at position (\d+) by ([^\s:]+)(?:: (\S+))?\n"
 )
 _REDUCTION = re.compile(
-    r"/(\d+) note: reduce-only of (\S+) (begins|ends) at position (\d+) by (\S+)\n"
+    r"/(\d+) note: reduce-only of (\S+) (begins|ends) at position (\d+) by (\S+)"
 )
 
 

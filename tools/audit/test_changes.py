@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import unittest
 
+from .changes import State
 from .faults import Fault
 from .operators import Command
 from .record import Change, Record
@@ -46,6 +47,18 @@ class ChangesTest(unittest.TestCase):
         self.assert_broken(probed(10))
         self.assert_broken(probed(9), "changes")
         self.assert_broken(probed(11), "changes")
+
+    def test_a_rollback_returns_to_the_terms_before_the_last_new_code(self) -> None:
+        state = State()
+        for line, code, mark in (
+            ("set P --param mark=3", 1, 3),
+            ("apply P --class Probe$Second --param mark=4", 2, 4),
+            ("set P --param mark=5", 2, 5),
+            ("rollback P", 1, 3),
+            ("rollback P", 1, 3),
+        ):
+            state = state.asked(Command("op", line.split(), 0, 1, 0, ""))
+            self.assertEqual(State(code=code, mark=mark), state)
 
     def test_state_goes_back(self) -> None:
         record = probed(10)
