@@ -3,7 +3,8 @@
  *
  * One strategy makes NI intents on two replicas, under at most NE grants. The log is taken as
  * given. A holder keeps its grant however late the exchange answers, until it restarts or its
- * connection breaks. Each flag -DM_... drops one rule, and must break a check. */
+ * connection breaks. It starts at its own Fenced in the log, or sooner if the venue has answered
+ * its fence with the last intent taken. Each flag -DM_... drops one rule, and must break a check. */
 #ifndef NI
 #define NI 3
 #endif
@@ -29,7 +30,9 @@ byte owner[NE + 1] = NOBODY;                      /* the living process that eac
 
 /* What each emitter keeps in memory alone. */
 byte myGrant[2], myEpoch[2], sent[2], dropped[2];
-bool live[2];
+bool live[2];                                     /* it has read its own Fenced */
+byte resumed[2];                                  /* 1 + the last intent taken, by the venue's answer */
+byte answer[NE + 1];                              /* that answer, on its way to each grant's holder */
 chan conn[NE + 1] = [8] of { byte, byte };        /* each holder's connection; intent 0 is a fence */
 byte proposed[NE + 1], lost[NE + 1];              /* cancellations on their way to the log, in any order */
 
@@ -40,7 +43,16 @@ chan reports = [12] of { mtype, byte, byte };
 byte faults;
 hidden byte k, e, a, n;
 
-#define TODO(r) (outbox[r] & ~sent[r] & ~dropped[r])
+/* Until it reads Fenced, a holder that has the answer leaves alone what may have been taken. */
+#if defined(M_ANSWER_SKIPS_NOTHING)
+#define UNSETTLED(r) 0
+#elif defined(M_PASSED_OVER_FORGOTTEN)
+#define UNSETTLED(r) (B(resumed[r]) - 1)
+#else
+#define UNSETTLED(r) (live[r] -> 0 : B(resumed[r]) - 1)
+#endif
+#define ACTIVE(r) (live[r] || resumed[r])
+#define TODO(r) (outbox[r] & ~sent[r] & ~dropped[r] & ~UNSETTLED(r))
 #define LOWEST(m) (((m) & 2) -> 1 : (((m) & 4) -> 2 : 3))
 #define NEXT(r) LOWEST(TODO(r))
 #ifdef M_NO_OVERTAKEN
@@ -90,7 +102,7 @@ inline grant(r) {
   grants++; owner[grants] = r; k = Grant; e = epoch[2] + 1; a = grants; commit()
 }
 
-inline forget(r) { myGrant[r] = 0; myEpoch[r] = 0; sent[r] = 0; dropped[r] = 0; live[r] = false }
+inline forget(r) { answer[myGrant[r]] = 0; resumed[r] = 0; myGrant[r] = 0; myEpoch[r] = 0; sent[r] = 0; dropped[r] = 0; live[r] = false }
 
 inline replay(r) {
   unread[r]?k, e, a; apply(r);
@@ -103,7 +115,7 @@ inline replay(r) {
 #ifdef M_ANY_FENCED
   :: k == Fenced && myGrant[r] -> live[r] = true
 #else
-  :: k == Fenced && e == myEpoch[r] -> live[r] = true
+  :: k == Fenced && e == myEpoch[r] -> live[r] = true; answer[myGrant[r]] = 0
 #endif
   :: else
   fi;
@@ -127,6 +139,7 @@ inline exchange(g) {
 #endif
 #endif
      :: else -> exEpoch = e;
+        answer[g] = (myGrant[0] == g || myGrant[1] == g -> exLast + 1 : 0);
 #ifdef M_FENCED_JUMPS_QUEUE
         k = Fenced; commit()
 #else
@@ -161,8 +174,9 @@ inline cutoff(g) { do :: len(conn[g]) > 0 -> conn[g]?_, _ :: else -> break od }
 
 #define REPLICA(r) \
   :: d_step { len(unread[r]) > 0 -> replay(r) } \
-  :: d_step { live[r] && TODO(r) && !OVERTAKEN(r) -> send(r, NEXT(r)) } \
-  :: d_step { live[r] && TODO(r) && (OVERTAKEN(r) || !(MUST & B(NEXT(r)))) -> cancel(r, NEXT(r)) } \
+  :: d_step { answer[myGrant[r]] && !live[r] -> resumed[r] = answer[myGrant[r]]; answer[myGrant[r]] = 0 } \
+  :: d_step { ACTIVE(r) && TODO(r) && !OVERTAKEN(r) -> send(r, NEXT(r)) } \
+  :: d_step { ACTIVE(r) && TODO(r) && (OVERTAKEN(r) || !(MUST & B(NEXT(r)))) -> cancel(r, NEXT(r)) } \
   :: d_step { grants < NE && (grants || r == 0) -> grant(r) } \
   :: d_step { faults < FAULTS && grants && grants < NE -> restart(r) } \
   :: d_step { faults < FAULTS && grants < NE && len(conn[myGrant[r]]) > 0 -> cutoff(myGrant[r]); restart(r); skip }
@@ -186,8 +200,8 @@ inline cutoff(g) { do :: len(conn[g]) > 0 -> conn[g]?_, _ :: else -> break od }
  * vanishes at once. That takes two of the rules for granted, so it would hide their mutants. */
 inline settle() {
   do
-  :: len(unread[0]) > 0 && !live[0] -> replay(0)
-  :: len(unread[1]) > 0 && !live[1] -> replay(1)
+  :: len(unread[0]) > 0 && !ACTIVE(0) -> replay(0)
+  :: len(unread[1]) > 0 && !ACTIVE(1) -> replay(1)
 #ifdef DROP_VOID
   :: myEpoch[0] && myEpoch[0] < exEpoch -> forget(0)
   :: myEpoch[1] && myEpoch[1] < exEpoch -> forget(1)

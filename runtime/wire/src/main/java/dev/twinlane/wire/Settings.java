@@ -85,9 +85,9 @@ public record Settings(
     return failureTimeoutMs * 1_000_000;
   }
 
-  /** Returns how long a lease usually runs from its asking: a timeout past the next renewal. */
+  /** Returns how long a lease usually runs from when it was asked for. */
   public long leaseNs() {
-    return renewalNs() + failureTimeoutNs();
+    return failureTimeoutNs();
   }
 
   /** Returns the most that a lease grows to while the log is slow. P5 allows 3 s. */

@@ -11,13 +11,19 @@ public sealed interface VenueMessage {
       new Codec<>(
           VenueMessage.class,
           16,
-          List.of(Login.class, Fence.class, Ping.class, Echo.class, CancelAll.class));
+          List.of(Login.class, Fence.class, Ping.class, Echo.class, CancelAll.class, LastTaken.class));
 
   /** The first message. With the strategy and ID of an order, it makes up the client order ID. */
   record Login(int clusterId, int lane) implements VenueMessage {}
 
   /** Raises a strategy's epoch. The answer is a {@code FENCED} report. */
   record Fence(int strategy, long epoch) implements VenueMessage {}
+
+  /**
+   * Tells the sender of a fence that has taken effect the highest order ID taken before it, or 0.
+   * It only saves the wait for {@code FENCED}, so a venue may leave it out.
+   */
+  record LastTaken(int strategy, long epoch, long id) implements VenueMessage {}
 
   /** Cancels all of a strategy's resting orders. It needs no epoch. */
   record CancelAll(int strategy) implements VenueMessage {}

@@ -1,5 +1,6 @@
 package dev.twinlane.exchange;
 
+import java.util.OptionalLong;
 import dev.twinlane.exchange.journal.Event;
 import dev.twinlane.exchange.journal.Journal;
 import dev.twinlane.exchange.journal.JournalReader;
@@ -49,6 +50,14 @@ final class Gate {
     }
     waiting.add(request);
     return true;
+  }
+
+  /** Returns a strategy's highest used order ID, or 0, if it is fenced at that epoch. */
+  OptionalLong lastTaken(int strategy, long epoch) {
+    Account account = ledger.account(strategy);
+    return account.isFencedAt(epoch)
+        ? OptionalLong.of(Math.max(0, account.highestId))
+        : OptionalLong.empty();
   }
 
   boolean isIdle() {

@@ -144,7 +144,12 @@ final class Leases {
     if (twin.outdoes(seat, nowNs)) {
       roundTripNs = Math.min(roundTripNs, 2 * twin.latest().roundTripNs + settings.leaseNs() / 2);
     }
-    roundTripNs = Math.max(roundTripNs, Math.min(commitWaitNs(nowNs), LONGEST_GUESS_NS));
+    long guessNs = commitWaitNs(nowNs);
+    if (!twin.fresh(nowNs) && Math.max(guessNs, renewal.waitingNs) > settings.leaseNs() / 2) {
+      // The other site may be lost and the witness far, and there is no takeover to delay.
+      guessNs = LONGEST_GUESS_NS;
+    }
+    roundTripNs = Math.max(roundTripNs, Math.min(guessNs, LONGEST_GUESS_NS));
     long beyondUsualNs = Math.max(0, roundTripNs - settings.leaseNs() * 2 / 5);
     return Math.min(settings.leaseNs() + beyondUsualNs * 3 / 2, settings.longestLeaseNs());
   }

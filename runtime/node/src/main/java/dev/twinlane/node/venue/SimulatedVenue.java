@@ -1,5 +1,6 @@
 package dev.twinlane.node.venue;
 
+import java.util.function.Consumer;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
@@ -28,6 +29,7 @@ public final class SimulatedVenue implements Venue, LinkHandler {
   private long dayEndedNs;
   private long pingAtNs;
   private boolean echoing;
+  private Consumer<VenueMessage.LastTaken> listener = answer -> {};
 
   public SimulatedVenue(Environment environment, Topology topology, int lane) {
     this.environment = environment;
@@ -65,6 +67,11 @@ public final class SimulatedVenue implements Venue, LinkHandler {
   @Override
   public void fence(int strategy, long epoch) {
     VenueMessage.CODEC.send(dialer.link(), new VenueMessage.Fence(strategy, epoch));
+  }
+
+  @Override
+  public void onLastTaken(Consumer<VenueMessage.LastTaken> listener) {
+    this.listener = listener;
   }
 
   @Override
@@ -112,9 +119,17 @@ public final class SimulatedVenue implements Venue, LinkHandler {
 
   @Override
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
-    if (!(VenueMessage.CODEC.decode(buffer, offset, length) instanceof VenueMessage.Echo echo)) {
-      throw new MalformedException("expected an echo");
+    VenueMessage message = VenueMessage.CODEC.decode(buffer, offset, length);
+    if (message instanceof VenueMessage.Echo echo) {
+      onEcho(echo);
+    } else if (message instanceof VenueMessage.LastTaken answer) {
+      listener.accept(answer);
+    } else {
+      throw new MalformedException("expected an echo or the answer to a fence");
     }
+  }
+
+  private void onEcho(VenueMessage.Echo echo) {
     echoing = true;
     echoes.onAnswered(echo.sentNs(), environment.nowNs());
     clock.onEcho(echo.sentNs(), echo.timeNs());

@@ -1,5 +1,7 @@
 package dev.twinlane.node.venue;
 
+import dev.twinlane.wire.VenueMessage;
+import java.util.function.Consumer;
 import dev.twinlane.io.Agent;
 import dev.twinlane.wire.Submission;
 
@@ -29,6 +31,9 @@ public interface Venue extends Agent {
   long dayEndedNs();
 
   void fence(int strategy, long epoch);
+
+  /** Names who hears the direct answers to fences. A venue need not give any. */
+  void onLastTaken(Consumer<VenueMessage.LastTaken> listener);
 
   void send(Submission submission);
 

@@ -1,5 +1,6 @@
 package dev.twinlane.node.worker;
 
+import dev.twinlane.wire.VenueMessage;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.wire.Entry;
@@ -58,6 +59,12 @@ final class EmissionRight {
   void follow(Replica next) {
     if (emitter != null) {
       emitter.follow(next);
+    }
+  }
+
+  void onLastTaken(VenueMessage.LastTaken answer) {
+    if (emitter != null) {
+      emitter.onLastTaken(answer.epoch(), answer.id());
     }
   }
 

@@ -42,6 +42,12 @@ final class Emitter {
 
   private boolean fenceSent;
 
+  /** The highest ID that the venue took before the fence, or -1 until it has said so. */
+  private long answeredId = -1;
+
+  /** Whether it has started on that word, and has yet to read its {@code FENCED}. */
+  private boolean resumed;
+
   /** Every intent up to this one was either sent or cancelled, and is never looked at again. */
   private long decidedId;
 
@@ -61,9 +67,16 @@ final class Emitter {
     replica = next;
   }
 
-  /** Returns whether the outbox holds only intents that no earlier emitter got to the exchange. */
+  /** Returns whether it knows which intents no earlier emitter got to the exchange. */
   boolean live() {
-    return replica.epoch() == epoch && replica.fencedEpoch() == epoch;
+    return replica.epoch() == epoch && (resumed || replica.fencedEpoch() == epoch);
+  }
+
+  /** The venue has answered a fence with the highest ID that it took before it. */
+  void onLastTaken(long underEpoch, long id) {
+    if (underEpoch == epoch) {
+      answeredId = id;
+    }
   }
 
   /**
@@ -80,6 +93,11 @@ final class Emitter {
       }
       fenceSent = true;
       means.venue.fence(replica.strategy(), epoch);
+    }
+    if (!live() && answeredId >= 0) {
+      resume();
+    } else if (resumed && replica.fencedEpoch() == epoch) {
+      cancelPassedOver();
     }
     Outbox outbox = replica.outbox();
     Order order = submission.order;
@@ -100,6 +118,36 @@ final class Emitter {
       decidedId = order.id;
     }
     return true;
+  }
+
+  /**
+   * Starts behind the last intent that the venue took, a commit before the log says so. Intents are
+   * taken in order, so no later one was, and the fence sees to it that none will be.
+   *
+   * <p>It waits for the log after all if that intent is unknown here, which means lost history, or
+   * if the next is a later leg, whose fate the answer to the first decides.
+   */
+  private void resume() {
+    Outbox outbox = replica.outbox();
+    Order order = submission.order;
+    boolean known =
+        answeredId == outbox.lastTakenId()
+            || (outbox.next(answeredId - 1, order) && order.id == answeredId);
+    if (known && !(outbox.next(answeredId, order) && order.linked)) {
+      resumed = true;
+      decidedId = answeredId;
+    }
+  }
+
+  /** Every earlier answer is read by now, so what is left of the skipped intents was not taken. */
+  private void cancelPassedOver() {
+    resumed = false;
+    Order order = submission.order;
+    for (long id = 0; replica.outbox().next(id, order) && order.id <= answeredId; id = order.id) {
+      if (!order.linked) {
+        proposeCancellation(order.id);
+      }
+    }
   }
 
   /** Says what to do with the next intent of the outbox. It changes nothing. */

@@ -1,5 +1,6 @@
 package dev.twinlane.node.worker;
 
+import dev.twinlane.wire.VenueMessage;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Codec;
@@ -58,8 +59,17 @@ public final class WorkerLane implements Agent {
     renewer = new Renewer(seat, means, settings);
     pauses = new Pauses(means, control);
     brake = new WorkerHalts(means, replicas);
+    venue.onLastTaken(this::onLastTaken);
     AdminService.listen(environment, this::onRequest);
     InsightService.listen(environment, replicas);
+  }
+
+  private void onLastTaken(VenueMessage.LastTaken answer) {
+    ReplicaSlot slot = replicas.find(answer.strategy());
+    if (slot != null) {
+      slot.right.onLastTaken(answer);
+      replicas.wake(slot);
+    }
   }
 
   private void onRequest(Link link, AdminMessage request) {

@@ -31,6 +31,37 @@ class EmitterTest {
   }
 
   @Test
+  void venuesAnswerLetsTheHolderStartBehindTheLastIntentTaken() {
+    rig.grantToTwinAheadOfTheStream();
+    long old = rig.log.lastPosition();
+    long passedOver = fresh();
+    long taken = fresh();
+    long left = fresh();
+    long epoch = rig.grant();
+    rig.lastTaken(epoch, taken);
+    assertThat(rig.sent).as("sent on the answer").containsExactly(left);
+    assertThat(rig.cancelled).isEmpty();
+
+    rig.outcome(ACCEPTED, old, taken);
+    rig.fenced(epoch);
+    assertThat(rig.cancelled).as("cancelled once fenced").containsOnly(passedOver);
+    assertThat(rig.sent).containsExactly(left);
+  }
+
+  @Test
+  void answerThatTheReplicaCannotPlaceStartsNothing() {
+    long pair = rig.tick(Surroundings.PAIR_PRICE, 0);
+    fresh();
+    long epoch = rig.grant();
+    rig.lastTaken(epoch - 1, 0);
+    assertThat(rig.sent).as("sent on the answer of another epoch").isEmpty();
+    rig.lastTaken(epoch, pair + 7);
+    assertThat(rig.sent).as("sent though history is lost").isEmpty();
+    rig.lastTaken(epoch, pair);
+    assertThat(rig.sent).as("a leg sent before its first is answered").isEmpty();
+  }
+
+  @Test
   void overtakenIntentIsCancelledHoweverFresh() {
     rig.grantToTwinAheadOfTheStream();
     long old = rig.log.lastPosition();

@@ -1,5 +1,7 @@
 package dev.twinlane.node.worker;
 
+import dev.twinlane.wire.VenueMessage;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.World;
@@ -139,6 +141,9 @@ class LeaseTest {
 
     @Override
     public void fence(int strategy, long epoch) {}
+
+    @Override
+    public void onLastTaken(Consumer<VenueMessage.LastTaken> listener) {}
 
     @Override
     public void send(Submission submission) {}

@@ -96,6 +96,8 @@ final class Surroundings {
   private final FakeEndpoint<Agent> logNode = world.start("north.log/0", this::logNode);
   private final Map<Link, Integer> subscriptions = new LinkedHashMap<>();
   private final FakeEndpoint<Agent> worker;
+  private final FakeEndpoint<Agent> exchange;
+  private Link orderLink;
   private Link control;
   private long applicant;
   private long holder;
@@ -104,7 +106,7 @@ final class Surroundings {
   Surroundings() {
     Topology topology = new Topology(1, 1, List.of(Site.SOUTH), Settings.DEFAULTS);
     WorkerSeat seat = new WorkerSeat(Site.NORTH, 1, 0);
-    world.start(Names.EXCHANGE, this::exchange);
+    exchange = world.start(Names.EXCHANGE, this::exchange);
     worker = world.start(WORKER + "/0", env -> Nodes.workerLane(env, topology, seat, new Hooks()));
     log.add(new Entry.Session(0, 0, true));
     runMs(1_000);
@@ -133,6 +135,12 @@ final class Surroundings {
     long position = log.addTick(timeNs, price);
     publish();
     return OrderIds.of(position, 0);
+  }
+
+  /** Has the exchange answer a fence directly. */
+  void lastTaken(long ofEpoch, long id) {
+    exchange.call(agent -> VenueMessage.CODEC.send(orderLink, new VenueMessage.LastTaken(0, ofEpoch, id)));
+    runMs(5);
   }
 
   void fenced(long ofEpoch) {
@@ -239,6 +247,7 @@ final class Surroundings {
     Submission submission = new Submission();
     LinkHandler orders =
         (link, buffer, offset, length) -> {
+          orderLink = link;
           if (Codec.tag(buffer, offset) == Submission.TAG) {
             submission.read(buffer, offset, length);
             sent.add(submission.order.id);
