@@ -45,7 +45,7 @@ class SicknessStatusTest {
   void loneWorkerTradesWhileItsOrdersComeInTime() {
     script.powerOff(5000, SOUTH_WORKER);
     slow(NORTH_LOG, NORTH_WORKER, 200);
-    assertThat(strategy().trading()).isTrue();
+    assertThat(strategy().emission().obstacle()).isEmpty();
     assertThat(script.tap.sentSince(script.nowNs() - 500 * MILLISECOND_NS)).isNotEmpty();
   }
 

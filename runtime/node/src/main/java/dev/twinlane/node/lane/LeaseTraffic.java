@@ -72,7 +72,7 @@ final class LeaseTraffic {
     if (worker != 0) {
       log.forward(buffer, offset, length);
     }
-    if (leases != null) {
+    if (leases != null && renewal.holder != 0) {
       leases.confirm(seat, nowNs);
     }
     return true;

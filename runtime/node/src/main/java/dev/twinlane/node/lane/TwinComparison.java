@@ -50,6 +50,9 @@ final class TwinComparison {
     /** When it was last outdone, or unable while its twin was able. */
     long troubleNs;
 
+    /** The most that its orders would have been delayed in its recent troubles. */
+    long troubleCostNs;
+
     /** The last process that was able when trouble struck. */
     long troubledHolder;
 
@@ -63,8 +66,8 @@ final class TwinComparison {
 
   /** Takes in what both workers last reported, {@code stepNs} after the last time. */
   void update(WorkerHealth.Seat atNorth, WorkerHealth.Seat atSouth, long stepNs, long nowNs) {
-    update(north, atNorth, atSouth, stepNs, nowNs);
-    update(south, atSouth, atNorth, stepNs, nowNs);
+    update(north, south, atNorth, atSouth, stepNs, nowNs);
+    update(south, north, atSouth, atNorth, stepNs, nowNs);
   }
 
   /** Notes whether the strategy is granted to its home, and counts the returns that failed. */
@@ -108,12 +111,14 @@ final class TwinComparison {
   }
 
   private void update(
-      Side side, WorkerHealth.Seat own, WorkerHealth.Seat twin, long stepNs, long nowNs) {
+      Side side, Side other, WorkerHealth.Seat own, WorkerHealth.Seat twin, long stepNs, long nowNs) {
     side.spells *= 1 - stepNs / SPELL_MEMORY_NS;
     boolean able = own.able(strategy, nowNs);
     boolean twinAble = twin.able(strategy, nowNs);
     if (able && twinAble) {
-      compare(side, own.costNs(strategy), twin.recentCostNs(strategy), stepNs);
+      // A twin that stalled a moment ago is likely to stall again, however quick it is now.
+      long twinCostNs = Math.max(twin.recentCostNs(strategy), other.troubleCostNs / 3);
+      compare(side, own.costNs(strategy), twinCostNs, stepNs);
     } else {
       side.slower = false;
       side.regret = 0;
@@ -121,6 +126,10 @@ final class TwinComparison {
     if (able ? side.slower && side.regret >= 1 : twinAble) {
       side.troubleNs = nowNs;
       side.troubledHolder = side.holder;
+      long costNs = able ? own.costNs(strategy) : nowNs - own.heardNs();
+      side.troubleCostNs = Math.min(Math.max(side.troubleCostNs, costNs), settings.readyLagNs());
+    } else if (nowNs - side.troubleNs >= REST_NS) {
+      side.troubleCostNs = 0;
     }
     side.holder = able ? own.holder() : side.holder;
   }

@@ -20,8 +20,10 @@ final class Lease {
   }
 
   void confirm(Confirmation confirmation) {
-    renewals.onAnswered(confirmation.askedNs, environment.nowNs());
-    if (confirmation.holder == venue.session() && confirmation.askedNs > askedNs) {
+    // Any other may answer an earlier life of this worker, and bear the time of another clock.
+    boolean own = confirmation.holder != 0 && confirmation.holder == venue.session();
+    if (own && confirmation.askedNs > askedNs) {
+      renewals.onAnswered(confirmation.askedNs, environment.nowNs());
       holder = confirmation.holder;
       askedNs = confirmation.askedNs;
       // The leader waits for the whole length. The tenth kept back allows for clocks that drift.

@@ -69,7 +69,7 @@ class GranterTest {
   @Test
   void laggingHolderIsRecalledAndItsReleaseEndsTheWait() {
     lagsMs.put(Site.NORTH, 1000L);
-    runMs(150);
+    runMs(LEASE_MS);
     long epoch = log.hosted(0).right.epoch();
     assertThat(log.entries(Entry.Recall.class)).containsExactly(new Entry.Recall(0, epoch));
     assertThat(grants()).containsExactly(TO_NORTH);
@@ -150,6 +150,20 @@ class GranterTest {
     msUntilMove();
     runMs(30_000);
     assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH);
+    assertThat(recalls()).isOne();
+  }
+
+  @Test
+  void twinThatIsSlightlySlowerIsKeptWhileHomeKeepsStalling() {
+    lagsMs.put(Site.NORTH, 300L);
+    msUntilMove();
+    lagsMs.put(Site.SOUTH, 20L);
+    for (int i = 0; i < 20; i++) {
+      lagsMs.put(Site.NORTH, 300L);
+      runMs(200);
+      lagsMs.put(Site.NORTH, 0L);
+      runMs(800);
+    }
     assertThat(recalls()).isOne();
   }
 
@@ -262,9 +276,7 @@ class GranterTest {
     confirmFence();
     told();
     lagsMs.put(Site.NORTH, 1000L);
-    runMs(150);
-    log.commit(new Entry.Release(0, log.hosted(0).right.epoch()));
-    runMs(20);
+    msUntilMove();
     assertThat(told())
         .hasSize(2)
         .allMatch(line -> line.endsWith(": its orders would arrive sooner from its twin"));

@@ -91,6 +91,15 @@ class LeaseTest {
   }
 
   @Test
+  void confirmationForAnEarlierLifeDoesNotHideLaterOnes() {
+    venue.session = 0;
+    lease.confirm(confirmation(0, environment.nowNs() + World.SECOND_NS));
+    venue.session = 1;
+    lease.confirm(confirmation(1, environment.nowNs()));
+    assertThat(lease.valid()).isTrue();
+  }
+
+  @Test
   void h9EndsWithItsExchangeConnection() {
     Confirmation renewed = confirmation(1, environment.nowNs());
     lease.confirm(renewed);
