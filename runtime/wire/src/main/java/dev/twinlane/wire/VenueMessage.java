@@ -11,7 +11,8 @@ public sealed interface VenueMessage {
       new Codec<>(
           VenueMessage.class,
           16,
-          List.of(Login.class, Fence.class, Ping.class, Echo.class, CancelAll.class, LastTaken.class));
+          List.of(
+              Login.class, Fence.class, Ping.class, Echo.class, CancelAll.class, LastTaken.class));
 
   /** The first message. With the strategy and ID of an order, it makes up the client order ID. */
   record Login(int clusterId, int lane) implements VenueMessage {}

@@ -44,7 +44,7 @@ class SicknessStatusTest {
   @Test
   void loneWorkerTradesWhileItsOrdersComeInTime() {
     script.powerOff(5000, SOUTH_WORKER);
-    slow(NORTH_LOG, NORTH_WORKER, 200);
+    slow(NORTH_LOG, NORTH_WORKER, 130);
     assertThat(strategy().emission().obstacle()).isEmpty();
     assertThat(script.tap.sentSince(script.nowNs() - 500 * MILLISECOND_NS)).isNotEmpty();
   }

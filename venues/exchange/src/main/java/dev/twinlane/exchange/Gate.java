@@ -1,12 +1,12 @@
 package dev.twinlane.exchange;
 
-import java.util.OptionalLong;
 import dev.twinlane.exchange.journal.Event;
 import dev.twinlane.exchange.journal.Journal;
 import dev.twinlane.exchange.journal.JournalReader;
 import dev.twinlane.io.Background;
 import dev.twinlane.wire.Report;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 
 /**
  * Checks each order's epoch, then its client order ID, and hands it to the {@link Matcher}. Fences

@@ -59,7 +59,10 @@ final class OrderLinks implements LinkHandler {
       request.report.order.strategy = fence.strategy();
       admit(link, Report.Type.FENCED, fence.epoch());
       gate.lastTaken(fence.strategy(), fence.epoch())
-          .ifPresent(id -> VenueMessage.CODEC.send(link, new VenueMessage.LastTaken(fence.strategy(), fence.epoch(), id)));
+          .ifPresent(
+              id ->
+                  VenueMessage.CODEC.send(
+                      link, new VenueMessage.LastTaken(fence.strategy(), fence.epoch(), id)));
     } else if (message instanceof VenueMessage.CancelAll all) {
       request.report.order.strategy = all.strategy();
       admit(link, Report.Type.CANCELLED, 0);

@@ -111,7 +111,12 @@ final class TwinComparison {
   }
 
   private void update(
-      Side side, Side other, WorkerHealth.Seat own, WorkerHealth.Seat twin, long stepNs, long nowNs) {
+      Side side,
+      Side other,
+      WorkerHealth.Seat own,
+      WorkerHealth.Seat twin,
+      long stepNs,
+      long nowNs) {
     side.spells *= 1 - stepNs / SPELL_MEMORY_NS;
     boolean able = own.able(strategy, nowNs);
     boolean twinAble = twin.able(strategy, nowNs);

@@ -1,6 +1,5 @@
 package dev.twinlane.node.venue;
 
-import java.util.function.Consumer;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
@@ -13,6 +12,7 @@ import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Submission;
 import dev.twinlane.wire.Topology;
 import dev.twinlane.wire.VenueMessage;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 

@@ -1,9 +1,9 @@
 package dev.twinlane.node.venue;
 
-import dev.twinlane.wire.VenueMessage;
-import java.util.function.Consumer;
 import dev.twinlane.io.Agent;
 import dev.twinlane.wire.Submission;
+import dev.twinlane.wire.VenueMessage;
+import java.util.function.Consumer;
 
 /**
  * Where orders go. A gateway that owns a real venue's login could offer this: it would keep the

@@ -1,9 +1,9 @@
 package dev.twinlane.node.worker;
 
-import dev.twinlane.wire.VenueMessage;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.VenueMessage;
 import org.jspecify.annotations.Nullable;
 
 /** One strategy's grant at one worker. It makes an emitter for each new epoch, or gives it up. */

@@ -1,6 +1,5 @@
 package dev.twinlane.node.worker;
 
-import dev.twinlane.wire.VenueMessage;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Codec;
@@ -18,6 +17,7 @@ import dev.twinlane.node.link.Control;
 import dev.twinlane.node.venue.Venue;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
+import dev.twinlane.wire.VenueMessage;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;

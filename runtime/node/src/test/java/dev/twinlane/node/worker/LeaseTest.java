@@ -1,7 +1,5 @@
 package dev.twinlane.node.worker;
 
-import dev.twinlane.wire.VenueMessage;
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.World;
@@ -12,8 +10,10 @@ import dev.twinlane.node.venue.Venue;
 import dev.twinlane.node.venue.VenueClock;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Submission;
+import dev.twinlane.wire.VenueMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

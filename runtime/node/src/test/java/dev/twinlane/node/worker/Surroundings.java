@@ -139,7 +139,8 @@ final class Surroundings {
 
   /** Has the exchange answer a fence directly. */
   void lastTaken(long ofEpoch, long id) {
-    exchange.call(agent -> VenueMessage.CODEC.send(orderLink, new VenueMessage.LastTaken(0, ofEpoch, id)));
+    exchange.call(
+        agent -> VenueMessage.CODEC.send(orderLink, new VenueMessage.LastTaken(0, ofEpoch, id)));
     runMs(5);
   }
 
