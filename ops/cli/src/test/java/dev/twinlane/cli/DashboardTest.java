@@ -2,75 +2,21 @@ package dev.twinlane.cli;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
 import com.microsoft.playwright.options.AriaRole;
 import dev.twinlane.admin.client.Credentials;
-import dev.twinlane.admin.client.Operator;
-import dev.twinlane.exchange.ExchangeControl;
-import dev.twinlane.io.Site;
-import dev.twinlane.server.ClusterFiles;
-import dev.twinlane.wire.Deployment;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Drives the dashboard in Chromium, against real processes. */
 @Timeout(600)
-class DashboardTest {
-  private static final String NODE = "node --print-command";
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
-
-  /** The command line refuses such a name, but a program can deploy it. */
-  private static final String HOSTILE = "\"'><img src=x onerror=alert(1)>&amp;</td>";
-
-  private static final String HOSTILE_REASON = "<script>alert(2)</script><b id=planted>";
-  private static final List<String> NAMES = List.of("maker-2", "maker-10", HOSTILE);
-
-  @TempDir Path directory;
-  private LocalCluster cluster;
-  private Operator operator;
-  private Chromium chromium;
-  private Page page;
-
-  @BeforeEach
-  void startCluster() throws Exception {
-    assumeTrue(Chromium.find().isPresent(), "this test needs chromium on the PATH");
-    cluster = new LocalCluster(directory);
-    String market = "market = '" + Outcome.ROOT + "/scenarios/demo.toml'";
-    cluster.configure(LocalCluster.toml(directory) + market).succeeded();
-    cluster.startAll(NODE);
-    cluster.start(NODE, "north.desk");
-    cluster.start(NODE, "south.desk");
-    operator = new Operator(directory);
-    cluster.awaitStatus("no strategy is deployed");
-    deploy();
-    cluster.run("open-market").succeeded();
-    chromium = new Chromium(Chromium.find().orElseThrow());
-  }
-
-  @AfterEach
-  void stopAll() throws Exception {
-    for (AutoCloseable started : new AutoCloseable[] {chromium, operator, cluster}) {
-      if (started != null) {
-        started.close();
-      }
-    }
-  }
-
+class DashboardTest extends DashboardRig {
   @Test
   void anOperatorFollowsAFailoverAndHaltsTrading() throws Exception {
     page = chromium.window();
@@ -83,9 +29,14 @@ class DashboardTest {
     sortsAndFilters();
     saysWhenItsViewIsOldOrCannotBeDrawn();
     nobodyElseCanChangeAnything();
-    haltsOneStrategyWhoseNameStaysText();
+    haltsOneStrategyForAReasonThatStaysText();
+    opensAStrategyAndSteersIt();
+    makesAllReduceOnly();
+    noticesThatTheOtherDeskIsSilent();
     handsOverOnlyOnceConfirmed();
     followsTheLossOfItsOwnSite();
+    keepsCancelledIntentsUntilTheyAreAcknowledged();
+    declaresTheSiteGone();
     haltsEverythingByKeyboard();
     liftsOnlyTheHaltThatItShows();
     liftsTheHalt();
@@ -113,9 +64,9 @@ class DashboardTest {
   private void sortsAndFilters() {
     Locator names = page.locator("#strategies tbody th");
     button("Strategy").click();
-    assertThat(names).hasText(new String[] {HOSTILE, "maker-2", "maker-10"});
+    assertThat(names).hasText(new String[] {ODD, "maker-2", "maker-10"});
     button("Strategy").click();
-    assertThat(names).hasText(new String[] {"maker-10", "maker-2", HOSTILE});
+    assertThat(names).hasText(new String[] {"maker-10", "maker-2", ODD});
     page.getByLabel("Filter strategies").fill("MAKER south");
     assertThat(names).hasText(new String[] {"maker-10"});
     page.getByLabel("Filter strategies").fill("");
@@ -126,6 +77,16 @@ class DashboardTest {
     assertThat(chromium.mishaps).isEmpty();
     alterBoard("\"ageMs\":\\d+", "\"ageMs\":60000");
     awaitText("#stale", "north.desk has no recent view");
+    alterBoard("\"trading\",\"\"", "\"faulted\",\"it threw java.lang.IllegalStateException: no\"");
+    awaitText("#strategies", "it threw an error (illegal state): no");
+    alterBoard(ODD, HOSTILE);
+    button(HOSTILE).click();
+    assertThat(page.locator("#details h2")).hasText(HOSTILE);
+    button("Close view").click();
+    button("Halt " + HOSTILE).click();
+    assertThat(page.locator("dialog h2")).hasText("Halt " + HOSTILE + "?");
+    assertThat(page.locator("body img")).hasCount(0);
+    button("Go back").click();
     alterBoard("\"links\":", "\"misspelt\":");
     assertThat(page.locator("#broken")).isVisible();
     page.unrouteAll();
@@ -156,7 +117,7 @@ class DashboardTest {
       signIn(viewer, "north.desk", onlooker);
       assertThat(viewer.locator("#user")).hasText("onlooker, viewer");
       assertThat(viewer.locator("#strategies tbody tr")).hasCount(3);
-      assertThat(viewer.locator("button:not(thead *, .controls *, .plain)")).hasCount(0);
+      assertThat(viewer.locator("button:not(thead *, .controls *, .plain, .view)")).hasCount(0);
       Object statuses =
           viewer.evaluate(
               """
@@ -175,19 +136,85 @@ class DashboardTest {
     assertThat(cluster.run("status").out()).doesNotContain("halt", "drained");
   }
 
-  private void haltsOneStrategyWhoseNameStaysText() {
-    button("Halt " + HOSTILE).click();
-    assertThat(page.locator("dialog h2")).hasText("Halt " + HOSTILE + "?");
+  private void haltsOneStrategyForAReasonThatStaysText() {
+    button("Halt " + ODD).click();
+    assertThat(page.locator("dialog h2")).hasText("Halt " + ODD + "?");
     page.getByLabel("Reason").fill(HOSTILE_REASON);
     confirm("Halt", "The log holds the halt");
-    assertThat(row(HOSTILE)).containsText("halted by admin: " + HOSTILE_REASON);
+    assertThat(row(ODD)).containsText("halted by admin: " + HOSTILE_REASON);
     awaitText("#trading", "2 of 3");
     awaitText("#alerts", HOSTILE_REASON);
     assertThat(page.locator("body img, body script, #planted")).hasCount(0);
 
-    button("Lift the halt of " + HOSTILE).click();
-    confirm("Lift", HOSTILE);
+    button("Lift the halt of " + ODD).click();
+    confirm("Lift", ODD);
     awaitText("#trading", "3 of 3");
+  }
+
+  private void opensAStrategyAndSteersIt() {
+    button("maker-2").click();
+    assertThat(page.locator("#positions tbody tr").first()).containsText(Pattern.compile("^S\\d"));
+    awaitText("#open-orders", "resting");
+    awaitText("#requests", "accepted");
+    awaitText("#own-events", "granted");
+    assertThat(page.locator("#details")).not().containsText("Loading");
+    assertThat(page.locator("#details")).not().containsText("Not live");
+    button("Pause maker-2").click();
+    page.getByLabel("Also cancel resting orders").check();
+    confirm("Pause", "paused");
+    awaitText("#open-orders", "None.");
+    page.locator("#details").getByLabel("Resume maker-2").click();
+    confirm("Resume", "maker-2");
+    awaitText("#open-orders", "resting");
+    button("Close view").click();
+    awaitText("#trading", "3 of 3");
+  }
+
+  private void makesAllReduceOnly() {
+    button("Exposure").click();
+    awaitText("#exposure tbody", "S0");
+    awaitText("#unhedged", "None.");
+    button("Close view").click();
+    button("Make all strategies reduce-only").click();
+    confirm("Reduce only", "Every strategy may send only hedges");
+    awaitText("#trading", "3 reduce-only");
+    button("End reduce-only for all strategies").click();
+    confirm("End reduce-only", "no longer");
+    awaitText("#trading", "3 of 3");
+  }
+
+  private void noticesThatTheOtherDeskIsSilent() throws IOException {
+    cluster.stop("south.desk");
+    awaitText("#other-desk", "south.desk is silent");
+    awaitText("#alerts", "DeskSilent");
+    cluster.start(NODE, "south.desk");
+    awaitText("#other-desk", "Open south.desk");
+  }
+
+  private void keepsCancelledIntentsUntilTheyAreAcknowledged() {
+    String order = page.locator("#cancelled tbody td:nth-child(3)").first().textContent();
+    assertThat(cluster.run("cancelled --unacknowledged --limit 10000").succeeded()).contains(order);
+    assertThat(cluster.run("explain " + order).succeeded()).contains("cancelled");
+    assertThat(page.locator("body")).not().containsText("Exception");
+    assertThat(
+            page.evaluate(
+                "[...document.querySelectorAll('html, .sheet, .rows')].every((box) => box.scrollWidth <= box.clientWidth)"))
+        .as("nothing is cut off at 1280 px")
+        .isEqualTo(true);
+
+    button(Pattern.compile("Acknowledge \\d")).click();
+    confirm("Acknowledge", "Acknowledged");
+    assertThat(page.getByText(order)).hasCount(0);
+    assertThat(cluster.run("cancelled --unacknowledged --limit 10000").out()).doesNotContain(order);
+    assertThat(cluster.run("cancelled --limit 10000").out()).contains(order);
+    cluster.run("acknowledge --all").succeeded();
+    assertThat(page.locator("#cancelled")).hasCount(0);
+  }
+
+  private void declaresTheSiteGone() {
+    button("Declare north gone").click();
+    confirm("Declare gone", "north is declared gone");
+    awaitText("#site-north", "declared gone");
   }
 
   private void handsOverOnlyOnceConfirmed() {
@@ -213,7 +240,12 @@ class DashboardTest {
     awaitText("#freshness", "Not live");
     awaitText("#lose-south", "Unknown");
 
-    page.locator("#stale a").click();
+    button("Halt all strategies").click();
+    awaitText("dialog .detour", "north.desk is silent");
+    page.locator("dialog .detour a").click();
+    page.waitForURL(url("south.desk"));
+    assertThat(page.locator("dialog h2")).hasText("Halt all strategies?");
+    button("Go back").click();
     awaitText("#trading", "0 from North · 3 from South");
     awaitText("#freshness", "Live");
     assertThat(page.locator("#lose-south .figure")).containsText("No");
@@ -228,7 +260,7 @@ class DashboardTest {
 
   private void haltsEverythingByKeyboard() throws Exception {
     awaitReports();
-    page.locator("header a").focus();
+    button("Make all strategies reduce-only").focus();
     press("Tab", "Enter");
     assertThat(page.locator("dialog h2")).hasText("Halt all strategies?");
     assertThat(button("Go back")).isFocused();
@@ -277,76 +309,5 @@ class DashboardTest {
     page.locator("dialog button[type=submit]").click();
     awaitText("h1", "Sign in");
     assertThat(page.request().get(url("south.desk") + "api/board").status()).isEqualTo(401);
-  }
-
-  private void signIn(Page window, String desk, Credentials credentials) {
-    window.navigate(url(desk));
-    window.getByLabel("Name").fill(credentials.name());
-    window.getByLabel("Secret").fill(credentials.secret());
-    window.keyboard().press("Enter");
-  }
-
-  private void deploy() throws IOException {
-    byte[] jar =
-        Files.readAllBytes(Outcome.ROOT.resolve("sdk/examples/target/twinlane-examples.jar"));
-    List<Deployment> deployments = new ArrayList<>();
-    for (int number = 0; number < NAMES.size(); number++) {
-      Site home = number == 1 ? Site.SOUTH : Site.NORTH;
-      deployments.add(
-          new Deployment(
-              number,
-              NAMES.get(number),
-              operator.config().topology().preferredLeaders().indexOf(home.other()),
-              home,
-              1,
-              Operator.jarHash(jar),
-              "dev.twinlane.examples.MarketMaker",
-              Map.of("orders_per_second", "0:20"),
-              new int[] {0, 1, 2},
-              1 << 20,
-              Deployment.Limits.DEFAULTS));
-    }
-    operator.deploy(jar, deployments, PATIENCE);
-  }
-
-  /** Waits until the exchange has answered more orders. */
-  private void awaitReports() throws Exception {
-    long before = exchange().nextReportSequence();
-    while (exchange().nextReportSequence() < before + 10) {
-      Thread.sleep(100);
-    }
-  }
-
-  private ExchangeControl.Status exchange() throws IOException {
-    return (ExchangeControl.Status)
-        operator.askExchange(new ExchangeControl.GetStatus(false), PATIENCE);
-  }
-
-  private String url(String desk) {
-    return ClusterFiles.read(directory).desk(desk).url() + "/";
-  }
-
-  private void confirm(String verb, String outcome) {
-    button(verb).click();
-    awaitText("dialog [role=status]", outcome);
-    button("Close").click();
-  }
-
-  private void press(String... keys) {
-    List.of(keys).forEach(page.keyboard()::press);
-  }
-
-  private void awaitText(String selector, String text) {
-    assertThat(page.locator(selector)).containsText(text);
-  }
-
-  private Locator button(String name) {
-    return page.getByRole(
-        AriaRole.BUTTON, new Page.GetByRoleOptions().setName(name).setExact(true));
-  }
-
-  private Locator row(String name) {
-    return page.locator("#strategies tbody tr")
-        .filter(new Locator.FilterOptions().setHasText(name));
   }
 }

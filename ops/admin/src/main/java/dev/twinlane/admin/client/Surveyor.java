@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Surveyor {
   private static final long GLANCE_MS = 30;
   private static final long LOOK_EVERY_NS = 2_000_000;
+  private static final long LEAST_PATIENCE_NS = 600_000_000;
   private static final long LEAST_GRACE_NS = 100_000_000;
   private static final StatusCall.Result MISSED = new StatusCall.Result(null, "no answer in time");
 
@@ -38,6 +39,9 @@ public final class Surveyor {
   private final boolean withPositions;
   private final Duration timeout;
   private final Map<String, Doubt> doubts = new HashMap<>();
+
+  /** How long the last survey took that nobody held up, or 0. */
+  private long usualNs;
 
   public Surveyor(Operator operator, boolean withPositions, Duration timeout) {
     this.operator = operator;
@@ -80,15 +84,25 @@ public final class Surveyor {
   }
 
   /**
-   * Those that the others miss get as long again as the others took, in case only a link is cut.
+   * Those that the others miss get as long again as the others took, in case only a link is cut. If
+   * all fall silent at once, none is left to say so, and the wait ends when it is far longer than
+   * usual.
    */
   private void awaitAllButTheMissed(Map<String, CompletableFuture<StatusCall.Result>> calls) {
     long startNs = System.nanoTime();
+    long patienceNs =
+        Math.max(
+            Math.max(LEAST_PATIENCE_NS, 4 * usualNs),
+            operator.config().topology().settings().failureTimeoutNs());
     while (!onlyTheMissedAreSilent(calls)) {
+      if (usualNs > 0 && System.nanoTime() - startNs > patienceNs) {
+        return;
+      }
       LockSupport.parkNanos(LOOK_EVERY_NS);
     }
+    usualNs = System.nanoTime() - startNs;
     CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))
-        .completeOnTimeout(null, LEAST_GRACE_NS + System.nanoTime() - startNs, TimeUnit.NANOSECONDS)
+        .completeOnTimeout(null, LEAST_GRACE_NS + usualNs, TimeUnit.NANOSECONDS)
         .join();
   }
 

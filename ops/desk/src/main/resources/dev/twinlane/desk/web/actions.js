@@ -1,16 +1,31 @@
-// What an operator can do, and the dialog that stands before each action.
-import { Component, h } from "./preact.js";
-import { Refusal, act } from "./api.js";
-import { counted, tally } from "./format.js";
-import { badge, otherDesks } from "./parts.js";
+// What an operator can do: the words of each action's confirmation, and its request.
+import { h } from "./preact.js";
+import { counted, plain, tally } from "./format.js";
+import { line, otherDesks } from "./parts.js";
 
 // A strategy's name, or null for all.
 const named = (strategy) => strategy ?? "all strategies";
 const which = (strategy) => ({ strategy: strategy ?? "*" });
-const line = (tone, text) => h("p", null, badge(tone, text));
+const checkbox = (name, text) =>
+  h("label", null, h("input", { type: "checkbox", name }), ` ${text}`);
+const cancelResting = () => checkbox("cancel", "Also cancel resting orders at the exchange");
 const message = (answer) => line("good", answer.message);
 
-function haltOutcome({ reached, unreachable, logged, cancelAsked }, { cancelOrders }, board) {
+/** The end of an address that opens a page with this halt's confirmation. */
+const haltLink = (strategy) => ({ verb: "Halt at", hash: `#halt=${encodeURIComponent(strategy)}` });
+export const haltAtOtherDesk = (board, strategy = "*") => otherDesks(board, haltLink(strategy));
+
+/** Returns the halt that a link from the other desk asks for, or null. */
+export function linkedHalt(hash) {
+  const strategy = new URLSearchParams(hash.slice(1)).get("halt");
+  return strategy ? halt(strategy === "*" ? null : strategy) : null;
+}
+
+function haltOutcome(
+  { reached, unreachable, logged, cancelAsked },
+  { strategy, cancelOrders },
+  board,
+) {
   const missed = Object.entries(unreachable);
   const complete = logged || missed.length === 0;
   return [
@@ -18,7 +33,8 @@ function haltOutcome({ reached, unreachable, logged, cancelAsked }, { cancelOrde
       complete ? "good" : "bad",
       complete ? "Halted." : "Halted only in part. The nodes not reached may be trading.",
     ),
-    !complete && h("p", null, "Give the halt from their side too: ", otherDesks(board)),
+    !complete &&
+      h("p", null, "Give the halt from their side too: ", haltAtOtherDesk(board, strategy)),
     h(
       "p",
       null,
@@ -44,7 +60,7 @@ function haltOutcome({ reached, unreachable, logged, cancelAsked }, { cancelOrde
       h(
         "ul",
         null,
-        missed.map(([node, why]) => h("li", null, h("b", null, node), `: ${why}`)),
+        missed.map(([node, why]) => h("li", null, h("b", null, node), `: ${plain(why)}`)),
       ),
   ];
 }
@@ -55,12 +71,7 @@ export const halt = (strategy) => ({
   effect:
     "Orders stop at once, at every node in reach. The halt stays until someone lifts it, also after a restart.",
   fields: () => [
-    h(
-      "label",
-      null,
-      h("input", { type: "checkbox", name: "cancel" }),
-      " Also cancel resting orders at the exchange",
-    ),
+    cancelResting(),
     h(
       "label",
       null,
@@ -75,6 +86,7 @@ export const halt = (strategy) => ({
     reason: form.get("reason"),
   }),
   outcome: haltOutcome,
+  elsewhere: (board) => haltAtOtherDesk(board, strategy ?? "*"),
 });
 
 /** It lifts only the halts on the board that it lists, however long its dialog stays open. */
@@ -86,12 +98,14 @@ export const lift = (strategy, board) => ({
     const halted = board.strategies.filter(
       ({ name, state }) => state === "halted" && (strategy ?? name) === name,
     );
-    const item = ([halt, count]) => h("li", null, `${counted(count, "strategy", "strategies")}, ${halt}`);
+    const item = ([halt, count]) =>
+      h("li", null, `${counted(count, "strategy", "strategies")}, ${halt}`);
     return h("ul", null, [...tally(halted, "detail")].map(item));
   },
   path: "/api/lift",
   body: () => ({ ...which(strategy), seen: board.lanes.map((lane) => lane.position ?? 0) }),
-  outcome: ({ message, standing }) => line(Object.keys(standing).length ? "warning" : "good", message),
+  outcome: ({ message, standing }) =>
+    line(Object.keys(standing).length ? "warning" : "good", message),
 });
 
 export const resume = (strategy) => ({
@@ -100,6 +114,55 @@ export const resume = (strategy) => ({
   effect: "It may trade again at once. Make sure that what stopped it is dealt with.",
   path: "/api/resume",
   body: () => ({ strategy }),
+  outcome: message,
+});
+
+export const pause = (strategy) => ({
+  title: `Pause ${strategy}`,
+  verb: "Pause",
+  effect: "Its new orders are denied until it is resumed. It still gets events, and can cancel.",
+  fields: cancelResting,
+  path: "/api/pause",
+  body: (form) => ({ strategy, cancelOrders: form.has("cancel") }),
+  outcome: message,
+});
+
+export const reduceOnly = (strategy) => ({
+  title: `Make ${named(strategy)} reduce-only`,
+  verb: "Reduce only",
+  effect: "Only hedges, and orders that shrink a position, pass from now on.",
+  fields: cancelResting,
+  path: "/api/reduce-only",
+  body: (form) => ({ ...which(strategy), on: true, cancelOrders: form.has("cancel") }),
+  outcome: message,
+});
+
+export const endReduceOnly = (strategy) => ({
+  title: `End reduce-only for ${named(strategy)}`,
+  verb: "End reduce-only",
+  effect: "Orders may grow positions again at once.",
+  path: "/api/reduce-only",
+  body: () => ({ ...which(strategy), on: false }),
+  outcome: message,
+});
+
+/** It acknowledges only as many as were listed, so a later one is listed again. */
+export const acknowledge = ({ total, seen }) => ({
+  title: `Acknowledge ${counted(total, "intent")} cancelled unsent`,
+  verb: "Acknowledge",
+  effect:
+    "They leave the list at both desks, and stay in the audit trail. Check for unhedged positions first.",
+  path: "/api/acknowledge",
+  body: () => ({ strategy: "*", seen }),
+  outcome: message,
+});
+
+export const siteGone = (site) => ({
+  title: `Declare ${site} gone`,
+  verb: "Declare gone",
+  effect: `The witness keeps no more log for ${site}, so the other site's disk holds the only copy until it returns.`,
+  path: "/api/site-gone",
+  body: () => ({ site }),
   outcome: message,
 });
 
@@ -130,61 +193,3 @@ export const signOut = {
   body: () => ({}),
   outcome: () => location.reload(),
 };
-
-function failureText(failure, board) {
-  if (failure instanceof Refusal) {
-    return line("bad", `${failure.status < 500 ? "Refused" : "Not confirmed"}: ${failure.message}`);
-  }
-  return [
-    line("bad", `${board.desk} did not answer, so this may or may not have been done.`),
-    otherDesks(board),
-  ];
-}
-
-export class Confirmation extends Component {
-  state = { busy: false, outcome: null, failure: null };
-
-  componentDidMount() {
-    this.base.showModal();
-    // A stray Enter must not confirm.
-    this.base.querySelector(".dismiss").focus();
-  }
-
-  async #submit(event) {
-    event.preventDefault();
-    if (this.state.busy) return;
-    const { action, board } = this.props;
-    const body = action.body(new FormData(event.target));
-    this.setState({ busy: true, failure: null });
-    try {
-      const outcome = action.outcome(await act(action.path, body), body, board);
-      this.setState({ busy: false, outcome });
-    } catch (failure) {
-      this.setState({ busy: false, failure: failureText(failure, board) });
-    }
-    this.base?.querySelector(".dismiss").focus();
-  }
-
-  render({ action, onClose }, { busy, outcome, failure }) {
-    const asking = outcome === null;
-    const dismiss = { type: "button", class: "dismiss", onClick: () => this.base.close() };
-    return h(
-      "dialog",
-      { "aria-labelledby": "question", onClose },
-      h(
-        "form",
-        { onSubmit: (event) => this.#submit(event) },
-        h("h2", { id: "question" }, action.title, asking && "?"),
-        asking && [h("p", null, action.effect), action.fields?.()],
-        h("div", { role: "status" }, busy && "Waiting for the cluster…", outcome, failure),
-        h(
-          "div",
-          { class: "buttons" },
-          h("button", dismiss, asking && !busy ? "Go back" : "Close"),
-          asking &&
-            h("button", { type: "submit", class: "danger", "aria-disabled": busy }, action.verb),
-        ),
-      ),
-    );
-  }
-}

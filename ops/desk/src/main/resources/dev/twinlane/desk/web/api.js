@@ -32,14 +32,16 @@ export function signIn(name, secret) {
   return act("/api/sign-in", {}, { Authorization: `Basic ${btoa(String.fromCharCode(...bytes))}` });
 }
 
-/** The latest answer of one route, which is asked once a second. */
+/** The latest answer of one route, which is asked again and again until it is stopped. */
 export class Feed {
   value = null;
   failure = null;
   #askedAt = 0;
+  #waitingSince = null;
+  #stopped = false;
 
-  constructor(path, onChange) {
-    this.#poll(path, onChange);
+  constructor(path, onChange, { everyMs = POLL_MS, patienceMs = READ_PATIENCE_MS } = {}) {
+    this.#poll(path, onChange, everyMs, patienceMs);
   }
 
   /** How long ago the answer was asked for. The wall clock goes on while a laptop sleeps. */
@@ -47,17 +49,28 @@ export class Feed {
     return Math.abs(Date.now() - this.#askedAt);
   }
 
-  async #poll(path, onChange) {
-    for (;;) {
-      const pause = new Promise((resolve) => setTimeout(resolve, POLL_MS));
-      const askedAt = Date.now();
+  /** Whether the desk has failed to answer, or is taking far longer than it should. */
+  get silent() {
+    const late = this.#waitingSince !== null && Date.now() - this.#waitingSince > POLL_MS;
+    return late || (this.failure !== null && !(this.failure instanceof Refusal));
+  }
+
+  stop() {
+    this.#stopped = true;
+  }
+
+  async #poll(path, onChange, everyMs, patienceMs) {
+    while (!this.#stopped) {
+      const pause = new Promise((resolve) => setTimeout(resolve, everyMs));
+      this.#waitingSince = Date.now();
       try {
-        this.value = await request(path, {}, READ_PATIENCE_MS);
-        this.#askedAt = askedAt;
+        this.value = await request(path, {}, patienceMs);
+        this.#askedAt = this.#waitingSince;
         this.failure = null;
       } catch (failure) {
         this.failure = failure;
       }
+      this.#waitingSince = null;
       onChange();
       await pause;
     }

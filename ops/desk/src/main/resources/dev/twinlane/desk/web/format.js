@@ -40,3 +40,12 @@ export function tally(strategies, key) {
   strategies.forEach((strategy) => counts.set(strategy[key], (counts.get(strategy[key]) ?? 0) + 1));
   return counts;
 }
+
+const JAVA_FAILURE = /\b(?:[a-z]\w*\.)*(?:[\w$]+\$)?([A-Z]\w*?)(?:Exception|Error)\b/g;
+
+/** Puts the name of a Java exception into words: "an error (illegal state)". */
+export const plain = (text) =>
+  text.replace(
+    JAVA_FAILURE,
+    (all, kind) => `an error (${kind.replace(/(?<=[a-z])(?=[A-Z])/g, " ").toLowerCase()})`,
+  );

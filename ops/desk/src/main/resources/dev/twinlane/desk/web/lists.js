@@ -1,6 +1,6 @@
 // Alerts, and the timeline of elections, grants and pauses.
 import { Component, h } from "./preact.js";
-import { duration, preciseClock } from "./format.js";
+import { duration, plain, preciseClock } from "./format.js";
 import { badge, note, panel } from "./parts.js";
 
 const SEVERITY_TONES = { critical: "bad", warning: "warning", info: "info" };
@@ -27,7 +27,7 @@ function alert({ name, severity, subject, text, sinceMs, advice }, nowMs) {
       badge(SEVERITY_TONES[severity], name),
       h("span", { class: "soft" }, age),
     ),
-    h("p", { title: advice }, h("b", null, subject), subject && ": ", text),
+    h("p", { title: advice }, h("b", null, subject), subject && ": ", plain(text)),
   );
 }
 
@@ -50,13 +50,16 @@ export function alertList(answer, nowMs) {
 function event({ id, timeMs, source, kind, text }) {
   return h(
     "li",
-    { key: id },
+    { key: id, class: "event" },
     h("time", { class: "soft", dateTime: new Date(timeMs).toISOString() }, preciseClock(timeMs)),
     badge(EVENT_TONES[kind] ?? "info", kind),
     h("span", { class: "soft" }, source, ": "),
-    text,
+    plain(text),
   );
 }
+
+export const eventList = (label, events) =>
+  events.length ? list(label, events.map(event).reverse()) : note("None.");
 
 /** Alerts come and go in numbers that would bury a failover, so they are shown only on request. */
 export class Timeline extends Component {
@@ -65,7 +68,7 @@ export class Timeline extends Component {
     const onChange = (change) => this.setState({ withAlerts: change.target.checked });
     const choice = h("label", null, h("input", { type: "checkbox", onChange }), " with alerts");
     const content = answer
-      ? list("Timeline", answer.events.filter(shown).map(event).reverse())
+      ? eventList("Timeline", answer.events.filter(shown))
       : note("The desk gives no events.");
     return panel("timeline", "Timeline, newest first", choice, content);
   }

@@ -1,9 +1,20 @@
 // The page: it follows the desk's routes, says how fresh they are, and lays out the panels.
 import { h, render } from "./preact.js";
 import { Feed, Refusal } from "./api.js";
-import { Confirmation, halt, lift, signOut } from "./actions.js";
+import {
+  endReduceOnly,
+  halt,
+  haltAtOtherDesk,
+  lift,
+  linkedHalt,
+  reduceOnly,
+  signOut,
+} from "./actions.js";
+import { cancelledPanel } from "./cancelled.js";
 import { charts } from "./charts.js";
-import { duration } from "./format.js";
+import { Confirmation } from "./confirmation.js";
+import { exposureDetails, strategyDetails } from "./details.js";
+import { duration, plain } from "./format.js";
 import { Timeline, alertList } from "./lists.js";
 import { actionButton, badge, otherDesks } from "./parts.js";
 import { lanes, sites } from "./sites.js";
@@ -19,10 +30,22 @@ const feeds = {
   events: new Feed("/api/events?limit=100", draw),
   latency: new Feed("/api/latency?seconds=300", draw),
 };
-let pending = null;
+const EXPOSURE = "exposure";
+
+/** The action that awaits confirmation. A link from the other desk may bring one. */
+let pending = linkedHalt(location.hash);
+history.replaceState(null, "", location.origin);
+
+/** The view that is open over the page: a strategy's number, EXPOSURE, or null. */
+let opened = null;
 
 function setPending(action) {
   pending = action;
+  draw();
+}
+
+function open(view) {
+  opened = view;
   draw();
 }
 
@@ -32,7 +55,7 @@ function trouble(ageMs) {
   const desk = value?.desk ?? "The desk";
   if (failure?.status === 401) return "Your credentials are no longer accepted. Reload to sign in.";
   if (failure instanceof Refusal)
-    return `${desk} cannot give the cluster's state: ${failure.message}.`;
+    return `${desk} cannot give the cluster's state: ${plain(failure.message)}.`;
   if (failure) return `${desk} does not answer.`;
   return value && ageMs > STALE_MS ? `${desk} has no recent view of the cluster.` : null;
 }
@@ -43,8 +66,9 @@ function current(feed) {
 }
 
 function header(board, ageMs, problem, confirm) {
-  const halted = board?.strategies.some((strategy) => strategy.state === "halted");
+  const any = (state) => board?.strategies.some((strategy) => strategy.state === state);
   const freshness = problem ? badge("bad", "Not live") : badge("good", "Live");
+  const silent = problem ? [] : (board?.silentDesks ?? []);
   return h(
     "header",
     null,
@@ -53,12 +77,18 @@ function header(board, ageMs, problem, confirm) {
       { class: "bar" },
       h("h1", null, "Twinlane"),
       h("span", { id: "freshness" }, board ? freshness : badge("unknown", "Connecting")),
-      board &&
-        h("span", { class: "soft" }, `from ${board.desk}, ${(ageMs / 1000).toFixed(1)} s old`),
-      board && actionButton(setPending, signOut, "Sign out…", { class: "plain" }),
-      otherDesks(board),
+      board && h("span", { class: "soft" }, `${board.desk}, ${(ageMs / 1000).toFixed(1)} s old`),
+      h(
+        "span",
+        { id: "other-desk" },
+        silent.length ? badge("bad", `${silent.join(", ")} is silent`) : otherDesks(board),
+      ),
       h("span", { id: "user", class: "soft" }, board && `${board.user}, ${board.role}`),
-      halted && actionButton(confirm, lift(null, board), "Lift all halts…"),
+      board && actionButton(setPending, signOut, "Sign out…", { class: "plain" }),
+      board && h("button", { class: "view", onClick: () => open(EXPOSURE) }, "Exposure"),
+      any("reduce-only") && actionButton(confirm, endReduceOnly(null), "End reduce-only…"),
+      actionButton(confirm, reduceOnly(null), "Reduce only…"),
+      any("halted") && actionButton(confirm, lift(null, board), "Lift all halts…"),
       actionButton(confirm, halt(null), "Halt all…", { class: "danger" }),
     ),
     problem &&
@@ -69,8 +99,15 @@ function header(board, ageMs, problem, confirm) {
         board &&
           h("span", null, `What you see is ${duration(ageMs)} old. Trading may be going on.`),
         otherDesks(board),
+        confirm && haltAtOtherDesk(board),
       ),
   );
+}
+
+function details(board, confirm) {
+  if (opened === EXPOSURE) return exposureDetails(() => open(null));
+  const strategy = board.strategies.find(({ number }) => number === opened);
+  return strategy && strategyDetails(strategy, board, confirm, () => open(null));
 }
 
 function panels(board, stale, confirm) {
@@ -80,6 +117,7 @@ function panels(board, stale, confirm) {
     "main",
     { class: stale ? "stale" : "" },
     summary(board, points, stale),
+    cancelledPanel(board, confirm),
     h(
       "div",
       { class: "columns" },
@@ -92,7 +130,7 @@ function panels(board, stale, confirm) {
         h(Timeline, { answer: current(feeds.events) }),
       ),
     ),
-    h(StrategyTable, { board, confirm }),
+    h(StrategyTable, { board, confirm, open }),
   );
 }
 
@@ -113,7 +151,15 @@ function drawPage() {
     [
       header(board, ageMs, problem, confirm),
       board && panels(board, problem !== null, confirm),
-      pending && h(Confirmation, { action: pending, board, onClose: () => setPending(null) }),
+      board && details(board, confirm),
+      board &&
+        pending &&
+        h(Confirmation, {
+          action: pending,
+          board,
+          silent: feeds.board.silent,
+          onClose: () => setPending(null),
+        }),
     ],
     document.getElementById("page"),
   );

@@ -18,6 +18,7 @@ export function panel(id, title, aside, ...content) {
   );
 }
 
+export const line = (tone, text) => h("p", null, badge(tone, text));
 export const note = (...content) => h("p", { class: "note" }, ...content);
 
 /** A button that opens an action's confirmation. Viewers get no `confirm`, and so no button. */
@@ -27,8 +28,8 @@ export function actionButton(confirm, action, text, attributes) {
 }
 
 /** Links to the other site's dashboard. */
-export function otherDesks(board) {
+export function otherDesks(board, { verb = "Open", hash = "" } = {}) {
   return Object.entries(board?.desks ?? {})
     .filter(([name]) => name !== board.desk)
-    .map(([name, url]) => h("a", { href: `${url}/` }, `Open ${name}`));
+    .map(([name, url]) => h("a", { href: `${url}/${hash}` }, `${verb} ${name}`));
 }

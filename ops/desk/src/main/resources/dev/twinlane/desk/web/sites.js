@@ -1,7 +1,7 @@
 // Where things run: the sites and their links as a diagram, each site's nodes, and the lanes.
 import { h } from "./preact.js";
-import { handover, takeBack } from "./actions.js";
-import { NONE, capital, counted, whole } from "./format.js";
+import { handover, siteGone, takeBack } from "./actions.js";
+import { NONE, capital, counted, plain, whole } from "./format.js";
 import { actionButton, badge, panel } from "./parts.js";
 
 const PLACES = { north: [62, 62], south: [358, 62], exchange: [210, 16], witness: [210, 108] };
@@ -52,14 +52,25 @@ function node({ name, state, detail, handedOver }, confirm) {
   const shortName = name.slice(name.indexOf(".") + 1);
   return h(
     "li",
-    { key: name, title: `${name}: ${detail}` },
+    { key: name, title: `${name}: ${plain(detail)}` },
     badge(NODE_TONES[state], shortName),
-    h("span", { class: "soft" }, state === "down" ? "unreachable" : detail),
+    h("span", { class: "soft" }, state === "down" ? "unreachable" : plain(detail)),
     handedOver && actionButton(confirm, takeBack(name), "Undo…"),
   );
 }
 
-function site({ name, nodes, handedOver, obstacles }, confirm) {
+function siteButton({ name, nodes, handedOver, gone, obstacles }, confirm) {
+  if (gone) return badge("stopped", "declared gone");
+  if (nodes.some((one) => one.name.includes(".log") && one.state === "down")) {
+    return actionButton(confirm, siteGone(name), "Declare gone…");
+  }
+  return handedOver
+    ? actionButton(confirm, takeBack(name), "Undo…")
+    : actionButton(confirm, handover(name, obstacles[0] && plain(obstacles[0])), "Hand over…");
+}
+
+function site(place, confirm) {
+  const { name, nodes, handedOver } = place;
   return h(
     "div",
     { id: `site-${name}`, class: `site ${name}` },
@@ -68,11 +79,7 @@ function site({ name, nodes, handedOver, obstacles }, confirm) {
       { class: "heading" },
       h("h3", null, capital(name)),
       handedOver && badge("stopped", "handed over"),
-      actionButton(
-        confirm,
-        handedOver ? takeBack(name) : handover(name, obstacles[0]),
-        handedOver ? "Undo…" : "Hand over…",
-      ),
+      siteButton(place, confirm),
     ),
     h(
       "ul",

@@ -1,7 +1,7 @@
 // The table of strategies. It sorts and filters them all, and draws one page.
 import { Component, h } from "./preact.js";
 import { halt, lift, resume } from "./actions.js";
-import { NONE, capital, duration, profit, signed, whole } from "./format.js";
+import { NONE, capital, duration, plain, profit, signed, whole } from "./format.js";
 import { actionButton, badge, note, panel } from "./parts.js";
 
 const PAGE_ROWS = 50;
@@ -22,7 +22,11 @@ const STATE_TONES = {
   retired: "info",
 };
 const STATES = Object.keys(STATE_TONES);
-const ACTIONS = { halted: [lift, "Lift…"], runaway: [resume, "Reset…"] };
+const ACTIONS = {
+  halted: [lift, "Lift…"],
+  runaway: [resume, "Reset…"],
+  paused: [resume, "Resume…"],
+};
 const HASH_TONES = { differ: "bad", unchecked: "unknown", agree: "good" };
 
 const sound = (s) => (s.state === "trading" || s.state === "closed") && s.standbyReady;
@@ -35,9 +39,11 @@ const FILTERS = {
   "Away from home": (s) => s.emitter !== "" && s.emitter !== s.home,
 };
 
-function emitter({ emitter, home, worker }) {
+export const stateBadge = ({ state }) => badge(STATE_TONES[state], state);
+
+function emitter({ emitter, home, worker, away: why }) {
   if (!emitter) return NONE;
-  const away = emitter !== home && h("span", { class: "soft" }, " away");
+  const away = emitter !== home && h("span", { class: "soft", title: why }, " away");
   return [h("span", { class: `chip ${emitter}` }, capital(emitter)), ` worker${worker}`, away];
 }
 
@@ -66,14 +72,14 @@ const COLUMNS = [
     title: "State",
     rank: (s) => 2 * STATES.indexOf(s.state) + s.standbyReady,
     cell: (s) => [
-      badge(STATE_TONES[s.state], s.state),
+      stateBadge(s),
       " ",
-      h("bdi", { class: "soft", title: s.detail }, s.detail),
+      h("bdi", { class: "soft", title: plain(s.detail) }, plain(s.detail)),
     ],
   },
   { title: "Emitter", rank: (s) => `${s.emitter} ${s.worker}`, cell: emitter },
-  number("Lane", "lane"),
-  number("Epoch", "epoch"),
+  { ...number("Lane", "lane"), minor: true },
+  { ...number("Epoch", "epoch"), minor: true },
   { title: "Standby lag", rank: (s) => s.standbyLagMs ?? Number.MAX_VALUE, cell: standby },
   {
     title: "Hashes",
@@ -87,10 +93,13 @@ const COLUMNS = [
   },
   number("Orders", "openOrders"),
   number("Net shares", "netShares", signed),
-  { title: "Gross value", numeric: true, rank: gross, cell: (s) => whole(gross(s)) },
+  { title: "Gross value", numeric: true, rank: gross, cell: (s) => whole(gross(s)), minor: true },
   { ...number("Day P&L", "dayPnl"), cell: (s) => money(s.dayPnl, s.unpriced) },
   { ...number("Total P&L", "pnl"), cell: (s) => money(s.pnl, s.unpriced) },
 ];
+
+/** A narrow window leaves out the minor columns, so that the reason for a state has room. */
+const style = ({ numeric, minor }) => `${numeric ? "number" : ""} ${minor ? "minor" : ""}`;
 
 /** Unknown figures go last in either direction. */
 function comparison({ rank }, direction) {
@@ -107,14 +116,22 @@ function matches(strategy, words) {
   return words.every((word) => text.includes(word));
 }
 
-function row(strategy, board, confirm) {
+function row(strategy, { board, confirm, open }) {
   const [name, ...cells] = COLUMNS.map((column) => column.cell(strategy));
   const [action, text] = ACTIONS[strategy.state] ?? [halt, "Halt…"];
   return h(
     "tr",
     { key: strategy.number },
-    h("th", { scope: "row" }, name),
-    cells.map((cell, i) => h("td", { class: COLUMNS[i + 1].numeric ? "number" : "" }, cell)),
+    h(
+      "th",
+      { scope: "row" },
+      h(
+        "button",
+        { class: "plain", "aria-haspopup": "dialog", onClick: () => open(strategy.number) },
+        name,
+      ),
+    ),
+    cells.map((cell, i) => h("td", { class: style(COLUMNS[i + 1]) }, cell)),
     h(
       "td",
       null,
@@ -156,7 +173,7 @@ export class StrategyTable extends Component {
     const direction = sorted ? this.state.direction : 0;
     const order = { 1: "ascending", "-1": "descending" }[direction];
     const onClick = () => this.#choose({ column, direction: -direction || 1 });
-    const attributes = { scope: "col", class: column.numeric ? "number" : "", "aria-sort": order };
+    const attributes = { scope: "col", class: style(column), "aria-sort": order };
     return h("th", attributes, h("button", { onClick }, column.title));
   }
 
@@ -196,13 +213,13 @@ export class StrategyTable extends Component {
     );
   }
 
-  render({ board, confirm }) {
+  render({ board }) {
     const { strategies } = board;
     const listed = this.#list(strategies);
     const page = Math.min(this.state.page, Math.max(0, Math.ceil(listed.length / PAGE_ROWS) - 1));
     const rows = listed
       .slice(page * PAGE_ROWS, (page + 1) * PAGE_ROWS)
-      .map((strategy) => row(strategy, board, confirm));
+      .map((strategy) => row(strategy, this.props));
     const head = h(
       "tr",
       null,

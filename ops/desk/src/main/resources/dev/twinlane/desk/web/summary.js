@@ -1,6 +1,6 @@
 // The tiles at the top: what trades where, whether a site can be lost, latency, profit.
 import { h } from "./preact.js";
-import { NONE, capital, counted, duration, profit, short, tally, whole } from "./format.js";
+import { NONE, capital, counted, duration, plain, profit, short, tally, whole } from "./format.js";
 import { badge, note, otherDesks } from "./parts.js";
 
 const RECENT_POINTS = 10;
@@ -53,11 +53,13 @@ function trading(board, stale) {
   );
 }
 
-function siteLoss({ name, nodes, obstacles, obstacleCount }, stale) {
+const lost = ({ nodes }) => nodes.every((node) => node.state === "down");
+
+function siteLoss({ name, nodes, obstacles, obstacleCount }, otherLost, stale) {
   const [id, title] = [`lose-${name}`, `Can ${capital(name)} be lost now?`];
   if (stale)
     return tile(id, "unknown", title, badge("unknown", "Unknown"), note("The page is not live."));
-  if (obstacleCount === 0 && nodes.every((node) => node.state === "down")) {
+  if (obstacleCount === 0 && lost({ nodes })) {
     return tile(
       id,
       "warning",
@@ -70,7 +72,11 @@ function siteLoss({ name, nodes, obstacles, obstacleCount }, stale) {
     return tile(id, "good", title, badge("good", "Yes"), note("The other site can take over."));
   }
   const more = obstacleCount > 1 ? ` (and ${whole(obstacleCount - 1)} more)` : "";
-  const why = h("p", { class: "note", title: obstacles.join("\n") }, obstacles[0] + more);
+  const why = h(
+    "p",
+    { class: "note", title: plain(obstacles.join("\n")) },
+    otherLost ? "The other site is lost." : plain(obstacles[0]) + more,
+  );
   return tile(id, "bad", title, badge("bad", "No"), why);
 }
 
@@ -109,7 +115,7 @@ function pnl({ strategies, lanes, day }) {
 }
 
 export function summary(board, points, stale) {
-  const losses = board.sites.map((site) => siteLoss(site, stale));
+  const losses = board.sites.map((site, i) => siteLoss(site, lost(board.sites[1 - i]), stale));
   return h(
     "div",
     { class: "tiles" },

@@ -1,0 +1,88 @@
+// The dialog that stands before each action.
+import { Component, h } from "./preact.js";
+import { Refusal, act } from "./api.js";
+import { plain } from "./format.js";
+import { line, otherDesks } from "./parts.js";
+
+/** After this long without an answer, the dialog points to the other desk while it waits on. */
+const SLOW_MS = 1000;
+
+function failureText(failure, board) {
+  if (failure instanceof Refusal) {
+    return line(
+      "bad",
+      `${failure.status < 500 ? "Refused" : "Not confirmed"}: ${plain(failure.message)}`,
+    );
+  }
+  return line("bad", `${board.desk} did not answer, so this may or may not have been done.`);
+}
+
+export class Confirmation extends Component {
+  state = { busy: false, slow: false, outcome: null, failure: null };
+
+  componentDidMount() {
+    this.base.showModal();
+    // A stray Enter must not confirm.
+    this.base.querySelector(".dismiss").focus();
+  }
+
+  async #submit(event) {
+    event.preventDefault();
+    if (this.state.busy) return;
+    const { action, board } = this.props;
+    const body = action.body(new FormData(event.target));
+    this.setState({ busy: true, slow: false, failure: null });
+    const timer = setTimeout(() => this.setState({ slow: true }), SLOW_MS);
+    try {
+      const outcome = action.outcome(await act(action.path, body), body, board);
+      this.setState({ busy: false, outcome });
+    } catch (failure) {
+      this.setState({ busy: false, failure });
+    }
+    clearTimeout(timer);
+    this.base?.querySelector(".dismiss").focus();
+  }
+
+  /** Returns the way by the other desk, whenever this one may not get the action done. */
+  #detour({ action, board, silent }, { busy, slow, failure }) {
+    const unanswered = failure && !(failure instanceof Refusal && failure.status < 500);
+    if (!silent && !unanswered && !(busy && slow && action.elsewhere)) return null;
+    const why = silent ? `${board.desk} is silent. ` : "Or ask the other site: ";
+    return h(
+      "p",
+      { class: "detour", role: "alert" },
+      why,
+      action.elsewhere?.(board) ?? otherDesks(board),
+    );
+  }
+
+  render({ action, board, onClose }, { busy, outcome, failure }) {
+    const asking = outcome === null;
+    const dismiss = { type: "button", class: "dismiss", onClick: () => this.base.close() };
+    return h(
+      "dialog",
+      { id: "confirmation", "aria-labelledby": "question", onClose },
+      h(
+        "form",
+        { onSubmit: (event) => this.#submit(event) },
+        h("h2", { id: "question" }, action.title, asking && "?"),
+        asking && this.#detour(this.props, this.state),
+        asking && [h("p", null, action.effect), action.fields?.()],
+        h(
+          "div",
+          { role: "status" },
+          busy && "Waiting for the cluster…",
+          outcome,
+          failure && failureText(failure, board),
+        ),
+        h(
+          "div",
+          { class: "buttons" },
+          h("button", dismiss, asking && !busy ? "Go back" : "Close"),
+          asking &&
+            h("button", { type: "submit", class: "danger", "aria-disabled": busy }, action.verb),
+        ),
+      ),
+    );
+  }
+}

@@ -1,0 +1,203 @@
+// The views that open over the page: one strategy, and the whole firm's exposure.
+import { Component, h } from "./preact.js";
+import { endReduceOnly, halt, lift, pause, reduceOnly, resume } from "./actions.js";
+import { capital, plain, profit } from "./format.js";
+import { eventList } from "./lists.js";
+import { Live, count, money, price, shares, table, text, time } from "./listing.js";
+import { actionButton, note } from "./parts.js";
+import { stateBadge } from "./strategies.js";
+
+const SYMBOL = text("Symbol", "symbol");
+const SIDE = text("Side", "side");
+const ORDER = text("Order", "orderId");
+const PRICE = price("Price", "price");
+
+const POSITIONS = [
+  SYMBOL,
+  shares("Shares", "quantity"),
+  price("Mark", "mark"),
+  money("Realized", "realizedPnl"),
+  money("Unrealized", "unrealizedPnl"),
+];
+const OPEN_ORDERS = [
+  time("Made", "created"),
+  ORDER,
+  SYMBOL,
+  SIDE,
+  count("Left", "leaves"),
+  PRICE,
+  text("State", "state"),
+];
+const REQUESTS = [
+  time("Cause", "causeTime"),
+  text("Kind", "kind"),
+  SYMBOL,
+  SIDE,
+  count("Shares", "quantity"),
+  PRICE,
+  text("Outcome", "outcome"),
+];
+const LOG = [time("Time", "time"), text("Text", "text")];
+const GAUGES = [text("Name", "name"), text("Value", "value")];
+const EXPOSURE = [
+  SYMBOL,
+  shares("Net", "net"),
+  count("Long", "long"),
+  count("Short", "short"),
+  price("Mark", "mark"),
+  money("Net value", "netValue"),
+  count("Strategies", "strategies"),
+];
+const UNHEDGED = [
+  time("Made", "created"),
+  text("Strategy", "strategy"),
+  ORDER,
+  SYMBOL,
+  SIDE,
+  count("Shares", "quantity"),
+  count("Filled", "filled"),
+  count("Open", "open"),
+  count("Missing", "missing"),
+];
+
+class Sheet extends Component {
+  componentDidMount() {
+    this.base.showModal();
+  }
+
+  render({ title, buttons, onClose, children }) {
+    const close = h("button", { autofocus: true, onClick: () => this.base.close() }, "Close view");
+    return h(
+      "dialog",
+      { id: "details", "aria-labelledby": "details-title", onClose },
+      h(
+        "div",
+        { class: "heading" },
+        h("h2", { id: "details-title" }, title),
+        h("div", { class: "controls" }, buttons, close),
+      ),
+      children,
+    );
+  }
+}
+
+const part = (id, title, ...content) => h("section", { id }, h("h3", null, title), ...content);
+
+function buttons({ name, state }, board, confirm) {
+  const button = (action, words, attributes) =>
+    actionButton(confirm, action(name, board), words, attributes);
+  return (
+    state !== "retired" && [
+      state === "reduce-only"
+        ? button(endReduceOnly, "End reduce-only…")
+        : button(reduceOnly, "Reduce only…"),
+      state !== "paused" && button(pause, "Pause…"),
+      ["paused", "faulted", "runaway"].includes(state) && button(resume, "Resume…"),
+      state === "halted" ? button(lift, "Lift…") : button(halt, "Halt…", { class: "danger" }),
+    ]
+  );
+}
+
+/** An event names only a few strategies, so those of its workers and of its lane's leader count too. */
+function concerns({ name, lane, worker }, { source, kind, text }) {
+  const ours = source.endsWith(`/${lane}`);
+  const hosts = new RegExp(`\\.worker${worker}\\b`);
+  const several = /^(granted |recalled )?\d+ strategies/.test(text);
+  return (
+    text.split(/[\s,():]+/).includes(name) ||
+    (ours &&
+      (kind === "election" ||
+        (kind !== "alarm" && hosts.test(source)) ||
+        (several && hosts.test(text))))
+  );
+}
+
+export function strategyDetails(strategy, board, confirm, onClose) {
+  const { name, detail, emitter, away, worker, lane, dayPnl } = strategy;
+  const live = (path, show, everyMs) =>
+    h(Live, { path: `${path}strategy=${encodeURIComponent(name)}`, show, everyMs });
+  const from = emitter
+    ? `${capital(emitter)}, worker ${worker}${away && `, since ${away}`}`
+    : "nowhere";
+  return h(
+    Sheet,
+    { key: name, title: h("bdi", null, name), buttons: buttons(strategy, board, confirm), onClose },
+    h("p", null, stateBadge(strategy), " ", h("bdi", null, plain(detail))),
+    note(`Lane ${lane} · emits from ${from} · P&L today ${profit(dayPnl)}`),
+    h(
+      "div",
+      { class: "parts" },
+      part(
+        "positions",
+        "Positions",
+        live("/api/positions?", ({ positions, gaps }) =>
+          table(POSITIONS, positions, gaps, "It holds nothing."),
+        ),
+      ),
+      part(
+        "open-orders",
+        "Open orders",
+        live("/api/open-orders?", ({ orders, gaps }) => table(OPEN_ORDERS, orders, gaps, "None.")),
+      ),
+      part(
+        "requests",
+        "Its last orders, newest first",
+        live(
+          "/api/orders?limit=50&",
+          ({ orders, gaps }) =>
+            table(REQUESTS, orders.toReversed(), gaps, "None in the last minute."),
+          5000,
+        ),
+      ),
+      part(
+        "own-events",
+        "Recent events, newest first",
+        h(Live, {
+          path: "/api/events?limit=1000",
+          show: ({ events }) =>
+            eventList(
+              "Its events",
+              events.filter((event) => concerns(strategy, event)),
+            ),
+        }),
+      ),
+      part(
+        "log",
+        "Its own log, newest first",
+        live("/api/log?", ({ lines, gaps }) =>
+          table(LOG, lines.toReversed(), gaps, "It has logged nothing."),
+        ),
+      ),
+      part(
+        "gauges",
+        "Its gauges",
+        live("/api/gauges?", ({ gauges, gaps }) => table(GAUGES, gauges, gaps, "It has none.")),
+      ),
+    ),
+  );
+}
+
+export function exposureDetails(onClose) {
+  const bySize = (a, b) => Math.abs(b.netValue ?? 0) - Math.abs(a.netValue ?? 0);
+  return h(
+    Sheet,
+    { title: "The firm's exposure", onClose },
+    part(
+      "unhedged",
+      "Linked groups with a leg missing",
+      h(Live, {
+        path: "/api/unhedged",
+        show: ({ legs, gaps }) => table(UNHEDGED, legs, gaps, "None."),
+      }),
+    ),
+    part(
+      "exposure",
+      "Positions by symbol, the largest first",
+      h(Live, {
+        path: "/api/exposure",
+        show: ({ symbols, gaps }) =>
+          table(EXPOSURE, symbols.toSorted(bySize), gaps, "The firm holds nothing."),
+      }),
+    ),
+  );
+}
