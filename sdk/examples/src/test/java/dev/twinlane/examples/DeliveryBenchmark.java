@@ -18,8 +18,8 @@ import java.util.Random;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Times tick delivery to 50 example strategies on one thread, as one lane of one worker has them.
- * Its argument is each model's size in bytes.
+ * Times tick delivery on one thread to 100 example strategies, one in twenty with a wide basket, and
+ * then the hashing of them all at a checkpoint. Its argument is each model's size in bytes.
  */
 final class DeliveryBenchmark {
   private static final String[] KINDS = {"MarketMaker", "Momentum", "PairsHedger", "Twap"};
@@ -33,15 +33,16 @@ final class DeliveryBenchmark {
   record Pass(long deliveries, long elapsedNs, long allocatedBytes) {}
 
   private final UnsafeBuffer runs = new UnsafeBuffer(ByteBuffer.allocateDirect(RUNS * RUN_BYTES));
-  private final Replayer replayer;
+  private final List<Replica> replicas = new ArrayList<>();
+private final Replayer replayer;
   private long position = 3;
 
   DeliveryBenchmark(long modelBytes) {
     Random random = new Random(1);
-    List<Replica> replicas = new ArrayList<>();
+    
     BitSet wanted = new BitSet();
-    for (int i = 0; i < 50; i++) {
-      int[] symbols = random.ints(41, 0, SYMBOLS).toArray();
+    for (int i = 0; i < 100; i++) {
+      int[] symbols = random.ints(i % 20 == 2 ? 1000 : 41, 0, SYMBOLS).toArray();
       symbols[0] = random.nextInt(10);
       Arrays.stream(symbols).forEach(wanted::set);
       replicas.add(
@@ -82,16 +83,31 @@ final class DeliveryBenchmark {
     return new Pass(replayer.deliveries() - deliveries, elapsedNs, garbage);
   }
 
+  /** Returns how long a checkpoint takes, at which a worker asks each replica's hash twice. */
+  private long checkpointNs() {
+    long startNs = System.nanoTime();
+    for (Replica replica : replicas) {
+      if (replica.hash() != replica.hash()) {
+        throw new IllegalStateException("hashing changed a replica");
+      }
+    }
+    return System.nanoTime() - startNs;
+  }
+
   public static void main(String[] args) {
     DeliveryBenchmark benchmark = new DeliveryBenchmark(Long.parseLong(args[0]));
     double[] nsEach = new double[100];
-    long deliveries = 0;
+    long[] checkpointsNs = new long[nsEach.length];
+long deliveries = 0;
     for (int i = -50; i < nsEach.length; i++) {
       Pass pass = benchmark.pass();
       deliveries = pass.deliveries();
       nsEach[Math.max(i, 0)] = (double) pass.elapsedNs() / deliveries;
+ checkpointsNs[Math.max(i, 0)] = benchmark.checkpointNs();
     }
     Arrays.sort(nsEach);
+ Arrays.sort(checkpointsNs);
+ System.out.printf("%d us a checkpoint (median)%n", checkpointsNs[nsEach.length / 2] / 1000);
     System.out.printf(
         "%.1f ns a delivery (median; best %.1f), %.1f deliveries a tick%n",
         nsEach[nsEach.length / 2], nsEach[0], (double) deliveries / (RUNS * RUN_TICKS));
