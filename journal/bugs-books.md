@@ -2,7 +2,7 @@
 
 | Fault | Root | Why the tests missed it |
 |---|---|---|
-| B1: symbols reordered | `deploy` sorted them, and a backtest used the file's ranks. | Every test named `0,1`, and the harness was right. |
+| B1: symbols reordered | `deploy` sorted them, and a backtest used the file's ranks. | The tests named symbols in the feed's order, and the harness was right. |
 | B2: a limit passed 80 times over | One last price stood for both sides. | The rig published only trades, and the generated market's spread is one or two cents. |
 | B4: a late strategy opens in the morning | The repeated open was its only source of time. | The examples send nothing from `onOpen`, and wanted the morning's time for their schedules. |
 | B5: `set-positions` doubles, and books profit | The old position was taken out as a trade, and fills were never split by day. | The test compared total profit, which was right, on one day. |
@@ -19,7 +19,7 @@ B2 wants an order that cannot be valued denied. B4 wants a buy from `onOpen` sen
 - Chosen: a sale or a market order can be worth anything, and is denied. A limit buy is worth its own price at most, and all of that may be overpaid. It passes if that is no more than the band
   lets the largest order overpay, which by default is 1,000,000. So a small buy at a silly price still passes before the first tick.
 
-The cost: a hedge in a symbol that has not ticked since the deployment is denied. Eight of our own tests sold such a symbol, and now publish a tick first.
+The cost: a hedge in a symbol that has not ticked since the deployment is denied. Eight of our own tests sold such a symbol, and had to change.
 
 ## Replacing the day's first position
 

@@ -36,3 +36,11 @@ The first kept cluster has one market maker, deployed before the open, whose pos
 `451312d` with a second strategy that meets the old faults: deployed during the day, with its open's order cancelled unsent, 173 of 346 requests denied by a band of 1 bp, and its
 position set twice. `KeptFormatsTest` replays it to the same orders, state and hashes, starts it from its snapshots, trades a second day, and then replays across the entry.
 The old overflow is in no fixture.
+
+## Tests that changed with it
+
+| Change | As strict? |
+|---|---|
+| The simulator lets the open repeat straight after `Rules`, in place of straight after a deployment | Looser by one case: the start of a term |
+| Divergence is planted in the last word of the strategy's state | Yes |
+| A small replica may take 10,000 bytes beside its state, up from 5,500 | No. The tail is new memory. |

@@ -18,8 +18,8 @@ import java.util.Random;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Times tick delivery on one thread to 100 example strategies, one in twenty with a wide basket, and
- * then the hashing of them all at a checkpoint. Its argument is each model's size in bytes.
+ * Times tick delivery on one thread to 100 example strategies, one in twenty with a wide basket,
+ * and then the hashing of them all at a checkpoint. Its argument is each model's size in bytes.
  */
 final class DeliveryBenchmark {
   private static final String[] KINDS = {"MarketMaker", "Momentum", "PairsHedger", "Twap"};
@@ -34,12 +34,12 @@ final class DeliveryBenchmark {
 
   private final UnsafeBuffer runs = new UnsafeBuffer(ByteBuffer.allocateDirect(RUNS * RUN_BYTES));
   private final List<Replica> replicas = new ArrayList<>();
-private final Replayer replayer;
+  private final Replayer replayer;
   private long position = 3;
 
   DeliveryBenchmark(long modelBytes) {
     Random random = new Random(1);
-    
+
     BitSet wanted = new BitSet();
     for (int i = 0; i < 100; i++) {
       int[] symbols = random.ints(i % 20 == 2 ? 1000 : 41, 0, SYMBOLS).toArray();
@@ -87,7 +87,8 @@ private final Replayer replayer;
   private long checkpointNs() {
     long startNs = System.nanoTime();
     for (Replica replica : replicas) {
-      if (replica.hash() != replica.hash()) {
+      long first = replica.hash();
+      if (replica.hash() != first) {
         throw new IllegalStateException("hashing changed a replica");
       }
     }
@@ -98,16 +99,16 @@ private final Replayer replayer;
     DeliveryBenchmark benchmark = new DeliveryBenchmark(Long.parseLong(args[0]));
     double[] nsEach = new double[100];
     long[] checkpointsNs = new long[nsEach.length];
-long deliveries = 0;
+    long deliveries = 0;
     for (int i = -50; i < nsEach.length; i++) {
       Pass pass = benchmark.pass();
       deliveries = pass.deliveries();
       nsEach[Math.max(i, 0)] = (double) pass.elapsedNs() / deliveries;
- checkpointsNs[Math.max(i, 0)] = benchmark.checkpointNs();
+      checkpointsNs[Math.max(i, 0)] = benchmark.checkpointNs();
     }
     Arrays.sort(nsEach);
- Arrays.sort(checkpointsNs);
- System.out.printf("%d us a checkpoint (median)%n", checkpointsNs[nsEach.length / 2] / 1000);
+    Arrays.sort(checkpointsNs);
+    System.out.printf("%d us a checkpoint (median)%n", checkpointsNs[nsEach.length / 2] / 1000);
     System.out.printf(
         "%.1f ns a delivery (median; best %.1f), %.1f deliveries a tick%n",
         nsEach[nsEach.length / 2], nsEach[0], (double) deliveries / (RUNS * RUN_TICKS));

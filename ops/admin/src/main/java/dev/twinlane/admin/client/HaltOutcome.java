@@ -45,7 +45,7 @@ public record HaltOutcome(
           "Until then the nodes not reached may be trading: give the halt from their side too.");
     }
     lines.add("Unsent orders are cancelled, hedges and the later legs of pairs too.");
-    lines.add("Check for unhedged positions with twinlane cancelled and twinlane positions.");
+    lines.add("Check for unhedged positions with twinlane unhedged and twinlane cancelled.");
     return lines;
   }
 }
