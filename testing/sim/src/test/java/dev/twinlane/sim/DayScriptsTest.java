@@ -63,13 +63,16 @@ class DayScriptsTest {
     Script script = retainingBriefly(seed);
     byte[] data = {7, 7};
     String second = upgrade(script, "2", "", List.of(data));
-    String third = upgrade(script, "3", "", List.of());
+    String forRollback = upgrade(script, "3", "", List.of());
+    String fourth = upgrade(script, "4", "", List.of());
     List<String> spare = List.of(second, ArtifactFinder.DATA_PREFIX + StrategyCode.hash(data));
     assertThat(files(script, Script.NORTH_LOG)).containsAll(spare);
 
     script.runMs(6000);
     for (String node : List.of(Script.NORTH_LOG, Script.SOUTH_LOG)) {
-      assertThat(files(script, node)).doesNotContainAnyElementsOf(spare).contains(third);
+      assertThat(files(script, node))
+          .doesNotContainAnyElementsOf(spare)
+          .contains(forRollback, fourth);
     }
     script.powerOff(300, Script.NORTH_LOG, Script.NORTH_WORKER, Script.SOUTH_WORKER);
     script.finish();
@@ -81,6 +84,8 @@ class DayScriptsTest {
     String running = upgrade(script, "2", "", List.of());
     script.runMs(300);
     upgrade(script, "3", "upgrade", List.of());
+    // After a second failure, the running jar is no longer the one kept for a rollback.
+    upgrade(script, "3b", "upgrade", List.of());
     script.runMs(6000);
     assertThat(files(script, Script.NORTH_LOG)).contains(running);
 
