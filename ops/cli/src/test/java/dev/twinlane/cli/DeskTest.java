@@ -116,7 +116,7 @@ class DeskTest {
               "ann handover done",
               "ann maintenance begin done",
               "eve via ann open-market done",
-              "dee deploy done operator")
+              "dee via admin deploy done")
           .doesNotContain(" vic halt");
     }
   }

@@ -10,7 +10,9 @@ import dev.twinlane.desk.monitor.Monitor;
 import dev.twinlane.host.Console;
 import dev.twinlane.io.Names;
 import dev.twinlane.server.ClusterConfig;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +102,12 @@ public final class Desk implements AutoCloseable {
   /** Returns what the nodes say now. It does not wait for those that are known to be silent. */
   Survey survey() {
     return lookout.fresh().survey();
+  }
+
+  /** Likewise, but waits until each lane has a leader, as those of a starting cluster soon have. */
+  Survey surveyWhenLed(Duration timeout) throws IOException {
+    Survey survey = survey();
+    return survey.isLed(config().topology().lanes()) ? survey : operator.surveyWhenLed(timeout);
   }
 
   Audit audit() {

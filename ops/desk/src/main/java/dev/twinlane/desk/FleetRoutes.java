@@ -1,5 +1,6 @@
 package dev.twinlane.desk;
 
+
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.client.Uploader;
 import dev.twinlane.admin.fleet.Edit;
@@ -32,6 +33,7 @@ public record FleetRoutes(Desk desk) {
   public static final int MAX_BLOCK_BYTES = 4 << 20;
 
   private static final int MAX_FLEET_BYTES = 8 << 20;
+  private static final Duration SECOND_LOOK = Duration.ofSeconds(3);
 
   /** The actions that take an {@link Edit}, with how a strategy stands after each. */
   private static final Map<String, String> REVISIONS =
@@ -171,7 +173,14 @@ public record FleetRoutes(Desk desk) {
                 ? desk.lookout().fresh()
                 : desk.lookout().latest())
             .survey();
-    return new Uploader(desk.operator(), survey, lanes, request.flag("oneSite"), timeout);
+    boolean oneSite = request.flag("oneSite");
+    try {
+      return new Uploader(desk.operator(), survey, lanes, oneSite, timeout);
+    } catch (IOException outOfReach) {
+      // The desk's survey hardly waits for a node that was silent, and it may just have started.
+      return new Uploader(
+          desk.operator(), desk.operator().survey(SECOND_LOOK), lanes, oneSite, timeout);
+    }
   }
 
   private Roster roster(int timeoutSeconds) {

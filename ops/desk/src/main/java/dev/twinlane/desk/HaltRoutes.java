@@ -68,6 +68,7 @@ public record HaltRoutes(Desk desk) {
   }
 
   private Reply lift(Lift body, String user) throws IOException {
+    desk.surveyWhenLed(Timeouts.of(body.timeoutSeconds, 30));
     Lifting lifting =
         Lifting.run(
             desk.operator(),

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,10 @@ public record Survey(
         throw new IOException("lane " + lane + " has no leader in reach; twinlane status says why");
       }
     }
+  }
+
+  public boolean isLed(int count) {
+    return IntStream.range(0, count).allMatch(this::hasLeader);
   }
 
   public boolean hasLeader(int lane) {

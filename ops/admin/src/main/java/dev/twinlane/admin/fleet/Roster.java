@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.commons.io.FilenameUtils;
 
 /** The deployed strategies as one request finds them, and the way to each. */
@@ -39,7 +38,7 @@ public final class Roster {
 
   /** Returns the strategies of all lanes, once each has a leader. A part could mislead. */
   List<Health.StrategyHealth> all() throws IOException {
-    if (!IntStream.range(0, operator.config().topology().lanes()).allMatch(survey::hasLeader)) {
+    if (!survey.isLed(operator.config().topology().lanes())) {
       survey = operator.surveyWhenLed(timeout);
     }
     return known();
