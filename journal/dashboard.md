@@ -42,3 +42,16 @@ With 400 strategies and North killed:
 
 A desk on the minority side of a split sees no lease, so its survey says that nothing trades while the other site trades everything. The
 page calls that `unknown`.
+
+## Acknowledging cancelled intents
+
+An alert about cancelled intents cleared after two minutes, so an operator who came late saw nothing.
+
+| Where an acknowledgement is kept | Why not, or why |
+|---|---|
+| In the browser | A colleague would see them still, and could not tell who had looked. |
+| In the desk | The other desk would not know, and a desk dies with its site, which is when intents are cancelled. |
+| **In the log** | Both desks agree, and it names its operator. It needs a majority, which costs nothing, since without one the list only stays. |
+
+The entry holds a count, not a time: how many of the strategy's cancellations the operator had seen. An intent that is cancelled while the dialog is open stays listed.
+The lane keeps two numbers for each strategy, and the orders themselves come from the audit trail.

@@ -32,6 +32,10 @@ The time is the nodes' own detection, the desk's period, and the hold. A hold of
 times a second would put that much more work on the lanes' threads all day. So the desk polls every 0.75 s, and looks again after 0.25 s only when it has seen a new stop.
 `SiteLost` was raised 0.46 s after a SIGSTOP of North, and `LaneWithoutLeader` 0.83 s after one of the remaining log node (one run each).
 
+That still missed the 2 s in the independent check when several nodes fell silent together, by 0.35 to 0.4 s. Nobody was left to miss them, so the survey sat out its 1.5 s.
+A desk now gives up after 0.6 s, or the failure timeout if that is longer. The first version scaled this by what its surveys usually took. At a load of 170 on 32 cores, whole lanes
+then dropped out of the desk's view though their log node ran. So once a node answers after it was given up on, the desk waits in full for the next 30 s, and may then take 2.5 s to tell of such a stop.
+
 A short hold would make every deployment of a large state critical while it loads. A strategy that has never had a grant has a warning of its own.
 
 ## Which part

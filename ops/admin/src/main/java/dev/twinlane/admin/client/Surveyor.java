@@ -29,6 +29,7 @@ public final class Surveyor {
   private static final long GLANCE_MS = 30;
   private static final long LOOK_EVERY_NS = 2_000_000;
   private static final long LEAST_PATIENCE_NS = 600_000_000;
+  private static final long PATIENT_FOR_NS = 30_000_000_000L;
   private static final long LEAST_GRACE_NS = 100_000_000;
   private static final StatusCall.Result MISSED = new StatusCall.Result(null, "no answer in time");
 
@@ -40,8 +41,8 @@ public final class Surveyor {
   private final Duration timeout;
   private final Map<String, Doubt> doubts = new HashMap<>();
 
-  /** How long the last survey took that nobody held up, or 0. */
-  private long usualNs;
+  private volatile long patientUntilNs = System.nanoTime();
+  private boolean first = true;
 
   public Surveyor(Operator operator, boolean withPositions, Duration timeout) {
     this.operator = operator;
@@ -85,25 +86,40 @@ public final class Surveyor {
 
   /**
    * Those that the others miss get as long again as the others took, in case only a link is cut. If
-   * all fall silent at once, none is left to say so, and the wait ends when it is far longer than
-   * usual.
+   * all fall silent at once, none is left to say so, and the wait is cut short.
    */
   private void awaitAllButTheMissed(Map<String, CompletableFuture<StatusCall.Result>> calls) {
     long startNs = System.nanoTime();
-    long patienceNs =
-        Math.max(
-            Math.max(LEAST_PATIENCE_NS, 4 * usualNs),
-            operator.config().topology().settings().failureTimeoutNs());
+    long failureTimeoutNs = operator.config().topology().settings().failureTimeoutNs();
+    boolean patient = first || startNs < patientUntilNs;
+    long endNs =
+        patient
+            ? startNs + PATIENT_FOR_NS
+            : startNs + Math.max(LEAST_PATIENCE_NS, failureTimeoutNs);
+    first = false;
     while (!onlyTheMissedAreSilent(calls)) {
-      if (usualNs > 0 && System.nanoTime() - startNs > patienceNs) {
+      if (System.nanoTime() > endNs) {
+        calls.values().stream().filter(call -> !call.isDone()).forEach(this::bePatientIfItAnswers);
         return;
       }
       LockSupport.parkNanos(LOOK_EVERY_NS);
     }
-    usualNs = System.nanoTime() - startNs;
+    long nowNs = System.nanoTime();
+    long graceNs = Math.min(LEAST_GRACE_NS + nowNs - startNs, endNs - nowNs);
     CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))
-        .completeOnTimeout(null, LEAST_GRACE_NS + usualNs, TimeUnit.NANOSECONDS)
+        .completeOnTimeout(null, graceNs, TimeUnit.NANOSECONDS)
         .join();
+  }
+
+  /** On a machine that is short of CPU, nodes that run would otherwise keep being called silent. */
+  private void bePatientIfItAnswers(CompletableFuture<StatusCall.Result> call) {
+    var unused =
+        call.thenAccept(
+            result -> {
+              if (result.status() != null) {
+                patientUntilNs = System.nanoTime() + PATIENT_FOR_NS;
+              }
+            });
   }
 
   /** A site whose log node is missed may be silent as a whole, so its workers count as missed. */

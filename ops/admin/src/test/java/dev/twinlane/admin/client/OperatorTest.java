@@ -3,61 +3,28 @@ package dev.twinlane.admin.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.twinlane.host.Address;
-import dev.twinlane.host.Host;
-import dev.twinlane.host.HostConfig;
-import dev.twinlane.host.Identity;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.Answer;
-import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The operator's client against scripted log nodes. */
-class OperatorTest {
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
+class OperatorTest extends ScriptedNodes {
   private static final List<Entry> REBUILD = List.of(new Entry.Rebuild(3));
   private static final Deployment DEPLOYMENT =
       new Deployment(
           0, "a", 1, Site.SOUTH, 1, "", "A", Map.of(), new int[0], 0, Deployment.Limits.DEFAULTS);
-
-  @TempDir Path directory;
-  private ClusterConfig config;
-  private Operator operator;
-  private final List<Host> hosts = new ArrayList<>();
-  private final List<String> heard = new CopyOnWriteArrayList<>();
-
-  @BeforeEach
-  void open() throws IOException {
-    config = TestCluster.write(directory, 7);
-    operator = new Operator(directory);
-  }
-
-  @AfterEach
-  void close() {
-    operator.close();
-    hosts.forEach(Host::close);
-  }
 
   @Test
   void aCommandFindsTheLeader() throws Exception {
@@ -168,38 +135,5 @@ class OperatorTest {
         request instanceof AdminMessage.Describe
             ? new AdminMessage.Description(DEPLOYMENT, changes, 9, "", false, "", Optional.empty())
             : toCommands;
-  }
-
-  /** Runs an endpoint that answers as told, and not at all for null. */
-  private void serve(String endpoint, UnaryOperator<AdminMessage> script)
-      throws InterruptedException {
-    CountDownLatch listening = new CountDownLatch(1);
-    LinkHandler handler =
-        (link, buffer, offset, length) -> {
-          AdminMessage request = AdminMessage.CODEC.decode(buffer, offset, length);
-          heard.add(endpoint + " " + request.getClass().getSimpleName());
-          AdminMessage answer = script.apply(request);
-          if (answer != null) {
-            AdminMessage.CODEC.send(link, answer);
-          }
-        };
-    Identity identity = ClusterFiles.identity(directory, config, Names.nodeOf(endpoint));
-    Address address = config.endpoint(endpoint).listen();
-    hosts.add(
-        Host.start(
-            new HostConfig(
-                endpoint,
-                identity,
-                address,
-                any -> address,
-                false,
-                alarm -> {},
-                Throwable::printStackTrace),
-            host -> {
-              host.network().listen(AdminMessage.SERVICE, Names.OPERATOR::equals, handler);
-              listening.countDown();
-              return nowNs -> Long.MAX_VALUE;
-            }));
-    assertThat(listening.await(PATIENCE.toSeconds(), TimeUnit.SECONDS)).isTrue();
   }
 }

@@ -108,7 +108,7 @@ function concerns({ name, lane, worker }, { source, kind, text }) {
     (ours &&
       (kind === "election" ||
         (kind !== "alarm" && hosts.test(source)) ||
-        (several && hosts.test(text))))
+        (several && (hosts.test(text) || text.includes(" workers at ")))))
   );
 }
 
@@ -122,7 +122,7 @@ export function strategyDetails(strategy, board, confirm, onClose) {
   return h(
     Sheet,
     { key: name, title: h("bdi", null, name), buttons: buttons(strategy, board, confirm), onClose },
-    h("p", null, stateBadge(strategy), " ", h("bdi", null, plain(detail))),
+    h("p", null, stateBadge(strategy), " ", h("bdi", { class: "soft" }, plain(detail))),
     note(`Lane ${lane} · emits from ${from} · P&L today ${profit(dayPnl)}`),
     h(
       "div",

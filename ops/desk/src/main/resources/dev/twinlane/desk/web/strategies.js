@@ -95,7 +95,7 @@ const COLUMNS = [
   number("Net shares", "netShares", signed),
   { title: "Gross value", numeric: true, rank: gross, cell: (s) => whole(gross(s)), minor: true },
   { ...number("Day P&L", "dayPnl"), cell: (s) => money(s.dayPnl, s.unpriced) },
-  { ...number("Total P&L", "pnl"), cell: (s) => money(s.pnl, s.unpriced) },
+  { ...number("Total P&L", "pnl"), cell: (s) => money(s.pnl, s.unpriced), minor: true },
 ];
 
 /** A narrow window leaves out the minor columns, so that the reason for a state has room. */

@@ -59,13 +59,13 @@ function siteLoss({ name, nodes, obstacles, obstacleCount }, otherLost, stale) {
   const [id, title] = [`lose-${name}`, `Can ${capital(name)} be lost now?`];
   if (stale)
     return tile(id, "unknown", title, badge("unknown", "Unknown"), note("The page is not live."));
-  if (obstacleCount === 0 && lost({ nodes })) {
+  if (!otherLost && lost({ nodes })) {
     return tile(
       id,
       "warning",
       title,
       badge("warning", "It is lost"),
-      note("The other site carries everything."),
+      note(obstacleCount === 0 ? "The other site carries everything." : plain(obstacles[0])),
     );
   }
   if (obstacleCount === 0) {

@@ -1,0 +1,80 @@
+package dev.twinlane.admin.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.host.Address;
+import dev.twinlane.host.Host;
+import dev.twinlane.host.HostConfig;
+import dev.twinlane.host.Identity;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.Names;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.server.ClusterFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator, and endpoints that answer it as a test says. */
+abstract class ScriptedNodes {
+  static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  @TempDir Path directory;
+  ClusterConfig config;
+  Operator operator;
+  private final List<Host> hosts = new ArrayList<>();
+  final List<String> heard = new CopyOnWriteArrayList<>();
+
+  @BeforeEach
+  void open() throws IOException {
+    config = TestCluster.write(directory, 7);
+    operator = new Operator(directory);
+  }
+
+  @AfterEach
+  void close() {
+    operator.close();
+    hosts.forEach(Host::close);
+  }
+
+  /** Runs an endpoint that answers as told, and not at all for null. */
+  void serve(String endpoint, UnaryOperator<AdminMessage> script) throws InterruptedException {
+    CountDownLatch listening = new CountDownLatch(1);
+    LinkHandler handler =
+        (link, buffer, offset, length) -> {
+          AdminMessage request = AdminMessage.CODEC.decode(buffer, offset, length);
+          heard.add(endpoint + " " + request.getClass().getSimpleName());
+          AdminMessage answer = script.apply(request);
+          if (answer != null) {
+            AdminMessage.CODEC.send(link, answer);
+          }
+        };
+    Identity identity = ClusterFiles.identity(directory, config, Names.nodeOf(endpoint));
+    Address address = config.endpoint(endpoint).listen();
+    hosts.add(
+        Host.start(
+            new HostConfig(
+                endpoint,
+                identity,
+                address,
+                any -> address,
+                false,
+                alarm -> {},
+                Throwable::printStackTrace),
+            host -> {
+              host.network().listen(AdminMessage.SERVICE, Names.OPERATOR::equals, handler);
+              listening.countDown();
+              return nowNs -> Long.MAX_VALUE;
+            }));
+    assertThat(listening.await(PATIENCE.toSeconds(), TimeUnit.SECONDS)).isTrue();
+  }
+}
