@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** All that a lane's leader does beyond replication, for one term. */
 final class Leadership {
+  private static final int HASHES_TAG = Entry.CODEC.tagOf(Entry.Hashes.class);
   private static final int HALT_TAG = Entry.CODEC.tagOf(Entry.Halt.class);
 
   private final LaneState state;
   private final Appender appender;
   private final Sequencer sequencer;
   private final GrantEvents chronicle;
+  private final HashThinner thinner;
   private final Leases leases;
   private final Granter granter;
   private final SiteReturn homecoming;
@@ -45,6 +47,7 @@ final class Leadership {
     appender = new Appender(log, settings);
     sequencer = new Sequencer(state, appender, inputs.feed(), inputs.reports(), settings);
     WorkerHealth seats = traffic.seats;
+    thinner = new HashThinner(state);
     leases = new Leases(state, seats, appender, settings, traffic::route, nowNs);
     leases.confirmRecent(nowNs);
     EmitterChoice choice = new EmitterChoice(state, seats, traffic.comparisons, settings, nowNs);
@@ -62,6 +65,11 @@ final class Leadership {
   void propose(DirectBuffer buffer, int offset, int length) {
     if (Codec.tag(buffer, offset) == HALT_TAG) {
       halter.propose((Entry.Halt) Entry.CODEC.decode(buffer, offset, length));
+    } else if (Codec.tag(buffer, offset) == HASHES_TAG) {
+      Entry.Hashes due = thinner.thin((Entry.Hashes) Entry.CODEC.decode(buffer, offset, length));
+      if (!due.hashes().isEmpty() && appender.hasRoom()) {
+        appender.add(due);
+      }
     } else if (appender.hasRoom()) {
       appender.add(buffer, offset, length);
     }
