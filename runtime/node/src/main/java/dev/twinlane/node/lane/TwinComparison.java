@@ -16,6 +16,9 @@ final class TwinComparison {
   /** A slight excess that lasts is likely to go on, so it counts for at least this much. */
   private static final double LEAST_RATE = 1.0 / 5;
 
+  /** How long a moment of delay counts towards what is usual for a replica. */
+  private static final double USUAL_MEMORY_NS = 4e8;
+
   /** A home whose process has had trouble must be free of it for this long. */
   private static final long REST_NS = 2_000_000_000L;
 
@@ -43,6 +46,9 @@ final class TwinComparison {
 
     /** The excess delay that it has run up, as a share of what a move costs. */
     double regret;
+
+    /** What it has lately cost in its worst moments. On a noisy machine, it will again. */
+    double usualCostNs;
 
     /** How often it has lately turned slower. */
     double spells;
@@ -117,13 +123,18 @@ final class TwinComparison {
       WorkerHealth.Seat twin,
       long stepNs,
       long nowNs) {
+    side.usualCostNs *= 1 - Math.min(1, stepNs / USUAL_MEMORY_NS);
     side.spells *= 1 - stepNs / SPELL_MEMORY_NS;
     boolean able = own.able(strategy, nowNs);
     boolean twinAble = twin.able(strategy, nowNs);
     if (able && twinAble) {
       // A twin that stalled a moment ago is likely to stall again, however quick it is now.
-      long twinCostNs = Math.max(twin.recentCostNs(strategy), other.troubleCostNs / 3);
-      compare(side, own.costNs(strategy), twinCostNs, stepNs);
+      long expectedNs = Math.max((long) other.usualCostNs, other.troubleCostNs / 3);
+      compare(
+          side, own.costNs(strategy), Math.max(twin.recentCostNs(strategy), expectedNs), stepNs);
+      side.usualCostNs =
+          Math.max(
+              side.usualCostNs, (double) Math.min(own.costNs(strategy), settings.readyLagNs() / 2));
     } else {
       side.slower = false;
       side.regret = 0;
