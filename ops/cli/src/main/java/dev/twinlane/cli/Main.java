@@ -1,4 +1,5 @@
 package dev.twinlane.cli;
+import dev.twinlane.cli.fleet.RestoreCommand;
 
 import dev.twinlane.cli.author.BacktestCommand;
 import dev.twinlane.cli.author.ReplayCommand;
@@ -118,7 +119,7 @@ public final class Main {
                 new EmitterCommands.Snapshot(out),
                 new ControlCommands.Rebuild(out),
                 new ControlCommands.Vouch(out),
-                new ControlCommands.SiteGone(out))
+                new ControlCommands.SiteGone(out), new RestoreCommand(out))
             .section(
                 "Look into the past",
                 new TrailCommands.Explain(out, err),

@@ -22,6 +22,13 @@ public interface Strategy {
   default void onStart(Context context) {}
 
   /**
+   * Runs in place of {@link #onStart} when the strategy starts from a backup in a new cluster. Its
+   * state and timers are the backup's, which may be old. Its positions are the venue's, and it has
+   * no open orders: forget any order IDs and counts of fills here. It cannot send orders.
+   */
+  default void onRestore(Context context) {}
+
+  /**
    * This code has just taken the place of other code. Positions, orders and timers are kept, and so
    * is all state whose name and type are unchanged; the rest is zero. Fill that in here. Like
    * {@link #onStart}, it may write any amount of state but cannot send orders. If it throws, the

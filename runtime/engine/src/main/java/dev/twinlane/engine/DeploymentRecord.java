@@ -13,6 +13,9 @@ import org.agrona.BitUtil;
  * code, parameters and data it goes with, however many changes the log has seen since.
  */
 final class DeploymentRecord {
+  /** No deployment that the log takes reaches further into a memory. */
+  static final long END_AT_MOST = 2 << 20;
+
   private static final long LARGE_STATE_BYTES = 1 << 20;
 
   private static final long LENGTH_AT = (long) ReplicaFields.WORDS * Long.BYTES;

@@ -1,4 +1,6 @@
 package dev.twinlane.engine;
+import java.io.IOException;
+import dev.twinlane.state.snapshot.StoredSnapshot;
 
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.Strategy;
@@ -89,9 +91,10 @@ public final class Replica implements Stateful {
       Deployment deployment, long position, Strategy code, Map<String, DataSet> data) {
     Replica replica = blank(deployment, position, code);
     Optional<Throwable> bug = replica.declare(data);
-    String callback = bug.isPresent() ? "declare" : "onStart";
+    DataSet saved = data.get(SavedState.DATA_SET);
+    String callback = bug.isPresent() ? "declare" : saved == null ? "onStart" : "onRestore";
     if (bug.isEmpty()) {
-      bug = replica.runner.start(deployment.stateBytes());
+      bug = saved == null ? replica.runner.start(deployment.stateBytes()) : replica.restore(saved);
     }
     if (bug.isPresent()) {
       replica.ledger.memory.free();
@@ -102,6 +105,15 @@ public final class Replica implements Stateful {
     }
     replica.endStart();
     return replica;
+  }
+
+  private Optional<Throwable> restore(DataSet saved) {
+    return runner.prepare(
+        deployment.stateBytes(),
+        (strategy, context) -> {
+          SavedState.load(saved, this);
+          strategy.onRestore(context);
+        });
   }
 
   /** Notes that the code has had the callbacks in which it usually reads its parameters. */
@@ -158,6 +170,16 @@ public final class Replica implements Stateful {
   /** Returns the deployment that a snapshot goes with, or throws {@link MalformedException}. */
   public static Deployment deploymentIn(Memory memory) {
     return DeploymentRecord.read(memory);
+  }
+
+  /** Likewise for a snapshot's file, of which it reads only the start, unchecked. */
+  public static Deployment deploymentIn(StoredSnapshot snapshot) throws IOException {
+    Memory start = snapshot.readStart(DeploymentRecord.END_AT_MOST);
+    try {
+      return deploymentIn(start);
+    } finally {
+      start.free();
+    }
   }
 
   /** Continues a strategy that has no data sets. */

@@ -16,7 +16,11 @@ final class Timers {
     this.words = words;
   }
 
-  void set(int timer, long atNs) {
+  Region words() {
+return words;
+}
+
+void set(int timer, long atNs) {
     words.set(ARMED, words.get(ARMED) | bit(timer));
     words.set(DEADLINES + timer, atNs);
   }

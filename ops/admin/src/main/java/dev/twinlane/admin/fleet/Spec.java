@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param worker the worker that a new strategy starts on, or 0 to leave that to the cluster
  * @param limits by {@link Limit#key}. One that is left out stays as it is
  * @param data the SHA-256 of each data set. If null, the data sets stay as they are
+ * @param origin what a strategy from a backup starts with, or null
  */
 public record Spec(
     String where,
@@ -32,7 +33,14 @@ public record Spec(
     int worker,
     Map<String, String> parameters,
     Map<String, Long> limits,
-    @Nullable Map<String, String> data) {
+    @Nullable Map<String, String> data,
+    @Nullable Origin origin) {
+  /**
+   * The first books of a restored strategy.
+   *
+   * @param symbols all that it has ever subscribed to, since its state counts on their indexes
+   */
+  public record Origin(List<Integer> symbols, List<Deployment.Carried> positions) {}
   public Spec {
     parameters = Map.copyOf(Objects.requireNonNullElse(parameters, Map.of()));
     limits = Map.copyOf(Objects.requireNonNullElse(limits, Map.of()));
@@ -51,7 +59,23 @@ public record Spec(
         0,
         deployment.parameters(),
         Limit.of(deployment),
-        deployment.data());
+        deployment.data(), null);
+  }
+
+  /** Describes a strategy of another cluster, whose start-of-day positions it is to begin with. */
+  public static Spec restoring(Deployment saved, Map<String, String> data, SymbolNames names) {
+    return new Spec(
+        "the backup",
+        saved.name(),
+        saved.jarHash(),
+        saved.className(),
+        Arrays.stream(saved.subscribed()).mapToObj(names::name).toList(),
+        saved.home().label(),
+        0,
+        saved.parameters(),
+        Limit.of(saved),
+        data,
+        new Origin(Arrays.stream(saved.symbols()).boxed().toList(), saved.carried()));
   }
 
   Optional<Site> homeSite() {
@@ -81,7 +105,13 @@ public record Spec(
             Map.of(),
             new int[0],
             Limit.USUAL_STATE_MB << 20,
-            Deployment.Limits.DEFAULTS),
+            Deployment.Limits.DEFAULTS)
+   .with(draft -> {
+      if (origin != null) {
+        origin.symbols.forEach(draft::subscribe);
+        draft.carry(origin.positions);
+      }
+   }),
         names);
   }
 

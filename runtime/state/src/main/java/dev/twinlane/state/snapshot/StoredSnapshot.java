@@ -43,7 +43,11 @@ public final class StoredSnapshot {
     return found;
   }
 
-  public long position() {
+  public int clusterId() {
+return header.clusterId();
+}
+
+public long position() {
     return header.position();
   }
 

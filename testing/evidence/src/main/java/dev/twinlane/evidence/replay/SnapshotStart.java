@@ -18,8 +18,7 @@ import java.util.function.IntPredicate;
 
 /** Finds the snapshot to replay a strategy from, when the log no longer holds its deployment. */
 final class SnapshotStart {
-  /** A memory begins with its deployment, which is never larger than this. */
-  private static final long DEPLOYMENT_BYTES = 2 << 20;
+  
 
   private SnapshotStart() {}
 
@@ -67,12 +66,7 @@ final class SnapshotStart {
 
   private static boolean isOf(StoredSnapshot snapshot, String name, IntPredicate inLane)
       throws IOException {
-    Memory start = snapshot.readStart(DEPLOYMENT_BYTES);
-    try {
-      Deployment deployment = Replica.deploymentIn(start);
-      return deployment.name().equals(name) && inLane.test(deployment.lane());
-    } finally {
-      start.free();
-    }
+    Deployment deployment = Replica.deploymentIn(snapshot);
+    return deployment.name().equals(name) && inLane.test(deployment.lane());
   }
 }

@@ -1,0 +1,224 @@
+package dev.twinlane.cli.fleet;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.exchange.ExchangeConfig;
+import dev.twinlane.server.ClusterFiles;
+import org.agrona.IoUtil;
+import dev.twinlane.desk.client.HaltCall;
+import dev.twinlane.desk.HaltRoutes;
+import dev.twinlane.desk.FleetRoutes;
+import dev.twinlane.desk.client.ApiClients;
+import dev.twinlane.desk.client.ApiClient;
+
+import dev.twinlane.admin.backup.ClusterCopy;
+import dev.twinlane.admin.backup.VenueBook;
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.admin.fleet.Fleet;
+import dev.twinlane.admin.fleet.Plan;
+import dev.twinlane.admin.fleet.Spec;
+import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.SavedState;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Starts the strategies of a copied cluster in a new one, with the venue's positions. */
+@Command(
+    name = "restore",
+    sortOptions = false,
+    description = {
+      "Starts the strategies of a backup in a new cluster, halted, with the venue's positions.",
+      "Repeating it finishes the job."
+    })
+public final class RestoreCommand extends RolloutCommand {
+  /** About this much state is in this process, and in its temporary directory, at a time. */
+  private static final long BATCH_BYTES = 1L << 30;
+
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "DIR",
+      description = "Holds workers' data directories and a log node's archive. Repeatable.")
+  List<Path> roots = new ArrayList<>();
+
+  @Option(
+      names = "--positions",
+      required = true,
+      paramLabel = "FILE",
+      description = "The venue's positions, as CSV: strategy,symbol,quantity,price.")
+  Path positions = Path.of("");
+
+  @Option(
+      names = "--open-orders",
+      required = true,
+      paramLabel = "FILE",
+      description = "The venue's open orders, as CSV: strategy,order_id. There must be none.")
+  Path openOrders = Path.of("");
+
+  @Option(names = "--dry-run", description = "Checks the copy against the venue, and stops.")
+  boolean dryRun;
+
+  private SymbolNames symbols = new SymbolNames((ExchangeConfig) null);
+private final Uploads checked = new Uploads();
+
+  public RestoreCommand(PrintStream out) {
+    super(out, "apply");
+    
+  }
+
+  @Override
+  protected int run(ApiClients desks) throws IOException {
+    symbols = new SymbolNames(ClusterFiles.read(cluster.directory).exchange());
+VenueBook.requireNoOpenOrders(openOrders);
+    ClusterCopy copy = new ClusterCopy(roots, why -> out.println("Passed over: " + why));
+    VenueBook venue = new VenueBook(positions, copy.names(), symbols);
+    List<Deployment> all = new ArrayList<>();
+    for (String name : copy.names()) {
+      all.add(review(copy, venue, name));
+    }
+
+    ApiClient desk = desks.best();
+    List<Spec> specs = all.stream().map(each -> Spec.restoring(each, each.data(), symbols)).toList();
+    Set<String> absent =
+        plan(desk, change(specs, new Uploads())).starts().stream()
+            .map(first -> Deployment.fromBytes(first).name())
+            .collect(Collectors.toSet());
+    out.printf("To restore: %d. Deployed already, and left as they are: %d.%n", absent.size(), all.size() - absent.size());
+    if (dryRun || absent.isEmpty()) {
+      return 0;
+    }
+
+    haltAll(desks);
+    List<Deployment> batch = new ArrayList<>();
+    for (Deployment deployment : all) {
+      if (absent.contains(deployment.name())) {
+        batch.add(deployment);
+      }
+      if (batch.stream().mapToLong(Deployment::stateBytes).sum() >= BATCH_BYTES) {
+        start(batch, copy, desk);
+        batch.clear();
+      }
+    }
+    if (!batch.isEmpty()) {
+      start(batch, copy, desk);
+    }
+    out.println("All trading is halted. Check twinlane positions, and then twinlane lift --all.");
+    return 0;
+  }
+
+  /** Says how a strategy's copy compares with the venue, and returns what it is to start as. */
+  private Deployment review(ClusterCopy copy, VenueBook venue, String name) throws IOException {
+    Replica replica = copy.open(name);
+    try {
+      Deployment saved = replica.deployment();
+      Instant time = Instant.ofEpochSecond(replica.timeNs() / 1_000_000_000);
+      out.printf(
+          "%s: state of %s, when %d orders were open%s%n",
+          name,
+          time,
+          replica.openOrderCount(),
+          replica.fault().isEmpty() ? "" : " and it was faulted: " + replica.fault());
+      venue.differences(name, replica.holdings()).forEach(line -> out.println("  " + line));
+      Deployment next =
+          saved.with(
+              draft -> {
+                draft.carry(venue.positions(saved));
+                draft.data.remove(SavedState.DATA_SET);
+              });
+      checkSymbols(saved);
+byte[] unused = copy.jar(next);
+      next.data().values().forEach(hash -> checkData(copy.dataSet(next, hash), hash));
+      return next;
+    } finally {
+      replica.memory().free();
+    }
+  }
+
+  private void checkSymbols(Deployment saved) {
+    List<Instrument> known = saved.instruments().unpack();
+    for (int i = 0; i < known.size(); i++) {
+      String now = symbols.name(saved.symbols()[i]);
+      if (!known.get(i).name().equals(now)) {
+        throw new BadInputException(
+            "%s traded symbol %d as %s, but the new market has %s there"
+                .formatted(saved.name(), saved.symbols()[i], known.get(i).name(), now));
+      }
+    }
+  }
+
+  private void checkData(Path file, String hash) {
+    if (!checked.dataSet(file).equals(hash)) {
+      throw new BadInputException(file + " is damaged: it does not match its name");
+    }
+  }
+
+  
+
+  private void haltAll(ApiClients desks) throws IOException {
+    HaltRoutes.Halt halt =
+        new HaltRoutes.Halt(
+            Entry.Halt.ALL, false, "restored from a backup", UUID.randomUUID().toString(), timeoutSeconds);
+    if (print(HaltRoutes.reply(new HaltCall(halt, patience()).send(desks), false)) != 0) {
+      throw new IOException("nothing was restored, since the halt is not certain");
+    }
+  }
+
+  /** The saved state is detached once it has been used, or each worker would hold it twice. */
+  private void start(List<Deployment> batch, ClusterCopy copy, ApiClient desk) throws IOException {
+    Path directory = Files.createTempDirectory("twinlane-restore");
+    try {
+      Uploads uploads = new Uploads();
+      List<Spec> specs = new ArrayList<>();
+      for (Deployment deployment : batch) {
+        uploads.jar(Files.write(directory.resolve(deployment.jarHash() + ".jar"), copy.jar(deployment)));
+        Map<String, String> data = new TreeMap<>(deployment.data());
+        data.values().forEach(hash -> uploads.dataSet(copy.dataSet(deployment, hash)));
+        Path state = directory.resolve(deployment.name() + ".state");
+        if (save(copy.open(deployment.name()), state)) {
+          data.put(SavedState.DATA_SET, uploads.dataSet(state));
+        }
+        specs.add(Spec.restoring(deployment, data, symbols));
+      }
+      apply(specs, uploads, desk);
+      apply(batch.stream().map(each -> Spec.restoring(each, each.data(), symbols)).toList(), new Uploads(), desk);
+    } finally {
+      IoUtil.delete(directory.toFile(), true);
+    }
+  }
+
+  private static boolean save(Replica replica, Path file) throws IOException {
+    try (OutputStream to = Files.newOutputStream(file)) {
+      SavedState.write(replica, to);
+      return SavedState.exists(replica);
+    } finally {
+      replica.memory().free();
+    }
+  }
+
+  private void apply(List<Spec> specs, Uploads uploads, ApiClient desk) throws IOException {
+    Plan plan = plan(desk, change(specs, uploads));
+    uploads.tryStarts(plan, name -> name + ": ");
+    uploads.send(plan, desk, timeout());
+    if (carryOut(desk, change(specs, uploads)) != 0) {
+      throw new IOException("not every strategy is restored; give the same command again");
+    }
+  }
+
+  private FleetRoutes.Change change(List<Spec> specs, Uploads uploads) {
+    return change(new Fleet.Target(specs, false), null, false, uploads);
+  }
+}

@@ -1,0 +1,113 @@
+package dev.twinlane.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster is lost, and a new one goes on from a copy of some of its directories. */
+class RestoreTest {
+  /** It trades on only if its state, its timer, its data set and the venue's position all came. */
+  private static final String KEEPER =
+      """
+      import dev.twinlane.api.*;
+
+      public class Keeper implements Strategy {
+        private Cell secret, restored;
+        private long lot;
+
+        public void declare(Setup setup) {
+          secret = setup.cell("secret");
+          restored = setup.cell("restored");
+          lot = setup.data("lots").byteAt(1);
+        }
+        public void onQuote(Context context, Tick quote) {
+          if (secret.get() == 0) {
+            secret.set(42);
+            context.buy(0, 1, 1);
+            context.setTimer(0, context.timeNs());
+          }
+        }
+        public void onRestore(Context context) {
+          restored.set(secret.get() == 42 && context.openOrderCount() == 0 ? 1 : 0);
+        }
+        public void onTimer(Context context, int timer) {
+          context.setTimer(0, context.timeNs() + 50_000_000);
+          if (restored.get() == 1 && context.position(1) == -300 && context.openOrderCount() == 0) {
+            context.marketOrder(Side.BUY, 1, lot).send();
+          }
+        }
+      }
+      """;
+
+  @TempDir Path old;
+  @TempDir Path fresh;
+
+  @Test
+  void strategyGoesOnWithItsStateAndTheVenuesPositions() throws Exception {
+    try (LocalCluster cluster = start(old)) {
+      Files.write(old.resolve("lots"), new byte[] {0, 7});
+      String jar = cluster.jar("keeper", "Keeper", KEEPER);
+      String terms = " --home south --symbols 3,1,2 --state-mb 2 --data lots=DIR/lots";
+      cluster.run("deploy --class Keeper --name keeper" + terms + jar).succeeded();
+      cluster.run("subscribe keeper --drop 2").succeeded();
+      cluster.run("open-market").succeeded();
+      cluster.await("orders", "keeper");
+      awaitSnapshotWithTheOrder(cluster);
+    }
+
+    try (LocalCluster cluster = start(fresh)) {
+      String restore =
+          "restore --from %1$s/data/north.worker1 --from %1$s/archive/north.log".formatted(old)
+              + " --positions DIR/positions.csv --open-orders DIR/open.csv";
+      venueSays("keeper,1,-300,12.5\n", "keeper,A17\n");
+      assertRefused(cluster.run(restore), "open.csv:2: order A17 of keeper is still open");
+      venueSays("keeper,1,-300,12.5\nkeeper,0,5,1\n", "");
+      assertRefused(cluster.run(restore), "positions.csv:3: the copy of keeper never subscribed");
+      venueSays("keeper,1,many,12.5\n", "");
+      assertRefused(cluster.run(restore), "positions.csv:2: the quantity must be a whole number");
+      assertThat(cluster.run("status").out()).contains("no strategy is deployed");
+
+      venueSays("keeper,1,-300,12.5\n", "");
+      assertThat(cluster.run(restore).succeeded()).contains("the copy holds 0, the venue -300");
+      assertThat(cluster.run(restore).succeeded()).contains("To restore: 0.");
+      assertThat(cluster.run("show keeper").succeeded())
+          .contains("restored from a backup", "-300", "lots")
+          .doesNotContain("twinlane-saved-state");
+      cluster.run("open-market").succeeded();
+      cluster.run("lift --all").succeeded();
+      cluster.await("positions", "-293");
+    }
+  }
+
+  private static LocalCluster start(Path directory) throws Exception {
+    LocalCluster cluster = new LocalCluster(directory);
+    String market = "market = '" + Outcome.ROOT + "/scenarios/demo.toml'";
+    cluster.configure(LocalCluster.toml(directory) + market).succeeded();
+    cluster.startAll("node --print-command");
+    cluster.awaitStatus("no strategy is deployed");
+    return cluster;
+  }
+
+  private void awaitSnapshotWithTheOrder(LocalCluster cluster) throws Exception {
+    Files.writeString(old.resolve("none.csv"), "strategy,symbol,quantity,price,order_id\n");
+    String check =
+        "restore --from DIR/data/north.worker1 --from DIR/archive/north.log --dry-run"
+            + " --positions DIR/none.csv --open-orders DIR/none.csv";
+    cluster.run("snapshot north").succeeded();
+    cluster.await(check, "when 1 orders were open");
+  }
+
+  private void venueSays(String positions, String orders) throws IOException {
+    Files.writeString(fresh.resolve("positions.csv"), "strategy,symbol,quantity,price\n" + positions);
+    Files.writeString(fresh.resolve("open.csv"), "strategy,order_id\n" + orders);
+  }
+
+  private static void assertRefused(Outcome outcome, String reason) {
+    assertThat(outcome.exitCode()).isEqualTo(2);
+    assertThat(outcome.err()).contains(reason);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.twinlane.engine;
+
+import dev.twinlane.api.DataSet;
+import dev.twinlane.wire.Deployment;
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+
+/**
+ * A strategy's own state and timers, as a data set from which it starts in another cluster. The
+ * runtime's books are left out, since their order IDs and epochs mean nothing there.
+ *
+ * <p>It is little-endian words: the format, a mark of the code and sizes, the timers, and the state
+ * without its trailing zeros.
+ */
+public final class SavedState {
+  /** A strategy that is deployed with a data set of this name starts from it. */
+  public static final String DATA_SET = "twinlane-saved-state";
+
+  private static final long FORMAT = 0x31_5641_534c_54L; // "TLSAV1"
+  private static final int HEADER_WORDS = 2;
+
+  private SavedState() {}
+
+  /** Returns whether a replica has state to save, which it lacks if it faulted at its start. */
+  public static boolean exists(Replica replica) {
+    return replica.ledger().standing.get(ReplicaFields.Field.STARTED) != 0;
+  }
+
+  public static void write(Replica replica, OutputStream to) throws IOException {
+    DataOutputStream out = new DataOutputStream(new BufferedOutputStream(to, 1 << 20));
+    Region timers = replica.ledger().timers.words();
+    Region state = stateOf(replica);
+    long used = state.length();
+    while (used > 0 && state.get(used - 1) == 0) {
+      used--;
+    }
+    out.writeLong(Long.reverseBytes(FORMAT));
+    out.writeLong(Long.reverseBytes(mark(replica.deployment())));
+    for (long i = 0; i < Timers.WORDS + used; i++) {
+      long word = i < Timers.WORDS ? timers.get(i) : state.get(i - Timers.WORDS);
+      out.writeLong(Long.reverseBytes(word));
+    }
+    out.flush();
+  }
+
+  /** Fills a blank replica. Throws {@link IllegalStateException} if the state is another's. */
+  static void load(DataSet saved, Replica replica) {
+    Region timers = replica.ledger().timers.words();
+    Region state = stateOf(replica);
+    long words = saved.bytes() / Long.BYTES - HEADER_WORDS - Timers.WORDS;
+    if (words < 0
+        || words > state.length()
+        || saved.longAt(0) != FORMAT
+        || saved.longAt(1) != mark(replica.deployment())) {
+      throw new IllegalStateException(
+          DATA_SET + " was not saved under this jar, class, parameters, symbols and state size");
+    }
+    for (int i = 0; i < Timers.WORDS; i++) {
+      timers.set(i, saved.longAt(HEADER_WORDS + i));
+    }
+    for (long i = 0; i < words; i++) {
+      state.update(i, saved.longAt(HEADER_WORDS + Timers.WORDS + i));
+    }
+  }
+
+  private static Region stateOf(Replica replica) {
+    Deployment deployment = replica.deployment();
+    return new Region(
+        replica.ledger().memory, Ledger.headBytes(deployment), deployment.stateBytes() / Long.BYTES);
+  }
+
+  /** Covers what decides how the code lays its state out. These hash codes are the same anywhere. */
+  private static long mark(Deployment deployment) {
+    return List.of(
+            deployment.jarHash(),
+            deployment.className(),
+            deployment.parameters(),
+            deployment.symbols().length)
+        .hashCode();
+  }
+}
