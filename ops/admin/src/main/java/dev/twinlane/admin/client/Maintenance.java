@@ -54,7 +54,7 @@ public final class Maintenance {
         node + " is not safe to stop yet, and stays in maintenance until you end that");
   }
 
-  /** Waits for the node to catch up, gives it its work back, and returns once it has it. */
+  /** Waits for the node to catch up, lets it take work again, and returns once all is whole. */
   public void end(Duration timeout) throws IOException {
     Survey earlier = operator.survey(GLANCE);
     await(

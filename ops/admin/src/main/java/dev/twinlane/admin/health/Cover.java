@@ -111,20 +111,21 @@ public record Cover(Topology topology, String node, Survey survey) {
     return obstacles;
   }
 
-  /** Does it have all that is its own, and could another node be stopped? */
+  /**
+   * Does all trade with a standby again, so that another node could be stopped? Leaders and
+   * emitters need not be home: they stay away for as long as that is quicker.
+   */
   public List<String> notWhole() {
     List<String> obstacles = new ArrayList<>();
     for (int lane : lanes(topology, node)) {
       members(lane).forEach(member -> checkMember(member, lane, any -> true, obstacles));
-      if (Names.isLogNode(node)) {
-        checkLeader(topology.preferredLeaders().get(lane), lane, obstacles);
-      }
+      
       LaneStatus view = view(lane, obstacles);
       if (view != null && !node.equals(Names.WITNESS)) {
         for (Site site : Site.values()) {
           checkCopies(site, lane, obstacles);
         }
-        strategies(view).forEach(strategy -> checkHome(view, strategy, obstacles));
+        strategies(view).forEach(strategy -> checkTwins(strategy, obstacles));
       }
     }
     return obstacles;
@@ -224,12 +225,10 @@ public record Cover(Topology topology, String node, Survey survey) {
     }
   }
 
-  private void checkHome(LaneStatus view, StrategyStatus strategy, List<String> obstacles) {
-    Site home = strategy.home();
-    boolean away =
-        view.drainedWorkers().contains(Names.worker(home, strategy.worker()))
-            && !view.drainedWorkers().contains(Names.worker(home.other(), strategy.worker()));
-    checkEmitter(strategy, away ? home.other() : home, obstacles);
+  private static void checkTwins(StrategyStatus strategy, List<String> obstacles) {
+    if (!strategy.trading()) {
+      obstacles.add(strategy.name() + " does not trade yet");
+    }
     if (!strategy.standbyReady()) {
       obstacles.add(strategy.name() + " has no ready standby");
     }

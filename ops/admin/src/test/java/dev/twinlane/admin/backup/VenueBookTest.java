@@ -1,0 +1,65 @@
+package dev.twinlane.admin.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.engine.orders.Holding;
+import dev.twinlane.io.BadInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class VenueBookTest {
+  private static final String SOUND = "strategy,symbol,quantity,price\na,1,-300,12.5\na,2,7,1\n";
+
+  @TempDir Path directory;
+
+  @Test
+  void symbolThatTheVenueLeavesOutIsFlat() throws IOException {
+    List<Holding> books =
+        List.of(new Holding(1, -300, 0, 0), new Holding(2, 5, 0, 0), new Holding(3, 9, 0, 0));
+
+    assertThat(read(SOUND).differences("a", books))
+        .containsExactly("2: the copy holds 5, the venue 7", "3: the copy holds 9, the venue 0");
+  }
+
+  @Test
+  void mistakeNamesItsLine() {
+    assertThatThrownBy(() -> read(SOUND + "a,1,5,1\n")).hasMessageContaining(":4: a has that");
+    assertThatThrownBy(() -> read(SOUND + "b,1,5,1\n")).hasMessageContaining(":4: the copy has no");
+    assertThatThrownBy(() -> read(SOUND + "a,3,5\n")).hasMessageContaining(":4: it has another");
+    assertThatThrownBy(() -> read("a,1,5,1\n")).hasMessageContaining("its first line must name");
+  }
+
+  @Test
+  void garbledFileIsReadOrRefusedByName() throws IOException {
+    Random random = new Random(1);
+    int refused = 0;
+    for (int i = 0; i < 2000; i++) {
+      StringBuilder text = new StringBuilder(SOUND);
+      for (int edits = 1 + random.nextInt(3); edits > 0; edits--) {
+        String piece = List.of(",", "\"", "\n", "-", ".", "", "99999999999", "e").get(random.nextInt(8));
+        int at = random.nextInt(text.length());
+        text.replace(at, at + random.nextInt(3), piece);
+      }
+      try {
+        read(text.toString());
+      } catch (BadInputException e) {
+        assertThat(e).hasMessageContaining("venue.csv");
+        refused++;
+      }
+    }
+    assertThat(refused).isBetween(1000, 1999);
+  }
+
+  private VenueBook read(String text) throws IOException {
+    Path file = Files.writeString(directory.resolve("venue.csv"), text);
+    return new VenueBook(file, Set.of("a"), SymbolNames.orNumbers(null));
+  }
+}
