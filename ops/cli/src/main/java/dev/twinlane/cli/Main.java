@@ -1,5 +1,4 @@
 package dev.twinlane.cli;
-import dev.twinlane.cli.fleet.RestoreCommand;
 
 import dev.twinlane.cli.author.BacktestCommand;
 import dev.twinlane.cli.author.ReplayCommand;
@@ -8,6 +7,7 @@ import dev.twinlane.cli.doctor.DoctorCommand;
 import dev.twinlane.cli.fleet.ApplyCommand;
 import dev.twinlane.cli.fleet.DeployCommand;
 import dev.twinlane.cli.fleet.PlacementCommands;
+import dev.twinlane.cli.fleet.RestoreCommand;
 import dev.twinlane.cli.fleet.ReviseCommands;
 import dev.twinlane.cli.fleet.ShowCommand;
 import dev.twinlane.cli.fleet.SteerCommands;
@@ -119,7 +119,8 @@ public final class Main {
                 new EmitterCommands.Snapshot(out),
                 new ControlCommands.Rebuild(out),
                 new ControlCommands.Vouch(out),
-                new ControlCommands.SiteGone(out), new RestoreCommand(out))
+                new ControlCommands.SiteGone(out),
+                new RestoreCommand(out))
             .section(
                 "Look into the past",
                 new TrailCommands.Explain(out, err),

@@ -102,7 +102,8 @@ class RestoreTest {
   }
 
   private void venueSays(String positions, String orders) throws IOException {
-    Files.writeString(fresh.resolve("positions.csv"), "strategy,symbol,quantity,price\n" + positions);
+    Files.writeString(
+        fresh.resolve("positions.csv"), "strategy,symbol,quantity,price\n" + positions);
     Files.writeString(fresh.resolve("open.csv"), "strategy,order_id\n" + orders);
   }
 

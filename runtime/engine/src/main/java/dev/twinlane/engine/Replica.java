@@ -1,6 +1,4 @@
 package dev.twinlane.engine;
-import java.io.IOException;
-import dev.twinlane.state.snapshot.StoredSnapshot;
 
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.Strategy;
@@ -16,8 +14,10 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.state.Memory;
 import dev.twinlane.state.snapshot.Stateful;
+import dev.twinlane.state.snapshot.StoredSnapshot;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -69,10 +69,14 @@ public final class SavedState {
   private static Region stateOf(Replica replica) {
     Deployment deployment = replica.deployment();
     return new Region(
-        replica.ledger().memory, Ledger.headBytes(deployment), deployment.stateBytes() / Long.BYTES);
+        replica.ledger().memory,
+        Ledger.headBytes(deployment),
+        deployment.stateBytes() / Long.BYTES);
   }
 
-  /** Covers what decides how the code lays its state out. These hash codes are the same anywhere. */
+  /**
+   * Covers what decides how the code lays its state out. These hash codes are the same anywhere.
+   */
   private static long mark(Deployment deployment) {
     return List.of(
             deployment.jarHash(),

@@ -17,10 +17,10 @@ final class Timers {
   }
 
   Region words() {
-return words;
-}
+    return words;
+  }
 
-void set(int timer, long atNs) {
+  void set(int timer, long atNs) {
     words.set(ARMED, words.get(ARMED) | bit(timer));
     words.set(DEADLINES + timer, atNs);
   }

@@ -1,14 +1,13 @@
 package dev.twinlane.admin.backup;
-import dev.twinlane.host.Failures;
 
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.api.Prices;
 import dev.twinlane.engine.orders.Holding;
+import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Deployment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -68,7 +68,9 @@ public final class FleetFile {
         limits,
         table.has("data")
             ? data.keys().stream()
-                .collect(Collectors.toMap(key -> key, key -> hash(data, key, dataSets))) : null, null);
+                .collect(Collectors.toMap(key -> key, key -> hash(data, key, dataSets)))
+            : null,
+        null);
   }
 
   private static String hash(Section table, String key, Hasher files) {

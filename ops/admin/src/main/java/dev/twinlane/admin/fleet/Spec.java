@@ -41,6 +41,7 @@ public record Spec(
    * @param symbols all that it has ever subscribed to, since its state counts on their indexes
    */
   public record Origin(List<Integer> symbols, List<Deployment.Carried> positions) {}
+
   public Spec {
     parameters = Map.copyOf(Objects.requireNonNullElse(parameters, Map.of()));
     limits = Map.copyOf(Objects.requireNonNullElse(limits, Map.of()));
@@ -59,7 +60,8 @@ public record Spec(
         0,
         deployment.parameters(),
         Limit.of(deployment),
-        deployment.data(), null);
+        deployment.data(),
+        null);
   }
 
   /** Describes a strategy of another cluster, whose start-of-day positions it is to begin with. */
@@ -95,23 +97,24 @@ public record Spec(
   Deployment start(int number, int lane, Site site, int firstWorker, SymbolNames names) {
     return applyTo(
         new Deployment(
-            number,
-            name,
-            lane,
-            site,
-            firstWorker,
-            "",
-            "",
-            Map.of(),
-            new int[0],
-            Limit.USUAL_STATE_MB << 20,
-            Deployment.Limits.DEFAULTS)
-   .with(draft -> {
-      if (origin != null) {
-        origin.symbols.forEach(draft::subscribe);
-        draft.carry(origin.positions);
-      }
-   }),
+                number,
+                name,
+                lane,
+                site,
+                firstWorker,
+                "",
+                "",
+                Map.of(),
+                new int[0],
+                Limit.USUAL_STATE_MB << 20,
+                Deployment.Limits.DEFAULTS)
+            .with(
+                draft -> {
+                  if (origin != null) {
+                    origin.symbols.forEach(draft::subscribe);
+                    draft.carry(origin.positions);
+                  }
+                }),
         names);
   }
 

@@ -119,7 +119,7 @@ public record Cover(Topology topology, String node, Survey survey) {
     List<String> obstacles = new ArrayList<>();
     for (int lane : lanes(topology, node)) {
       members(lane).forEach(member -> checkMember(member, lane, any -> true, obstacles));
-      
+
       LaneStatus view = view(lane, obstacles);
       if (view != null && !node.equals(Names.WITNESS)) {
         for (Site site : Site.values()) {

@@ -44,7 +44,8 @@ class VenueBookTest {
     for (int i = 0; i < 2000; i++) {
       StringBuilder text = new StringBuilder(SOUND);
       for (int edits = 1 + random.nextInt(3); edits > 0; edits--) {
-        String piece = List.of(",", "\"", "\n", "-", ".", "", "99999999999", "e").get(random.nextInt(8));
+        String piece =
+            List.of(",", "\"", "\n", "-", ".", "", "99999999999", "e").get(random.nextInt(8));
         int at = random.nextInt(text.length());
         text.replace(at, at + random.nextInt(3), piece);
       }

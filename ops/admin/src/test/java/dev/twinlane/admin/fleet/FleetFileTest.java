@@ -82,7 +82,8 @@ class FleetFileTest {
               0,
               Map.of(text.get(), text.get()),
               Map.of("state_mb", 3L),
-              Map.of(text.get(), HASH), null);
+              Map.of(text.get(), HASH),
+              null);
       assertThat(read(String.join("\n", FleetFile.write(List.of(spec))))).containsExactly(spec);
     }
   }

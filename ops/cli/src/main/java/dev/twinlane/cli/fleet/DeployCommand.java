@@ -91,7 +91,8 @@ public final class DeployCommand extends RolloutCommand {
             worker == null ? 0 : worker,
             terms.parameters,
             limits,
-            data.hashes(), null);
+            data.hashes(),
+            null);
     FleetRoutes.Change change =
         change(new Fleet.Target(List.of(spec), false), null, false, data.uploads);
     ApiClient desk = desks.best();

@@ -1,13 +1,4 @@
 package dev.twinlane.cli.fleet;
-import dev.twinlane.wire.Instrument;
-import dev.twinlane.exchange.ExchangeConfig;
-import dev.twinlane.server.ClusterFiles;
-import org.agrona.IoUtil;
-import dev.twinlane.desk.client.HaltCall;
-import dev.twinlane.desk.HaltRoutes;
-import dev.twinlane.desk.FleetRoutes;
-import dev.twinlane.desk.client.ApiClients;
-import dev.twinlane.desk.client.ApiClient;
 
 import dev.twinlane.admin.backup.ClusterCopy;
 import dev.twinlane.admin.backup.VenueBook;
@@ -15,11 +6,19 @@ import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.fleet.Fleet;
 import dev.twinlane.admin.fleet.Plan;
 import dev.twinlane.admin.fleet.Spec;
+import dev.twinlane.desk.FleetRoutes;
+import dev.twinlane.desk.HaltRoutes;
+import dev.twinlane.desk.client.ApiClient;
+import dev.twinlane.desk.client.ApiClients;
+import dev.twinlane.desk.client.HaltCall;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.SavedState;
+import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Instrument;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -33,6 +32,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.agrona.IoUtil;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -73,17 +73,16 @@ public final class RestoreCommand extends RolloutCommand {
   boolean dryRun;
 
   private SymbolNames symbols = new SymbolNames((ExchangeConfig) null);
-private final Uploads checked = new Uploads();
+  private final Uploads checked = new Uploads();
 
   public RestoreCommand(PrintStream out) {
     super(out, "apply");
-    
   }
 
   @Override
   protected int run(ApiClients desks) throws IOException {
     symbols = new SymbolNames(ClusterFiles.read(cluster.directory).exchange());
-VenueBook.requireNoOpenOrders(openOrders);
+    VenueBook.requireNoOpenOrders(openOrders);
     ClusterCopy copy = new ClusterCopy(roots, why -> out.println("Passed over: " + why));
     VenueBook venue = new VenueBook(positions, copy.names(), symbols);
     List<Deployment> all = new ArrayList<>();
@@ -92,12 +91,15 @@ VenueBook.requireNoOpenOrders(openOrders);
     }
 
     ApiClient desk = desks.best();
-    List<Spec> specs = all.stream().map(each -> Spec.restoring(each, each.data(), symbols)).toList();
+    List<Spec> specs =
+        all.stream().map(each -> Spec.restoring(each, each.data(), symbols)).toList();
     Set<String> absent =
         plan(desk, change(specs, new Uploads())).starts().stream()
             .map(first -> Deployment.fromBytes(first).name())
             .collect(Collectors.toSet());
-    out.printf("To restore: %d. Deployed already, and left as they are: %d.%n", absent.size(), all.size() - absent.size());
+    out.printf(
+        "To restore: %d. Deployed already, and left as they are: %d.%n",
+        absent.size(), all.size() - absent.size());
     if (dryRun || absent.isEmpty()) {
       return 0;
     }
@@ -140,7 +142,7 @@ VenueBook.requireNoOpenOrders(openOrders);
                 draft.data.remove(SavedState.DATA_SET);
               });
       checkSymbols(saved);
-byte[] unused = copy.jar(next);
+      byte[] unused = copy.jar(next);
       next.data().values().forEach(hash -> checkData(copy.dataSet(next, hash), hash));
       return next;
     } finally {
@@ -166,12 +168,14 @@ byte[] unused = copy.jar(next);
     }
   }
 
-  
-
   private void haltAll(ApiClients desks) throws IOException {
     HaltRoutes.Halt halt =
         new HaltRoutes.Halt(
-            Entry.Halt.ALL, false, "restored from a backup", UUID.randomUUID().toString(), timeoutSeconds);
+            Entry.Halt.ALL,
+            false,
+            "restored from a backup",
+            UUID.randomUUID().toString(),
+            timeoutSeconds);
     if (print(HaltRoutes.reply(new HaltCall(halt, patience()).send(desks), false)) != 0) {
       throw new IOException("nothing was restored, since the halt is not certain");
     }
@@ -184,7 +188,8 @@ byte[] unused = copy.jar(next);
       Uploads uploads = new Uploads();
       List<Spec> specs = new ArrayList<>();
       for (Deployment deployment : batch) {
-        uploads.jar(Files.write(directory.resolve(deployment.jarHash() + ".jar"), copy.jar(deployment)));
+        uploads.jar(
+            Files.write(directory.resolve(deployment.jarHash() + ".jar"), copy.jar(deployment)));
         Map<String, String> data = new TreeMap<>(deployment.data());
         data.values().forEach(hash -> uploads.dataSet(copy.dataSet(deployment, hash)));
         Path state = directory.resolve(deployment.name() + ".state");
@@ -194,7 +199,10 @@ byte[] unused = copy.jar(next);
         specs.add(Spec.restoring(deployment, data, symbols));
       }
       apply(specs, uploads, desk);
-      apply(batch.stream().map(each -> Spec.restoring(each, each.data(), symbols)).toList(), new Uploads(), desk);
+      apply(
+          batch.stream().map(each -> Spec.restoring(each, each.data(), symbols)).toList(),
+          new Uploads(),
+          desk);
     } finally {
       IoUtil.delete(directory.toFile(), true);
     }

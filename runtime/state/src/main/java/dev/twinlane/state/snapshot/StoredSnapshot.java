@@ -44,10 +44,10 @@ public final class StoredSnapshot {
   }
 
   public int clusterId() {
-return header.clusterId();
-}
+    return header.clusterId();
+  }
 
-public long position() {
+  public long position() {
     return header.position();
   }
 

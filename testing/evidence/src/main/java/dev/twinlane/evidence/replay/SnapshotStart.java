@@ -18,7 +18,6 @@ import java.util.function.IntPredicate;
 
 /** Finds the snapshot to replay a strategy from, when the log no longer holds its deployment. */
 final class SnapshotStart {
-  
 
   private SnapshotStart() {}
 
