@@ -33,7 +33,7 @@ final class HealthSamples implements Closeable {
   void add(long timeNs, Survey survey) {
     Health health = Health.of(topology, survey);
     boolean trading =
-        IntStream.range(0, topology.lanes()).allMatch(lane -> survey.lane(lane).isPresent())
+        IntStream.range(0, topology.lanes()).allMatch(survey::hasLeader)
             && health.strategies().stream().allMatch(Health.StrategyHealth::trading);
     Finding state =
         health.ready() ? Finding.READY : trading ? Finding.TRADING : Finding.NOT_TRADING;
