@@ -164,11 +164,11 @@ def outages_are_told(record: Record) -> Iterator[str]:
         last: dict[str, float] = {}
         for look in (k for k in record.looks if start + OUTAGE_S <= k.time < end - 0.5):
             last.setdefault(look.desk, look.time)
-        seen = [k for k in record.looks if start <= k.time <= last.get(k.desk, -math.inf)]
+        seen = [k for k in record.looks if start <= k.time <= last.get(k.desk, start + OUTAGE_S)]
         said = f"{strategy} sent nothing from {start:.2f} s to {end:.2f} s, and after 2 s"
-        if seen and all(strategy in look.trading for look in seen):
+        if last and all(strategy in look.trading for look in seen):
             yield f"{said} the status showed it trading"
-        elif seen and not any(look.alerts for look in seen):
+        elif last and not any(look.alerts for look in seen):
             yield f"{said} there was no alert"
 
 

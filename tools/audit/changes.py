@@ -111,6 +111,11 @@ def _states(record: Record, strategy: str) -> list[State]:
     return states
 
 
+def state_at(record: Record, strategy: str, position: int) -> State:
+    passed = sum(change.position < position for change, _ in history(record, strategy))
+    return _states(record, strategy)[passed]
+
+
 def one_history(record: Record) -> Iterator[str]:
     """All log nodes, in all their lives, name the same changes, and each was asked for."""
     by_author = {command.author: command for command in record.commands}

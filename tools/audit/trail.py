@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Iterator
 from decimal import Decimal
 
-from .changes import history
+from .changes import state_at
 from .faults import phases
 from .operators import CLOSER, DESK_VERBS, READS, VIEWER
 from .record import PRICE_UNIT, Record, Row, seconds
@@ -79,12 +79,9 @@ def explanations_agree(record: Record) -> Iterator[str]:
         fills = (f for f in record.trail.fills if f["order_id"] == life["orderId"])
         if life["filledQuantity"] != sum(int(fill["quantity"]) for fill in fills):
             yield f"explain: {order_id} has other fills than the export"
-        before = (
-            c for c in history(record, story["strategy"]) if c[0].position < story["position"]
-        )
-        marks = [c.option("--param") for _, c in before if c.words[0] in ("set", "upgrade")]
-        shown = [f"mark={p['value']}" for p in story["parameters"] if p["name"] == "mark"]
-        if story["orderId"] != order_id or shown != [mark for mark in marks if mark][-1:]:
+        mark = state_at(record, story["strategy"], story["position"]).mark
+        shown = [str(p["value"]) for p in story["parameters"] if p["name"] == "mark"]
+        if story["orderId"] != order_id or shown != ([str(mark)] if mark else []):
             yield f"explain: {order_id} is told as {story['orderId']} with {shown}"
 
 
