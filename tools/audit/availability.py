@@ -131,7 +131,7 @@ def waits(record: Record) -> Iterator[Wait]:
         for strategy in record.workers
     }
     nights = days.nights(record)
-    failover = TIMEOUTS_PER_FAILOVER * record.failure_timeout
+    failover = TIMEOUTS_PER_FAILOVER * record.failure_timeout + record.report_delay
     for intent in record.intents:
         strategy, cause = intent["strategy"], seconds(intent["cause_time_ns"])
         known = cause + (record.report_delay if intent["cause"] == "report" else 0)
@@ -150,7 +150,7 @@ def waits(record: Record) -> Iterator[Wait]:
 def healthy_way_is_used(record: Record) -> Iterator[str]:
     full = [look.time for look in record.looks if "WitnessFull" in look.alerts]
     for wait in (w for w in waits(record) if w.way <= GOOD_TIME_S and w.lasted > OUTAGE_S):
-        if not any(abs(time - wait.known) < OUTAGE_S for time in full):
+        if not (any(abs(time - wait.known) < OUTAGE_S for time in full) or _starved(record, wait)):
             fate = "expired" if wait.taken == math.inf else f"waited {wait.lasted:.2f} s"
             yield (
                 f"an intent of {wait.intent['strategy']} from {wait.known:.2f} s {fate}, "
@@ -158,9 +158,21 @@ def healthy_way_is_used(record: Record) -> Iterator[str]:
             )
 
 
+def _starved(record: Record, wait: Wait) -> bool:
+    """Whether each way that no fault closed had a process that got no core."""
+    starved = record.starved(wait.known - OUTAGE_S, wait.due + OUTAGE_S)
+    faults = [f for f in record.faults if f.start <= wait.due and wait.known < f.over]
+    left = (w for w in ways(record, wait.intent["strategy"]) if w.takes(faults) <= GOOD_TIME_S)
+    return bool(starved) and all(
+        starved & {"shaper", "exchange", w.log, w.partner, *w.workers} for w in left
+    )
+
+
 def outages_are_told(record: Record) -> Iterator[str]:
     """A desk's status and its alerts both tell of an outage, by its first answer after 2 s."""
     for strategy, start, end in _outages(record):
+        if record.starved(start, start + OUTAGE_S):
+            continue
         last: dict[str, float] = {}
         for look in (k for k in record.looks if start + OUTAGE_S <= k.time < end - 0.5):
             last.setdefault(look.desk, look.time)

@@ -114,6 +114,7 @@ def hazards(record: Record) -> dict[str, int]:
         "intents with a healthy way": sum(
             wait.way <= availability.GOOD_TIME_S for wait in availability.waits(record)
         ),
+        "runs with a starved process": int(bool(record.starved(0, record.duration))),
         "answers of desks": len(record.looks),
         "takeovers": fences - len(record.workers),
         "cancelled unsent": sum(i["outcome"] == "cancelled-unsent" for i in record.intents),

@@ -120,12 +120,18 @@ class Record:
     report_delay: float = 0
     looks: list[Look] = field(default_factory=list)
     reductions: set[Reduction] = field(default_factory=set)
+    health: list[Row] = field(default_factory=list)
 
     def orders(self) -> list[Row]:
         return [row for row in self.exchange if row["event"] == "order"]
 
     def taken(self) -> list[Row]:
         return [row for row in self.orders() if row["result"] in TAKEN]
+
+    def starved(self, start: float, end: float) -> set[str]:
+        """The processes that the lab's machine kept waiting for a core, as its kernel counted."""
+        rows = (row for row in self.health if row["finding"] == "starved")
+        return {row["subject"] for row in rows if start <= seconds(row["time_ns"]) <= end}
 
     def sender(self, order: Row) -> str:
         strategy = order["strategy"]
@@ -213,6 +219,7 @@ def read(directory: Path, grace: float) -> Record:
             Reduction(int(lane), int(at), scope, verb == "begins", by)
             for lane, scope, verb, at, by in _REDUCTION.findall(printed)
         },
+        rows("health"),
     )
 
 

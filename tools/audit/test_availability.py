@@ -56,6 +56,14 @@ class AvailabilityTest(unittest.TestCase):
         ):
             self.assertFalse(missed(*faults), faults)
 
+    def test_a_busy_machine_is_an_excuse_only_if_it_starves_every_way(self) -> None:
+        for starved, broken in ((["north.log"], True), (["north.log", "south.worker1"], False)):
+            record = sound()
+            expire(record, "a", 8, 8)
+            look = {"time_ns": str(8 * SECOND), "finding": "starved"}
+            record.health = [look | {"subject": process} for process in starved]
+            self.assertEqual(broken, any(availability.healthy_way_is_used(record)))
+
     def test_a_long_timeout_excuses_only_the_failover(self) -> None:
         self.assertFalse(missed(Fault("kill", "north", 7, 9), failure_timeout=0.5))
         self.assertTrue(missed(Fault("kill", "north", 5, 9), failure_timeout=0.5))

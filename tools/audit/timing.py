@@ -124,7 +124,9 @@ def _last_restart(record: Record) -> float:
             node, time = row["endpoint"].partition("/")[0], seconds(row["time_ns"])
             if fault.hits(node) and time > fault.end:
                 answers.setdefault((fault, node), time)
-    return max(answers.values(), default=0)
+    silent = (r for r in record.health if (r["finding"], r["subject"]) == ("behind", "exchange"))
+    killed = any(f.do in KILLS and f.hits("exchange") for f in record.faults)
+    return max([0, *answers.values(), *(seconds(row["time_ns"]) for row in silent if killed)])
 
 
 def _idle(record: Record, start: float, end: float) -> list[str]:

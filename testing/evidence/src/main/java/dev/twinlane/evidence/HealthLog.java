@@ -1,5 +1,6 @@
 package dev.twinlane.evidence;
 
+import java.util.stream.Collectors;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -25,8 +26,13 @@ public final class HealthLog {
     /** The subject is a node that is silent, recovering, loading or far behind the exchange. */
     BEHIND,
     /** The subject is a strategy that each of its workers has set apart as slow. */
-    SLOW_CODE
+    SLOW_CODE,
+    /** The subject is a process that the lab's machine kept waiting for a core. */
+    STARVED
   }
+
+  /** The process that carries every link. */
+  public static final String SHAPER = "shaper";
 
   private static final List<String> FINDINGS = Stream.of(Finding.values()).map(Words::of).toList();
 
@@ -75,6 +81,13 @@ public final class HealthLog {
   /** Returns whether a look within a span found this. */
   public boolean found(Finding finding, String subject, Span span) {
     return within(span).anyMatch(look -> look.getOrDefault(finding, Set.of()).contains(subject));
+  }
+
+  /** Returns the processes that starved within a span. */
+  public Set<String> starved(Span span) {
+    return within(span)
+        .flatMap(look -> look.getOrDefault(Finding.STARVED, Set.of()).stream())
+        .collect(Collectors.toSet());
   }
 
   private Stream<Map<Finding, Set<String>>> within(Span span) {

@@ -28,6 +28,7 @@ class KeepsTradingTest {
         named("no fault", s -> {}),
         named("a slow link between the sites", s -> s.delay("north", "south", 900, 4000, NEVER)),
         named("a slow worker's link", s -> s.delay("north.log", "north.worker1", 900, 0, NEVER)),
+        named("one starved site", s -> s.found("starved", "north.log", 7000, 9000)),
         named("a slow log disk", s -> s.slow("slow-disk", "south.log", "", 1000, 4000, NEVER)),
         named("hiccups", s -> s.slow("hiccup", "north", "exchange", 900, 4000, NEVER)),
         named("the moment of a site's death", s -> s.fault("kill", "north", 8001, 9000)),
@@ -73,6 +74,13 @@ class KeepsTradingTest {
         named(
             "a timeout as long as the age limit",
             s -> s.fault("kill", "north", 7900, 9000).failureTimeoutMs = 500),
+        named(
+            "a machine that starves both sites",
+            s -> s.found("starved", "north.log", 7800, 8000).found("starved", "south.worker1", 8200, 8400)),
+        named(
+            "an exchange that is still starting",
+            s -> s.fault("kill", "exchange", 1000, 2000).found("behind", "exchange", 1000, 7600)),
+        named("a fence behind late reports", s -> s.fault("kill", "north", 6000, 9000).reportDelayMs = 2000),
         named("a halt", s -> s.fault("halt", "all", 8001, 9000)),
         named("the day's end", s -> s.secondDay(8100)),
         named("a full witness", s -> s.found("alert", "WitnessFull", 8000, 9000)),

@@ -87,7 +87,7 @@ public final class Audit {
         Commands commands = new Commands(scenario, operator, timeline, console::say);
         Monitor monitor =
             new Monitor(
-                new Samples(space.root(), operator.config().topology(), meters),
+                new Samples(space.root(), operator.config().topology(), meters, nowNs -> List.of()),
                 operator,
                 timeline,
                 console,

@@ -1,5 +1,6 @@
 package dev.twinlane.lab;
 
+import java.util.function.LongFunction;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.evidence.HealthLog.Finding;
@@ -23,14 +24,18 @@ final class HealthSamples implements Closeable {
   private static final long BEHIND_NS = 250_000_000;
 
   private final Topology topology;
+  private final LongFunction<List<String>> starved;
   private final TableWriter table;
 
-  HealthSamples(Path directory, Topology topology) throws IOException {
+  HealthSamples(Path directory, Topology topology, LongFunction<List<String>> starved) throws IOException {
+ this.starved = starved;
     this.topology = topology;
     table = new TableWriter(directory, Table.HEALTH);
   }
 
-  void add(long timeNs, Survey survey) {
+  void add(Monitor.Look look) {
+ long timeNs = look.askedNs();
+ Survey survey = look.survey();
     Health health = Health.of(topology, survey);
     boolean trading =
         IntStream.range(0, topology.lanes()).allMatch(survey::hasLeader)
@@ -40,6 +45,8 @@ final class HealthSamples implements Closeable {
     add(timeNs, state, Stream.of(""));
     add(timeNs, Finding.ALERT, health.alerts().stream().map(alert -> alert.name().label()));
     add(timeNs, Finding.BEHIND, behind(survey).map(Names::nodeOf));
+    add(timeNs, Finding.BEHIND, Stream.of(Names.EXCHANGE).filter(name -> look.exchange().isEmpty()));
+    add(timeNs, Finding.STARVED, starved.apply(timeNs).stream());
     add(timeNs, Finding.SLOW_CODE, slowCode(survey, health.strategies()));
   }
 
@@ -55,6 +62,7 @@ final class HealthSamples implements Closeable {
   private static Stream<String> behind(Survey survey) {
     return Stream.of(
             survey.unreachable().keySet().stream(),
+ survey.lanes().entrySet().stream().filter(lane -> !lane.getValue().hasInputs()).map(Map.Entry::getKey),
             Readiness.members(survey).entrySet().stream()
                 .filter(member -> member.getValue().role().equals("recovering"))
                 .map(Map.Entry::getKey),

@@ -69,7 +69,7 @@ final class Monitor implements Closeable {
     Optional<ExchangeControl.Status> exchange = new ExchangeDesk(operator).status(false, patience);
     long timeNs = timeline.nowNs();
     Look look = new Look(timeNs, exchange, operator.survey(patience));
-    samples.addStatus(timeNs, look.survey);
+    samples.addStatus(look);
     if (timeNs >= resourcesAtNs) {
       resourcesAtNs = timeNs + RESOURCES_EVERY_NS;
       samples.addResources(timeNs);

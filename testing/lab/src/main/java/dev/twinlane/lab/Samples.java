@@ -1,5 +1,6 @@
 package dev.twinlane.lab;
 
+import java.util.function.LongFunction;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.lab.rig.Reading;
 import dev.twinlane.log.MemberStatus;
@@ -43,10 +44,10 @@ final class Samples implements Closeable {
   private final CSVPrinter status;
   private final CSVPrinter resources;
 
-  Samples(Path directory, Topology topology, Reading.Source readings) throws IOException {
+  Samples(Path directory, Topology topology, Reading.Source readings, LongFunction<List<String>> starved) throws IOException {
     this.directory = directory;
     this.readings = readings;
-    health = new HealthSamples(directory, topology);
+    health = new HealthSamples(directory, topology, starved);
     status = open("status.csv");
     resources = open("resources.csv");
     printStatus("time_ns", "endpoint", MEMBER_COLUMNS, WORKER_COLUMNS);
@@ -64,7 +65,9 @@ final class Samples implements Closeable {
   }
 
   /** Adds a row for each lane of each node that answered. */
-  void addStatus(long timeNs, Survey survey) throws IOException {
+  void addStatus(Monitor.Look look) throws IOException {
+ long timeNs = look.askedNs();
+ Survey survey = look.survey();
     for (Map.Entry<String, MemberStatus> row : Readiness.members(survey).entrySet()) {
       MemberStatus m = row.getValue();
       List<?> values =
@@ -94,7 +97,7 @@ final class Samples implements Closeable {
       printStatus(timeNs, row.getKey(), Collections.nCopies(MEMBER_COLUMNS.size(), ""), values);
     }
     status.flush();
-    health.add(timeNs, survey);
+    health.add(look);
   }
 
   void addResources(long timeNs) throws IOException {

@@ -105,7 +105,7 @@ final class Trial {
   }
 
   private Samples samples() throws IOException {
-    return new Samples(rig.space().root(), rig.config().topology(), this::readings);
+    return new Samples(rig.space().root(), rig.config().topology(), this::readings, rig::starved);
   }
 
   private List<Reading> readings(long nowNs) throws IOException {

@@ -49,6 +49,7 @@ public final class KeepsTradingCheck extends Check {
   private final List<List<Way>> waysByStrategy;
   private long owed;
   private long missed;
+  private long starved;
   private long outages;
   private long untold;
 
@@ -89,7 +90,8 @@ public final class KeepsTradingCheck extends Check {
         + Words.count(owed)
         + " had a healthy way, and the exchange took each of those in time; the status told of "
         + Words.count(outages)
-        + " longer outages of a strategy";
+        + " longer outages of a strategy"
+ + (starved == 0 ? "" : "; " + Words.count(starved) + " were late while this machine had too few cores for any way");
   }
 
   /** Call it after {@link #verdict}. */
@@ -98,55 +100,68 @@ public final class KeepsTradingCheck extends Check {
         .putObject("healthy_way")
         .put("intents", owed)
         .put("missed", missed)
-        .put("outages", outages)
+        .put("missed_while_starved", starved)
+.put("outages", outages)
         .put("outages_untold", untold);
   }
 
   private void checkTaken(Replayed.Intent intent) {
-    Optional<Way> way = healthyWay(intent);
-    if (way.isEmpty()) {
+    if (healthyWays(intent).findAny().isEmpty()) {
       return;
     }
     boolean expired = takenNs[intent.index()] == Fault.NEVER;
     long waitNs = takenNs[intent.index()] - Math.max(0, knownNs(intent));
     if (!expired && waitNs <= OUTAGE_NS) {
       owed++;
-    } else if (!isExcused(intent)) {
-      owed++;
-      missed++;
-      breach(
-          intent.place(),
-          "an intent of %s from %s %s, though %s was healthy"
-              .formatted(
-                  intent.strategy().name(),
-                  Words.seconds(intent.causeTimeNs()),
-                  expired ? "was never sent" : "waited " + Words.millis(waitNs),
-                  way.get()));
+      return;
+    } else if (isExcused(intent)) {
+      return;
     }
+    Set<String> waiting = health.starved(around(life(intent)));
+    Optional<Way> way = healthyWays(intent).filter(w -> !w.needsAnyOf(waiting)).findFirst();
+    if (way.isEmpty()) {
+      starved++;
+      return;
+    }
+    owed++;
+    missed++;
+    breach(
+        intent.place(),
+        "an intent of %s from %s %s, though %s was healthy"
+            .formatted(
+                intent.strategy().name(),
+                Words.seconds(intent.causeTimeNs()),
+                expired ? "was never sent" : "waited " + Words.millis(waitNs),
+                way.get()));
   }
 
   /**
-   * Returns a way that was open throughout an intent's life, and quick enough for its age limit.
-   * When a fault begins or ends, that limit must also leave time for a failover.
+   * Returns the ways that were open throughout an intent's life, and quick enough for its age limit.
+   * When a fault begins or ends, that limit must also leave time for a failover, whose fence
+   * waits its turn among the exchange's reports.
    */
-  private Optional<Way> healthyWay(Replayed.Intent intent) {
+  private Stream<Way> healthyWays(Replayed.Intent intent) {
     Span life = life(intent);
-    long failoverNs = TIMEOUTS_PER_FAILOVER * run.failureTimeoutNs();
+    long failoverNs = TIMEOUTS_PER_FAILOVER * run.failureTimeoutNs() + run.reportDelayNs();
     boolean steady = changesNs.subSet(life.fromNs() - failoverNs, life.toNs()).isEmpty();
     long leftNs = life.toNs() - knownNs(intent) - Holds.ALLOWANCE_NS - (steady ? 0 : failoverNs);
     return waysByStrategy.get(intent.strategy().index()).stream()
-        .filter(way -> way.worstNs(life) <= Math.min(Way.GOOD_TIME_NS, leftNs))
-        .findFirst();
+        .filter(way -> way.worstNs(life) <= Math.min(Way.GOOD_TIME_NS, leftNs));
   }
 
   /** Returns whether a halt, the day's end, a full witness or its own code held an intent back. */
   private boolean isExcused(Replayed.Intent intent) {
     Span life = life(intent);
-    Span around = new Span(life.fromNs() - OUTAGE_NS, life.toNs() + OUTAGE_NS);
+    Span around = around(life);
     return isHalted(intent)
         || log.days.endNs(intent.causeTimeNs()) < life.toNs()
         || health.found(HealthLog.Finding.ALERT, "WitnessFull", around)
         || health.found(HealthLog.Finding.SLOW_CODE, intent.strategy().name(), around);
+  }
+
+  /** Widens a span by what a backlog may last, and by the time between two looks. */
+  private static Span around(Span span) {
+    return new Span(span.fromNs() - OUTAGE_NS, span.toNs() + OUTAGE_NS);
   }
 
   private boolean isHalted(Replayed.Intent intent) {
@@ -189,7 +204,8 @@ public final class KeepsTradingCheck extends Check {
       return;
     }
     outages++;
-    if (!health.toldOfOutage(new Span(outage.fromNs(), dueNs + 1))) {
+    Span due = new Span(outage.fromNs(), dueNs + 1);
+ if (!health.toldOfOutage(due) && health.starved(due).isEmpty()) {
       untold++;
       breach(
           Table.HEALTH.file,

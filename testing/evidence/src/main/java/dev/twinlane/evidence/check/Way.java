@@ -1,5 +1,6 @@
 package dev.twinlane.evidence.check;
 
+import java.util.Set;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.evidence.HealthLog;
@@ -95,6 +96,10 @@ final class Way {
       worstNs = Math.max(worstNs, costNs);
     }
     return worstNs;
+  }
+
+  boolean needsAnyOf(Set<String> processes) {
+    return processes.contains(HealthLog.SHAPER) || nodes.stream().anyMatch(processes::contains);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.twinlane.lab.rig;
 
+import java.nio.file.Path;
 import dev.twinlane.admin.setup.NewCluster;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.exchange.ExchangeConfig;
@@ -27,6 +28,7 @@ public final class Rig implements Closeable {
   private final Ports ports = new Ports();
   private final Map<String, Machine> machines = new LinkedHashMap<>();
   private final List<Machine> desks = new ArrayList<>();
+  private final Starvation starvation = new Starvation(Path.of("/proc"));
   private final Workspace space;
   private final Wiring wiring;
   private final CorePlan cores;
@@ -88,6 +90,13 @@ public final class Rig implements Closeable {
 
   public ShaperProcess shaper() {
     return shaper;
+  }
+
+  /** Returns the processes that had to wait for a core since the last call. */
+  public List<String> starved(long nowNs) {
+    Map<String, Long> pids = new TreeMap<>(Map.of(ShaperProcess.NAME, shaper.pid()));
+    withDesks().forEach(machine -> pids.put(machine.name(), machine.pid()));
+    return starvation.among(pids, nowNs);
   }
 
   /** Returns what each process has used so far, and has sent through the shaper since the open. */

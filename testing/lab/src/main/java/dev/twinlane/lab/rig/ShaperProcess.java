@@ -1,5 +1,6 @@
 package dev.twinlane.lab.rig;
 
+import dev.twinlane.evidence.HealthLog;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.lab.child.Control;
 import dev.twinlane.lab.shaper.Hop;
@@ -24,7 +25,7 @@ import java.util.function.Consumer;
 
 /** The lab's handle on the shaper's process. */
 public final class ShaperProcess {
-  public static final String NAME = "shaper";
+  public static final String NAME = HealthLog.SHAPER;
   private static final long ANSWER_TIMEOUT_S = 60;
   private static final String GONE = "gone";
 
@@ -88,6 +89,10 @@ public final class ShaperProcess {
     }
     return bytes;
   }
+
+  long pid() {
+ return child.pid();
+}
 
   Conditions.Usage usage() {
     child.measure();
