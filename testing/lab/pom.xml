@@ -46,7 +46,7 @@
         </includes>
       </resource>
       <resource>
-        <directory>../scenarios</directory>
+        <directory>../../scenarios</directory>
         <includes>
           <include>demo.toml</include>
         </includes>

@@ -1,6 +1,5 @@
 package dev.twinlane.evidence;
 
-import java.util.stream.Collectors;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What the cluster said of itself at each of the lab's looks, from {@code health.csv}. */

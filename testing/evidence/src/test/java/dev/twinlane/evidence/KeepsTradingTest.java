@@ -76,11 +76,15 @@ class KeepsTradingTest {
             s -> s.fault("kill", "north", 7900, 9000).failureTimeoutMs = 500),
         named(
             "a machine that starves both sites",
-            s -> s.found("starved", "north.log", 7800, 8000).found("starved", "south.worker1", 8200, 8400)),
+            s ->
+                s.found("starved", "north.log", 7800, 8000)
+                    .found("starved", "south.worker1", 8200, 8400)),
         named(
             "an exchange that is still starting",
             s -> s.fault("kill", "exchange", 1000, 2000).found("behind", "exchange", 1000, 7600)),
-        named("a fence behind late reports", s -> s.fault("kill", "north", 6000, 9000).reportDelayMs = 2000),
+        named(
+            "a fence behind late reports",
+            s -> s.fault("kill", "north", 6000, 9000).reportDelayMs = 2000),
         named("a halt", s -> s.fault("halt", "all", 8001, 9000)),
         named("the day's end", s -> s.secondDay(8100)),
         named("a full witness", s -> s.found("alert", "WitnessFull", 8000, 9000)),

@@ -1,6 +1,5 @@
 package dev.twinlane.lab;
 
-import java.util.function.LongFunction;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.evidence.HealthLog.Finding;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,15 +27,16 @@ final class HealthSamples implements Closeable {
   private final LongFunction<List<String>> starved;
   private final TableWriter table;
 
-  HealthSamples(Path directory, Topology topology, LongFunction<List<String>> starved) throws IOException {
- this.starved = starved;
+  HealthSamples(Path directory, Topology topology, LongFunction<List<String>> starved)
+      throws IOException {
+    this.starved = starved;
     this.topology = topology;
     table = new TableWriter(directory, Table.HEALTH);
   }
 
   void add(Monitor.Look look) {
- long timeNs = look.askedNs();
- Survey survey = look.survey();
+    long timeNs = look.askedNs();
+    Survey survey = look.survey();
     Health health = Health.of(topology, survey);
     boolean trading =
         IntStream.range(0, topology.lanes()).allMatch(survey::hasLeader)
@@ -45,7 +46,10 @@ final class HealthSamples implements Closeable {
     add(timeNs, state, Stream.of(""));
     add(timeNs, Finding.ALERT, health.alerts().stream().map(alert -> alert.name().label()));
     add(timeNs, Finding.BEHIND, behind(survey).map(Names::nodeOf));
-    add(timeNs, Finding.BEHIND, Stream.of(Names.EXCHANGE).filter(name -> look.exchange().isEmpty()));
+    add(
+        timeNs,
+        Finding.BEHIND,
+        Stream.of(Names.EXCHANGE).filter(name -> look.exchange().isEmpty()));
     add(timeNs, Finding.STARVED, starved.apply(timeNs).stream());
     add(timeNs, Finding.SLOW_CODE, slowCode(survey, health.strategies()));
   }
@@ -62,7 +66,9 @@ final class HealthSamples implements Closeable {
   private static Stream<String> behind(Survey survey) {
     return Stream.of(
             survey.unreachable().keySet().stream(),
- survey.lanes().entrySet().stream().filter(lane -> !lane.getValue().hasInputs()).map(Map.Entry::getKey),
+            survey.lanes().entrySet().stream()
+                .filter(lane -> !lane.getValue().hasInputs())
+                .map(Map.Entry::getKey),
             Readiness.members(survey).entrySet().stream()
                 .filter(member -> member.getValue().role().equals("recovering"))
                 .map(Map.Entry::getKey),

@@ -1,6 +1,5 @@
 package dev.twinlane.lab;
 
-import java.util.function.LongFunction;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.lab.rig.Reading;
 import dev.twinlane.log.MemberStatus;
@@ -14,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
@@ -44,7 +44,12 @@ final class Samples implements Closeable {
   private final CSVPrinter status;
   private final CSVPrinter resources;
 
-  Samples(Path directory, Topology topology, Reading.Source readings, LongFunction<List<String>> starved) throws IOException {
+  Samples(
+      Path directory,
+      Topology topology,
+      Reading.Source readings,
+      LongFunction<List<String>> starved)
+      throws IOException {
     this.directory = directory;
     this.readings = readings;
     health = new HealthSamples(directory, topology, starved);
@@ -66,8 +71,8 @@ final class Samples implements Closeable {
 
   /** Adds a row for each lane of each node that answered. */
   void addStatus(Monitor.Look look) throws IOException {
- long timeNs = look.askedNs();
- Survey survey = look.survey();
+    long timeNs = look.askedNs();
+    Survey survey = look.survey();
     for (Map.Entry<String, MemberStatus> row : Readiness.members(survey).entrySet()) {
       MemberStatus m = row.getValue();
       List<?> values =

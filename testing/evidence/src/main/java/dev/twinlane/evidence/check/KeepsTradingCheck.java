@@ -91,7 +91,11 @@ public final class KeepsTradingCheck extends Check {
         + " had a healthy way, and the exchange took each of those in time; the status told of "
         + Words.count(outages)
         + " longer outages of a strategy"
- + (starved == 0 ? "" : "; " + Words.count(starved) + " were late while this machine had too few cores for any way");
+        + (starved == 0
+            ? ""
+            : "; "
+                + Words.count(starved)
+                + " were late while this machine had too few cores for any way");
   }
 
   /** Call it after {@link #verdict}. */
@@ -101,7 +105,7 @@ public final class KeepsTradingCheck extends Check {
         .put("intents", owed)
         .put("missed", missed)
         .put("missed_while_starved", starved)
-.put("outages", outages)
+        .put("outages", outages)
         .put("outages_untold", untold);
   }
 
@@ -136,8 +140,8 @@ public final class KeepsTradingCheck extends Check {
   }
 
   /**
-   * Returns the ways that were open throughout an intent's life, and quick enough for its age limit.
-   * When a fault begins or ends, that limit must also leave time for a failover, whose fence
+   * Returns the ways that were open throughout an intent's life, and quick enough for its age
+   * limit. When a fault begins or ends, that limit must also leave time for a failover, whose fence
    * waits its turn among the exchange's reports.
    */
   private Stream<Way> healthyWays(Replayed.Intent intent) {
@@ -205,7 +209,7 @@ public final class KeepsTradingCheck extends Check {
     }
     outages++;
     Span due = new Span(outage.fromNs(), dueNs + 1);
- if (!health.toldOfOutage(due) && health.starved(due).isEmpty()) {
+    if (!health.toldOfOutage(due) && health.starved(due).isEmpty()) {
       untold++;
       breach(
           Table.HEALTH.file,

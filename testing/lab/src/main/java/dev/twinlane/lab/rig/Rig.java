@@ -1,6 +1,5 @@
 package dev.twinlane.lab.rig;
 
-import java.nio.file.Path;
 import dev.twinlane.admin.setup.NewCluster;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.exchange.ExchangeConfig;
@@ -14,6 +13,7 @@ import dev.twinlane.server.NodeJvm;
 import dev.twinlane.wire.Topology;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;

@@ -1,7 +1,7 @@
 package dev.twinlane.lab.rig;
 
-import dev.twinlane.evidence.HealthLog;
 import dev.twinlane.evidence.Conditions;
+import dev.twinlane.evidence.HealthLog;
 import dev.twinlane.lab.child.Control;
 import dev.twinlane.lab.shaper.Hop;
 import dev.twinlane.lab.shaper.Shaper;
@@ -91,8 +91,8 @@ public final class ShaperProcess {
   }
 
   long pid() {
- return child.pid();
-}
+    return child.pid();
+  }
 
   Conditions.Usage usage() {
     child.measure();

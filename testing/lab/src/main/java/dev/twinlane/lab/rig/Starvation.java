@@ -36,7 +36,8 @@ public final class Starvation {
           Map<Path, Long> threads = waitsOf(pid);
           now.putAll(threads);
           if (threads.entrySet().stream()
-              .anyMatch(t -> t.getValue() - waitedNs.getOrDefault(t.getKey(), t.getValue()) > limitNs)) {
+              .anyMatch(
+                  t -> t.getValue() - waitedNs.getOrDefault(t.getKey(), t.getValue()) > limitNs)) {
             starved.add(name);
           }
         });
