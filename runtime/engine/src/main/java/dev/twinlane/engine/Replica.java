@@ -9,7 +9,6 @@ import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.Outbox;
 import dev.twinlane.engine.orders.Positions;
-import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.state.Memory;
@@ -18,10 +17,10 @@ import dev.twinlane.state.snapshot.StoredSnapshot;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -37,7 +36,7 @@ public final class Replica implements Stateful {
   private final Strategy code;
   private final StrategyLog log = new StrategyLog();
   private final Gauges gauges = new Gauges();
-  private Set<String> readParameters = Set.of();
+
   private Entry.@Nullable Change stoppedBy;
 
   /**
@@ -103,7 +102,7 @@ public final class Replica implements Stateful {
     } else {
       replica.ledger.standing.set(ReplicaFields.Field.STARTED, 1);
     }
-    replica.endStart();
+    replica.ledger.subscription.parameterUse.stopWatching();
     return replica;
   }
 
@@ -116,35 +115,16 @@ public final class Replica implements Stateful {
         });
   }
 
-  /** Notes that the code has had the callbacks in which it usually reads its parameters. */
-  void endStart() {
-    readParameters = ledger.subscription.takeReadParameters();
-  }
-
   /** Throws {@link BadInputException} if the code of a started replica ignores a parameter. */
   public void checkParameters() {
-    String problem = unusedParameters(Set.of());
+    String problem = unusedParameters(deployment.parameters().keySet());
     if (!problem.isEmpty()) {
       throw new BadInputException(problem);
     }
   }
 
-  /**
-   * Names the parameters, other than those excused, that the code has not read and that it does not
-   * spell either, as it would to read them in a later callback. Returns empty if there are none.
-   */
-  String unusedParameters(Set<String> excused) {
-    List<String> unused =
-        deployment.parameters().keySet().stream()
-            .filter(name -> !excused.contains(name) && !readParameters.contains(name))
-            .filter(name -> !StrategyCode.maySpell(code, name))
-            .toList();
-    if (unused.isEmpty()) {
-      return "";
-    }
-    String known =
-        readParameters.isEmpty() ? "" : "; it reads " + String.join(", ", readParameters);
-    return deployment.className() + " has no parameter " + String.join(", ", unused) + known;
+  String unusedParameters(Collection<String> given) {
+    return ledger.subscription.parameterUse.problem(code, given);
   }
 
   /** Starts a strategy that has no data sets. */
@@ -210,7 +190,7 @@ public final class Replica implements Stateful {
         .declare(data)
         .filter(bug -> !faulted)
         .ifPresent(bug -> replica.runner.fault("declare", bug));
-    replica.endStart();
+    replica.ledger.subscription.parameterUse.stopWatching();
     return replica;
   }
 

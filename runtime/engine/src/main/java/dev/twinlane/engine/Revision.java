@@ -51,7 +51,7 @@ final class Revision {
       step = "loading";
       bug = Optional.of(new IllegalStateException("the class cannot be used", unusable));
     }
-    made.endStart();
+    made.subscription().parameterUse.stopWatching();
   }
 
   /** Returns false, having changed nothing, if the state would not lie where it does. */
@@ -118,9 +118,9 @@ final class Revision {
 
   /** A parameter that stays as it was is excused, so that new code may stop reading it. */
   private String unusedParameters() {
-    Map<String, String> unchanged = new HashMap<>(next.parameters());
-    unchanged.entrySet().retainAll(old.deployment().parameters().entrySet());
-    return made.unusedParameters(unchanged.keySet());
+    Map<String, String> changed = new HashMap<>(next.parameters());
+    changed.entrySet().removeAll(old.deployment().parameters().entrySet());
+    return made.unusedParameters(changed.keySet());
   }
 
   private boolean setsPositions() {

@@ -2,6 +2,7 @@ package dev.twinlane.engine;
 
 import dev.twinlane.api.Configuration;
 import dev.twinlane.api.Parameters;
+import dev.twinlane.engine.sandbox.ParameterUse;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
 import java.util.Arrays;
@@ -10,8 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import org.agrona.collections.Long2LongHashMap;
 
 /** A deployment's parameters, and its symbols by index, by feed number and by name. */
@@ -20,13 +19,12 @@ public final class SubscribedSymbols implements Configuration {
   private final int[] symbolIds;
   private final List<Instrument> instruments;
   private final Map<String, Integer> byName = new HashMap<>();
-  private final Set<String> read = new TreeSet<>();
-  private boolean notesReads = true;
+  final ParameterUse parameterUse = new ParameterUse();
   private final BitSet dropped = new BitSet();
   private final Long2LongHashMap symbols = new Long2LongHashMap(-1);
 
   SubscribedSymbols(Deployment deployment) {
-    parameters = new Parameters(deployment.parameters(), this::noteRead);
+    parameters = new Parameters(deployment.parameters(), parameterUse::noteRead);
     symbolIds = Arrays.stream(deployment.symbols()).distinct().toArray();
     for (int symbol = 0; symbol < symbolIds.length; symbol++) {
       symbols.put(symbolIds[symbol], symbol);
@@ -94,17 +92,5 @@ public final class SubscribedSymbols implements Configuration {
   /** Returns the index of a feed number, or -1 if it is not subscribed. */
   public int symbol(int symbolId) {
     return (int) symbols.get(symbolId);
-  }
-
-  /** Returns the parameters that the code has asked for so far, and takes no note of later ones. */
-  Set<String> takeReadParameters() {
-    notesReads = false;
-    return read;
-  }
-
-  private void noteRead(String name) {
-    if (notesReads) {
-      read.add(name);
-    }
   }
 }

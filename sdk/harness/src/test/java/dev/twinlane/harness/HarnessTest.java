@@ -113,6 +113,31 @@ class HarnessTest {
         .hasMessageContaining("no symbol named B");
   }
 
+  /** Reads its parameters late, one of them under a name that it puts together. */
+  public static final class LateReader implements Strategy {
+    @Override
+    public void declare(Setup setup) {
+      Cell unused = setup.cell("lots");
+    }
+
+    @Override
+    public void onTrade(Context context, Tick trade) {
+      long most = context.parameters().whole("most." + context.symbolName(trade.symbol()), 1);
+      context.buy(0, Math.min(most, context.parameters().whole("lot", 1)), trade.price());
+    }
+  }
+
+  @Test
+  void aMisspeltParameterIsRefusedButOneThatIsReadLateIsNot() {
+    Harness.Builder late =
+        Harness.of(LateReader.class).symbols("A").parameter("lot", 9).parameter("most.A", 4);
+    try (Harness started = late.start()) {
+      started.trade("A", 10, 1).expectOrder("BUY 4 A at 10");
+    }
+    assertThatThrownBy(() -> late.parameter("lots", 2).parameter("mots.A", 2).start())
+        .hasMessageEndingWith("has no parameter lots, mots.A");
+  }
+
   @Test
   void fillsAndTimersReachTheStrategy() {
     market.bid("B", 12.3, 1).expectOrder("SELL 1 B at market");

@@ -64,8 +64,9 @@ final class ChangeFaults {
       case 5 -> revise(strategy, dice.oneIn(4) ? Draft::retire : this::resize, done);
       case 6 -> revise(strategy, this::resubscribe, done);
       case 7 ->
-          revise(
+          change(
               strategy,
+              Action.SET_POSITIONS,
               draft ->
                   draft.carry(
                       List.of(
@@ -73,6 +74,7 @@ final class ChangeFaults {
                               latest(strategy).symbols()[0],
                               dice.between(-500, 500),
                               Prices.UNIT))),
+              Operator.Files.NONE,
               done);
       default ->
           revise(

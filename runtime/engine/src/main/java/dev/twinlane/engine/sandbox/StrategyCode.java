@@ -69,11 +69,6 @@ public final class StrategyCode {
     replica.checkParameters();
   }
 
-  /** Returns whether a strategy's code may hold a text. Code that came from no jar may hold any. */
-  public static boolean maySpell(Strategy code, String text) {
-    return !(code.getClass().getClassLoader() instanceof JarLoader jar) || jar.program.spells(text);
-  }
-
   /** Checks a strategy that has no data sets. */
   public void checkStarts(Deployment deployment) {
     checkStarts(deployment, Map.of());

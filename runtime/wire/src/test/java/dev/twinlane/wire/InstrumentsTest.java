@@ -1,0 +1,60 @@
+package dev.twinlane.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Site;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class InstrumentsTest {
+  private static Deployment of(int symbols) {
+    int[] numbers = IntStream.range(0, symbols).toArray();
+    return new Deployment(
+        0, "s", 0, Site.NORTH, 1, "", "", Map.of(), numbers, 0, Deployment.Limits.DEFAULTS);
+  }
+
+  @Test
+  void anyListComesBackFromADeploymentsBytes() {
+    Random random = new Random(1);
+    for (int round = 0; round < 200; round++) {
+      List<Instrument> all =
+          IntStream.range(0, 1 + random.nextInt(30))
+              .mapToObj(
+                  i ->
+                      new Instrument(
+                          " ,\u00e9\u2028".charAt(random.nextInt(4)) + "" + i,
+                          1L + random.nextInt(2),
+                          1L + random.nextInt(2)))
+              .toList();
+      Deployment described =
+          of(all.size())
+              .with(draft -> draft.describeSymbols(symbol -> Optional.of(all.get(symbol))));
+
+      assertThat(Deployment.fromBytes(described.toBytes()).instruments().unpack()).isEqualTo(all);
+    }
+  }
+
+  @Test
+  void aSymbolThatIsAddedWithoutANameGoesByItsNumber() {
+    Deployment named =
+        of(1).with(draft -> draft.describeSymbols(symbol -> Optional.of(Instrument.named("A"))));
+
+    assertThat(named.with(draft -> draft.subscribe(7)).instruments().unpack())
+        .extracting(Instrument::name)
+        .containsExactly("A", "7");
+  }
+
+  @Test
+  void namesAndSizesMustMatch() {
+    assertThatThrownBy(() -> new Instruments("A\nB", List.of(new Instruments.Run(1, 1, 1))))
+        .isInstanceOf(BadInputException.class);
+    assertThatThrownBy(() -> Instrument.named("A\nB")).isInstanceOf(BadInputException.class);
+    assertThatThrownBy(() -> new Instrument("A", 0, 1)).hasMessageContaining("tick size");
+  }
+}
