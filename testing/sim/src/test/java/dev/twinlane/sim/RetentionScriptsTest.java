@@ -193,6 +193,22 @@ class RetentionScriptsTest {
         .contains("north");
   }
 
+  @Test
+  void workerWithOneRecentSnapshotIsNotSaidToHoldTheLog() {
+    Setting setting = setting(1);
+    setting.snapshotIntervalMs = Integer.MAX_VALUE;
+    Script script = new Script(setting);
+    for (int round = 0; round < 2; round++) {
+      script.runMs(1200);
+      List.of(Site.values()).forEach(site -> script.command(new Entry.TakeSnapshots(site, 0)));
+    }
+    script.runUntil(() -> script.count("log trimmed") > 0);
+    script.command(new Entry.Move(0, 2));
+    script.runUntil(() -> script.count("entry Moved") == 1);
+
+    assertThat(alerts(script, AlertKind.LOG_HELD)).isEmpty();
+  }
+
   private static Setting setting(long seed) {
     Setting setting = Setting.northTrades(seed);
     setting.workers = 2;

@@ -30,7 +30,7 @@ final class LogRetention {
   /** A twin that only restarts is back sooner, and can then still be compared. */
   private static final long ABSENCE_NS = 2_000_000_000L;
 
-  /** The older of two snapshots is at most two intervals old while all is well. */
+  /** While all is well, a trusted snapshot is about one interval old at most. */
   private static final int OVERDUE_INTERVALS = 3;
 
   private static final long OVERDUE_GRACE_NS = 5_000_000_000L;
@@ -150,7 +150,7 @@ final class LogRetention {
         unrestorable.add(hosted.strategy());
       }
       for (Site site : Site.values()) {
-        if (site != state.gone && hosted.neededFrom(site) < usualFrom) {
+        if (site != state.gone && hosted.heldBackTo(site) < usualFrom) {
           Retention.Holder holder = holder(state, hosted, site);
           holders.merge(holder.name(), holder, (a, b) -> a.position() <= b.position() ? a : b);
         }
@@ -171,7 +171,7 @@ final class LogRetention {
   /** Blames an absent twin before the replica that waits for it. */
   private Retention.Holder holder(LaneState state, StrategyRecord hosted, Site site) {
     String strategy = hosted.deployment.name();
-    long position = hosted.neededFrom(site);
+    long position = hosted.heldBackTo(site);
     boolean lost = position < log.oldestPosition();
     for (Site suspect : List.of(site, site.other())) {
       if (suspect != state.gone && absent(hosted, suspect)) {

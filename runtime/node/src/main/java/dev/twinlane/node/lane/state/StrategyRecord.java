@@ -248,6 +248,15 @@ public final class StrategyRecord {
     return Math.max(deployedAt, held(site).trusted()) + 1;
   }
 
+  /**
+   * Returns the lowest position that a site's replicas could not do without. It leaves out the log
+   * that is kept only in case a snapshot is damaged, as after any move or fetch.
+   */
+  public long heldBackTo(Site site) {
+    long arriving = Math.max(hosting.since(), held(site, hosting.target()).trusted()) + 1;
+    return hosting.moving() ? Math.min(restorableFrom(site), arriving) : restorableFrom(site);
+  }
+
   /** Returns false for one that was retired because no rebuild makes its replicas agree. */
   public boolean needsLog() {
     return !(current().retired() && agreement.hopeless());
@@ -259,7 +268,7 @@ public final class StrategyRecord {
   }
 
   /** Returns the lowest position of the log that a site's replicas may need. */
-  public long neededFrom(Site site) {
+  long neededFrom(Site site) {
     long covered = covered(held(site), deployedAt);
     if (hosting.moving()) {
       covered = Math.min(covered, covered(held(site, hosting.target()), hosting.since()));
