@@ -27,8 +27,8 @@ final class ControlCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
-      return act(doors, "/api/rebuild", new RepairRoutes.Rebuild(name, timeoutSeconds));
+    protected int run(ApiClients api) throws IOException {
+      return act(api, "/api/rebuild", new RepairRoutes.Rebuild(name, timeoutSeconds));
     }
   }
 
@@ -47,8 +47,8 @@ final class ControlCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
-      return act(doors, "/api/vouch", new RepairRoutes.OfNode(node, timeoutSeconds));
+    protected int run(ApiClients api) throws IOException {
+      return act(api, "/api/vouch", new RepairRoutes.OfNode(node, timeoutSeconds));
     }
   }
 
@@ -64,8 +64,8 @@ final class ControlCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
-      return act(doors, "/api/site-gone", new ControlRoutes.SiteGone(site.label(), timeoutSeconds));
+    protected int run(ApiClients api) throws IOException {
+      return act(api, "/api/site-gone", new ControlRoutes.SiteGone(site.label(), timeoutSeconds));
     }
   }
 }

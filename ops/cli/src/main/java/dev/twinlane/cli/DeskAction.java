@@ -21,8 +21,8 @@ public abstract class DeskAction extends DeskCommand {
   }
 
   /** Asks for an action, and prints the answer. An action may wait twice for the cluster. */
-  protected final int act(ApiClients doors, String path, Object body) throws IOException {
-    return act(doors.best(), path, body, patience().plusSeconds(timeoutSeconds));
+  protected final int act(ApiClients api, String path, Object body) throws IOException {
+    return act(api.best(), path, body, patience().plusSeconds(timeoutSeconds));
   }
 
   protected final int act(ApiClient desk, String path, Object body, Duration patience)

@@ -35,14 +35,14 @@ public abstract class DeskCommand extends ClusterCommand {
   }
 
   /** Does the command and returns its exit code. */
-  protected abstract int run(ApiClients doors) throws IOException;
+  protected abstract int run(ApiClients api) throws IOException;
 
   @Override
   public Integer call() throws IOException {
     Ranges.check("--timeout", timeoutSeconds, 1, Timeouts.MAX_SECONDS);
     PrintStream alarms = System.err;
-    try (ApiClients doors = new ApiClients(cluster.directory, credentials(), alarms)) {
-      return run(doors);
+    try (ApiClients api = new ApiClients(cluster.directory, credentials(), alarms)) {
+      return run(api);
     }
   }
 
@@ -50,8 +50,8 @@ public abstract class DeskCommand extends ClusterCommand {
    * Asks for a report, and prints it. {@code query} holds keys and values in turn; a key with an
    * empty value is left out.
    */
-  protected final int show(ApiClients doors, String path, Object... query) throws IOException {
-    return print(doors.best().ask(target(path, query), null, patience()));
+  protected final int show(ApiClients api, String path, Object... query) throws IOException {
+    return print(api.best().ask(target(path, query), null, patience()));
   }
 
   protected final int print(Reply report) throws IOException {

@@ -29,8 +29,8 @@ final class EmitterCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
-      return act(doors, "/api/handover", new ControlRoutes.Handover(target, undo, timeoutSeconds));
+    protected int run(ApiClients api) throws IOException {
+      return act(api, "/api/handover", new ControlRoutes.Handover(target, undo, timeoutSeconds));
     }
   }
 
@@ -46,8 +46,8 @@ final class EmitterCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
-      return act(doors, "/api/snapshot", new ControlRoutes.Snapshot(target, timeoutSeconds));
+    protected int run(ApiClients api) throws IOException {
+      return act(api, "/api/snapshot", new ControlRoutes.Snapshot(target, timeoutSeconds));
     }
   }
 }

@@ -30,9 +30,9 @@ final class ExposureCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
+    protected int run(ApiClients api) throws IOException {
       return act(
-          doors,
+          api,
           "/api/reduce-only",
           new ExposureRoutes.ReduceOnly(scope.strategy(), !undo, cancelOrders, timeoutSeconds));
     }
@@ -45,8 +45,8 @@ final class ExposureCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
-      return list(doors, "/api/exposure");
+    protected int run(ApiClients api) throws IOException {
+      return list(api, "/api/exposure");
     }
   }
 
@@ -57,8 +57,8 @@ final class ExposureCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
-      return list(doors, "/api/unhedged");
+    protected int run(ApiClients api) throws IOException {
+      return list(api, "/api/unhedged");
     }
   }
 }

@@ -58,7 +58,7 @@ final class HaltCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
+    protected int run(ApiClients api) throws IOException {
       HaltRoutes.Halt halt =
           new HaltRoutes.Halt(
               scope.strategy(),
@@ -66,7 +66,7 @@ final class HaltCommands {
               PendingHalts.fitReason(reason),
               UUID.randomUUID().toString(),
               timeoutSeconds);
-      return print(HaltRoutes.reply(new HaltCall(halt, patience()).send(doors), cancelOrders));
+      return print(HaltRoutes.reply(new HaltCall(halt, patience()).send(api), cancelOrders));
     }
   }
 
@@ -82,9 +82,9 @@ final class HaltCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
+    protected int run(ApiClients api) throws IOException {
       return act(
-          doors, "/api/lift", new HaltRoutes.Lift(scope.strategy(), List.of(), timeoutSeconds));
+          api, "/api/lift", new HaltRoutes.Lift(scope.strategy(), List.of(), timeoutSeconds));
     }
   }
 
@@ -100,9 +100,9 @@ final class HaltCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
+    protected int run(ApiClients api) throws IOException {
       return act(
-          doors,
+          api,
           "/api/acknowledge",
           new CancelledRoutes.Acknowledge(scope.strategy(), null, timeoutSeconds));
     }

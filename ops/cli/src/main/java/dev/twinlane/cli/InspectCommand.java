@@ -41,12 +41,11 @@ final class InspectCommand extends DeskCommand {
   }
 
   @Override
-  protected int run(ApiClients doors) throws IOException {
+  protected int run(ApiClients api) throws IOException {
     if (part != Part.STATE && (from != null || !name.isEmpty())) {
       throw new BadInputException("--name and --from go with state");
     }
     String path = "/api/" + part.name().toLowerCase(Locale.ROOT);
-    return show(
-        doors, path, "strategy", strategy, "name", name, "from", Objects.toString(from, ""));
+    return show(api, path, "strategy", strategy, "name", name, "from", Objects.toString(from, ""));
   }
 }

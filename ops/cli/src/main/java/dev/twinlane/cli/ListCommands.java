@@ -28,8 +28,8 @@ final class ListCommands {
       super(out, TIMEOUT_SECONDS);
     }
 
-    final int list(ApiClients doors, String path) throws IOException {
-      return show(doors, path, "strategy", strategy, "fresh", true);
+    final int list(ApiClients api, String path) throws IOException {
+      return show(api, path, "strategy", strategy, "fresh", true);
     }
   }
 
@@ -42,8 +42,8 @@ final class ListCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
-      return list(doors, "/api/strategies");
+    protected int run(ApiClients api) throws IOException {
+      return list(api, "/api/strategies");
     }
   }
 
@@ -54,8 +54,8 @@ final class ListCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
-      return list(doors, "/api/positions");
+    protected int run(ApiClients api) throws IOException {
+      return list(api, "/api/positions");
     }
   }
 
@@ -75,13 +75,13 @@ final class ListCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
+    protected int run(ApiClients api) throws IOException {
       if (recent) {
-        return window.list(this, doors, "", 60);
+        return window.list(this, api, "", 60);
       } else if (window.seconds != null || window.limit != null) {
         throw new BadInputException("--seconds and --limit go with --recent");
       }
-      return list(doors, "/api/open-orders");
+      return list(api, "/api/open-orders");
     }
   }
 
@@ -101,14 +101,14 @@ final class ListCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
+    protected int run(ApiClients api) throws IOException {
       if (!unacknowledged) {
-        return window.list(this, doors, "cancelled-unsent", 900);
+        return window.list(this, api, "cancelled-unsent", 900);
       } else if (window.seconds != null) {
         throw new BadInputException("--seconds does not go with --unacknowledged");
       }
       return show(
-          doors,
+          api,
           "/api/unacknowledged",
           "strategy",
           strategy,
@@ -130,10 +130,10 @@ final class ListCommands {
         description = "How many of the newest to show (default: 100).")
     @Nullable Integer limit;
 
-    int list(OfStrategies command, ApiClients doors, String outcome, int usualSeconds)
+    int list(OfStrategies command, ApiClients api, String outcome, int usualSeconds)
         throws IOException {
       return command.show(
-          doors,
+          api,
           "/api/orders",
           "strategy",
           command.strategy,
@@ -159,9 +159,9 @@ final class ListCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
+    protected int run(ApiClients api) throws IOException {
       Ranges.check("--limit", limit, 1, AccessRoutes.MAX_ACTIONS);
-      return print(ActionHistory.gather(doors, limit, timeout()).reply());
+      return print(ActionHistory.gather(api, limit, timeout()).reply());
     }
   }
 }

@@ -38,8 +38,8 @@ final class MaintenanceCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
-      return act(doors, "/api/maintenance/begin", new RepairRoutes.OfNode(node, timeoutSeconds));
+    protected int run(ApiClients api) throws IOException {
+      return act(api, "/api/maintenance/begin", new RepairRoutes.OfNode(node, timeoutSeconds));
     }
   }
 
@@ -55,8 +55,8 @@ final class MaintenanceCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
-      return act(doors, "/api/maintenance/end", new RepairRoutes.OfNode(node, timeoutSeconds));
+    protected int run(ApiClients api) throws IOException {
+      return act(api, "/api/maintenance/end", new RepairRoutes.OfNode(node, timeoutSeconds));
     }
   }
 }

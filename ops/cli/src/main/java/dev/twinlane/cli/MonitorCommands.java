@@ -19,8 +19,8 @@ final class MonitorCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
-      return show(doors, "/api/alerts");
+    protected int run(ApiClients api) throws IOException {
+      return show(api, "/api/alerts");
     }
   }
 
@@ -36,8 +36,8 @@ final class MonitorCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
-      return show(doors, "/api/events", "limit", String.valueOf(limit));
+    protected int run(ApiClients api) throws IOException {
+      return show(api, "/api/events", "limit", String.valueOf(limit));
     }
   }
 }

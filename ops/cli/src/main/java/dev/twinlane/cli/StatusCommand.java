@@ -31,13 +31,13 @@ final class StatusCommand extends DeskCommand {
   }
 
   @Override
-  protected int run(ApiClients doors) throws IOException {
+  protected int run(ApiClients api) throws IOException {
     if (!watch) {
-      return show(doors, "/api/status", "fresh", true);
+      return show(api, "/api/status", "fresh", true);
     }
     while (!out.checkError() && !Thread.currentThread().isInterrupted()) {
       long startNs = System.nanoTime();
-      String frame = frame(doors);
+      String frame = frame(api);
       out.println(!json && CommandLine.Help.Ansi.AUTO.enabled() ? CLEAR_SCREEN + frame : frame);
       LockSupport.parkNanos(startNs + PERIOD_NS - System.nanoTime());
     }
@@ -45,11 +45,11 @@ final class StatusCommand extends DeskCommand {
   }
 
   /** The desk is chosen anew each time, so the watch outlives a site. */
-  private String frame(ApiClients doors) throws IOException {
+  private String frame(ApiClients api) throws IOException {
     String time = TextTable.time(System.currentTimeMillis());
     try {
       String target = json ? "/api/status?fresh=true" : target("/api/status", "fresh", true);
-      String text = doors.best().ask(target, null, patience()).text();
+      String text = api.best().ask(target, null, patience()).text();
       return json ? text : time + "\n" + text;
     } catch (IOException | UncheckedIOException e) {
       String reason = Failures.reason(e);

@@ -105,9 +105,9 @@ final class TrailCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
+    protected int run(ApiClients api) throws IOException {
       try {
-        return show(doors, "/api/explain/" + id);
+        return show(api, "/api/explain/" + id);
       } catch (IOException stopped) {
         ClusterConfig config = ClusterFiles.read(cluster.directory);
         List<Path> here = new ArrayList<>();
@@ -195,7 +195,7 @@ final class TrailCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
+    protected int run(ApiClients api) throws IOException {
       Object[] query = {
         "strategy",
         strategies,
@@ -211,7 +211,7 @@ final class TrailCommands {
         partial
       };
       Response answer =
-          doors.best().ask(extend("/api/export/" + what + "?", query), null, patience());
+          api.best().ask(extend("/api/export/" + what + "?", query), null, patience());
       try {
         return write(answer);
       } catch (IOException e) {

@@ -40,8 +40,8 @@ class DeskTest {
       cluster.start(NODE, "north.desk");
       cluster.start(NODE, "south.desk");
       cluster.awaitStatus("no strategy is deployed");
-      cluster
-          .run(
+      as(
+              ann,
               "deploy --jar "
                   + LocalCluster.JAR
                   + " --class dev.twinlane.examples.MarketMaker --name maker --home north --symbols 0,1 --param orders_per_second=0:50 --operator dee")
@@ -60,6 +60,9 @@ class DeskTest {
           List.of(
               "handover north",
               "close-market",
+              "pause maker",
+              "set maker --param a=1",
+              "acknowledge --all",
               "site-gone north",
               "vouch witness",
               "rebuild maker",
@@ -116,7 +119,7 @@ class DeskTest {
               "ann handover done",
               "ann maintenance begin done",
               "eve via ann open-market done",
-              "dee via admin deploy done")
+              "dee via ann deploy done")
           .doesNotContain(" vic halt");
     }
   }

@@ -65,7 +65,7 @@ final class BoardRoutes {
   }
 
   private synchronized Drawn latest() {
-    View view = desk.lookout().latest();
+    View view = desk.views().latest();
     if (last == null || last.view.askedNs() != view.askedNs()) {
       ClusterConfig config = desk.config();
       Board board =

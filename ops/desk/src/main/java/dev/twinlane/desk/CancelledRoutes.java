@@ -61,7 +61,7 @@ public final class CancelledRoutes {
 
   private synchronized Reply list(Request request) throws IOException {
     int limit = OrderRows.limit(request);
-    Survey survey = desk.lookout().view(request.flag("fresh")).survey();
+    Survey survey = desk.views().view(request.flag("fresh")).survey();
     String name = request.text("strategy").isEmpty() ? Entry.Halt.ALL : request.text("strategy");
     Map<String, Mishaps> pending = new TreeMap<>();
     pending(survey, name)

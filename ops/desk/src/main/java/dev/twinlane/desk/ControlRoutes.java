@@ -60,7 +60,7 @@ public record ControlRoutes(Desk desk) {
 
   /** With both of a pair handed over, each emitter would go home, which undoes the first. */
   private void requireTwinsAtWork(Workers workers) {
-    for (String twin : desk.lookout().fresh().health().drained()) {
+    for (String twin : desk.views().fresh().health().drained()) {
       if (Names.siteOf(twin).orElseThrow() != workers.site()
           && workers.include(Names.workerOf(twin))) {
         throw new BadInputException(
@@ -72,7 +72,7 @@ public record ControlRoutes(Desk desk) {
 
   /** Returns what has not moved yet, or nothing. */
   private String left(Workers workers) {
-    View view = desk.lookout().fresh();
+    View view = desk.views().fresh();
     if (!IntStream.range(0, desk.config().topology().lanes()).allMatch(view.survey()::hasLeader)) {
       return "a lane has no leader in reach";
     }

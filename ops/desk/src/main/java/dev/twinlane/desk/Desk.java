@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What routes work with. A desk usually lives in a process of its own. A command that reaches none
- * makes one for a single request, named {@link Names#OPERATOR}, whose lookout does not run by
- * itself.
+ * makes one for a single request, named {@link Names#OPERATOR}, which does not poll by itself.
  */
 public final class Desk implements AutoCloseable {
   private final String name;
@@ -27,9 +26,9 @@ public final class Desk implements AutoCloseable {
   private final Path data;
   private final Console console;
   private final Operator operator;
-  private final StatusPoller lookout;
+  private final StatusPoller views;
   private final Monitor monitor;
-  private final TelemetryPoller sounder;
+  private final TelemetryPoller telemetry;
   private final ActionLog actions;
   private @Nullable SymbolNames symbols;
 
@@ -39,7 +38,7 @@ public final class Desk implements AutoCloseable {
     this.console = console;
     operator = new Operator(clusterDirectory, name);
     data = Names.isDesk(name) ? config().desk(name).data() : clusterDirectory;
-    lookout = new StatusPoller(operator);
+    views = new StatusPoller(operator);
     monitor =
         new Monitor(
             config().topology(),
@@ -50,9 +49,9 @@ public final class Desk implements AutoCloseable {
                 console.note(name, line);
               }
             });
-    lookout.onView(
+    views.onView(
         view -> monitor.onStatus(view.survey(), view.health(), view.timeMs(), view.askedNs()));
-    sounder = new TelemetryPoller(operator, monitor);
+    telemetry = new TelemetryPoller(operator, monitor);
     actions = new ActionLog(data, name, text -> console.alarm(name, text));
   }
 
@@ -82,8 +81,8 @@ public final class Desk implements AutoCloseable {
     return operator;
   }
 
-  public StatusPoller lookout() {
-    return lookout;
+  public StatusPoller views() {
+    return views;
   }
 
   public synchronized SymbolNames symbols() {
@@ -95,13 +94,13 @@ public final class Desk implements AutoCloseable {
 
   /** Returns the monitor, once it has had a round of telemetry. */
   public Monitor monitor() {
-    sounder.awaitFirst();
+    telemetry.awaitFirst();
     return monitor;
   }
 
   /** Returns what the nodes say now. It does not wait for those that are known to be silent. */
   Survey survey() {
-    return lookout.fresh().survey();
+    return views.fresh().survey();
   }
 
   /** Likewise, but waits until each lane has a leader, as those of a starting cluster soon have. */
@@ -125,14 +124,14 @@ public final class Desk implements AutoCloseable {
 
   /** Starts to watch the cluster. */
   void start() {
-    sounder.start();
-    lookout.start();
+    telemetry.start();
+    views.start();
   }
 
   @Override
   public void close() {
-    sounder.close();
-    lookout.close();
+    telemetry.close();
+    views.close();
     operator.close();
   }
 

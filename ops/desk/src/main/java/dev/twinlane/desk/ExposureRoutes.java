@@ -62,7 +62,7 @@ public final class ExposureRoutes {
     } else {
       desk.operator()
           .command(
-              desk.lookout().fresh().strategy(body.strategy, desk.config().topology()).lane(),
+              desk.views().fresh().strategy(body.strategy, desk.config().topology()).lane(),
               List.of(order),
               timeout);
     }

@@ -1,6 +1,5 @@
 package dev.twinlane.desk;
 
-
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.client.Uploader;
 import dev.twinlane.admin.fleet.Edit;
@@ -170,8 +169,8 @@ public record FleetRoutes(Desk desk) {
     // One survey for each block of a large data set would hold it up.
     Survey survey =
         (request.number("offset", 0, Long.MAX_VALUE, 0) == 0
-                ? desk.lookout().fresh()
-                : desk.lookout().latest())
+                ? desk.views().fresh()
+                : desk.views().latest())
             .survey();
     boolean oneSite = request.flag("oneSite");
     try {

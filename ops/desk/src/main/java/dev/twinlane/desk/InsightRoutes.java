@@ -90,7 +90,7 @@ record InsightRoutes(Desk desk) {
   /** Asks the emitter, which is the surest to be up to date, and else its twin. */
   private <T> T ask(Request request, IntFunction<InsightMessage> question, Class<T> expected)
       throws IOException {
-    View view = desk.lookout().fresh();
+    View view = desk.views().fresh();
     StrategyHealth strategy = view.strategy(request.text("strategy"), desk.config().topology());
     Site first = strategy.emitter().equals(Site.SOUTH.label()) ? Site.SOUTH : Site.NORTH;
     List<String> failures = new ArrayList<>();

@@ -12,13 +12,12 @@ import dev.twinlane.desk.monitor.Metrics;
 import dev.twinlane.desk.monitor.Monitor;
 import dev.twinlane.desk.monitor.Timeline;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Alerts, the timeline, latency and metrics. */
 record MonitorRoutes(Desk desk) {
-  private static final Duration STALE = Duration.ofSeconds(30);
+
   private static final int MAX_EVENTS = 5000;
 
   record Events(List<Timeline.Item> events) {}
@@ -33,9 +32,9 @@ record MonitorRoutes(Desk desk) {
         Route.get("/metrics", this::metrics));
   }
 
-  private Reply alerts(Request request) throws IOException {
+  private Reply alerts(Request request) {
     Monitor monitor = desk.monitor();
-    view();
+    desk.views().latest(); // old news would pass for "no alerts"
     Monitor.Alerts alerts = monitor.alerts();
     boolean calm =
         alerts.alerts().stream().allMatch(alert -> alert.severity() == AlertKind.Severity.INFO);
@@ -75,16 +74,7 @@ record MonitorRoutes(Desk desk) {
 
   private Response metrics(Request request) throws IOException {
     Monitor monitor = desk.monitor();
-    View view = view();
+    View view = desk.views().latest();
     return Response.of(Metrics.CONTENT_TYPE, Metrics.text(monitor, view.survey(), view.health()));
-  }
-
-  /** Old news would pass for "no alerts", so it is an error. */
-  private View view() throws IOException {
-    View view = desk.lookout().latest();
-    if (System.nanoTime() - view.askedNs() > STALE.toNanos()) {
-      throw new IOException("this desk has not asked the nodes for " + STALE.toSeconds() + " s");
-    }
-    return view;
   }
 }

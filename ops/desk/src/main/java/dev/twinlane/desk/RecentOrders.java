@@ -41,7 +41,7 @@ record RecentOrders(Desk desk) {
   /** The exchange's clock need not agree with the desk's. */
   private Instant logTime() throws IOException {
     return Instant.EPOCH.plusNanos(
-        desk.lookout().latest().survey().lanes().values().stream()
+        desk.views().latest().survey().lanes().values().stream()
             .mapToLong(AdminMessage.LaneStatus::timeNs)
             .max()
             .orElseThrow(() -> new IOException("no log node is in reach")));

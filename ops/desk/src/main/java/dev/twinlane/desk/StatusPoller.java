@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The one source of {@link View}s, so that many readers cost the nodes no more than one. */
 public final class StatusPoller implements AutoCloseable {
   private static final long PERIOD_NS = 750_000_000L;
+  private static final long STALE_NS = 2 * PERIOD_NS;
   private static final long SHORTEST_GAP_NS = 100_000_000L;
   private static final Duration SECOND_LOOK = Duration.ofMillis(250);
   private static final Duration PATIENCE = Duration.ofMillis(1500);
@@ -23,7 +24,7 @@ public final class StatusPoller implements AutoCloseable {
   private final Operator operator;
   private final Surveyor surveyor;
   private final List<Consumer<View>> watchers = new CopyOnWriteArrayList<>();
-  private final Thread thread = new Thread(this::watch, "lookout");
+  private final Thread thread = new Thread(this::watch, "status");
   private volatile @Nullable View latest;
 
   StatusPoller(Operator operator) {
@@ -36,10 +37,11 @@ public final class StatusPoller implements AutoCloseable {
     watchers.add(watcher);
   }
 
-  /** Returns the last view at once. It is about a second old at most. */
+  /** Returns the last view, or the next if that is too old, as it is after the desk was paused. */
   public View latest() {
     View view = latest;
-    return view == null ? fresh() : view;
+    long oldestNs = System.nanoTime() - STALE_NS;
+    return view == null || view.askedNs() - oldestNs < 0 ? since(oldestNs) : view;
   }
 
   /** Returns a view that was asked for after this call began. */

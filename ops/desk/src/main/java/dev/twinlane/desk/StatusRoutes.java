@@ -28,7 +28,7 @@ public record StatusRoutes(Desk desk) {
   }
 
   private Reply status(Request request) {
-    Health health = desk.lookout().view(request.flag("fresh")).health();
+    Health health = desk.views().view(request.flag("fresh")).health();
     String source =
         "Seen from " + (Names.isDesk(desk.name()) ? desk.name() : "here, with no desk") + ".";
     return new Reply(
@@ -38,7 +38,7 @@ public record StatusRoutes(Desk desk) {
   }
 
   private Response reach(Request request) throws IOException {
-    Survey survey = desk.lookout().latest().survey();
+    Survey survey = desk.views().latest().survey();
     long leaders =
         IntStream.range(0, desk.config().topology().lanes()).filter(survey::hasLeader).count();
     return Response.json(

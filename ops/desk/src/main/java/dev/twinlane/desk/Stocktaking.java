@@ -44,7 +44,7 @@ final class Stocktaking {
 
   /** Returns one strategy, or with an empty name all. */
   Stock of(String name, boolean fresh) {
-    Taken taken = take(desk.lookout().view(fresh));
+    Taken taken = take(desk.views().view(fresh));
     List<StrategyHealth> chosen =
         taken.view.health().strategies().stream()
             .filter(one -> name.isEmpty() || one.name().equals(name))

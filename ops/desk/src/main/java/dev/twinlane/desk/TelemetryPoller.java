@@ -15,8 +15,8 @@ final class TelemetryPoller implements AutoCloseable {
 
   private final Operator operator;
   private final Monitor monitor;
-  private final Thread thread = new Thread(this::soundUntilClosed, "sounder");
-  private volatile boolean sounded;
+  private final Thread thread = new Thread(this::pollUntilClosed, "telemetry");
+  private volatile boolean polled;
 
   TelemetryPoller(Operator operator, Monitor monitor) {
     this.operator = operator;
@@ -29,10 +29,10 @@ final class TelemetryPoller implements AutoCloseable {
 
   /** Returns once there has been a round, which a desk made for one request must do itself. */
   void awaitFirst() {
-    if (!sounded) {
+    if (!polled) {
       synchronized (this) {
-        if (!sounded) {
-          sound();
+        if (!polled) {
+          poll();
         }
       }
     }
@@ -43,16 +43,16 @@ final class TelemetryPoller implements AutoCloseable {
     thread.interrupt();
   }
 
-  private synchronized void sound() {
+  private synchronized void poll() {
     long timeMs = System.currentTimeMillis();
     monitor.onReadings(operator.readTelemetry(monitor::ask, PATIENCE), timeMs);
-    sounded = true;
+    polled = true;
   }
 
-  private void soundUntilClosed() {
+  private void pollUntilClosed() {
     while (!Thread.currentThread().isInterrupted()) {
       long nextNs = System.nanoTime() + PERIOD_NS;
-      sound();
+      poll();
       LockSupport.parkNanos(nextNs - System.nanoTime());
     }
   }

@@ -233,12 +233,12 @@ class AccessTest {
       Files.delete(secure.operatorDirectory.resolve("certificates/operator.key"));
       URI plain = URI.create(secure.config().url().replace("https:", "http:") + "/api/me");
 
-      try (ApiClients doors =
+      try (ApiClients api =
           new ApiClients(
               secure.operatorDirectory,
               user,
               new PrintStream(secure.output, true, StandardCharsets.UTF_8))) {
-        assertThat(doors.best().ask("/api/me", null, Duration.ofSeconds(30)).text())
+        assertThat(api.best().ask("/api/me", null, Duration.ofSeconds(30)).text())
             .contains("\"user\":\"una\"", "https://localhost:");
       }
       assertThatThrownBy(() -> send(HttpRequest.newBuilder(plain))).isInstanceOf(IOException.class);

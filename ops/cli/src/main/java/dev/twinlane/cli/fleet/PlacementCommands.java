@@ -23,8 +23,8 @@ public final class PlacementCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
-      return show(doors, "/api/placement");
+    protected int run(ApiClients api) throws IOException {
+      return show(api, "/api/placement");
     }
   }
 
@@ -46,8 +46,8 @@ public final class PlacementCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
-      return act(doors, "/api/move", new PlacementRoutes.Move(name, worker, timeoutSeconds));
+    protected int run(ApiClients api) throws IOException {
+      return act(api, "/api/move", new PlacementRoutes.Move(name, worker, timeoutSeconds));
     }
   }
 
@@ -67,8 +67,8 @@ public final class PlacementCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
-      return act(doors, "/api/drain", new PlacementRoutes.Drain(worker, undo, timeoutSeconds));
+    protected int run(ApiClients api) throws IOException {
+      return act(api, "/api/drain", new PlacementRoutes.Drain(worker, undo, timeoutSeconds));
     }
   }
 
@@ -84,8 +84,8 @@ public final class PlacementCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
-      return act(doors, "/api/rebalance", new PlacementRoutes.Rebalance(dryRun, timeoutSeconds));
+    protected int run(ApiClients api) throws IOException {
+      return act(api, "/api/rebalance", new PlacementRoutes.Rebalance(dryRun, timeoutSeconds));
     }
   }
 }

@@ -22,8 +22,8 @@ public final class MarketCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
-      return act(doors, "/api/open-market", new MarketRoutes.Bell(timeoutSeconds));
+    protected int run(ApiClients api) throws IOException {
+      return act(api, "/api/open-market", new MarketRoutes.Bell(timeoutSeconds));
     }
   }
 
@@ -37,8 +37,8 @@ public final class MarketCommands {
     }
 
     @Override
-    protected int run(ApiClients doors) throws IOException {
-      return act(doors, "/api/close-market", new MarketRoutes.Bell(timeoutSeconds));
+    protected int run(ApiClients api) throws IOException {
+      return act(api, "/api/close-market", new MarketRoutes.Bell(timeoutSeconds));
     }
   }
 }

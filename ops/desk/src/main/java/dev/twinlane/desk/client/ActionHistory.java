@@ -17,15 +17,17 @@ import java.util.stream.Stream;
 public final class ActionHistory {
   private ActionHistory() {}
 
-  public static AccessRoutes.Actions gather(ApiClients doors, int limit, Duration patience)
+  public static AccessRoutes.Actions gather(ApiClients api, int limit, Duration patience)
       throws IOException {
     Map<String, ActionLog.Action> byId = new HashMap<>();
     List<String> gaps = new ArrayList<>();
-    List<ApiClient> all = Stream.concat(doors.desks().stream(), doors.local().stream()).toList();
-    for (ApiClient door : all) {
+    List<ApiClient> all = Stream.concat(api.desks().stream(), api.local().stream()).toList();
+    for (ApiClient client : all) {
       try {
-        door.read(
-                door.ask("/api/actions?limit=" + limit, null, patience), AccessRoutes.Actions.class)
+        client
+            .read(
+                client.ask("/api/actions?limit=" + limit, null, patience),
+                AccessRoutes.Actions.class)
             .actions()
             .forEach(action -> byId.put(action.id(), action));
       } catch (IOException | UncheckedIOException e) {

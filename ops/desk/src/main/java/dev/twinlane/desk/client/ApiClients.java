@@ -32,7 +32,7 @@ public final class ApiClients implements Closeable {
   private static final Duration SECOND_OPINION = Duration.ofMillis(200);
 
   private record Probe(
-      ApiClient door, StatusRoutes.@Nullable Reach reach, @Nullable Exception failure) {}
+      ApiClient client, StatusRoutes.@Nullable Reach reach, @Nullable Exception failure) {}
 
   private final List<ApiClient> desks = new ArrayList<>();
   private final Optional<ApiClient> local;
@@ -57,7 +57,7 @@ public final class ApiClients implements Closeable {
 
   /** Runs a call on a thread that does not keep the process alive. */
   static void spawn(Runnable call) {
-    Thread thread = new Thread(call, "door");
+    Thread thread = new Thread(call, "api");
     thread.setDaemon(true);
     thread.start();
   }
@@ -77,7 +77,7 @@ public final class ApiClients implements Closeable {
    */
   public ApiClient best() throws IOException {
     BlockingQueue<Probe> answers = new LinkedBlockingQueue<>();
-    desks.forEach(door -> spawn(() -> answers.add(probe(door))));
+    desks.forEach(client -> spawn(() -> answers.add(probe(client))));
     long endNs = System.nanoTime() + PROBE.toNanos() * (local.isPresent() ? 1 : 5);
     List<Probe> probes = new ArrayList<>();
     while (probes.size() < desks.size()) {
@@ -89,7 +89,7 @@ public final class ApiClients implements Closeable {
       if (probe.reach != null
           && probe.reach.leaders() == lanes
           && (probe.reach.unreachable() == 0 || probe.reach.siteLost())) {
-        return probe.door;
+        return probe.client;
       } else if (probe.reach != null) {
         endNs = Math.min(endNs, System.nanoTime() + SECOND_OPINION.toNanos());
       }
@@ -98,7 +98,7 @@ public final class ApiClients implements Closeable {
         probes.stream()
             .filter(probe -> probe.reach != null)
             .max(Comparator.comparingLong(ApiClients::merit))
-            .map(Probe::door);
+            .map(Probe::client);
     if (best.isEmpty() && local.isEmpty()) {
       String reasons =
           probes.stream()
@@ -123,14 +123,15 @@ public final class ApiClients implements Closeable {
     return ((long) reach.leaders() << 32) - reach.unreachable();
   }
 
-  private static Probe probe(ApiClient door) {
+  private static Probe probe(ApiClient client) {
     try {
       return new Probe(
-          door,
-          door.read(door.ask("/api/reach", null, PROBE.multipliedBy(4)), StatusRoutes.Reach.class),
+          client,
+          client.read(
+              client.ask("/api/reach", null, PROBE.multipliedBy(4)), StatusRoutes.Reach.class),
           null);
     } catch (IOException | RuntimeException e) {
-      return new Probe(door, null, e);
+      return new Probe(client, null, e);
     }
   }
 

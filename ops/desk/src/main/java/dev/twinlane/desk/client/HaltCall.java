@@ -41,11 +41,11 @@ public final class HaltCall {
     this.patience = patience;
   }
 
-  public HaltOutcome send(ApiClients doors) throws IOException {
-    doors.desks().forEach(this::start);
+  public HaltOutcome send(ApiClients api) throws IOException {
+    api.desks().forEach(this::start);
     collect(HEAD_START);
     if (!complete()) {
-      doors.local().ifPresent(this::start);
+      api.local().ifPresent(this::start);
       collect(patience.multipliedBy(2));
     }
     if (sum != null) {
@@ -80,14 +80,14 @@ public final class HaltCall {
     return sum != null && sum.complete();
   }
 
-  private void start(ApiClient door) {
+  private void start(ApiClient client) {
     awaited++;
     ApiClients.spawn(
         () -> {
           try {
             results.add(
                 new Result(
-                    door.read(door.ask("/api/halt", halt, patience), HaltOutcome.class), null));
+                    client.read(client.ask("/api/halt", halt, patience), HaltOutcome.class), null));
           } catch (IOException | RuntimeException e) {
             results.add(new Result(null, e));
           }

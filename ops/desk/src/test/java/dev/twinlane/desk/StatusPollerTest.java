@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
-class LookoutTest {
+class StatusPollerTest {
   private static final int READERS = 64;
 
   @Test
@@ -24,21 +24,21 @@ class LookoutTest {
     ExecutorService threads = Executors.newFixedThreadPool(READERS);
     try (TestDesk files = new TestDesk(root, "127.0.0.1");
         Operator operator = new Operator(files.operatorDirectory);
-        StatusPoller lookout = new StatusPoller(operator)) {
+        StatusPoller views = new StatusPoller(operator)) {
       List<View> surveys = new CopyOnWriteArrayList<>();
-      lookout.onView(surveys::add);
+      views.onView(surveys::add);
       Callable<Long> reader =
           () -> {
             long beforeNs = System.nanoTime();
-            return lookout.fresh().askedNs() - beforeNs;
+            return views.fresh().askedNs() - beforeNs;
           };
 
       for (Future<Long> lead : threads.invokeAll(Collections.nCopies(READERS, reader))) {
         assertThat(lead.get()).isNotNegative();
       }
 
-      assertThat(surveys).hasSizeLessThan(READERS / 2).last().isSameAs(lookout.latest());
-      assertThat(lookout.latest().survey().unreachable()).containsKeys("north.log/0", "witness");
+      assertThat(surveys).hasSizeLessThan(READERS / 2).last().isSameAs(views.latest());
+      assertThat(views.latest().survey().unreachable()).containsKeys("north.log/0", "witness");
     } finally {
       threads.shutdownNow();
     }
