@@ -30,8 +30,8 @@ class TakeoverHazardsTest {
     Script script = new Script(setting);
     script.node(SOUTH_WORKER).pause();
     script.runMs(3000);
-    script.powerOff(5500, NORTH_LOG, NORTH_WORKER);
-    script.runMs(4000);
+    script.powerOff(4000, NORTH_LOG, NORTH_WORKER);
+    script.runMs(500);
     long grants = script.count("grant");
     script.firstLane(SOUTH_WORKER).slow(30 * MILLISECOND_NS);
     script.node(SOUTH_WORKER).resume();

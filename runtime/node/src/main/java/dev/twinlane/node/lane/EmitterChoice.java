@@ -104,7 +104,8 @@ final class EmitterChoice {
 
   /**
    * The holder's lease has ended, and one more renewal would let it go on. The twin takes over only
-   * if its own backlog is less than the holder's would be by now.
+   * if its own backlog is less than the holder's would be by now. A holder that stays silent is
+   * probably dead, and then any twin will do: one that holds the right is also fed first.
    *
    * <p>When a stall hits everyone, both leases end, and the twin's next renewal may come just
    * before the holder's. So the twin must have renewed twice, which gives the holder its turn.
@@ -113,10 +114,11 @@ final class EmitterChoice {
     int strategy = hosted.strategy();
     WorkerHealth.Seat holder = seat(hosted, hosted.right.site());
     WorkerHealth.Seat twin = seat(hosted, hosted.right.site().other());
+    long silentNs = nowNs - holder.heardNs();
     return twin.able(strategy, nowNs)
         && speaking(twin, nowNs)
-        && twin.costNs(strategy) - commitWaitNs
-            < holder.costNs(strategy) + nowNs - holder.heardNs();
+        && (silentNs >= 2 * settings.readyLagNs()
+            || twin.costNs(strategy) - commitWaitNs < holder.costNs(strategy) + silentNs);
   }
 
   /** A worker that has just died looks able for a lease, but misses its next renewals sooner. */

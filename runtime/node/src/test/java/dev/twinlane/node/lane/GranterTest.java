@@ -111,13 +111,13 @@ class GranterTest {
   }
 
   @Test
-  void silentHolderIsNotReplacedByATwinThatIsFurtherBehind() {
+  void twinThatIsFarBehindReplacesASilentHolderOnlyAfterAWhile() {
     lagsMs.put(Site.SOUTH, 1000L);
     runMs(50);
     lagsMs.remove(Site.NORTH);
-    runMs(900);
+    runMs(190);
     assertThat(grants()).containsExactly(TO_NORTH);
-    runMs(200);
+    runMs(30);
     assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH);
   }
 
