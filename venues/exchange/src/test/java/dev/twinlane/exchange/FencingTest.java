@@ -49,6 +49,21 @@ class FencingTest {
   }
 
   @Test
+  void onlyAFenceThatTakesEffectIsToldTheLastOrderTaken() {
+    fence(north, 5);
+    submit(north, 5, idle(3));
+    fence(south, 6);
+    submit(north, 5, idle(4));
+    fence(south, 4);
+    fence(south, 7);
+    rig.allReports();
+
+    assertThat(south.agent().messages(VenueMessage.CODEC, VenueMessage.LastTaken.class))
+        .extracting(answer -> answer.epoch() + ": " + answer.id())
+        .containsExactly("6: " + idle(3).id, "7: " + idle(3).id);
+  }
+
+  @Test
   void aResendIsRecordedButNotReportedAndTheEpochIsCheckedFirst() {
     fence(north, 5);
     submit(north, 5, idle(1));
