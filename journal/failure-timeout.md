@@ -25,4 +25,4 @@ A false failover costs about as much as a real one, and under overload it feeds 
 runs had a p50 near 20 ms, so such a machine is unfit at any timeout.
 
 **Not measured.** `python3 -m tools.speed` writes `timeout-20`, `timeout-40` and `timeout-100` for a series under equal noise. It has not been run, so
-40 ms is shown to work on a quiet machine, and not to be the best. A lease that adapts to the commit time was not built.
+40 ms is shown to work on a quiet machine, and not to be the best. [Leases that adapt](leases.md), and [a series of timeouts in the simulator](choosing-the-emitter.md), came later.

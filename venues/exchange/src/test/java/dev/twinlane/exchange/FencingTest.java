@@ -52,8 +52,11 @@ class FencingTest {
   void onlyAFenceThatTakesEffectIsToldTheLastOrderTaken() {
     fence(north, 5);
     submit(north, 5, idle(3));
+    rig.runMs(100);
     fence(south, 6);
+    rig.runMs(100);
     submit(north, 5, idle(4));
+    rig.runMs(100);
     fence(south, 4);
     fence(south, 7);
     rig.allReports();

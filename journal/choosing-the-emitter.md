@@ -1,0 +1,67 @@
+# The emitter is chosen by the measured time from tick to order
+
+## Problem
+
+The leader judged a worker by whether it renewed, and by a lag of 200 ms. So it called emitters home to a worker that could not send
+(E4), revoked and regranted a right that nobody else could use (E8), and ignored a twin that was 100 ms quicker.
+
+## What is measured
+
+Each replica times the log's clock entries, which stand among the ticks, against the time at which an order would reach the venue.
+Both twins time the same entries. Sampling the log time reached at each renewal would have added up to 8 ms of sawtooth, against a
+goal of 5 ms. A renewal that is slow to come back, or an echo that is overdue, counts as delay too.
+
+## When to move
+
+A threshold on the difference either chases noise or sits out a steady 6 ms. So the excess over the twin is summed, and the right
+moves when the sum equals what a move costs. That alone would never notice short stalls that recur, since the sum drains between
+them, so those are counted separately.
+
+| Change | `sim --seeds 2 --slow` |
+|---|---|
+| The old rules | 313 of 504 hold |
+| These rules and the new leases, with the log's commit on any two of three | 495 of 504 |
+| A slight excess counts for at least a fifth; the twin's recent worst is the measure; further work on the log | 508 of 512 |
+
+The four that are left are a log node that is itself slow: `process north.log` rising to 12, 25 and 60 ms, and with hiccups of 25 ms.
+Nothing expires and no order waits 50 ms, but p99 is 18 to 21 ms against a bound of 16.4. With some seeds a site's loss also passes 60 ms, by up to 3.
+
+On real processes, with 8 strategies on a busy shared machine, one run each. Release 1 stopped some or all of them for up to 10 s in each.
+
+| Fault, for 10 s | Longest wait | Changes of emitter |
+|---|---|---|
+| 25 ms more each way between the sites | 68 ms | 8 |
+| 60 ms more from North to South | 94 | 4 |
+| 50 ms more from a worker to its log node | 25 | 4 |
+| 60 ms more from a log node to its worker | 98 | 4 |
+| North down, and the witness 50 ms away | 172 | 4 |
+
+## False failovers against failover time
+
+Simulated, 12 seeds of 8 s with 4 strategies. Each log node and worker pauses about every 150 ms, for a time that is Pareto
+distributed (shape 1.3) from 4 ms, up to 60. The failover is a 3 s pause of a site, with no noise.
+
+| Timeout | Failover, median and worst | Moves under noise | p99 under noise, mean |
+|---|---|---|---|
+| 20 ms | 46, 47 | 200 | 48 ms |
+| 30 ms | 49, 55 | 236 | 45 |
+| **40 ms** | 59, 63 | 236 | 45 |
+| 60 ms | 79, 82 | 154 | 53 |
+| 100 ms | 119, 122 | 20 | 50 |
+
+The guess was that false failovers cost latency, and should be made rare. They do not, now that one takes a single commit: with
+a tenth of the moves, p99 is no better. So the default stays, and the number of moves is a poor figure by itself.
+
+With pauses from 8 to 25 ms, too short to end a lease, judging against the twin's recent worst cut the moves from 86 to 48, at the
+same p99 of 29 ms. Following the worst more slowly gave 56, and remembering it for 1 s rather than 0.4 s gave 51. On separate machines, before that
+change, the reference load still saw 328 changes of emitter with no fault, against 610 in release 1.
+
+## What went wrong
+
+- A late echo used to end the exchange session, and with it every right. Now it only holds orders back. The tie-break had leaned
+  on that to see which site could trade, and a scripted test noticed.
+- A twin was at first granted only if it was less behind than the holder had been silent. In a cold start at the reference load the
+  standbys were 6 s behind, and the grant came 4 s after the site died. A standby is fed last, so it did not catch up meanwhile. After
+  200 ms of silence any twin will now do. A scripted test had objected to the first rule, and was wrongly adjusted. It is restored.
+- On real machines, hiccups of 100 ms still cost 30 to 60 ms of p99. The likely cause was a return to the stalling side whenever its
+  twin was briefly slower. A side's recent trouble now counts against it for 2 s.
