@@ -129,3 +129,36 @@ From the diffs. Changes that only follow a new signature or name are left out.
 The two tightenings above were made by their reviewer. With them, `HaltCheckTest` and `BadEvidenceTest` put their halts in the sample's log.
 The same reviewer narrowed the simulator's `LossBudget` and changed the audit's check of a halt's end, [for these reasons](bugs-audit.md#seeds-outside-the-fault-model).
 Nobody else has reviewed those four changes.
+
+## After the first release
+
+A model's review of each diff, by one that wrote none of these changes except those in the last table.
+
+| Change | Old test wrong? | New one as strict? |
+|---|---|---|
+| `LossBudget` again allows the losses that it was narrowed to avoid | The narrowing was. It hid a fault of the product. | Stricter |
+| `LogFacts` lets the open repeat behind the logged rules, not behind a deployment | Yes. The rules now stand between them. | Slightly looser: rules are also logged when a term starts. Still only directly behind them. |
+| `ReplicaCheck` plants its mark in the last word of the strategy's state | Yes. The memory's last word is now the ledger's. | Yes |
+| `h7LeaderStuckInASync...` no longer expects the commit position to stand still | Yes. Any two of three now commit. | Yes. It cuts the stuck leader's power and checks the history. |
+| `leaderSendsBeforeItsSync...` isolates the witness, and `h14Survivor...` delays it too | Yes. The witness now relays, so a cut of one link no longer keeps it out. | Yes |
+| `h15ChoiceOutlives...` waits for the leader to step down, not for 500 ms | Yes. That takes 1 s now. | Yes. It never asserted the time. |
+| `forwardedBytes...` reach either site | Yes. That is the new rule. | Yes |
+| `EmitterCheck` and `HaltCheck` bound a cut-off side by the lease that the log allows | Yes. A lease now follows the round trip. | Looser only while the log holds a longer limit, and never past P5's 3 s. |
+| `GranterTest` is rewritten | Yes. Its rules are gone. | Each old case has a successor, and there are eight more. |
+| `h3LaggingStandby...` resumes the twin after 4 s, not 0.5 s | Yes. A twin that is further behind than the holder's silence is no longer granted. | Yes. It is still granted while behind, and must send nothing. |
+| `h9OldConnections...` watches four strategies, not one | Yes. On one seed that one sent nothing in the window. | Slightly looser: the overtaking order may be another strategy's. A stale order must still be refused. |
+| `SlowStrategyTest` counts the legs of a cancelled group | Yes. The count that it compared with was the fault. | Yes, still exact |
+| `OperatorTest` expects the leader among those asked, not last | Yes. Both are asked at once. | Yes, with a new case that waits a day for the silent one. |
+| `DayScriptsTest` makes one more upgrade | Yes. The jar before the last is kept for `rollback`. | Yes |
+| `MainTest` no longer numbers simultaneous deployments | Yes. Numbers are claimed in the log. | Yes, with `AdmissionTest` and `NewcomersTest` |
+| `DashboardTest` puts its hostile name into the board, not into a deployment | Yes. Nodes refuse such a name. | Yes for the page, which is what it tests. |
+| `SicknessStatusTest` slows a lone worker's link by 130 ms, not 200 | In part. Its stream window of 16 KB cannot carry 200 ms. | **Looser.** A wider window would have kept the case. On real processes with default settings that case passes: no intent expired, and the longest wait was 236 ms. |
+
+These changes were made by their reviewer, and nobody else has checked them.
+
+| Change | Why |
+|---|---|
+| The samples that plant breaches of P1 to P8 are not judged for P9 | They send late on purpose. P9 has planted breaches of its own. |
+| A slow probe works once in 4 ms, not on every tick | On a busy symbol it needed more than a core at both sites: 1,130 of its 1,546 intents expired. It is still set aside as slow. |
+| P9 excuses an intent when the machine starved every way | See [judging P9](judging-p9.md#a-starved-machine). It is looser, by a measurement that the product cannot influence by stalling. |
+| The audit's time to resume counts from when a restarted exchange answers, within the same 8 s of grace | It already did for every other node. |

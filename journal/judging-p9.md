@@ -33,6 +33,21 @@ uses a fixed 7 s and believes nobody.
 every such run would say nothing. Skipping P9 there would hide a stall of 10 s. So an intent near a fault's start or end is owed only if
 its age limit leaves four timeouts, and all others are owed as usual. With the defaults nothing is excused.
 
+## A starved machine
+
+P9 is the first promise about speed, and tests must pass on 2 cores. There `lagging-standby` broke it in 2 of 4 runs, and one of the
+audit's short scenarios lost 178 intents. On 8 cores, five operators starting a JVM for each command did the same.
+
+| Option | Verdict |
+|---|---|
+| Leave P9 out of the exit code on small machines | It would hide a stall of 10 s wherever CI runs. |
+| Raise the scenarios' age limits | Changes the fault tests, and users' own scenarios would still fail. |
+| A thread that sleeps and measures how late it wakes | Not built. The scheduler favours sleepers, so it would miss a busy thread that gets a third of a core. |
+| **Read how long each thread waited for a core** | Chosen. Linux counts it in `/proc/PID/task/*/schedstat`. |
+
+A cluster that stalls by itself is idle, and so waits for no core. One starved site is just one sick part, and excuses nothing. The verdict says how many
+intents were excused.
+
 ## The sweep
 
 - **A fresh cluster for each case.** Playing six levels in one run is three times cheaper. But a cluster that backs off from a
@@ -50,6 +65,8 @@ its age limit leaves four timeouts, and all others are owed as usual. With the d
 
 - A late feed was counted twice, once to the log node and once to the worker, so the 202 ms case seemed to have no healthy way.
   Links that carry side by side now count by the slowest.
+- A log node that was recovering listed no strategies, so "all of them trade" was true, and the lab blamed the status for it.
+- The exchange was not among the nodes that must catch up, so a way counted as open while its JVM was still starting.
 - P7's judges excused any order around a pause: the lab's if its cause lay in the pause's first 100 ms, the audit's always.
   A worker whose clock stood still sent 15 orders that were 3 s old, and the lab said "P7 held". A stopped sender now excuses
   only orders caused up to 10 ms after its stop.
