@@ -79,8 +79,11 @@ public final class Ticks {
   }
 
   public static TickKind kind(long firstWord) {
-    return KINDS[(int) (firstWord >>> 60)];
-  }
+    return KINDS[kindOrdinal(firstWord)]; }
+
+ public static int kindOrdinal(long firstWord) {
+ return (int) (firstWord >>> 60);
+ }
 
   public static int symbol(long firstWord) {
     return (int) (firstWord >>> 40) & (MAX_SYMBOLS - 1);

@@ -22,6 +22,10 @@ public final class MarketPrices {
   private final ReplicaFields fields;
   private final long[] rows;
 
+ /** Whether the memory may be out of date. A checkpoint asks for the hash more than once. */
+ private boolean changed;
+
+
   public MarketPrices(Region savedLast, Region savedQuotes, ReplicaFields fields) {
     this.savedLast = savedLast;
     this.savedQuotes = savedQuotes;
@@ -42,7 +46,8 @@ public final class MarketPrices {
   /** Notes a tick, whose words are as {@link Ticks} has them. */
   public void note(int symbol, long firstWord, long secondWord) {
     long price = Ticks.size(secondWord) == 0 ? 0 : Ticks.price(firstWord);
-    rows[symbol * WIDTH + Ticks.kind(firstWord).ordinal()] = price;
+    rows[symbol * WIDTH + Ticks.kindOrdinal(firstWord)] = price;
+ changed = true;
     if (price != 0) {
       rows[symbol * WIDTH + LAST] = price;
     }
@@ -68,7 +73,11 @@ public final class MarketPrices {
 
   /** Brings the memory up to date. */
   public void flush() {
-    int kinds = fields.followsRevisedRules() ? KINDS : 0;
+    if (!changed) {
+ return;
+ }
+ changed = false;
+int kinds = fields.followsRevisedRules() ? KINDS : 0;
     for (int symbol = 0; symbol < savedLast.length(); symbol++) {
       savedLast.update(symbol, last(symbol));
       for (int kind = 0; kind < kinds; kind++) {
