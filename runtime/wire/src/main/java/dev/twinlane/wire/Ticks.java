@@ -79,11 +79,12 @@ public final class Ticks {
   }
 
   public static TickKind kind(long firstWord) {
-    return KINDS[kindOrdinal(firstWord)]; }
+    return KINDS[kindOrdinal(firstWord)];
+  }
 
- public static int kindOrdinal(long firstWord) {
- return (int) (firstWord >>> 60);
- }
+  public static int kindOrdinal(long firstWord) {
+    return (int) (firstWord >>> 60);
+  }
 
   public static int symbol(long firstWord) {
     return (int) (firstWord >>> 40) & (MAX_SYMBOLS - 1);

@@ -22,9 +22,8 @@ public final class MarketPrices {
   private final ReplicaFields fields;
   private final long[] rows;
 
- /** Whether the memory may be out of date. A checkpoint asks for the hash more than once. */
- private boolean changed;
-
+  /** Whether the memory may be out of date. A checkpoint asks for the hash more than once. */
+  private boolean changed;
 
   public MarketPrices(Region savedLast, Region savedQuotes, ReplicaFields fields) {
     this.savedLast = savedLast;
@@ -47,7 +46,7 @@ public final class MarketPrices {
   public void note(int symbol, long firstWord, long secondWord) {
     long price = Ticks.size(secondWord) == 0 ? 0 : Ticks.price(firstWord);
     rows[symbol * WIDTH + Ticks.kindOrdinal(firstWord)] = price;
- changed = true;
+    changed = true;
     if (price != 0) {
       rows[symbol * WIDTH + LAST] = price;
     }
@@ -74,10 +73,10 @@ public final class MarketPrices {
   /** Brings the memory up to date. */
   public void flush() {
     if (!changed) {
- return;
- }
- changed = false;
-int kinds = fields.followsRevisedRules() ? KINDS : 0;
+      return;
+    }
+    changed = false;
+    int kinds = fields.followsRevisedRules() ? KINDS : 0;
     for (int symbol = 0; symbol < savedLast.length(); symbol++) {
       savedLast.update(symbol, last(symbol));
       for (int kind = 0; kind < kinds; kind++) {
