@@ -38,3 +38,48 @@ no particular point of a snapshot, and I did not find their cause or rule out th
 
 The garbage is about 160 bytes for each socket read and flush inside Netty, and control messages. Ticks make none. Ending
 the collections means ending that, or making them rare with a large nursery, which would only hide them from a short test.
+
+# Second round: a concurrent collector
+
+## The garbage cannot go
+
+An allocation profile of a worker under `big-snapshots` (with 256 MB states) showed 350 kB/s. A third is `SSLEngineResult` and a promise for each TLS
+read and flush, inside Netty and the JDK's interface. Another third is the pings of the exchange connection. A log node made 1.8 MB/s beside its cache.
+Halving that would only make pauses rarer. And a young collection with almost no survivors still took 2 to 3 ms on a shared machine, and the first
+ones 10 to 45 ms. So the pause had to become short.
+
+## Collectors
+
+The commit "Try ZGC and Shenandoah in the nodes, chosen by a variable" has all three. One run each on a quiet machine: four replicas of 2 GB
+taking snapshots, with a cycle forced every 2 s so that there were pauses to see.
+
+| | Median pause at the workers | Longest at a log node | Longest at a worker | A worker's memory, 4.3 GB of state | A delivery, best of 3 runs |
+|---|---|---|---|---|---|
+| Serial | | | | | 114 ns |
+| Shenandoah | 0.24 to 0.26 ms | 0.68 ms | 10.3 ms, of which 10.1 to stop the threads | 5.18 GB | 114 ns |
+| ZGC | 0.14 to 0.22 ms | 0.44 ms | 1.1 ms, of which 0.9 to stop them | 5.47 GB | 119 ns |
+
+I had expected the load barriers to slow a delivery, but `DeliveryBenchmark` shows no difference at its best passes. Its medians were too noisy on
+the shared machine (120 to 211 ns) to say more. ZGC's pauses are a little shorter, but on Java 17 it maps its heap three times, and every tool
+counts all three. That would put the witness over its 1 GB. So nodes use Shenandoah, and ZGC only on Oracle's builds, which lack it.
+A soft limit on the heap would collect without end once the live data passed it, which is how ZGC failed in the first round. So a cycle now follows a fixed
+amount of garbage. The simulated exchange keeps its old collector, so that figures from before and after are measured by the same instrument.
+
+## What was left was not the collector
+
+- **Page faults.** The 10 ms were spent waiting for the snapshot thread, which was touching a fresh huge page from Java code. A thread in
+  a native call is not waited for, so pages now come and go by `madvise`. That also covers loading a snapshot or a data set, and freeing one.
+- **The unexplained stalls of the first round.** Trivial steps of the snapshot code on a lane's thread took 1.0 to 1.9 ms, again and again.
+  That is about what hashing and writing one chunk takes, and those steps wake the snapshot thread. I concluded that Linux woke it on the waker's core and let
+  it run, though I did not trace the scheduler. Threads for bulk work now run as `SCHED_BATCH`, which never preempts on waking, and yield every 128 KiB.
+  `SCHED_IDLE` was rejected, since snapshots would starve on a full machine.
+- **Memory.** Saved lines could grow to 1.125 times the state while the disk stalled. They now stop at a quarter plus 20 MiB, and the snapshot
+  is taken again unpaced. After two such failures the limit gives way, with an alarm, because a strategy with no snapshots holds the log.
+
+## Results
+
+`python3 -m tools.speed.pauses FILE.toml DIR` gives these figures.
+
+While a data set of 1.5 GB was uploaded, on a quiet machine at 100,000 ticks/s, the four nodes had 53 pauses, the longest 0.55 ms. The other
+strategies' p99 in stretches of 4 s was 3.6 to 4.7 ms, against 3.6 to 3.9 ms before the upload began. That run ended before the workers fetched the data.
+A longer one on a crowded machine covered their allocation of it and the start of the fetch: their longest pause was 0.40 ms.
