@@ -3,8 +3,12 @@ package dev.twinlane.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,7 +60,8 @@ class RestoreTest {
       cluster.run("subscribe keeper --drop 2").succeeded();
       cluster.run("open-market").succeeded();
       cluster.await("orders", "keeper");
-      awaitSnapshotWithTheOrder(cluster);
+      awaitSnapshotWithTheOrder(cluster, "north");
+      awaitSnapshotWithTheOrder(cluster, "south");
     }
 
     try (LocalCluster cluster = start(fresh)) {
@@ -69,9 +74,12 @@ class RestoreTest {
       assertRefused(cluster.run(restore), "positions.csv:3: the copy of keeper never subscribed");
       venueSays("keeper,1,many,12.5\n", "");
       assertRefused(cluster.run(restore), "positions.csv:2: the quantity must be a whole number");
+      venueSays("keeper,1,-300,12.5\n", "");
+      damageSnapshots("north.worker1");
+      assertRefused(cluster.run(restore), "every snapshot of keeper in the copy is damaged");
       assertThat(cluster.run("status").out()).contains("no strategy is deployed");
 
-      venueSays("keeper,1,-300,12.5\n", "");
+      restore += " --from " + old.resolve("data/south.worker1");
       assertThat(cluster.run(restore).succeeded()).contains("the copy holds 0, the venue -300");
       assertThat(cluster.run(restore).succeeded()).contains("To restore: 0.");
       assertThat(cluster.run("show keeper").succeeded())
@@ -92,13 +100,23 @@ class RestoreTest {
     return cluster;
   }
 
-  private void awaitSnapshotWithTheOrder(LocalCluster cluster) throws Exception {
+  private void awaitSnapshotWithTheOrder(LocalCluster cluster, String site) throws Exception {
     Files.writeString(old.resolve("none.csv"), "strategy,symbol,quantity,price,order_id\n");
     String check =
-        "restore --from DIR/data/north.worker1 --from DIR/archive/north.log --dry-run"
+        "restore --from DIR/data/%s.worker1 --from DIR/archive/north.log --dry-run".formatted(site)
             + " --positions DIR/none.csv --open-orders DIR/none.csv";
-    cluster.run("snapshot north").succeeded();
+    cluster.run("snapshot " + site).succeeded();
     cluster.await(check, "when 1 orders were open");
+  }
+
+  private void damageSnapshots(String worker) throws IOException {
+    try (Stream<Path> files = Files.walk(old.resolve("data").resolve(worker))) {
+      for (Path file : files.filter(each -> each.toString().endsWith(".snapshot")).toList()) {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+          channel.write(ByteBuffer.wrap(new byte[] {1}), 1 << 20);
+        }
+      }
+    }
   }
 
   private void venueSays(String positions, String orders) throws IOException {
