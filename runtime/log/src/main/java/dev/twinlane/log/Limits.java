@@ -18,11 +18,11 @@ public final class Limits {
   /** The size of a piece of the memory tail, and of a frame of batches. */
   public final int chunkBytes;
 
-  /** The most that one disk read or group commit takes, unless one batch is larger. */
+  /** The most that one disk read takes, or a group commit that is not behind. */
   public final int transferBytes;
 
   /** The most that is sent to one peer ahead of that peer's syncs, or for one pull. */
-  final int windowBytes;
+  public final int windowBytes;
 
   /** With this much in a link's queue, no batches are added to it. */
   final int queuedBytes;

@@ -40,6 +40,12 @@ public interface ReplicatedLog extends Agent {
    */
   long dataRoomBytes();
 
+  /**
+   * Asks for this many segments to be kept prepared for a surge, as far as the disk has room. They
+   * are made at once while no order waits for the disk, and otherwise while the log grows slowly.
+   */
+  default void prepare(int segments, boolean noOrderWaits) {}
+
   /** Returns how much more this lane may archive before its oldest segment has to go early. */
   long archiveRoomBytes();
 

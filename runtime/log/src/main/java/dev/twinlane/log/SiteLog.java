@@ -89,6 +89,11 @@ final class SiteLog implements ReplicatedLog {
   }
 
   @Override
+  public void prepare(int segments, boolean noOrderWaits) {
+    store.writer.prepare(segments, noOrderWaits);
+  }
+
+  @Override
   public long archiveRoomBytes() {
     return store.archive.roomBytes();
   }

@@ -28,7 +28,7 @@ public final class SegmentWriter implements Job {
   private final LogStore store;
   private final MemoryTail.Place place;
   private final Background background;
-  private final @Nullable SpareSegment spare;
+  private final @Nullable SpareSegments spares;
   private final Histogram syncUs = new Histogram(2);
   private final Backlog unwritten = new Backlog();
 
@@ -50,19 +50,19 @@ public final class SegmentWriter implements Job {
   private long stagedTerm;
   private @Nullable Segment creating;
   private List<Segment> overridden = List.of();
-  private boolean fromSpare;
+  private @Nullable String spare;
   private long reached;
   private long tookNs;
   private @Nullable DiskFile file;
 
-  SegmentWriter(Environment environment, Limits limits, LogStore store, boolean prepareAhead) {
+  SegmentWriter(Environment environment, Limits limits, LogStore store, boolean prepareAhead) throws IOException {
     this.environment = environment;
     this.limits = limits;
     this.store = store;
     this.place = store.memory.new Place();
     this.counter = new SyncCounter(environment.scratch(), store.prefix);
     this.background = environment.urgentBackground(store.prefix + "-writer");
-    this.spare = prepareAhead ? new SpareSegment(environment, store.prefix, limits) : null;
+    this.spares = prepareAhead ? new SpareSegments(environment, store.prefix, limits) : null;
     this.written = store.last();
     this.durable = written;
   }
@@ -120,6 +120,13 @@ public final class SegmentWriter implements Job {
     seal();
   }
 
+  /** See {@link dev.twinlane.log.ReplicatedLog#prepare}. */
+  public void prepare(int segments, boolean noOrderWaits) {
+    if (spares != null) {
+      spares.prepare(segments, noOrderWaits);
+    }
+  }
+
   /** Makes the next write start a new segment. */
   public void seal() {
     active = null;
@@ -130,9 +137,9 @@ public final class SegmentWriter implements Job {
     store.growth.poll(nowNs);
     store.reserve.poll(nowNs, unwritten.bytes() + (writing ? stagedBytes : 0));
     long usedBytes = active != null && activeIsPrepared ? active.bytes : limits.segmentBytes;
-    return spare == null
+    return spares == null
         ? Long.MAX_VALUE
-        : spare.poll(nowNs, usedBytes, store.reserve.roomBytes() / limits.lanesPerDisk);
+        : spares.poll(nowNs, usedBytes, store.reserve.roomBytes() / limits.lanesPerDisk);
   }
 
   /** Starts a write, unless one is in flight or nothing waits. */
@@ -142,6 +149,7 @@ public final class SegmentWriter implements Job {
     }
     int firstSize = written == store.last() ? 0 : place.find(written + 1).size();
     Segment segment = segmentFor(firstSize);
+    long startBytes = segment.bytes;
     ByteBuffer bytes = stage(segment, firstSize);
     stagedTerm = segment.previousTerm;
     while (written < store.last()) {
@@ -157,6 +165,9 @@ public final class SegmentWriter implements Job {
     unwritten.releaseThrough(written == store.last() ? Long.MAX_VALUE : written);
     stagedBytes = bytes.position();
     bytes.put(ZEROS, 0, Limits.blocks(stagedBytes) - stagedBytes).flip();
+    if (spares != null) {
+      spares.onWritten((int) (segment.bytes - startBytes));
+    }
     stagedPosition = written;
     reached = written;
     writing = true;
@@ -169,7 +180,7 @@ public final class SegmentWriter implements Job {
   }
 
   private Segment segmentFor(int size) {
-    boolean spareIsReady = spare != null && spare.ready();
+    boolean spareIsReady = spares != null && spares.hasReady();
     if (active != null && fits(active, size) && (activeIsPrepared || !spareIsReady)) {
       return active;
     }
@@ -179,7 +190,7 @@ public final class SegmentWriter implements Job {
     creating = segment;
     overridden = store.segments.takeOverridden();
     activeIsPrepared = spareIsReady;
-    fromSpare = spareIsReady;
+    spare = spares != null && spareIsReady ? spares.take() : null;
     baseIsDue = false;
     return segment;
   }
@@ -187,7 +198,10 @@ public final class SegmentWriter implements Job {
   /** Returns the buffer to fill, which starts with the used part of the segment's last block. */
   private ByteBuffer stage(Segment segment, int firstSize) {
     int kept = (int) (segment.bytes % Disk.BLOCK_BYTES);
-    int capacity = Limits.blocks(Math.max(kept + firstSize, limits.transferBytes));
+    // A slow disk keeps up only if each write takes all that has gathered during the last.
+    boolean behind = unwritten.bytes() > limits.transferBytes;
+    int wantedBytes = behind ? 2 * limits.windowBytes : limits.transferBytes;
+    int capacity = Limits.blocks(Math.max(kept + firstSize, wantedBytes));
     ByteBuffer old = staging;
     ByteBuffer bytes =
         old == null || old.capacity() < capacity ? Disk.alignedBuffer(capacity) : old;
@@ -220,8 +234,8 @@ public final class SegmentWriter implements Job {
     if (file != null) {
       file.close();
     }
-    if (fromSpare && spare != null) {
-      disk.rename(spare.name, segment.name);
+    if (spare != null) {
+      disk.rename(spare, segment.name);
     }
     file = disk.openDirect(segment.name);
     disk.sync();
@@ -235,9 +249,6 @@ public final class SegmentWriter implements Job {
     if (creating != null) {
       creating = null;
       overridden.forEach(store.archive::discard);
-      if (fromSpare && spare != null) {
-        spare.used();
-      }
     }
     durable = Math.max(durable, reached);
 

@@ -65,6 +65,7 @@ public final class LogLane implements Agent {
   private final Fitness fitness;
   private final LogRetention retention;
   private final Trimmer trimmer;
+  private final OpeningPreparation opening;
   private final CommandNotes notes;
   private LaneState state;
   private @Nullable LogReader reader;
@@ -110,6 +111,7 @@ public final class LogLane implements Agent {
     seats = new WorkerHealth(topology);
     retention = new LogRetention(environment, topology, site, log, seats, artifacts);
     trimmer = new Trimmer(environment, log, retention);
+    opening = new OpeningPreparation(log);
     controls = new WorkerControls(site, log, retention, this::onWorkerFrame);
     traffic = new LeaseTraffic(topology.settings(), site, log, seats, controls::send);
     halts =
@@ -160,6 +162,7 @@ public final class LogLane implements Agent {
     if (fitness.caughtUp()) {
       sweeper.poll(state, jars, data, nowNs);
       retention.poll(state, events, nowNs);
+      opening.poll(state, nowNs);
     }
     if (log.lastPosition() != lastPosition) {
       logDeadlineNs = log.poll(nowNs);
