@@ -1,0 +1,64 @@
+# Shortening the sync
+
+**Problem.** A batch waits for the sync in progress, then for its own, and an order waits for the slower of two sites
+([disk-tail.md](disk-tail.md)). That held most of the time above the floor.
+
+## The designs on a bare disk
+
+Each design changes the log's files or its recovery, so I first timed them without the log. The model is in the commit "Model overlapping,
+shared and journalled log writes on a bare disk". Like the lab it has four logs on one disk, each with 2.6 KB every 100 µs, and threads that spin on cores
+of their own. The disk is virtio with a write cache and no FUA, under ext4 with no journal. On that day a lone write and sync took 279 µs at p50, over twice the usual.
+
+Times run from a batch's arrival until it and all before it are durable, in µs. Each cell has three runs of 2.5 s, taken in rotation.
+
+| Design | p50 | p99 | Writes a second |
+|---|---|---|---|
+| As it was: one write in flight a lane, and zeros for the next segment in 64 KiB pieces | 606, 635, 670 | 1,178, 1,263, 1,295 | 9,300 |
+| The same with 16 KiB pieces | 673, 702, 715 | 1,358, 1,398, 1,398 | 8,500 |
+| Two overlapping `O_DSYNC` writes a lane, each padded to whole blocks | 673, 694, 745 | 1,360, 1,447, 1,510 | 14,600 |
+| One recycled journal file for both lanes of a node, with the segments written behind it | 355, 356, 395 | 988, 1,350, 2,160 | 8,100 |
+| The same with `O_DSYNC` | 414, 421, 459 | 913, 1,203, 1,655 | 6,900 |
+| The same with two overlapping writes | 464, 536, 566 | 1,051, 1,214, 1,269 | 9,300 |
+| **As it was, with no zeros being written** | 485, 515, 579 | 874, 908, 1,062 | 11,700 |
+| No zeros, and at least 300 µs between a lane's writes | 595, 608, 617 | 1,060, 1,068, 1,076 | 9,800 |
+
+An earlier pair of runs, with no zeros in any row:
+
+| Design | p50 | p99 |
+|---|---|---|
+| `fdatasync` | 552, 738 | 1,617, 2,383 |
+| `O_DSYNC` | 610, 670 | 1,230, 1,261 |
+| Three overlapping writes | 736, 752 | 1,493, 1,555 |
+| One thread that writes both lanes' files and then syncs both | 821, 870 | 1,785, 3,412 |
+| A single log alone on the disk: one write in flight | 301, 390 | 605, 763 |
+| The same with two overlapping writes | 299, 343 | 635, 803 |
+
+**Overlap loses.** I expected it to remove the half sync of waiting. But without FUA every durable write is a write and then a flush, and a flush waits
+for the flush before it. The queue only moves from the log into the kernel, and more requests make each one slower. io_uring would send the same requests, so I did not
+build it. A disk with FUA may answer differently, and none was at hand.
+
+**One writer helps only with one file.** That design has the best median, by 280 µs. It was not built into the log: the segments must still be written, and those
+writes leave p99 where it was. It would also cost a second recovery path, readers that know the journal, and lanes that fail together. It is the design to
+return to for nodes with many lanes, or for the median.
+
+**The zeros were the tail.** They are as many bytes as the log, and were written just when the log was busiest. They cannot be left out, since a growing file
+syncs far more slowly ([log-storage.md](log-storage.md)). They can be written earlier.
+
+## A stock of prepared segments
+
+| When to fill | Verdict |
+|---|---|
+| Recycle trimmed segments | Not built. Nothing is trimmed in the opening minute, and a move to an archive on the same disk keeps the file. |
+| Quickly, whenever the log is quiet | Not built. Quiet is still 300 orders a second, and they would pay twice what the peak pays now. |
+| A fixed 2 GB a lane | Not built. A tutorial's cluster would write 8 GB. |
+| At once while the market is closed, by the number of symbols; afterwards only as fast as a quiet log uses it | Built |
+
+RESULT
+
+The price is up to 2 GB of disk a lane, which the stock gives back when the disk runs short. A surge that outlasts the stock is as it was before.
+
+## A disk of 100 operations a second
+
+Two things made such a disk worse than it had to be. A write took at most 1 MB, so syncs of 100 ms carried 10 MB/s of a lane's 26. Now a write that is
+behind takes up to 16 MB. And the zeros wanted 400 operations a second at the peak. Now they rest twenty times as long as they took, once two pieces in a row have taken over 10 ms. Both follow from
+the arithmetic. Only the first has a test, in simulated time.
