@@ -17,6 +17,8 @@ A batch also waits for the sync in progress, so it sees about one and a half syn
 | Snapshots written in pieces of 64 KiB | A sync no longer waits behind a megabyte | Yes |
 | The exchange syncs its journal every 5 ms at most, but a fence at once | With 10 ms, -12 µs at p50 and -57 µs at p90 | Yes, at 5 ms |
 
+Later designs are in [sync-designs.md](sync-designs.md).
+
 **Not built.**
 
 | Design | Why not |
