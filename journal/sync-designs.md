@@ -53,7 +53,23 @@ syncs far more slowly ([log-storage.md](log-storage.md)). They can be written ea
 | A fixed 2 GB a lane | Not built. A tutorial's cluster would write 8 GB. |
 | At once while the market is closed, by the number of symbols; afterwards only as fast as a quiet log uses it | Built |
 
-RESULT
+Measured with `open.toml` cut to 10 s of quiet and 30 s of peak, a new seed each time, before and after in turn, on 32 cores. The floor was 2.12 to 2.17 ms. Every
+run passed the checker and cancelled nothing. The host kept the cores waiting in the first three runs, so only the last three compare.
+
+| Run | Cores kept waiting, s | p50, ms | p99 | p99.9 | The follower's sync, p50 / p99 in µs | CPU seconds |
+|---|---|---|---|---|---|---|
+| Before | 75 | 3.89 | 12.4 | 23.0 | 773 / 4,839 | 2,860 |
+| After | 54 | 4.57 | 12.5 | 21.2 | 971 / 5,311 | 2,499 |
+| Before | 73 | 4.19 | 13.9 | 22.3 | 927 / 5,702 | 2,480 |
+| After | 2 | 3.27 | 5.59 | 9.86 | 508 / 1,581 | 2,447 |
+| Before | 2 | 3.70 | 9.24 | 18.1 | 757 / 4,265 | 2,135 |
+| After | 0 | 3.23 | 5.12 | 7.28 | 504 / 1,604 | 2,087 |
+
+That is one quiet run against two, so the size of the gain is uncertain. Its direction agrees with the model. The lanes had 21 spares each about 15 s after the first was
+made, and the peak used about one in 3 s, so the stock lasts for the opening minute.
+
+The aims were 1.2, 1.5 and 2.5 times the floor. The best run has 1.52, 2.41 and 3.43. The two disk stages still hold 605 µs of its median, on a disk that syncs in 124 µs when
+idle, because four logs queue for its flushes.
 
 The price is up to 2 GB of disk a lane, which the stock gives back when the disk runs short. A surge that outlasts the stock is as it was before.
 

@@ -55,7 +55,8 @@ public final class SegmentWriter implements Job {
   private long tookNs;
   private @Nullable DiskFile file;
 
-  SegmentWriter(Environment environment, Limits limits, LogStore store, boolean prepareAhead) throws IOException {
+  SegmentWriter(Environment environment, Limits limits, LogStore store, boolean prepareAhead)
+      throws IOException {
     this.environment = environment;
     this.limits = limits;
     this.store = store;
