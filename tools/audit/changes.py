@@ -107,7 +107,8 @@ def _states(record: Record, strategy: str) -> list[State]:
     states = [first_state(record, strategy)]
     for change, command in history(record, strategy):
         state = states[-1] if change.action == "CANCEL_ORDERS" else states[-1].asked(command)
-        states.append(replace(state, revisions=state.revisions + (change.action == "REVISE")))
+        revised = change.action in ("REVISE", "SET_POSITIONS")
+        states.append(replace(state, revisions=state.revisions + revised))
     return states
 
 
