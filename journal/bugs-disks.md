@@ -38,6 +38,9 @@ Something must: trading, the oldest history or the newest. The oldest goes first
 
 With 24 MB archives and 2 MB segments (the case's script), the first alert was up by 52% full, the archives stayed between 68% and 75%, and both strategies traded throughout.
 
+An archive on ramfs, which refuses direct I/O, expired its segments at an `archive_limit` of 8 MB and kept their causes. That file system reports a size of
+zero, which my first version would have taken for full.
+
 ## Ages without a trustworthy clock
 
 | Option | Verdict |
@@ -56,6 +59,9 @@ refuses all batches. The file remains for the other case, in which another progr
 
 The rule began at a quarter of a small disk. On real processes with 64 MB disks, that paused the ticks with 10 MB free, while the status said
 READY: the strategies held their rights and had nothing to act on. Now it is an eighth, the feed's credit shrinks with the room, and the status says why nothing trades.
+
+The simulator now has blocks that cannot be read, disks and archives that stay full until its faults end, and archives wiped at both sites in turn. A log
+node that stops because of its archive, or any node that stops on a read error, fails the seed.
 
 **Left as it is.** A follower that is completely full sees no new entries, so it can trim only what its last summary allows. It waits for space while the
 other site and the witness trade. The simulated exchange still stops when its own archive is full.
