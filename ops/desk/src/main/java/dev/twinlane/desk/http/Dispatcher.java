@@ -1,6 +1,7 @@
 package dev.twinlane.desk.http;
 
 import dev.twinlane.admin.client.Users;
+import dev.twinlane.host.Failures;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -248,7 +249,14 @@ public final class Dispatcher extends Handler.Abstract {
     /** A body that fails is not closed, or the client would take the part for the whole. */
     private void stream(Response answer) throws IOException {
       describe(answer);
-      answer.body().writeTo(Content.Sink.asOutputStream(response));
+      try {
+        answer.body().writeTo(Content.Sink.asOutputStream(response));
+      } catch (IOException e) {
+        if (response.isCommitted()) {
+          throw e;
+        }
+        throw new Refusal(503, Failures.reason(e));
+      }
       done.succeeded();
     }
 
