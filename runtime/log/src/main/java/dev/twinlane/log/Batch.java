@@ -18,4 +18,12 @@ public interface Batch {
 
   /** Returns the payload's length. A leader's first batch has one position and no payload. */
   int length();
+
+  /**
+   * Returns whether this is the witness's form of a batch. Its payload is then the checksum of the
+   * sites' batch, and their payload as {@link dev.twinlane.log.frame.Packing} shortens it.
+   */
+  default boolean packed() {
+    return false;
+  }
 }

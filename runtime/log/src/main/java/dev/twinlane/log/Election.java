@@ -1,5 +1,6 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.frame.Flags;
 import dev.twinlane.log.store.LogStore;
 import org.jspecify.annotations.Nullable;
 

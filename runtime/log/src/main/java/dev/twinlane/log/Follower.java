@@ -1,5 +1,7 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.frame.BatchFrame;
+import dev.twinlane.log.frame.Frames;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Milestone;
 import dev.twinlane.log.store.LogStore;
@@ -56,6 +58,10 @@ final class Follower {
           matched = Math.max(matched, agreed);
           claimsOf(from).sent = agreed;
           advance();
+          if (frame.incomplete()) {
+            member.sharing.onMiss(member.nowNs);
+            from.send(Frames.REFUSAL, frame.id(), matched + 1, 0);
+          }
           return;
         }
         resumeFrom = (gap ? store.last() : store.commit()) + 1;

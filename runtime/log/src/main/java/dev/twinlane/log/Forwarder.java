@@ -1,5 +1,7 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.frame.Flags;
+import dev.twinlane.log.frame.Frames;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.MalformedException;
 import org.agrona.DirectBuffer;
@@ -10,9 +12,9 @@ import org.agrona.ExpandableArrayBuffer;
  * the witness. Messages are numbered, so none arrives twice or after a later one.
  */
 final class Forwarder {
-  private static final int LIFE = Frames.offsetOf(0);
-  private static final int NUMBER = Frames.offsetOf(1);
-  private static final int HEADER_BYTES = Frames.offsetOf(2);
+  private static final int LIFE = 1;
+  private static final int NUMBER = LIFE + Long.BYTES;
+  private static final int HEADER_BYTES = NUMBER + Long.BYTES;
 
   private final Member member;
   private final ExpandableArrayBuffer frame = new ExpandableArrayBuffer();

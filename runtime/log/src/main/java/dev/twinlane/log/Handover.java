@@ -1,5 +1,6 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.frame.Flags;
 import dev.twinlane.log.timing.LeaderChoice;
 
 /** Decides, at a site that leads, when to hand the lane to the other site. */

@@ -1,5 +1,7 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.store.Backlog;
+import dev.twinlane.log.frame.Flags;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Milestone;
 import dev.twinlane.log.store.LogStore;

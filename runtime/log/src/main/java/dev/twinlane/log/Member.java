@@ -1,5 +1,8 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.frame.BatchCoder;
+import dev.twinlane.log.frame.BatchFrame;
+import dev.twinlane.log.frame.Flags;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
@@ -38,6 +41,8 @@ public final class Member implements Agent {
   final Ballot ballot;
   final Summaries summaries;
   final BatchFrame outgoing = new BatchFrame();
+  final BatchCoder coder;
+  final InputSharing sharing;
   final PeerDispatcher inbox;
   final Follower follower;
   final Puller puller;
@@ -85,6 +90,8 @@ public final class Member implements Agent {
         };
     this.suppliers =
         new PullServer[] {new PullServer(this, peers[0]), new PullServer(this, peers[1])};
+    this.coder = new BatchCoder(site == null ? null : seat.packing());
+    this.sharing = new InputSharing(seat.packing(), limits);
     this.inbox = new PeerDispatcher(this);
     this.follower = new Follower(this);
     this.puller = new Puller(this);
@@ -192,6 +199,7 @@ public final class Member implements Agent {
         | Flags.when(shuns(third), Flags.CHOSEN)
         | Flags.when(shuns(peer), Flags.SHUNNED)
         | Flags.when(site == null && store.bytes() > 0, Flags.HOLDS_BATCHES)
+        | Flags.when(sharing.offer(nowNs), Flags.SHARES_INPUT)
         | (recovering() ? 0 : election.flagsFor(peer, third));
   }
 

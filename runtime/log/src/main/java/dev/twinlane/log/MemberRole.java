@@ -1,5 +1,6 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.frame.Packing;
 import dev.twinlane.io.Site;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,11 @@ public interface MemberRole {
   /** See {@link ReplicatedLog#setInputDelayNs}. */
   default long inputDelayNs() {
     return 0;
+  }
+
+  /** See {@link ReplicatedLog.Owner#packing}. */
+  default Packing packing() {
+    return Packing.NONE;
   }
 
   /** See {@link ReplicatedLog.Owner#useful}. */

@@ -1,5 +1,9 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.frame.Flags;
+import dev.twinlane.log.frame.Frames;
+import dev.twinlane.io.VarintReader;
+import dev.twinlane.io.VarintWriter;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.LogNodes;
@@ -30,7 +34,7 @@ public final class Peer implements LinkHandler {
   final DelayWindow roundTrips = new DelayWindow();
 
   private final Member member;
-  private final UnsafeBuffer frame = new UnsafeBuffer(new byte[Frames.TIMES_BYTES]);
+  private final VarintWriter frame = new VarintWriter();
   private final RoundTrip roundTrip;
   private long deliveryNs;
   private long thirdDeliveryNs = Timings.NEVER_NS;
@@ -151,33 +155,37 @@ public final class Peer implements LinkHandler {
   }
 
   private void sendTimes() {
-    Link link = session.link();
-    if (link != null) {
+    if (session.link() != null) {
       Peer third = member.thirdOf(this);
-      boolean behind = member.relay.outOfReach(third);
-      frame.putByte(0, (byte) Frames.TIMES);
-      frame.putLong(Frames.offsetOf(0), member.ballot.term());
-      frame.putLong(Frames.offsetOf(1), roundTrip.stamp(member.nowNs));
-      frame.putLong(Frames.offsetOf(2), roundTrip.theirStamp());
-      frame.putLong(Frames.offsetOf(3), roundTrip.heldNs(member.nowNs));
-      frame.putLong(Frames.offsetOf(4), member.timings.diskNs());
-      frame.putLong(Frames.offsetOf(5), member.timings.deliveryNs());
-      frame.putLong(Frames.offsetOf(6), behind ? Timings.NEVER_NS : third.deliveryNs());
-      frame.putLong(Frames.offsetOf(7), member.life);
-      link.send(frame, 0, Frames.TIMES_BYTES);
+      begin(Frames.TIMES).put(roundTrip.stamp(member.nowNs)).put(roundTrip.theirStamp());
+      frame.put(roundTrip.heldNs(member.nowNs)).put(member.timings.diskNs());
+      frame.put(member.timings.deliveryNs());
+      frame.put(member.relay.outOfReach(third) ? Timings.NEVER_NS : third.deliveryNs());
+      send(frame.put(member.life));
     }
   }
 
   /** Sends one of the short {@link Frames}. */
   void send(int tag, long second, long third, long fourth) {
+    send(begin(tag).put(second).put(third).put(fourth));
+  }
+
+  /** Sends the batches that {@link Member#outgoing} holds. */
+  void sendBatches(int tag, long id, boolean refer) {
     Link link = session.link();
     if (link != null) {
-      frame.putByte(0, (byte) tag);
-      frame.putLong(Frames.offsetOf(0), member.ballot.term());
-      frame.putLong(Frames.offsetOf(1), second);
-      frame.putLong(Frames.offsetOf(2), third);
-      frame.putLong(Frames.offsetOf(3), fourth);
-      link.send(frame, 0, Frames.SHORT_BYTES);
+      member.coder.send(link, tag, member.ballot.term(), id, member.outgoing, refer);
+    }
+  }
+
+  private VarintWriter begin(int tag) {
+    return frame.clear().put(tag).put(member.ballot.term());
+  }
+
+  private void send(VarintWriter written) {
+    Link link = session.link();
+    if (link != null) {
+      link.send(written.buffer(), 0, written.length());
     }
   }
 
@@ -186,12 +194,12 @@ public final class Peer implements LinkHandler {
   }
 
   /**
-   * Returns the link, unless it is down or has a frame of batches queued. Batches wait in the log
-   * instead, so that heartbeats and votes never queue behind many of them.
+   * Returns whether the link is up, with less than a frame of batches queued. Batches wait in the
+   * log instead, so that heartbeats and votes never queue behind many of them.
    */
-  @Nullable Link linkWithRoom() {
+  boolean hasRoom() {
     Link link = session.link();
-    return link != null && link.backlogBytes() < member.limits.queuedBytes ? link : null;
+    return link != null && link.backlogBytes() < member.limits.queuedBytes;
   }
 
   void flush() {
@@ -201,20 +209,17 @@ public final class Peer implements LinkHandler {
     }
   }
 
-  void onTimes(DirectBuffer buffer, int offset) {
-    roundTrip.onHeartbeat(
-        Frames.field(buffer, offset, 1),
-        Frames.field(buffer, offset, 2),
-        span(buffer, offset, 3),
-        heardNs);
-    diskNs = span(buffer, offset, 4);
-    deliveryNs = span(buffer, offset, 5);
-    thirdDeliveryNs = span(buffer, offset, 6);
-    life = buffer.getLong(offset + Frames.offsetOf(7));
+  void onTimes(VarintReader in) {
+    roundTrip.onHeartbeat(in.get(), in.get(), span(in), heardNs);
+    diskNs = span(in);
+    deliveryNs = span(in);
+    thirdDeliveryNs = span(in);
+    life = in.get();
+    Frames.checkEnd(in);
   }
 
-  private static long span(DirectBuffer buffer, int offset, int field) {
-    return Math.min(Frames.field(buffer, offset, field), Timings.NEVER_NS);
+  private static long span(VarintReader in) {
+    return Math.min(Frames.number(in), Timings.NEVER_NS);
   }
 
   void onBeat(long theirTerm, long theirFlags, long theirLastTerm, long theirLast) {

@@ -1,5 +1,8 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.frame.BatchFrame;
+import dev.twinlane.log.frame.Frames;
+import dev.twinlane.io.VarintReader;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import java.util.HashMap;
@@ -10,7 +13,7 @@ import org.agrona.DirectBuffer;
 final class PeerDispatcher {
   private final Member member;
   private final Map<Peer, Pieces.Receiver> pieces = new HashMap<>();
-  private final BatchFrame shipment = new BatchFrame();
+  private final VarintReader in = new VarintReader();
 
   PeerDispatcher(Member member) {
     this.member = member;
@@ -20,26 +23,27 @@ final class PeerDispatcher {
     int tag = Codec.tag(buffer, offset);
     MalformedException.check(
         peer.site != null || tag != Frames.ANNOUNCE, "the witness acts as a site");
+    in.wrap(buffer, offset + 1, length - 1);
     switch (tag) {
       case Frames.BEAT, Frames.ANNOUNCE, Frames.ACK, Frames.REFUSAL ->
-          onShort(peer, tag, buffer, offset, length);
+          onShort(peer, tag);
       case Frames.TIMES -> {
-        MalformedException.check(length == Frames.TIMES_BYTES, "a frame has the wrong length");
-        peer.onTimes(buffer, offset);
+        Frames.term(in);
+        peer.onTimes(in);
       }
       case Frames.APPEND, Frames.PULLED, Frames.MENDING ->
-          onShipment(peer, tag, shipment.read(buffer, offset, length));
+          onShipment(peer, tag, member.coder.read(in));
       case Frames.FORWARD -> member.forwarder.onFrame(peer, buffer, offset, length);
       default -> onControl(peer, PeerMessage.CODEC.decode(buffer, offset, length));
     }
   }
 
-  private void onShort(Peer peer, int tag, DirectBuffer buffer, int offset, int length) {
-    MalformedException.check(length == Frames.SHORT_BYTES, "a frame has the wrong length");
-    long term = Frames.term(buffer, offset);
-    long second = Frames.field(buffer, offset, 1);
-    long third = Frames.field(buffer, offset, 2);
-    long fourth = Frames.field(buffer, offset, 3);
+  private void onShort(Peer peer, int tag) {
+    long term = Frames.term(in);
+    long second = Frames.number(in);
+    long third = Frames.number(in);
+    long fourth = Frames.number(in);
+    Frames.checkEnd(in);
     boolean current = member.observe(term);
     if (tag == Frames.BEAT) {
       peer.onBeat(term, second, third, fourth);

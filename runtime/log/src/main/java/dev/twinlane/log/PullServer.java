@@ -1,5 +1,7 @@
 package dev.twinlane.log;
 
+import java.util.Objects;
+import dev.twinlane.log.frame.Frames;
 import dev.twinlane.io.Link;
 import dev.twinlane.log.store.BatchCursor;
 import dev.twinlane.log.store.LogStore;
@@ -47,22 +49,21 @@ final class PullServer {
 
   /** Sends at most one frame for each request. Returns whether more could be sent at once. */
   boolean poll() {
-    Link link = pull == null && mend == null && !summary.busy() ? null : peer.linkWithRoom();
-    if (link == null) {
+    if ((pull == null && mend == null && !summary.busy()) || !peer.hasRoom()) {
       return false;
     }
-    if (mend != null && answer(link, mend)) {
+    if (mend != null && answer(mend)) {
       mend = null;
     }
-    boolean more = pull != null && answer(link, pull);
+    boolean more = pull != null && answer(pull);
     if (summary.busy()) {
-      summary.step(link);
+      summary.step(Objects.requireNonNull(peer.session.link()));
     }
     return more || summary.busy();
   }
 
   /** Streams up to a window of batches. Only the last frame carries the request's ID. */
-  private boolean answer(Link link, PeerMessage.Pull request) {
+  private boolean answer(PeerMessage.Pull request) {
     long from = pulledBytes == 0 ? request.from() : pullCursor.position();
     if (member.site != null && peer.site != null && from < store.first()) {
       sendSummary();
@@ -75,13 +76,13 @@ final class PullServer {
     }
     pulledBytes += member.outgoing.batchBytes();
     boolean more = pulledBytes < member.limits.windowBytes && pullCursor.position() <= store.last();
-    member.outgoing.send(link, Frames.PULLED, member.ballot.term(), more ? 0 : request.id());
+    peer.sendBatches(Frames.PULLED, more ? 0 : request.id(), false);
     pull = more ? request : null;
     return more;
   }
 
   /** Returns whether the request is dealt with. */
-  private boolean answer(Link link, PeerMessage.Mend request) {
+  private boolean answer(PeerMessage.Mend request) {
     long last = Math.min(request.last(), store.commit());
     if (request.from() < store.first()) {
       if (request.from() == 0 || member.site == null || peer.site == null) {
@@ -96,19 +97,18 @@ final class PullServer {
       if (!load(mendCursor, last)) {
         return false;
       }
-      member.outgoing.send(link, Frames.MENDING, member.ballot.term(), 0);
+      peer.sendBatches(Frames.MENDING, 0, false);
     }
     return true;
   }
 
   private void onFetched(List<byte[]> batches) {
     fetching = false;
-    Link link = peer.linkWithRoom();
     if (batches.isEmpty()) {
       sendSummary();
-    } else if (link != null) {
+    } else if (peer.hasRoom()) {
       member.outgoing.load(store, batches);
-      member.outgoing.send(link, Frames.MENDING, member.ballot.term(), 0);
+      peer.sendBatches(Frames.MENDING, 0, false);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.frame.Flags;
+import dev.twinlane.log.frame.Frames;
 import dev.twinlane.io.Link;
 import dev.twinlane.log.store.BatchCursor;
 import dev.twinlane.log.store.LogStore;
@@ -33,8 +35,7 @@ final class Relay {
   /** Sends at most one frame. Returns whether more could be sent at once. */
   boolean poll() {
     Peer target = target();
-    Link link = target == null ? null : target.linkWithRoom();
-    if (target == null || link == null) {
+    if (target == null || !target.hasRoom()) {
       return false;
     }
     long has = target.lastTerm == store.lastTerm() ? target.last : member.follower.heldBy(target);
@@ -43,7 +44,7 @@ final class Relay {
       return false;
     }
     member.outgoing.load(store, cursor, store.last(), member.limits.chunkBytes);
-    member.outgoing.send(link, Frames.APPEND, member.ballot.term(), ATTEMPT);
+    target.sendBatches(Frames.APPEND, ATTEMPT, false);
     return cursor.position() <= store.last();
   }
 

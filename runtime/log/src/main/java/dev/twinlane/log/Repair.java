@@ -1,5 +1,6 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.frame.BatchFrame;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import dev.twinlane.io.UnreadableBlocks;

@@ -1,5 +1,6 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.frame.Packing;
 import dev.twinlane.io.Agent;
 import java.io.IOException;
 import org.agrona.DirectBuffer;
@@ -108,6 +109,11 @@ public interface ReplicatedLog extends Agent {
 
   /** What the log asks of its owner. */
   interface Owner {
+    /** Returns how to make payloads smaller between members: the same object at each call. */
+    default Packing packing() {
+      return Packing.NONE;
+    }
+
     /**
      * Returns whether this site could act on what is committed. Of two fit sites, the tie-break
      * prefers one that could. Called at every poll.

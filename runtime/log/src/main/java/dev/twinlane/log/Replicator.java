@@ -1,5 +1,9 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.store.Backlog;
+import dev.twinlane.log.frame.BatchFrame;
+import dev.twinlane.log.frame.Flags;
+import dev.twinlane.log.frame.Frames;
 import dev.twinlane.io.Link;
 import dev.twinlane.log.store.BatchCursor;
 import dev.twinlane.log.store.LogStore;
@@ -23,6 +27,7 @@ final class Replicator {
   /** Numbers each run of frames, so that one refusal rewinds the stream and its echoes do not. */
   private long attempt = 1;
 
+  private long refusedNs;
   private long heartbeatAtNs;
   private long summaryAtNs;
   private long tidyAtNs;
@@ -65,6 +70,7 @@ final class Replicator {
   void onRefusal(long refusedAttempt, long resumeFrom) {
     if (refusedAttempt == attempt) {
       attempt++;
+      refusedNs = member.nowNs;
       inFlight.clear();
       cursor.seek(Math.max(1, Math.min(resumeFrom, store.last() + 1)));
     }
@@ -117,12 +123,13 @@ final class Replicator {
   }
 
   private boolean send(int wantedBytes) {
-    Link link = peer.linkWithRoom();
     BatchFrame shipment = member.outgoing;
-    if (link == null || !place() || !shipment.load(store, cursor, store.last(), wantedBytes)) {
+    if (!peer.hasRoom() || !place() || !shipment.load(store, cursor, store.last(), wantedBytes)) {
       return false;
     }
-    shipment.send(link, Frames.APPEND, member.ballot.term(), attempt);
+    // A refusal arrives before the heartbeat that withdraws the offer.
+    boolean refer = peer.has(Flags.SHARES_INPUT) && member.nowNs - refusedNs > limits.heartbeatNs;
+    peer.sendBatches(Frames.APPEND, attempt, refer);
     if (shipment.batchBytes() > 0) {
       inFlight.add(shipment.lastPosition(), shipment.batchBytes());
     }

@@ -1,5 +1,6 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.frame.Packing;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.store.Archive;
@@ -186,6 +187,11 @@ final class SiteLog implements ReplicatedLog {
     @Override
     public long inputDelayNs() {
       return inputDelayNs;
+    }
+
+    @Override
+    public Packing packing() {
+      return owner.packing();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.frame.Flags;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Environment;

@@ -1,5 +1,6 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.frame.Packing;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Site;
@@ -14,6 +15,7 @@ final class Driver implements Agent, ReplicatedLog.Owner {
   final ReplicatedLog log;
   final List<String> forwarded = new ArrayList<>();
   final List<Long> expiredPositions = new ArrayList<>();
+  final SharedInput input = new SharedInput();
   long position;
 
   private final Environment environment;
@@ -35,8 +37,7 @@ final class Driver implements Agent, ReplicatedLog.Owner {
   }
 
   void append(int bytes) {
-    byte[] payload = new byte[bytes];
-    new java.util.SplittableRandom(environment.random().nextLong()).nextBytes(payload);
+    byte[] payload = SharedInput.payload((int) environment.random().nextLong(), bytes);
     log.append(new UnsafeBuffer(payload), 0, bytes, 1 + bytes % 5);
   }
 
@@ -92,6 +93,11 @@ final class Driver implements Agent, ReplicatedLog.Owner {
           position - cluster.keptPositions,
           ByteBuffer.allocate(cluster.summaryBytes).putLong(position).putLong(hash).array());
     }
+  }
+
+  @Override
+  public Packing packing() {
+    return input;
   }
 
   @Override

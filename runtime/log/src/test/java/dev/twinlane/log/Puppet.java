@@ -1,5 +1,11 @@
 package dev.twinlane.log;
 
+import dev.twinlane.io.VarintReader;
+import dev.twinlane.io.VarintWriter;
+import dev.twinlane.log.frame.BatchFrame;
+import dev.twinlane.log.frame.BatchCoder;
+import dev.twinlane.log.frame.Flags;
+import dev.twinlane.log.frame.Frames;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Environment;
@@ -56,18 +62,17 @@ final class Puppet implements Agent, LinkHandler {
 
   /** Sends a log from position 1, with one entry for each term given. */
   void sendLog(int tag, long id, long durable, int... terms) {
-    int header = Frames.offsetOf(9);
-    byte[] frame =
-        Arrays.copyOf(
-            numbers(tag, term, id, 0, 0, durable, 0, 0, terms[terms.length - 1], terms.length),
-            header + terms.length * Batch.HEADER_BYTES);
+    // Term and attempt; no entry before; durable, commit, floor and last position; last term.
+    VarintWriter frame = new VarintWriter().put(tag).put(term).put(id).put(0).put(0);
+    frame.putSigned(durable).put(0).put(0).putSigned(terms.length).put(terms[terms.length - 1]);
     for (int i = 0; i < terms.length; i++) {
-      new BatchView()
-          .wrap(frame, header + i * Batch.HEADER_BYTES)
-          .place(i + 1, 1, terms[i], i == 0 ? 0 : terms[i - 1])
-          .seal(0, 0, new UnsafeBuffer(new byte[0]), 0, 0);
+      int previous = i == 0 ? 0 : terms[i - 1];
+      BatchView batch = new BatchView().wrap(new byte[Batch.HEADER_BYTES], 0);
+      batch.place(i + 1, 1, terms[i], previous).seal(0, 0, frame.buffer(), 0, 0);
+      frame.put(1).put(terms[i] - previous).put(i).put(i).put(0).put(0);
+      frame.putInt(batch.storedChecksum());
     }
-    send(frame);
+    send(bytes(frame));
   }
 
   void send(byte[] frame) {
@@ -77,23 +82,35 @@ final class Puppet implements Agent, LinkHandler {
   }
 
   static byte[] numbers(int tag, long... fields) {
-    ByteBuffer frame = ByteBuffer.allocate(Frames.offsetOf(fields.length));
-    frame.order(ByteOrder.LITTLE_ENDIAN).put((byte) tag).asLongBuffer().put(fields);
-    return frame.array();
+    VarintWriter frame = new VarintWriter().put(tag);
+    Arrays.stream(fields).forEach(frame::put);
+    return bytes(frame);
+  }
+
+  private static byte[] bytes(VarintWriter frame) {
+    return Arrays.copyOf(frame.buffer().byteArray(), frame.length());
   }
 
   @Override
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
     int tag = Codec.tag(buffer, offset);
+    VarintReader in = new VarintReader().wrap(buffer, offset + 1, length - 1);
     if (tag == Frames.BEAT) {
-      heardTerm = Frames.term(buffer, offset);
-      heardFlags = (int) Frames.field(buffer, offset, 1);
-    } else if (tag == Frames.ANNOUNCE || tag == Frames.APPEND) {
-      announced = Math.max(announced, Frames.field(buffer, offset, tag == Frames.APPEND ? 4 : 1));
-      floor = Math.max(floor, Frames.field(buffer, offset, tag == Frames.APPEND ? 6 : 3));
-      appended += tag == Frames.APPEND ? 1 : 0;
+      heardTerm = in.get();
+      heardFlags = (int) in.get();
+    } else if (tag == Frames.APPEND) {
+      BatchFrame frame = new BatchCoder(null).read(in);
+      announced = Math.max(announced, frame.durable());
+      floor = Math.max(floor, frame.floor());
+      appended++;
+    } else if (tag == Frames.ANNOUNCE) {
+      Frames.term(in);
+      announced = Math.max(announced, in.get());
+      Frames.number(in);
+      floor = Math.max(floor, in.get());
     } else if (tag == Frames.ACK) {
-      acknowledged = Math.max(acknowledged, Frames.field(buffer, offset, 1));
+      Frames.term(in);
+      acknowledged = Math.max(acknowledged, in.get());
     } else if (PeerMessage.CODEC.knows(tag)
         && PeerMessage.CODEC.decode(buffer, offset, length) instanceof PeerMessage.Pull pull) {
       pullId = pull.id();

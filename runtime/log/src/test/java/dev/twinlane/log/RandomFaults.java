@@ -72,7 +72,7 @@ final class RandomFaults {
           }
         };
     String pair = name + " " + peer;
-    switch (random.nextInt(18)) {
+    switch (random.nextInt(19)) {
       case 0 -> fault("crash " + name, node::crash, restart);
       case 1 -> fault("silent crash " + name, node::crashSilently, restart);
       case 2 -> fault("power loss " + name, node::powerLoss, restart);
@@ -124,6 +124,10 @@ final class RandomFaults {
               "throttle " + pair,
               () -> cluster.network.throttle(name, peer, 100_000),
               () -> cluster.network.throttle(name, peer, 0));
+      case 16 -> {
+        SharedInput input = cluster.endpoint(Site.values()[index % 2], 0).agent().input;
+        fault("late input " + name, () -> input.late = true, () -> input.late = false);
+      }
       case 14 -> backups.put(name, node.data().copy());
       default -> {
         if (badDisk == null || (!flipped && recovered(badDisk)) || badDisk.equals(name)) {

@@ -2,6 +2,8 @@ package dev.twinlane.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.log.frame.Flags;
+import dev.twinlane.log.frame.Frames;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;

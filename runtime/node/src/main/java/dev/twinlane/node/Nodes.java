@@ -1,5 +1,6 @@
 package dev.twinlane.node;
 
+import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;
@@ -26,18 +27,23 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class Nodes {
   private Nodes() {}
 
-  /** Makes one lane of a log node, at {@code <site>.log/<lane>}. */
-  public static Agent logLane(Environment environment, Topology topology, Site site, int lane) {
-    return logLane(environment, topology, site, lane, new LaneHooks() {});
-  }
-
-  /** Makes one lane of a log node that its host watches. */
+  /**
+   * Makes one lane of a log node, at {@code <site>.log/<lane>}.
+   *
+   * @param recent the same for all lanes of the node
+   */
   public static Agent logLane(
-      Environment environment, Topology topology, Site site, int lane, LaneHooks hooks) {
+      Environment environment,
+      Topology topology,
+      Site site,
+      int lane,
+      RecentFeed recent,
+      LaneHooks hooks) {
     Inputs inputs =
         new Inputs(
             new SimulatedSource(environment, StreamMessage.FEED, topology.settings()),
-            new SimulatedSource(environment, StreamMessage.REPORTS, topology.settings()));
+            new SimulatedSource(environment, StreamMessage.REPORTS, topology.settings()),
+ recent);
     return new LogLane(environment, topology, logConfig(topology), site, lane, inputs, hooks);
   }
 

@@ -1,5 +1,7 @@
 package dev.twinlane.server;
 
+import dev.twinlane.node.lane.feed.RecentFeed;
+import dev.twinlane.node.LaneHooks;
 import dev.twinlane.exchange.Exchange;
 import dev.twinlane.host.Console;
 import dev.twinlane.host.Host;
@@ -35,6 +37,7 @@ final class RunningNode implements Closeable {
   private final String node;
   private final Decorators decorators;
   private final NodeDirectories directories;
+  private final RecentFeed recentFeed;
   private final AddressBook addresses;
   private final List<Host> hosts = new ArrayList<>();
 
@@ -51,6 +54,7 @@ final class RunningNode implements Closeable {
     this.decorators = decorators;
     config.checkRunnable(node);
     Identity identity = ClusterFiles.identity(clusterDirectory, config, node);
+    recentFeed = new RecentFeed(config.topology().settings());
     directories = new NodeDirectories(config, node);
     addresses = new AddressBook(clusterDirectory, config, node, identity, console);
     if (Names.workerOf(node) > 0) {
@@ -106,7 +110,7 @@ final class RunningNode implements Closeable {
               new ReadOnlyDisk(config.archiveDirectory(endpoint)));
       TrailService.listen(
           environment, Names::mayOperate, new StoredTrail(disks, topology.clusterId(), lane));
-      return Nodes.logLane(environment, topology, site, lane);
+      return Nodes.logLane(environment, topology, site, lane, recentFeed, new LaneHooks() {});
     }
     WorkerHooks hooks = decorators.workerHooks(Names.endpoint(node, lane));
     return Nodes.workerLane(environment, topology, new WorkerSeat(site, worker, lane), hooks);

@@ -53,7 +53,12 @@ public final class Ticks {
 
   /** Returns the feed sequence number that follows the run, filtered or not. */
   public static long nextSequence(DirectBuffer buffer, int run) {
-    return firstSequence(buffer, run) + buffer.getInt(run + 17);
+    return firstSequence(buffer, run) + covered(buffer, run);
+  }
+
+  /** Returns how many ticks of the feed the run covers, with those that were filtered out. */
+  public static int covered(DirectBuffer buffer, int run) {
+    return buffer.getInt(run + 17);
   }
 
   /** Returns how many ticks a run of {@code length} bytes holds. */
@@ -67,7 +72,11 @@ public final class Ticks {
   }
 
   public static long firstWord(TickKind kind, int symbol, long price) {
-    return (long) kind.ordinal() << 60 | (long) symbol << 40 | price;
+    return firstWord(kind.ordinal(), symbol, price);
+  }
+
+  public static long firstWord(int kindOrdinal, int symbol, long price) {
+    return (long) kindOrdinal << 60 | (long) symbol << 40 | price;
   }
 
   public static long secondWord(long size, int timeOffsetNs, int index) {

@@ -1,5 +1,7 @@
 package dev.twinlane.sim;
 
+import dev.twinlane.node.lane.feed.RecentFeed;
+import java.util.EnumMap;
 import dev.twinlane.exchange.Exchange;
 import dev.twinlane.exchange.market.Market;
 import dev.twinlane.fakes.FakeEndpoint;
@@ -24,6 +26,7 @@ public final class Cluster {
   private final World world;
   private final Plan plan;
   private final List<FakeEndpoint<?>> endpoints = new ArrayList<>();
+  private final Map<Site, RecentFeed> feeds = new EnumMap<>(Site.class);
   private final Map<List<String>, Long> delaysNs = new HashMap<>();
   private final List<FakeNode> nodes;
 
@@ -89,7 +92,8 @@ public final class Cluster {
     int known = plan.deployments().stream().mapToInt(Deployment::worker).max().orElse(1);
     Topology first =
         new Topology(topology.clusterId(), known, topology.preferredLeaders(), topology.settings());
-    start(log, env -> Nodes.logLane(env, first, site, lane, checks.lane(lane).hooks(log)));
+    RecentFeed recent = feeds.computeIfAbsent(site, any -> new RecentFeed(topology.settings()));
+    start(log, env -> Nodes.logLane(env, first, site, lane, recent, checks.lane(lane).hooks(log)));
     for (int worker = 1; worker <= topology.workersPerSite(); worker++) {
       WorkerSeat seat = new WorkerSeat(site, worker, lane);
       String name = Names.endpoint(Names.worker(site, worker), lane);

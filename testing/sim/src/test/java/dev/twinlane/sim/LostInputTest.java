@@ -3,6 +3,8 @@ package dev.twinlane.sim;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.node.lane.feed.RecentFeed;
+import dev.twinlane.node.LaneHooks;
 import dev.twinlane.api.Context;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.Strategy;
@@ -49,7 +51,7 @@ class LostInputTest {
       WorkerSeat seat = new WorkerSeat(site, 1, 0);
       gaps.put(site, new ArrayList<>());
       world.start(
-          seat.logEndpoint(plan.topology()), env -> Nodes.logLane(env, plan.topology(), site, 0));
+          seat.logEndpoint(plan.topology()), env -> Nodes.logLane(env, plan.topology(), site, 0, new RecentFeed(plan.topology().settings()), new LaneHooks() {}));
       world.start(
           Names.endpoint(Names.worker(site, 1), 0),
           env -> Nodes.workerLane(env, plan.topology(), seat, hooks(gaps.get(site))));

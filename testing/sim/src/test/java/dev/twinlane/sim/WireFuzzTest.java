@@ -4,6 +4,8 @@ import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.node.lane.feed.RecentFeed;
+import dev.twinlane.node.LaneHooks;
 import dev.twinlane.exchange.Exchange;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeNode;
@@ -67,7 +69,7 @@ class WireFuzzTest {
         endpoints.add(
             start(
                 seat.logEndpoint(plan.topology()),
-                env -> Nodes.logLane(env, plan.topology(), site, 0)));
+                env -> Nodes.logLane(env, plan.topology(), site, 0, new RecentFeed(plan.topology().settings()), new LaneHooks() {})));
         endpoints.add(
             start(
                 Names.endpoint(Names.worker(site, 1), 0),

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.audit;
 
+import dev.twinlane.node.lane.feed.WitnessBatches;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.log.Batch;
@@ -58,6 +59,7 @@ public final class LogListing {
     StoredLog log = new StoredLog(Objects.requireNonNull(directories.lanes().get(lane)), lane);
     log.refresh();
     EntryView view = new EntryView(directories.clusterId(), lane, symbols);
+    WitnessBatches witnessBatches = new WitnessBatches();
     List<String> problems = new ArrayList<>();
     long[] next = {from == 0 ? log.firstPosition() : from};
     if (next[0] > Math.min(to, log.commitPosition())) {
@@ -76,8 +78,9 @@ public final class LogListing {
           noteGap(problems, lane, next[0], batch.firstPosition() - 1);
           next[0] = batch.lastPosition() + 1;
           try {
-            check(batch);
-            list(batch, view, entry -> entries.take(placed(lane, term, entry)));
+            Batch whole = witnessBatches.unpacked(batch);
+            check(whole);
+            list(whole, view, entry -> entries.take(placed(lane, term, entry)));
           } catch (MalformedException e) {
             problems.add("lane " + lane + ", at " + batch.firstPosition() + ": " + e.getMessage());
           }

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.audit;
 
+import dev.twinlane.node.lane.feed.WitnessBatches;
 import dev.twinlane.io.Disk;
 import dev.twinlane.log.store.Inspection;
 import dev.twinlane.trail.StoredTrail;
@@ -33,10 +34,11 @@ public record Verification(String verdict, List<Lane> lanes, List<Inspection.Fla
   private static Verification check(LogDirectories directories) throws IOException {
     List<Lane> lanes = new ArrayList<>();
     List<Inspection.Flaw> flaws = new ArrayList<>();
+    WitnessBatches witnessBatches = new WitnessBatches();
     for (Map.Entry<Integer, List<Disk>> lane : directories.lanes().entrySet()) {
       int number = lane.getKey();
       Inspection.Totals log =
-          Inspection.run(lane.getValue(), number, LogListing::check, flaws::add);
+          Inspection.run(lane.getValue(), number, batch -> LogListing.check(witnessBatches.unpacked(batch)), flaws::add);
       lanes.add(
           new Lane(
               number, log, StoredTrail.verify(lane.getValue(), number, log.first(), flaws::add)));

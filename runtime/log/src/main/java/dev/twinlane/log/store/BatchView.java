@@ -9,7 +9,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The layout of a batch, which is the same in memory, on the wire and on every member's disk.
+ * The layout of a batch, which is the same in memory and on both sites' disks.
  *
  * <p>Besides its own place, a batch names the term before it, so that it proves which log it
  * continues, and the leader's commit position and floor, so that a restart finds both without their
@@ -28,6 +28,9 @@ public final class BatchView implements Batch {
   private static final int COUNT = 32;
   private static final int COMMIT_LAG = 36;
   private static final int LAG_UNKNOWN = -1;
+
+  /** A bit of the floor that no position has. */
+  private static final long PACKED = MAX_POSITION;
 
   private final CRC32C crc = new CRC32C();
   private byte[] bytes = new byte[0];
@@ -53,9 +56,14 @@ public final class BatchView implements Batch {
   }
 
   public BatchView seal(long commit, long floor, DirectBuffer payload, int offset, int length) {
+    return seal(commit, floor, false, payload, offset, length);
+  }
+
+  public BatchView seal(
+      long commit, long floor, boolean packed, DirectBuffer payload, int offset, int length) {
     long lag = firstPosition() - 1 - commit;
     buffer.putInt(start + COMMIT_LAG, lag > Integer.MAX_VALUE ? LAG_UNKNOWN : (int) lag);
-    buffer.putLong(start + FLOOR, floor);
+    buffer.putLong(start + FLOOR, packed ? floor | PACKED : floor);
     buffer.putInt(start + LENGTH, length);
     buffer.putBytes(offset(), payload, offset, length);
     buffer.putInt(start + CHECKSUM, checksum());
@@ -81,7 +89,11 @@ public final class BatchView implements Batch {
   }
 
   public boolean checksumHolds() {
-    return buffer.getInt(start + CHECKSUM) == checksum();
+    return storedChecksum() == checksum();
+  }
+
+  public int storedChecksum() {
+    return buffer.getInt(start + CHECKSUM);
   }
 
   private int checksum() {
@@ -103,13 +115,18 @@ public final class BatchView implements Batch {
   }
 
   /** Returns a position up to which the log before this batch is committed. */
-  long commit() {
+  public long commit() {
     int lag = buffer.getInt(start + COMMIT_LAG);
     return lag < 0 ? 0 : firstPosition() - 1 - lag;
   }
 
-  long floor() {
-    return buffer.getLong(start + FLOOR);
+  public long floor() {
+    return buffer.getLong(start + FLOOR) & ~PACKED;
+  }
+
+  @Override
+  public boolean packed() {
+    return (buffer.getLong(start + FLOOR) & PACKED) != 0;
   }
 
   /** Copies the whole batch to {@code at}. Returns {@code target}, or a larger copy of it. */

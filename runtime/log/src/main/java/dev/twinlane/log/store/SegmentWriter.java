@@ -5,7 +5,6 @@ import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Job;
-import dev.twinlane.log.Backlog;
 import dev.twinlane.log.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,10 +1,11 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.io.Agent;
 import dev.twinlane.node.venue.Source;
 
-/** A lane's two inputs. */
-public record Inputs(Source feed, Source reports) implements Agent {
+/** A lane's two inputs, and the ticks that it shares with the node's other lanes. */
+public record Inputs(Source feed, Source reports, RecentFeed recent) implements Agent {
   boolean heard(long nowNs) {
     return feed.identity(nowNs) != null && reports.identity(nowNs) != null;
   }

@@ -45,7 +45,7 @@ final class Leadership {
     this.state = state;
     chronicle = new GrantEvents(output);
     appender = new Appender(log, settings);
-    sequencer = new Sequencer(state, appender, inputs.feed(), inputs.reports(), settings);
+    sequencer = new Sequencer(state, appender, inputs, settings);
     WorkerHealth seats = traffic.seats;
     thinner = new HashThinner(state);
     leases = new Leases(state, seats, appender, settings, traffic::route, nowNs);

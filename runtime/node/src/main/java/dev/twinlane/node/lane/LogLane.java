@@ -1,5 +1,7 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.node.lane.feed.RecordPacking;
+import dev.twinlane.log.frame.Packing;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;
@@ -49,6 +51,7 @@ public final class LogLane implements Agent {
   private final int lane;
   private final Inputs inputs;
   private final LaneHooks hooks;
+  private final RecordPacking packing;
   private final ReplicatedLog log;
   private final TrailKeeper trail;
   private final JarStore jars;
@@ -106,6 +109,7 @@ public final class LogLane implements Agent {
             sweeper);
     artifacts = new NeededArtifacts(jars, data);
     trail = new TrailKeeper(environment, topology.clusterId(), lane, config.segmentBytes());
+    packing = new RecordPacking(inputs.recent());
     log = Logs.open(environment, config, site, lane, events);
     hooks.onOpen(log);
     seats = new WorkerHealth(topology);
@@ -371,6 +375,11 @@ public final class LogLane implements Agent {
     @Override
     public void onAlarm(String message) {
       environment.alarm(message);
+    }
+
+    @Override
+    public Packing packing() {
+      return packing;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.node.lane.state.LaneState;
@@ -31,6 +32,7 @@ final class Sequencer {
 
   private final LaneState state;
   private final Appender appender;
+  private final RecentFeed recent;
   private final Input feed;
   private final Input reports;
   private final Symbols symbols = new Symbols();
@@ -44,13 +46,14 @@ final class Sequencer {
   private long clockNs;
   private long checkpointAtNs;
 
-  Sequencer(LaneState state, Appender appender, Source feed, Source reports, Settings settings) {
+  Sequencer(LaneState state, Appender appender, Inputs inputs, Settings settings) {
     this.state = state;
     this.appender = appender;
+    this.recent = inputs.recent();
     // At the default, a quarter of a second of 2,000,000 ticks: a far feed keeps up too.
     int window = Math.max(256, settings.logMemoryBytes() / Ticks.TICK_BYTES / 8);
-    this.feed = new Feed(feed, state.nextFeedSequence, window);
-    this.reports = new Reports(reports, state.nextReportSequence, Math.max(64, window / 16));
+    this.feed = new Feed(inputs.feed(), state.nextFeedSequence, window);
+    this.reports = new Reports(inputs.reports(), state.nextReportSequence, Math.max(64, window / 16));
     session = state.session;
     reduceAll = state.reduceAll;
     halted = !state.halt.isEmpty();
@@ -288,6 +291,7 @@ final class Sequencer {
       MutableDirectBuffer out = appender.buffer();
       int body = appender.body();
       int kept = symbols.filter(buffer, run, (int) (next - first), count, out, body, true);
+      recent.add(buffer, run, count);
       long baseNs = Ticks.baseTimeNs(buffer, run);
       if (kept > 0) {
         Ticks.putHeader(out, body, baseNs, next, (int) (first + count - next));

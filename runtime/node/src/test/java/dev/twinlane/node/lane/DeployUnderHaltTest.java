@@ -25,8 +25,7 @@ class DeployUnderHaltTest {
         new Sequencer(
             log.state,
             log.appender,
-            new SequencerTest.Input(),
-            new SequencerTest.Input(),
+            SoloLog.inputs(new SequencerTest.Input(), new SequencerTest.Input()),
             SoloLog.SETTINGS);
   }
 

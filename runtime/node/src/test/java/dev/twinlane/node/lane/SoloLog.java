@@ -1,5 +1,7 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.node.lane.feed.RecentFeed;
+import dev.twinlane.node.venue.Source;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;
 import dev.twinlane.log.LogReader;
@@ -109,6 +111,10 @@ final class SoloLog implements ReplicatedLog {
 
   StrategyRecord hosted(int strategy) {
     return Objects.requireNonNull(state.find(strategy));
+  }
+
+  static Inputs inputs(Source feed, Source reports) {
+    return new Inputs(feed, reports, new RecentFeed(SETTINGS));
   }
 
   @Override

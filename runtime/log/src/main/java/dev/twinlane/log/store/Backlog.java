@@ -1,4 +1,4 @@
-package dev.twinlane.log;
+package dev.twinlane.log.store;
 
 import org.agrona.collections.LongArrayQueue;
 

@@ -1,0 +1,54 @@
+package dev.twinlane.log.frame;
+
+/**
+ * What a heartbeat says of its sender. Elections, recovery and the tie-break all work from this
+ * repeated state and not from requests and replies, so no step can time out on a slow link.
+ */
+public final class Flags {
+  public static final int RECOVERING = 1;
+
+  /** Asks for votes, on the log that the heartbeat describes. */
+  public static final int CANDIDATE = 1 << 1;
+
+  public static final int LEADER = 1 << 2;
+  public static final int HEARS_YOU = 1 << 3;
+  public static final int HEARS_THIRD = 1 << 4;
+
+  /** The pre-vote: the sender backs no other leader or candidate. */
+  public static final int OPEN = 1 << 5;
+
+  /** The sender's vote in this term is durably the receiver's. */
+  public static final int GRANTED = 1 << 6;
+
+  /** The sender's vote in this term is not to be had. */
+  public static final int SPENT = 1 << 7;
+
+  /** The sender takes batches from the receiver. */
+  public static final int ACCEPTS = 1 << 8;
+
+  public static final int FIT = 1 << 9;
+  public static final int STALLED = 1 << 10;
+
+  /** This term's leader asks the other site to stand at once. The witness repeats it. */
+  public static final int HANDOVER = 1 << 11;
+
+  /** The tie-break chose the receiver. */
+  public static final int CHOSEN = 1 << 12;
+
+  /** The tie-break chose the other site. */
+  public static final int SHUNNED = 1 << 13;
+
+  public static final int HOLDS_BATCHES = 1 << 14;
+
+  /** The sender's site could act on what is committed. Only the tie-break asks. */
+  public static final int USEFUL = 1 << 15;
+
+  /** The leader's input reaches the sender first, so batches may name it instead of holding it. */
+  public static final int SHARES_INPUT = 1 << 16;
+
+  private Flags() {}
+
+  public static int when(boolean condition, int flag) {
+    return condition ? flag : 0;
+  }
+}

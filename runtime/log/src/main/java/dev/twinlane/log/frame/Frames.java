@@ -1,0 +1,57 @@
+package dev.twinlane.log.frame;
+
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.log.store.BatchView;
+import dev.twinlane.io.VarintReader;
+
+/**
+ * The frequent messages between members, which allocate nothing: a tag, then numbers as varints, of
+ * which the first is the sender's term.
+ */
+public final class Frames {
+  /** Term, {@link Flags}, last term, last position. */
+  public static final int BEAT = 0;
+
+  /** Term, durable position, commit position, floor. */
+  public static final int ANNOUNCE = 1;
+
+  /** Term, how much of the leader's log is durable at the sender, commit position. */
+  public static final int ACK = 2;
+
+  /** A {@link BatchFrame} from the leader, or passed on by the witness. */
+  public static final int APPEND = 3;
+
+  /** A {@link BatchFrame} that answers a pull. */
+  public static final int PULLED = 4;
+
+  /** A {@link BatchFrame} that answers a request for repair. */
+  public static final int MENDING = 5;
+
+  /** The sender's life, a serial number and the owner's bytes. */
+  public static final int FORWARD = 6;
+
+  /** Term, the refused frame's attempt, where to resume. */
+  public static final int REFUSAL = 7;
+
+  /**
+   * Follows each periodic heartbeat. Term, stamp, the receiver's last stamp, how long that was
+   * held, the sender's disk time, its time from tick to commit, the third member's, and its life.
+   */
+  public static final int TIMES = 8;
+
+  public static final int FIRST_CONTROL = 16;
+
+  private Frames() {}
+
+  public static long number(VarintReader in) {
+    return in.get(BatchView.MAX_POSITION - 1);
+  }
+
+  public static long term(VarintReader in) {
+    return in.get(BatchView.MAX_TERM - 1);
+  }
+
+  public static void checkEnd(VarintReader in) {
+    MalformedException.check(!in.hasMore(), "a frame has the wrong length");
+  }
+}

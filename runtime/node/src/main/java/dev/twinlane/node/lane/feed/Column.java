@@ -1,0 +1,102 @@
+package dev.twinlane.node.lane.feed;
+
+import dev.twinlane.io.VarintReader;
+import dev.twinlane.io.VarintWriter;
+import dev.twinlane.wire.Ticks;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * One field of a run's ticks. It is stored as its lowest value, the step that all values share, and
+ * for each value the number of steps, in as many bits as the highest needs.
+ */
+final class Column {
+  /** The widest is the difference of two prices. */
+  private static final int MOST_BITS = 42;
+
+  private final long[] values = new long[Ticks.MAX_COUNT];
+  private int count;
+
+  void clear() {
+    count = 0;
+  }
+
+  void add(long value) {
+    values[count++] = value;
+  }
+
+  /** Returns the next value, after {@link #read}. */
+  long next() {
+    return values[count++];
+  }
+
+  void write(VarintWriter out) {
+    if (count == 0) {
+      return;
+    }
+    long lowest = values[0];
+    long highest = values[0];
+    for (int i = 1; i < count; i++) {
+      lowest = Math.min(lowest, values[i]);
+      highest = Math.max(highest, values[i]);
+    }
+    long step = Math.max(1, highest - lowest);
+    for (int i = 0; i < count && step > 1; i++) {
+      step = greatestCommonDivisor(values[i] - lowest, step);
+    }
+    int width = Long.SIZE - Long.numberOfLeadingZeros((highest - lowest) / step);
+    out.putSigned(lowest).put(step).put(width);
+    MutableDirectBuffer buffer = out.buffer();
+    int at = out.skip(bytes(count, width));
+    long pending = 0;
+    int pendingBits = 0;
+    for (int i = 0; i < count; i++) {
+      pending |= (step == 1 ? values[i] - lowest : (values[i] - lowest) / step) << pendingBits;
+      pendingBits += width;
+      buffer.putLong(at, pending);
+      at += pendingBits / Byte.SIZE;
+      pending >>>= pendingBits & -Byte.SIZE;
+      pendingBits %= Byte.SIZE;
+    }
+  }
+
+  /** Reads so many values, and returns their sum. */
+  long read(VarintReader in, int wanted) {
+    count = 0;
+    if (wanted == 0) {
+      return 0;
+    }
+    long lowest = in.getSigned();
+    long step = in.get();
+    int width = (int) in.get(MOST_BITS);
+    DirectBuffer buffer = in.buffer();
+    int at = in.skip(bytes(wanted, width));
+    long pending = 0;
+    int pendingBits = 0;
+    long sum = 0;
+    for (int i = 0; i < wanted; i++) {
+      for (; pendingBits < width; pendingBits += Byte.SIZE) {
+        pending |= (buffer.getByte(at++) & 0xFFL) << pendingBits;
+      }
+      values[i] = lowest + step * (pending & ((1L << width) - 1));
+      sum += values[i];
+      pending >>>= width;
+      pendingBits -= width;
+    }
+    return sum;
+  }
+
+  private static int bytes(int count, int width) {
+    return (count * width + Byte.SIZE - 1) / Byte.SIZE;
+  }
+
+  private static long greatestCommonDivisor(long a, long positive) {
+    long divisor = positive;
+    for (long rest = a % divisor; rest != 0; ) {
+      long next = divisor % rest;
+      divisor = rest;
+      rest = next;
+    }
+    return divisor;
+  }
+}
