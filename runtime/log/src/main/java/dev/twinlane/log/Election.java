@@ -204,7 +204,13 @@ final class Election {
         || (witness.active() && witness.has(Flags.CHOSEN))) {
       return false;
     }
-    if (member.stalled() || other.isAhead()) {
+    // A slow disk may have the better log. All that is committed in it is also at the witness or
+    // at the other site, which pulls it and leads.
+    if (witness.active() && member.fit() && slowToStand(other)) {
+      return false;
+    }
+    boolean slowHere = limits.slowerDisk(member.timings.diskNs(), other.diskNs);
+    if (member.stalled() || other.isAhead() || (slowHere && witness.active() && other.has(Flags.FIT))) {
       return true;
     }
     if (isBetterThan(other)) {
@@ -218,7 +224,13 @@ final class Election {
     return peer.dependable()
         && inTerm(peer)
         && !member.shuns(peer)
-        && (peer.has(Flags.LEADER) || (peer.has(Flags.CANDIDATE) && votedFor == peer));
+        && (peer.has(Flags.LEADER) || (peer.has(Flags.CANDIDATE) && votedFor == peer && !slowToStand(peer)));
+  }
+
+  /** Returns whether a site's disk would hold up its vote for itself far longer than its rival's. */
+  private boolean slowToStand(Peer peer) {
+    long rivalNs = member.site == null ? member.thirdOf(peer).diskNs : member.timings.diskNs();
+    return limits.slowerDisk(peer.diskNs, rivalNs);
   }
 
   private boolean wouldVote(Peer peer) {

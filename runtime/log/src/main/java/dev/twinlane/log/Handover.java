@@ -42,7 +42,7 @@ final class Handover {
     choice.weigh(Math.min(ownNs, Timings.NEVER_NS), otherNs, nowNs);
     // The other site's vote for itself takes two syncs.
     long voteNs = 2 * other.diskNs;
-    if (lagNs > limits.timeoutNs || voteNs > limits.timeoutNs / 2 + 4 * member.timings.diskNs()) {
+    if (lagNs > limits.timeoutNs || limits.slowerDisk(other.diskNs, member.timings.diskNs())) {
       choice.onOtherWorse(nowNs);
     }
     if (otherNs >= Timings.NEVER_NS) {

@@ -44,6 +44,11 @@ public final class Limits {
     return nowNs - nowNs % heartbeatNs + heartbeatNs;
   }
 
+  /** Returns whether one disk is so much slower than another that it should not be elected. */
+  boolean slowerDisk(long diskNs, long thanNs) {
+    return diskNs > timeoutNs / 4 + 4 * thanNs;
+  }
+
   /** Rounds up to whole disk blocks. */
   public static int blocks(int bytes) {
     return (bytes + Disk.BLOCK_BYTES - 1) & -Disk.BLOCK_BYTES;

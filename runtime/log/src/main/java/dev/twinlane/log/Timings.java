@@ -15,6 +15,7 @@ final class Timings {
   private final Member member;
   private final LogStore store;
   private final Lag disk = new Lag();
+  private final Lag ballot = new Lag();
   private final DelayWindow diskWindow = new DelayWindow();
   private final DelayWindow inputWindow = new DelayWindow();
   private final DelayWindow processWindow = new DelayWindow();
@@ -32,6 +33,10 @@ final class Timings {
     disk.withdrawAbove(store.last());
     if (store.last() > store.durable()) {
       disk.ask(store.last(), nowNs);
+    }
+    ballot.ask(member.ballot.serial(), nowNs);
+    if (member.ballot.durable()) {
+      ballot.answer(member.ballot.serial(), nowNs);
     }
     if (nowNs < sampleAtNs) {
       return;
@@ -53,7 +58,7 @@ final class Timings {
   }
 
   long diskNs() {
-    return disk.ns(member.nowNs);
+    return Math.max(disk.ns(member.nowNs), ballot.waitNs(member.nowNs));
   }
 
   /** Returns how long a tick would take to commit if this site led. */

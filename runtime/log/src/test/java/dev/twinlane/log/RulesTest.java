@@ -183,6 +183,22 @@ class RulesTest implements ReplicatedLog.Owner {
   }
 
   @Test
+  void candidateWithASlowDiskIsNotWaitedForThoughItsLogIsBetter() {
+    settle();
+    north.agent().lastTerm = 1;
+    north.agent().last = 1;
+    stand(2);
+    witness.agent().term = 2;
+    act(witness, puppet -> puppet.flags = Flags.OPEN);
+    assertThat(south.agent().term()).isEqualTo(2);
+
+    long diskNs = 700 * World.MILLISECOND_NS;
+    act(north, puppet -> puppet.send(Frames.TIMES, 2, 0, 0, 0, diskNs, 0, 0, 0));
+
+    assertThat(south.agent().status().role()).isEqualTo("candidate");
+  }
+
+  @Test
   void candidateWithAWorseLogGetsNoVote() {
     lead(1, 0, 1);
     stand(2);
