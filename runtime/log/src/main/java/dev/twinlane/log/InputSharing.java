@@ -9,7 +9,8 @@ import dev.twinlane.log.frame.Packing;
  * for a while, and that while doubles with each miss that follows soon after another.
  */
 final class InputSharing {
-  private static final long LONGEST_WAIT_NS = 2_000_000_000L;
+  /** Whatever the pattern of lateness, this allows about one miss a second. */
+  private static final long LONGEST_WAIT_NS = 500_000_000L;
 
   private final Packing packing;
   private final long shortestWaitNs;

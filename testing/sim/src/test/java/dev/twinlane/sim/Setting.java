@@ -30,6 +30,7 @@ final class Setting {
   int workers = 1;
 
   long marketNs = 8 * SECOND_NS;
+  long ticksPerSecond = 300;
   int days = 1;
   long nightNs;
   long journalKeptNs = ExchangeConfig.ENDLESS;
@@ -71,7 +72,7 @@ final class Setting {
     ExchangeConfig exchange =
         new ExchangeConfig(
             seed,
-            MarketConfig.generated(SYMBOLS, 1, List.of(new MarketConfig.Rate(0, 300)), null, 0),
+            MarketConfig.generated(SYMBOLS, 1, List.of(new MarketConfig.Rate(0, ticksPerSecond)), null, 0),
             marketNs,
             reportDelayNs,
             0.02,
