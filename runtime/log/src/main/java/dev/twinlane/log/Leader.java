@@ -1,5 +1,7 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.store.BatchCursor;
+import java.util.Objects;
 import dev.twinlane.log.store.Backlog;
 import dev.twinlane.log.frame.Flags;
 import dev.twinlane.io.MalformedException;
@@ -18,6 +20,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class Leader {
   private static final long LEAST_HEDGE_NS = 4_000_000;
 
+  /** Some batches are packed only to learn how long the witness's disk would last. */
+  private static final int SAMPLED_ONE_IN = 64;
+
   private final Member member;
   private final LogStore store;
   private final Limits limits;
@@ -26,7 +31,9 @@ final class Leader {
   private final Replicator toOther;
   private final Replicator toWitness;
   private final Backlog uncommitted = new Backlog();
+  private final BatchCursor sample;
   private final long termStart;
+  private long batches;
   private long witnessNeededUntilNs;
   private final Lag atBothSites = new Lag();
   private String whyHandingOver = "";
@@ -39,6 +46,7 @@ final class Leader {
     this.witness = member.peers[1];
     this.toOther = new Replicator(member, other);
     this.toWitness = new Replicator(member, witness);
+    this.sample = new BatchCursor(store, 1);
     this.termStart = store.last() + 1;
     store.append(member.ballot.term(), new UnsafeBuffer(new byte[0]), 0, 0, 1);
     atBothSites.ask(termStart, member.nowNs);
@@ -83,6 +91,10 @@ final class Leader {
     if (witnessNeeded()) {
       toWitness.ship();
       witness.flush();
+    }
+    if (++batches % SAMPLED_ONE_IN == 0) {
+      sample.seek(store.last());
+      store.growth.sample(size, member.coder.packedSize(Objects.requireNonNull(sample.peek())));
     }
   }
 

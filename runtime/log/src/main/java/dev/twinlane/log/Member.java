@@ -1,5 +1,7 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.frame.InputSharing;
+import dev.twinlane.log.frame.Session;
 import dev.twinlane.log.frame.BatchCoder;
 import dev.twinlane.log.frame.BatchFrame;
 import dev.twinlane.log.frame.Flags;
@@ -60,7 +62,7 @@ public final class Member implements Agent {
   public long nowNs;
 
   private final PullServer[] suppliers;
-  private final PreArchiveCheck exitCheck;
+  final PreArchiveCheck exitCheck;
 
   Member(
       Environment environment,
@@ -306,45 +308,5 @@ public final class Member implements Agent {
   /** Returns the commit position, which a recovering member keeps to itself. */
   long servedCommit() {
     return recovering() ? 0 : store.commit();
-  }
-
-  MemberStatus status(List<Trouble> moreTroubles) {
-    List<Trouble> troubles = new ArrayList<>(moreTroubles);
-    for (Peer peer : peers) {
-      if (!peer.inTouch()) {
-        troubles.add(Trouble.outOfTouch(peer.node));
-      }
-    }
-    if (stalled()) {
-      troubles.add(Trouble.of(Trouble.Kind.DISK_STALLED, "a disk sync is stalled"));
-    }
-    repair.problem().ifPresent(text -> troubles.add(Trouble.of(Trouble.Kind.LOG_DAMAGED, text)));
-    exitCheck
-        .problem()
-        .ifPresent(text -> troubles.add(Trouble.of(Trouble.Kind.ARCHIVE_DAMAGED, text)));
-    store.reserve.trouble().filter(low -> site != null).ifPresent(troubles::add);
-    store.archive.trouble(nowNs).ifPresent(troubles::add);
-    if (recovery.couldBeVouchedFor()) {
-      troubles.add(
-          Trouble.of(Trouble.Kind.UNVOUCHED, "it cannot tell whether its disk is current"));
-    }
-    String role = leader != null ? "leader" : election.standing() ? "candidate" : "follower";
-    return new MemberStatus(
-        lane,
-        recovering() ? "recovering" : role,
-        ballot.term(),
-        store.first(),
-        store.last(),
-        servedCommit(),
-        store.bytes(),
-        recovery.waitingFor(),
-        List.copyOf(troubles),
-        store.writer.syncNs(50),
-        store.writer.syncNs(99),
-        new MemberStatus.Growth(
-            Math.min(seat.quotaRoomBytes(), store.reserve.roomBytes()),
-            store.growth.bytesPerSecond(),
-            store.growth.busiestBytesPerSecond()),
-        timings.report());
   }
 }

@@ -1,5 +1,7 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.store.LogStore;
+import java.util.ArrayList;
 import dev.twinlane.log.timing.Delay;
 import java.util.List;
 import java.util.stream.Stream;
@@ -31,9 +33,50 @@ public record MemberStatus(
    * How the log grows.
    *
    * @param roomBytes how much more the member's lanes may store together
-   * @param bytesPerSecond what this member has lately appended as the leader
+   * @param bytesPerSecond what this member has lately appended as the leader, as the witness would store it
    */
   public record Growth(long roomBytes, long bytesPerSecond, long busiestBytesPerSecond) {}
+
+  static MemberStatus of(Member member, List<Trouble> moreTroubles) {
+    LogStore store = member.store;
+    List<Trouble> troubles = new ArrayList<>(moreTroubles);
+    for (Peer peer : member.peers) {
+      if (!peer.inTouch()) {
+        troubles.add(Trouble.outOfTouch(peer.node));
+      }
+    }
+    if (member.stalled()) {
+      troubles.add(Trouble.of(Trouble.Kind.DISK_STALLED, "a disk sync is stalled"));
+    }
+    member.repair.problem().ifPresent(text -> troubles.add(Trouble.of(Trouble.Kind.LOG_DAMAGED, text)));
+    member.exitCheck
+        .problem()
+        .ifPresent(text -> troubles.add(Trouble.of(Trouble.Kind.ARCHIVE_DAMAGED, text)));
+    store.reserve.trouble().filter(low -> member.site != null).ifPresent(troubles::add);
+    store.archive.trouble(member.nowNs).ifPresent(troubles::add);
+    if (member.recovery.couldBeVouchedFor()) {
+      troubles.add(
+          Trouble.of(Trouble.Kind.UNVOUCHED, "it cannot tell whether its disk is current"));
+    }
+    String role = member.leader != null ? "leader" : member.election.standing() ? "candidate" : "follower";
+    return new MemberStatus(
+        member.lane,
+        member.recovering() ? "recovering" : role,
+        member.ballot.term(),
+        store.first(),
+        store.last(),
+        member.servedCommit(),
+        store.bytes(),
+        member.recovery.waitingFor(),
+        List.copyOf(troubles),
+        store.writer.syncNs(50),
+        store.writer.syncNs(99),
+        new Growth(
+            Math.min(member.seat.quotaRoomBytes(), store.reserve.roomBytes()),
+            store.growth.bytesPerSecond(),
+            store.growth.busiestBytesPerSecond()),
+        member.timings.report());
+  }
 
   /** Returns this status, with a trouble added if the member is in maintenance. */
   public MemberStatus inMaintenance(boolean aside) {

@@ -1,5 +1,6 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.frame.Session;
 import dev.twinlane.log.frame.Flags;
 import dev.twinlane.log.frame.Frames;
 import dev.twinlane.io.VarintReader;

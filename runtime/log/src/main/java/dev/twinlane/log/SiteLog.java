@@ -175,7 +175,7 @@ final class SiteLog implements ReplicatedLog {
 
   @Override
   public MemberStatus status() {
-    return member.status(List.of());
+    return MemberStatus.of(member, List.of());
   }
 
   private final class SiteSeat implements MemberRole {

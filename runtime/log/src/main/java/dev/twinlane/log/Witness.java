@@ -90,7 +90,7 @@ public final class Witness implements Agent {
       troubles.add(
           Trouble.of(Trouble.Kind.TIE_BROKEN, "the tie-break has chosen " + chosen.label()));
     }
-    return lanes.stream().map(lane -> lane.status(troubles)).toList();
+    return lanes.stream().map(lane -> MemberStatus.of(lane, troubles)).toList();
   }
 
   /** Ends recovery on an operator's word that the disk is current. Returns a refusal, or empty. */

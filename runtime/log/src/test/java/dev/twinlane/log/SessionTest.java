@@ -4,6 +4,7 @@ import static dev.twinlane.io.Site.NORTH;
 import static dev.twinlane.io.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.log.frame.Session;
 import dev.twinlane.log.frame.Frames;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.io.Agent;

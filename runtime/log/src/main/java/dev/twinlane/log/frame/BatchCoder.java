@@ -52,14 +52,25 @@ public final class BatchCoder {
     link.send(out.buffer(), 0, out.length());
   }
 
+  /** Returns how much of the witness's disk a site's batch would take. */
+  public int packedSize(BatchView batch) {
+    return shortens(batch, false)
+        ? BatchView.HEADER_BYTES + Integer.BYTES + payload.length()
+        : batch.size();
+  }
+
+  private boolean shortens(BatchView batch, boolean refer) {
+    return packing != null
+        && packing.pack(batch, refer, payload.clear())
+        && Integer.BYTES + payload.length() < batch.length();
+  }
+
   private void writePayload(BatchView batch, boolean refer) {
     if (batch.packed()) {
       // The checksum of the sites' batch is stored in front.
       out.put(PACKED).put(batch.length() - Integer.BYTES);
       out.putBytes(batch.buffer(), batch.offset(), batch.length());
-    } else if (packing != null
-        && packing.pack(batch, refer, payload.clear())
-        && Integer.BYTES + payload.length() < batch.length()) {
+    } else if (shortens(batch, refer)) {
       out.put(refer ? REFERRING : PACKED).put(payload.length()).putInt(batch.storedChecksum());
       out.putBytes(payload.buffer(), 0, payload.length());
     } else {

@@ -1,2 +1,2 @@
-/** What members send each other most often, and how batches are made small for the way. */
+/** The link between two members, its frequent frames, and how batches are made small for the way. */
 package dev.twinlane.log.frame;

@@ -1,5 +1,7 @@
-package dev.twinlane.log;
+package dev.twinlane.log.frame;
 
+import dev.twinlane.log.PeerMessage;
+import dev.twinlane.log.Limits;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * dialer confirms its answer, and then closes every other. So nothing from an earlier life is ever
  * read after a later one has been answered.
  */
-final class Session implements LinkHandler {
+public final class Session implements LinkHandler {
   private static final long REDIAL_NS = 500_000_000L;
   private static final int MAX_REDIAL_DOUBLINGS = 4;
   private static final int MAX_UNCONFIRMED = 4;
@@ -35,7 +37,7 @@ final class Session implements LinkHandler {
   private int attempt = 1;
 
   /** The handler sees only the link that is taken. */
-  Session(
+  public Session(
       Environment environment,
       String node,
       PeerMessage.Hello hello,
@@ -49,15 +51,15 @@ final class Session implements LinkHandler {
     this.dialedNs = environment.nowNs();
   }
 
-  void dial(String endpoint, String service) {
+  public void dial(String endpoint, String service) {
     dialer = new Dialer(environment, endpoint, service, this);
   }
 
-  @Nullable Link link() {
+  public @Nullable Link link() {
     return link;
   }
 
-  long poll(long nowNs) {
+  public long poll(long nowNs) {
     if (dialer == null) {
       return Long.MAX_VALUE;
     }
