@@ -233,7 +233,7 @@ public final class Peer implements LinkHandler {
   @Override
   public void onOpen(Link link) {
     heardNs = member.environment.nowNs();
-    longestSilenceNs = member.limits.timeoutNs;
+    longestSilenceNs = member.limits.timeoutNs / 2;
     beatAtNs = 0;
   }
 
