@@ -34,7 +34,7 @@ def build() -> None:
     shutil.rmtree(KIT, ignore_errors=True)
     goals = ["package", "dependency:copy-dependencies", f"-DoutputDirectory={KIT / 'lib'}"]
     flags = ["-B", "-q", "-Dquick", "-DskipTests", "-DexcludeGroupIds=dev.twinlane"]
-    _run(["mvn", *flags, "-pl", "sim", "-am", *goals], None)
+    _run(["mvn", *flags, "-pl", ":twinlane-sim", "-am", *goals], None)
     _compile([HERE / "Probe.java"], KIT / "probe")
 
 
