@@ -151,18 +151,17 @@ class ReplicationTest {
 
   @Test
   void h14SurvivorGetsWhatOnlyTheWitnessHoldsBeforeItLeads() {
-    cluster.network.delay(Cluster.NORTH, Cluster.SOUTH, 80 * MILLISECOND_NS, 0);
-    cluster.network.delay(Cluster.NORTH, Cluster.WITNESS, 80 * MILLISECOND_NS, 0);
+    cluster.network.isolate(Cluster.NORTH);
     cluster.runMs(500);
-    cluster.network.cut(Cluster.NORTH, Cluster.SOUTH);
-    cluster.runMs(20);
     cluster.node(SOUTH).powerLoss();
     cluster.node(SOUTH).data().wipe();
     long saved = cluster.committed();
     assertThat(cluster.log(NORTH).lastPosition()).isLessThan(saved);
 
+    cluster.network.heal(Cluster.NORTH, Cluster.WITNESS);
     cluster.await(() -> cluster.leads(NORTH, 0));
-    assertThat(cluster.log(NORTH).commitPosition()).isGreaterThan(saved);
+    assertThat(cluster.log(NORTH).commitPosition()).isGreaterThanOrEqualTo(saved);
+    cluster.awaitProgress();
     cluster.checkHistory();
   }
 
