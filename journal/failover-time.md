@@ -1,0 +1,30 @@
+# A failover in one timeout and two round trips to the witness
+
+**Problem.** When a site died, the lane that it led waited 94 to 111 ms. The steps ran one after another: 40 ms of
+silence, a round trip to the witness for the vote, a second for the term's first entry, the feed's resumption, and a
+third for the first ticks. With a witness 150 ms away the same chain outlasted the 500 ms that an order may wait.
+
+**Options for the round trips.**
+
+| Design | Verdict |
+|---|---|
+| The witness votes as soon as it misses the leader, on a standing request | No gain. The witness hears of the silence 5 ms later and its vote takes 5 ms back, as the request and its answer do now. |
+| The candidate sends its first ticks with its request for votes | Saves a round trip, but needs terms that only one site can lead, and entries that a candidate must not count. Not built. |
+| The new leader sequences on top of an uncommitted tail | It would need a second, tentative state of the lane. Not built. |
+| The follower commits the old tail with the witness while it waits | The commit rule already allows it, and the relay already exists. **Chosen.** |
+
+After two missed heartbeats the follower passes the leader's last batches to the witness, and the two commit them in the
+old term. At its election the new leader has nothing uncommitted, so ticks and renewals go into its first commit. The
+witness has also opened its segment by then.
+
+**Detection.** A leader that has been heard without a break is given half the failure timeout. Each silence that it comes
+back from raises that to twice the silence, up to the whole timeout, and fades in a few seconds. So a quiet network gets
+20 ms and a noisy one the 40 ms that it had. Both other members must miss the leader.
+
+Simulated, on the reference links (`sim --seeds 2..3 --slow outage`), the longest wait of any order in ms. The "before"
+of the first row already has the saved round trip, and a fixed 40 ms of detection.
+
+| | Before | After |
+|---|---|---|
+| A site dies or pauses | 56 to 63 | 42.5 to 47.6 |
+| A site dies, with the witness 150 ms away | about 600, and intents expired | 475 to 478 |
