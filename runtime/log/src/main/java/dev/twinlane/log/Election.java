@@ -210,7 +210,9 @@ final class Election {
       return false;
     }
     boolean slowHere = limits.slowerDisk(member.timings.diskNs(), other.diskNs);
-    if (member.stalled() || other.isAhead() || (slowHere && witness.active() && other.has(Flags.FIT))) {
+    if (member.stalled()
+        || other.isAhead()
+        || (slowHere && witness.active() && other.has(Flags.FIT))) {
       return true;
     }
     if (isBetterThan(other)) {
@@ -224,10 +226,13 @@ final class Election {
     return peer.dependable()
         && inTerm(peer)
         && !member.shuns(peer)
-        && (peer.has(Flags.LEADER) || (peer.has(Flags.CANDIDATE) && votedFor == peer && !slowToStand(peer)));
+        && (peer.has(Flags.LEADER)
+            || (peer.has(Flags.CANDIDATE) && votedFor == peer && !slowToStand(peer)));
   }
 
-  /** Returns whether a site's disk would hold up its vote for itself far longer than its rival's. */
+  /**
+   * Returns whether a site's disk would hold up its vote for itself far longer than its rival's.
+   */
   private boolean slowToStand(Peer peer) {
     long rivalNs = member.site == null ? member.thirdOf(peer).diskNs : member.timings.diskNs();
     return limits.slowerDisk(peer.diskNs, rivalNs);

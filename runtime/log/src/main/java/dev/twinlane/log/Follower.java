@@ -1,9 +1,9 @@
 package dev.twinlane.log;
 
-import dev.twinlane.log.frame.BatchFrame;
-import dev.twinlane.log.frame.Frames;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Milestone;
+import dev.twinlane.log.frame.BatchFrame;
+import dev.twinlane.log.frame.Frames;
 import dev.twinlane.log.store.LogStore;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package dev.twinlane.log;
 
-import dev.twinlane.log.frame.Flags;
-import dev.twinlane.log.frame.Frames;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.log.frame.Flags;
+import dev.twinlane.log.frame.Frames;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 

@@ -1,13 +1,13 @@
 package dev.twinlane.log;
 
-import dev.twinlane.log.store.BatchCursor;
-import java.util.Objects;
-import dev.twinlane.log.store.Backlog;
-import dev.twinlane.log.frame.Flags;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Milestone;
+import dev.twinlane.log.frame.Flags;
+import dev.twinlane.log.store.Backlog;
+import dev.twinlane.log.store.BatchCursor;
 import dev.twinlane.log.store.LogStore;
 import dev.twinlane.log.timing.Lag;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 

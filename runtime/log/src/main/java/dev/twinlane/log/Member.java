@@ -1,10 +1,5 @@
 package dev.twinlane.log;
 
-import dev.twinlane.log.frame.InputSharing;
-import dev.twinlane.log.frame.Session;
-import dev.twinlane.log.frame.BatchCoder;
-import dev.twinlane.log.frame.BatchFrame;
-import dev.twinlane.log.frame.Flags;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
@@ -13,12 +8,15 @@ import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.Milestone;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.frame.BatchCoder;
+import dev.twinlane.log.frame.BatchFrame;
+import dev.twinlane.log.frame.Flags;
+import dev.twinlane.log.frame.InputSharing;
+import dev.twinlane.log.frame.Session;
 import dev.twinlane.log.store.LogStore;
 import dev.twinlane.log.store.PreArchiveCheck;
 import dev.twinlane.log.store.Summaries;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.twinlane.log;
 
-import dev.twinlane.log.frame.Packing;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.frame.Packing;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 

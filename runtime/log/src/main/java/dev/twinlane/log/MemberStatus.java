@@ -1,8 +1,8 @@
 package dev.twinlane.log;
 
 import dev.twinlane.log.store.LogStore;
-import java.util.ArrayList;
 import dev.twinlane.log.timing.Delay;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -33,7 +33,8 @@ public record MemberStatus(
    * How the log grows.
    *
    * @param roomBytes how much more the member's lanes may store together
-   * @param bytesPerSecond what this member has lately appended as the leader, as the witness would store it
+   * @param bytesPerSecond what this member has lately appended as the leader, as the witness would
+   *     store it
    */
   public record Growth(long roomBytes, long bytesPerSecond, long busiestBytesPerSecond) {}
 
@@ -48,8 +49,12 @@ public record MemberStatus(
     if (member.stalled()) {
       troubles.add(Trouble.of(Trouble.Kind.DISK_STALLED, "a disk sync is stalled"));
     }
-    member.repair.problem().ifPresent(text -> troubles.add(Trouble.of(Trouble.Kind.LOG_DAMAGED, text)));
-    member.exitCheck
+    member
+        .repair
+        .problem()
+        .ifPresent(text -> troubles.add(Trouble.of(Trouble.Kind.LOG_DAMAGED, text)));
+    member
+        .exitCheck
         .problem()
         .ifPresent(text -> troubles.add(Trouble.of(Trouble.Kind.ARCHIVE_DAMAGED, text)));
     store.reserve.trouble().filter(low -> member.site != null).ifPresent(troubles::add);
@@ -58,7 +63,8 @@ public record MemberStatus(
       troubles.add(
           Trouble.of(Trouble.Kind.UNVOUCHED, "it cannot tell whether its disk is current"));
     }
-    String role = member.leader != null ? "leader" : member.election.standing() ? "candidate" : "follower";
+    String role =
+        member.leader != null ? "leader" : member.election.standing() ? "candidate" : "follower";
     return new MemberStatus(
         member.lane,
         member.recovering() ? "recovering" : role,

@@ -1,19 +1,18 @@
 package dev.twinlane.log;
 
-import dev.twinlane.log.frame.Session;
-import dev.twinlane.log.frame.Flags;
-import dev.twinlane.log.frame.Frames;
-import dev.twinlane.io.VarintReader;
-import dev.twinlane.io.VarintWriter;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.LogNodes;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.io.VarintReader;
+import dev.twinlane.io.VarintWriter;
+import dev.twinlane.log.frame.Flags;
+import dev.twinlane.log.frame.Frames;
+import dev.twinlane.log.frame.Session;
 import dev.twinlane.log.timing.DelayWindow;
 import dev.twinlane.log.timing.RoundTrip;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Another member, as its last heartbeat on the present link described it. */

@@ -1,10 +1,10 @@
 package dev.twinlane.log;
 
-import dev.twinlane.log.frame.BatchFrame;
-import dev.twinlane.log.frame.Frames;
-import dev.twinlane.io.VarintReader;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.VarintReader;
+import dev.twinlane.log.frame.BatchFrame;
+import dev.twinlane.log.frame.Frames;
 import java.util.HashMap;
 import java.util.Map;
 import org.agrona.DirectBuffer;
@@ -25,8 +25,7 @@ final class PeerDispatcher {
         peer.site != null || tag != Frames.ANNOUNCE, "the witness acts as a site");
     in.wrap(buffer, offset + 1, length - 1);
     switch (tag) {
-      case Frames.BEAT, Frames.ANNOUNCE, Frames.ACK, Frames.REFUSAL ->
-          onShort(peer, tag);
+      case Frames.BEAT, Frames.ANNOUNCE, Frames.ACK, Frames.REFUSAL -> onShort(peer, tag);
       case Frames.TIMES -> {
         Frames.term(in);
         peer.onTimes(in);

@@ -1,8 +1,8 @@
 package dev.twinlane.log;
 
-import dev.twinlane.log.frame.Frames;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.log.frame.Frames;
 import dev.twinlane.log.store.BatchView;
 import java.util.List;
 

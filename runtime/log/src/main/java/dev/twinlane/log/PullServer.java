@@ -1,11 +1,10 @@
 package dev.twinlane.log;
 
-import java.util.Objects;
 import dev.twinlane.log.frame.Frames;
-import dev.twinlane.io.Link;
 import dev.twinlane.log.store.BatchCursor;
 import dev.twinlane.log.store.LogStore;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one peer's latest pull and latest request for repair, even while recovering. */

@@ -1,7 +1,7 @@
 package dev.twinlane.log;
 
-import dev.twinlane.log.frame.BatchFrame;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.log.frame.BatchFrame;
 import dev.twinlane.log.store.LogStore;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,6 @@ package dev.twinlane.log;
 
 import dev.twinlane.log.frame.Flags;
 import dev.twinlane.log.frame.Frames;
-import dev.twinlane.io.Link;
 import dev.twinlane.log.store.BatchCursor;
 import dev.twinlane.log.store.LogStore;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package dev.twinlane.log;
 
-import dev.twinlane.log.frame.BatchFrame;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import dev.twinlane.io.UnreadableBlocks;
+import dev.twinlane.log.frame.BatchFrame;
 import dev.twinlane.log.store.BatchCursor;
 import dev.twinlane.log.store.BatchView;
 import dev.twinlane.log.store.LogStore;

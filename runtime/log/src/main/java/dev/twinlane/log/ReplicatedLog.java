@@ -1,7 +1,7 @@
 package dev.twinlane.log;
 
-import dev.twinlane.log.frame.Packing;
 import dev.twinlane.io.Agent;
+import dev.twinlane.log.frame.Packing;
 import java.io.IOException;
 import org.agrona.DirectBuffer;
 

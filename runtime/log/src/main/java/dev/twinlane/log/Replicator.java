@@ -1,10 +1,9 @@
 package dev.twinlane.log;
 
-import dev.twinlane.log.store.Backlog;
 import dev.twinlane.log.frame.BatchFrame;
 import dev.twinlane.log.frame.Flags;
 import dev.twinlane.log.frame.Frames;
-import dev.twinlane.io.Link;
+import dev.twinlane.log.store.Backlog;
 import dev.twinlane.log.store.BatchCursor;
 import dev.twinlane.log.store.LogStore;
 

@@ -1,8 +1,8 @@
 package dev.twinlane.log;
 
-import dev.twinlane.log.frame.Packing;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.frame.Packing;
 import dev.twinlane.log.store.Archive;
 import dev.twinlane.log.store.ArchivedLog;
 import dev.twinlane.log.store.BatchCursor;

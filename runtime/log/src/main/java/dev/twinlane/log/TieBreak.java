@@ -1,12 +1,12 @@
 package dev.twinlane.log;
 
-import dev.twinlane.log.frame.Flags;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.SmallFiles;
+import dev.twinlane.log.frame.Flags;
 import dev.twinlane.log.store.Jobs;
 import java.io.IOException;
 import java.util.List;

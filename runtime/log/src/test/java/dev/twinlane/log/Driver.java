@@ -1,9 +1,9 @@
 package dev.twinlane.log;
 
-import dev.twinlane.log.frame.Packing;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.frame.Packing;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

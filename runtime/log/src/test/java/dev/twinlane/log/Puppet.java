@@ -1,20 +1,18 @@
 package dev.twinlane.log;
 
-import dev.twinlane.log.frame.Session;
-import dev.twinlane.io.VarintReader;
-import dev.twinlane.io.VarintWriter;
-import dev.twinlane.log.frame.BatchFrame;
-import dev.twinlane.log.frame.BatchCoder;
-import dev.twinlane.log.frame.Flags;
-import dev.twinlane.log.frame.Frames;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.VarintReader;
+import dev.twinlane.io.VarintWriter;
+import dev.twinlane.log.frame.BatchCoder;
+import dev.twinlane.log.frame.BatchFrame;
+import dev.twinlane.log.frame.Flags;
+import dev.twinlane.log.frame.Frames;
+import dev.twinlane.log.frame.Session;
 import dev.twinlane.log.store.BatchView;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;

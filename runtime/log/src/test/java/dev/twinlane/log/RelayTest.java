@@ -2,10 +2,10 @@ package dev.twinlane.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.log.frame.Flags;
-import dev.twinlane.log.frame.Frames;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.World;
+import dev.twinlane.log.frame.Flags;
+import dev.twinlane.log.frame.Frames;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 

@@ -2,13 +2,13 @@ package dev.twinlane.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.log.frame.Flags;
-import dev.twinlane.log.frame.Frames;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.frame.Flags;
+import dev.twinlane.log.frame.Frames;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;

@@ -4,8 +4,6 @@ import static dev.twinlane.io.Site.NORTH;
 import static dev.twinlane.io.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.log.frame.Session;
-import dev.twinlane.log.frame.Frames;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Codec;
@@ -13,6 +11,7 @@ import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
+import dev.twinlane.log.frame.Frames;
 import java.util.List;
 import java.util.Random;
 import org.agrona.DirectBuffer;

@@ -49,7 +49,8 @@ class SharedInputTest {
     cluster.runMs(2_000);
     long logged = cluster.log(SOUTH).status().storedBytes() - before;
     assertThat(cluster.witnessStatus().storedBytes()).isLessThan(logged * 9 / 10);
-    assertThat(cluster.log(SOUTH).status().growth().bytesPerSecond()).isLessThan(logged / 2 * 9 / 10);
+    assertThat(cluster.log(SOUTH).status().growth().bytesPerSecond())
+        .isLessThan(logged / 2 * 9 / 10);
     long saved = cluster.committed();
 
     cluster.node(SOUTH).powerLoss();

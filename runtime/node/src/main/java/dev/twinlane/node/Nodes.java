@@ -1,6 +1,5 @@
 package dev.twinlane.node;
 
-import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;
@@ -11,6 +10,7 @@ import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminService;
 import dev.twinlane.node.lane.Inputs;
 import dev.twinlane.node.lane.LogLane;
+import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.link.HaltCourier;
 import dev.twinlane.node.venue.SimulatedSource;
 import dev.twinlane.node.venue.SimulatedVenue;
@@ -43,7 +43,7 @@ public final class Nodes {
         new Inputs(
             new SimulatedSource(environment, StreamMessage.FEED, topology.settings()),
             new SimulatedSource(environment, StreamMessage.REPORTS, topology.settings()),
- recent);
+            recent);
     return new LogLane(environment, topology, logConfig(topology), site, lane, inputs, hooks);
   }
 

@@ -1,7 +1,5 @@
 package dev.twinlane.server;
 
-import dev.twinlane.node.lane.feed.RecentFeed;
-import dev.twinlane.node.LaneHooks;
 import dev.twinlane.exchange.Exchange;
 import dev.twinlane.host.Console;
 import dev.twinlane.host.Host;
@@ -16,9 +14,11 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.state.PageSupply;
 import dev.twinlane.trail.StoredTrail;
 import dev.twinlane.trail.TrailService;

@@ -1,7 +1,5 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.node.lane.feed.RecentFeed;
-import java.util.EnumMap;
 import dev.twinlane.exchange.Exchange;
 import dev.twinlane.exchange.market.Market;
 import dev.twinlane.fakes.FakeEndpoint;
@@ -12,10 +10,12 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.sim.check.Checks;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -3,8 +3,6 @@ package dev.twinlane.sim;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.node.lane.feed.RecentFeed;
-import dev.twinlane.node.LaneHooks;
 import dev.twinlane.api.Context;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.Strategy;
@@ -16,10 +14,12 @@ import dev.twinlane.fakes.Observer;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.wire.Deployment;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -51,7 +51,15 @@ class LostInputTest {
       WorkerSeat seat = new WorkerSeat(site, 1, 0);
       gaps.put(site, new ArrayList<>());
       world.start(
-          seat.logEndpoint(plan.topology()), env -> Nodes.logLane(env, plan.topology(), site, 0, new RecentFeed(plan.topology().settings()), new LaneHooks() {}));
+          seat.logEndpoint(plan.topology()),
+          env ->
+              Nodes.logLane(
+                  env,
+                  plan.topology(),
+                  site,
+                  0,
+                  new RecentFeed(plan.topology().settings()),
+                  new LaneHooks() {}));
       world.start(
           Names.endpoint(Names.worker(site, 1), 0),
           env -> Nodes.workerLane(env, plan.topology(), seat, hooks(gaps.get(site))));

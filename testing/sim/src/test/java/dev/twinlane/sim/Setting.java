@@ -72,7 +72,8 @@ final class Setting {
     ExchangeConfig exchange =
         new ExchangeConfig(
             seed,
-            MarketConfig.generated(SYMBOLS, 1, List.of(new MarketConfig.Rate(0, ticksPerSecond)), null, 0),
+            MarketConfig.generated(
+                SYMBOLS, 1, List.of(new MarketConfig.Rate(0, ticksPerSecond)), null, 0),
             marketNs,
             reportDelayNs,
             0.02,

@@ -5,10 +5,14 @@ import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.fakes.Observer.Route;
 import dev.twinlane.io.Names;
 import org.junit.jupiter.api.Test;
 
-/** What a tick costs on the links between members, when the feed is busy enough to outweigh all else. */
+/**
+ * What a tick costs on the links between members, when the feed is busy enough to outweigh all
+ * else.
+ */
 class TickTrafficTest {
   private static final int TICKS_PER_SECOND = 200_000;
   private static final int MEASURED_MS = 200;
@@ -27,11 +31,11 @@ class TickTrafficTest {
     double partlyPacked = bytesPerTick();
 
     assertThat(partlyPacked - named).isBetween(1.0, 8.0);
-    System.out.println("BYTES " + named + " " + partlyPacked);
+    assertThat(named).isLessThan(7);
   }
 
   private double bytesPerTick() {
-    script.runMs(600);
+    script.runMs(300);
     bytesBetweenSites = 0;
     long endNs = script.nowNs() + MEASURED_MS * MILLISECOND_NS;
     script.tap.strikeAt(frame -> countUntil(endNs, frame), frame -> {});
@@ -39,7 +43,9 @@ class TickTrafficTest {
   }
 
   private boolean countUntil(long endNs, Tap.Frame frame) {
-    if (frame.arriving() && frame.route().service().startsWith("log-")) {
+    Route route = frame.route();
+    if (frame.arriving()
+        && Names.atOppositeSites(Names.nodeOf(route.from()), Names.nodeOf(route.to()))) {
       bytesBetweenSites += frame.length();
     }
     return script.nowNs() >= endNs;

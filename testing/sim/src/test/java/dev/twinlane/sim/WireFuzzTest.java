@@ -4,8 +4,6 @@ import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.node.lane.feed.RecentFeed;
-import dev.twinlane.node.LaneHooks;
 import dev.twinlane.exchange.Exchange;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeNode;
@@ -18,9 +16,11 @@ import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Network;
 import dev.twinlane.io.Site;
+import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.lane.feed.RecentFeed;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -69,7 +69,14 @@ class WireFuzzTest {
         endpoints.add(
             start(
                 seat.logEndpoint(plan.topology()),
-                env -> Nodes.logLane(env, plan.topology(), site, 0, new RecentFeed(plan.topology().settings()), new LaneHooks() {})));
+                env ->
+                    Nodes.logLane(
+                        env,
+                        plan.topology(),
+                        site,
+                        0,
+                        new RecentFeed(plan.topology().settings()),
+                        new LaneHooks() {})));
         endpoints.add(
             start(
                 Names.endpoint(Names.worker(site, 1), 0),

@@ -1,10 +1,10 @@
 package dev.twinlane.admin.audit;
 
-import dev.twinlane.node.lane.feed.WitnessBatches;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.log.Batch;
 import dev.twinlane.log.store.StoredLog;
+import dev.twinlane.node.lane.feed.WitnessBatches;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Ticks;

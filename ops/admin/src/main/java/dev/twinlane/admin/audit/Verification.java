@@ -1,8 +1,8 @@
 package dev.twinlane.admin.audit;
 
-import dev.twinlane.node.lane.feed.WitnessBatches;
 import dev.twinlane.io.Disk;
 import dev.twinlane.log.store.Inspection;
+import dev.twinlane.node.lane.feed.WitnessBatches;
 import dev.twinlane.trail.StoredTrail;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -38,7 +38,11 @@ public record Verification(String verdict, List<Lane> lanes, List<Inspection.Fla
     for (Map.Entry<Integer, List<Disk>> lane : directories.lanes().entrySet()) {
       int number = lane.getKey();
       Inspection.Totals log =
-          Inspection.run(lane.getValue(), number, batch -> LogListing.check(witnessBatches.unpacked(batch)), flaws::add);
+          Inspection.run(
+              lane.getValue(),
+              number,
+              batch -> LogListing.check(witnessBatches.unpacked(batch)),
+              flaws::add);
       lanes.add(
           new Lane(
               number, log, StoredTrail.verify(lane.getValue(), number, log.first(), flaws::add)));

@@ -1,8 +1,8 @@
 package dev.twinlane.log.frame;
 
 import dev.twinlane.io.MalformedException;
-import dev.twinlane.log.store.BatchView;
 import dev.twinlane.io.VarintReader;
+import dev.twinlane.log.store.BatchView;
 
 /**
  * The frequent messages between members, which allocate nothing: a tag, then numbers as varints, of

@@ -2,7 +2,6 @@ package dev.twinlane.log.frame;
 
 import dev.twinlane.log.Limits;
 
-
 /**
  * At a site that follows, judges whether the leader may name its input instead of sending it.
  *

@@ -1,12 +1,12 @@
 package dev.twinlane.log.frame;
 
-import dev.twinlane.log.PeerMessage;
-import dev.twinlane.log.Limits;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.log.Limits;
+import dev.twinlane.log.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;

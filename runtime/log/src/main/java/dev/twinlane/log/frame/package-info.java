@@ -1,2 +1,4 @@
-/** The link between two members, its frequent frames, and how batches are made small for the way. */
+/**
+ * The link between two members, its frequent frames, and how batches are made small for the way.
+ */
 package dev.twinlane.log.frame;

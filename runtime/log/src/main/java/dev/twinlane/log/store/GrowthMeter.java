@@ -1,6 +1,9 @@
 package dev.twinlane.log.store;
 
-/** How fast a leader makes the log grow, in the packed form that the witness stores. What a member only catches up on does not count. */
+/**
+ * How fast a leader makes the log grow, in the packed form that the witness stores. What a member
+ * only catches up on does not count.
+ */
 public final class GrowthMeter {
   private static final long WINDOW_NS = 2_000_000_000L;
 

@@ -1,11 +1,11 @@
 package dev.twinlane.log.store;
 
-import dev.twinlane.log.frame.BatchFrame;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Milestone;
 import dev.twinlane.log.Limits;
+import dev.twinlane.log.frame.BatchFrame;
 import java.io.IOException;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayList;

@@ -1,7 +1,7 @@
 package dev.twinlane.node.lane;
 
-import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.io.Agent;
+import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.venue.Source;
 
 /** A lane's two inputs, and the ticks that it shares with the node's other lanes. */

@@ -1,7 +1,5 @@
 package dev.twinlane.node.lane;
 
-import dev.twinlane.node.lane.feed.RecordPacking;
-import dev.twinlane.log.frame.Packing;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;
@@ -15,6 +13,7 @@ import dev.twinlane.log.LogConfig;
 import dev.twinlane.log.LogReader;
 import dev.twinlane.log.Logs;
 import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.log.frame.Packing;
 import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminService;
@@ -22,6 +21,7 @@ import dev.twinlane.node.lane.artifact.ArtifactSweeper;
 import dev.twinlane.node.lane.artifact.DataStore;
 import dev.twinlane.node.lane.artifact.JarStore;
 import dev.twinlane.node.lane.artifact.NeededArtifacts;
+import dev.twinlane.node.lane.feed.RecordPacking;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.lane.stream.WorkerStreams;

@@ -1,8 +1,8 @@
 package dev.twinlane.node.lane;
 
-import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.stream.Symbols;
 import dev.twinlane.node.venue.Source;
@@ -53,7 +53,8 @@ final class Sequencer {
     // At the default, a quarter of a second of 2,000,000 ticks: a far feed keeps up too.
     int window = Math.max(256, settings.logMemoryBytes() / Ticks.TICK_BYTES / 8);
     this.feed = new Feed(inputs.feed(), state.nextFeedSequence, window);
-    this.reports = new Reports(inputs.reports(), state.nextReportSequence, Math.max(64, window / 16));
+    this.reports =
+        new Reports(inputs.reports(), state.nextReportSequence, Math.max(64, window / 16));
     session = state.session;
     reduceAll = state.reduceAll;
     halted = !state.halt.isEmpty();

@@ -142,7 +142,8 @@ class SequencerTest {
   void aLaneThatHasNeverHadAStrategyStartsOnThePresentDay() {
     SoloLog empty = new SoloLog();
     reports.day = 9;
-    new Sequencer(empty.state, empty.appender, SoloLog.inputs(feed, reports), SoloLog.SETTINGS).poll(1);
+    new Sequencer(empty.state, empty.appender, SoloLog.inputs(feed, reports), SoloLog.SETTINGS)
+        .poll(1);
     empty.commit();
     assertThat(List.of(feed.from, reports.from, empty.state.nextReportSequence))
         .containsOnly(Sequences.first(9));
@@ -155,7 +156,8 @@ class SequencerTest {
   void aDeploymentThatIsNotYetCommittedKeepsALaneFromSkippingDays() {
     SoloLog empty = new SoloLog();
     reports.day = 9;
-    Sequencer first = new Sequencer(empty.state, empty.appender, SoloLog.inputs(feed, reports), SoloLog.SETTINGS);
+    Sequencer first =
+        new Sequencer(empty.state, empty.appender, SoloLog.inputs(feed, reports), SoloLog.SETTINGS);
     first.deploy(List.of(SoloLog.deploy(0)), Optional.empty());
     first.poll(1);
     empty.commit();
@@ -178,7 +180,8 @@ class SequencerTest {
   private Sequencer newLeader() {
     feed.stop();
     reports.stop();
-    Sequencer next = new Sequencer(log.state, log.appender, SoloLog.inputs(feed, reports), SoloLog.SETTINGS);
+    Sequencer next =
+        new Sequencer(log.state, log.appender, SoloLog.inputs(feed, reports), SoloLog.SETTINGS);
     next.poll(1);
     log.commit();
     return next;

@@ -1,14 +1,14 @@
 package dev.twinlane.node.lane;
 
-import dev.twinlane.node.lane.feed.RecentFeed;
-import dev.twinlane.node.venue.Source;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;
 import dev.twinlane.log.LogReader;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;

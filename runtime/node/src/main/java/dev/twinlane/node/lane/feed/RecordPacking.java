@@ -39,7 +39,8 @@ public final class RecordPacking implements Packing {
     return pack(batch.buffer(), batch.offset(), batch.length(), batch.firstPosition(), refer, out);
   }
 
-  boolean pack(DirectBuffer in, int offset, int length, long first, boolean refer, VarintWriter out) {
+  boolean pack(
+      DirectBuffer in, int offset, int length, long first, boolean refer, VarintWriter out) {
     long position = first;
     for (int record = offset; record < offset + length; record += Records.length(in, record)) {
       if (Records.position(in, record) != position) {
