@@ -188,6 +188,12 @@ groups:
         annotations:
           summary: "{{ $labels.subject }}: Start that site's log node as soon as you can."
           runbook: docs/runbook.md#sitedeclaredgone
+      - alert: StrategyOverloaded
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="StrategyOverloaded"})
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: Give it fewer symbols or quicker code, or split it."
+          runbook: docs/runbook.md#strategyoverloaded
       - alert: StandbyMissing
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="StandbyMissing"})
         labels: {severity: warning}

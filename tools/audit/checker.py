@@ -109,7 +109,7 @@ def hazards(record: Record) -> dict[str, int]:
         "exports": len(record.trail.exports),
         "explanations": len(record.trail.stories),
         "strategies moved": len(seats) - len(record.workers),
-        "slow replicas set aside": record.sidings,
+        "replicas that fell behind alone": record.fell_behind,
         "intents": len(record.intents),
         "intents with a healthy way": sum(
             wait.way <= availability.GOOD_TIME_S for wait in availability.waits(record)

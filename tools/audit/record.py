@@ -106,8 +106,8 @@ class Record:
     holders: dict[tuple[str, str], str] = field(default_factory=dict)
     commands: list[Command] = field(default_factory=list)
     changes: set[Change] = field(default_factory=set)
-    # How often a worker set a slow strategy aside.
-    sidings: int = 0
+    # How often a worker let a strategy fall behind alone.
+    fell_behind: int = 0
     holds: set[Hold] = field(default_factory=set)
     days: list[Row] = field(default_factory=list)
     # The last line of each action in the desks' and the operator's records.
@@ -205,7 +205,7 @@ def read(directory: Path, grace: float) -> Record:
         {(row["strategy"], row["epoch"]): row["worker"] for row in rows("grants")},
         [Command(**json.loads(line)) for line in commands],
         {Change(s, int(n), action, by, int(at)) for s, n, action, by, at in changes},
-        printed.count("replays apart from the others"),
+        printed.count("reads the log apart from the others"),
         {Hold(int(lane), int(at), s, bool(lifts), *by) for lane, s, lifts, at, *by in holds},
         rows("days"),
         _actions(directory),

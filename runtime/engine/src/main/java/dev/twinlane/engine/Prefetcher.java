@@ -9,7 +9,7 @@ import dev.twinlane.state.Touches;
  * processor overlaps those reads, where the same reads made by one delivery after another would
  * each wait for main memory in turn.
  */
-final class Prefetcher implements Prefetch {
+public final class Prefetcher implements Prefetch {
   /** Few enough that the first word is still cached when its tick is delivered. */
   private static final int CAPACITY = 256;
 
@@ -23,11 +23,11 @@ final class Prefetcher implements Prefetch {
   }
 
   /** Returns whether another tick's hints would probably fit. */
-  boolean hasRoom() {
+  public boolean hasRoom() {
     return touches.count() < CAPACITY / 2;
   }
 
-  void fetch() {
+  public void fetch() {
     touches.read();
   }
 }

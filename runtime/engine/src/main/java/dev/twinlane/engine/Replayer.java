@@ -36,16 +36,18 @@ public final class Replayer {
     default void onCheckpoint(long position) {}
   }
 
-  private static final int CLOCK = Entry.CODEC.tagOf(Entry.Clock.class);
-
   private static final int CHECKPOINT = Entry.CODEC.tagOf(Entry.Checkpoint.class);
 
   private final ReplayCursor cursor;
   private final Runner[] runners;
-  private final Subscribers subscribers;
   private final Int2ObjectHashMap<Replica> byStrategy = new Int2ObjectHashMap<>();
-  private final Prefetcher prefetcher = new Prefetcher();
   private final Report report = new Report();
+  private final List<Replica> replicas;
+
+  // Made at the first tick, since a BacklogReader delivers its ticks itself.
+  private @Nullable Subscribers subscribers;
+  private @Nullable Prefetcher prefetcher;
+
   private long timeNs;
   private long deliveries;
 
@@ -57,7 +59,7 @@ public final class Replayer {
     cursor =
         new ReplayCursor(replicas.stream().mapToLong(Replica::position).min().orElse(0), listener);
     runners = replicas.stream().map(Replica::runner).toArray(Runner[]::new);
-    subscribers = new Subscribers(replicas);
+    this.replicas = List.copyOf(replicas);
 
     for (Replica replica : replicas) {
       if (byStrategy.put(replica.strategy(), replica) != null) {
@@ -82,9 +84,9 @@ public final class Replayer {
     cursor.position = position;
     if (tag == Report.TAG) {
       applyReport(buffer, record);
-    } else if (tag == CLOCK) {
-      // The time is its first component. Decoding the whole entry would make garbage.
-      applyClock(buffer.getLong(Records.body(record) + 1));
+    } else if (tag == ReplicaEntries.CLOCK) {
+      // Decoding the whole entry would make garbage.
+      applyClock(ReplicaEntries.clockTimeNs(buffer, record));
     } else if (tag == CHECKPOINT) {
       cursor.listener.onCheckpoint(position);
     } else {
@@ -116,12 +118,13 @@ public final class Replayer {
     int count = Ticks.count(Records.bodyLength(buffer, record));
     long firstPosition = Records.position(buffer, record);
     cursor.cause = Order.Cause.TICK;
+    prefetcher = prefetcher == null ? new Prefetcher() : prefetcher;
     int prefetched = 0;
     for (int i = 0; i < count; i++) {
       if (i == prefetched) {
         while (prefetched < count && prefetcher.hasRoom()) {
           cursor.readTick(buffer, run, prefetched++);
-          subscribers.prefetch(cursor, prefetcher);
+          hint(prefetcher);
         }
         prefetcher.fetch();
       }
@@ -129,7 +132,7 @@ public final class Replayer {
       long position = firstPosition + Ticks.index(cursor.secondTickWord);
       if (position > cursor.position) {
         cursor.position = position;
-        deliveries += subscribers.deliver(cursor);
+        deliver();
       }
     }
   }
@@ -141,7 +144,38 @@ public final class Replayer {
     cursor.causedBy(Order.Cause.TICK, tickNs);
     cursor.firstTickWord = firstWord;
     cursor.secondTickWord = Ticks.secondWord(size, 0, 0);
-    deliveries += subscribers.deliver(cursor);
+    deliver();
+  }
+
+  ReplayCursor cursor() {
+    return cursor;
+  }
+
+  private Subscribers subscribers() {
+    if (subscribers == null) {
+      subscribers = new Subscribers(replicas.stream().map(Replica::subscription).toList());
+    }
+    return subscribers;
+  }
+
+  /** Asks the subscribers of the cursor's tick which state it will use. */
+  private void hint(Prefetcher hints) {
+    Subscribers all = subscribers();
+    int id = Ticks.symbol(cursor.firstTickWord);
+    for (int place = all.start(id), end = all.start(id + 1); place < end; place++) {
+      cursor.symbol = all.symbols[place];
+      runners[all.replicas[place]].prefetch(hints);
+    }
+  }
+
+  /** Hands the cursor's tick to its subscribers. */
+  private void deliver() {
+    Subscribers all = subscribers();
+    int id = Ticks.symbol(cursor.firstTickWord);
+    for (int place = all.start(id), end = all.start(id + 1); place < end; place++) {
+      cursor.symbol = all.symbols[place];
+      deliveries += runners[all.replicas[place]].tick() ? 1 : 0;
+    }
   }
 
   private void applyReport(DirectBuffer buffer, int record) {

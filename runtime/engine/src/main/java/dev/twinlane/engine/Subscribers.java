@@ -1,63 +1,52 @@
 package dev.twinlane.engine;
 
-import dev.twinlane.wire.Ticks;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 
-/** For each symbol of the feed, the strategies that get its ticks, in flat arrays. */
+/** For each symbol of the feed, which of some replicas get its ticks, in flat arrays. */
 final class Subscribers {
-  /** A symbol's subscribers stand from {@code starts[id]} up to {@code starts[id + 1]}. */
+  /** A symbol's places run from {@code starts[id]} up to {@code starts[id + 1]}. */
   private final int[] starts;
 
-  private final Runner[] runners;
-  private final int[] symbols;
+  /** For each place, the replica's index in the list given. */
+  final int[] replicas;
 
-  Subscribers(List<Replica> replicas) {
-    record Subscriber(int symbolId, Runner runner, int symbol) {}
-    List<Subscriber> all = new ArrayList<>();
-    for (Replica replica : replicas) {
-      SubscribedSymbols subscription = replica.subscription();
-      for (int symbol = 0; symbol < subscription.symbolCount(); symbol++) {
-        if (subscription.isSubscribed(symbol)) {
-          all.add(new Subscriber(subscription.symbolId(symbol), replica.runner(), symbol));
+  /** For each place, the symbol as that replica numbers it. */
+  final int[] symbols;
+
+  Subscribers(List<SubscribedSymbols> all) {
+    int limit = 0;
+    for (SubscribedSymbols one : all) {
+      for (int symbol = 0; symbol < one.symbolCount(); symbol++) {
+        limit = Math.max(limit, one.symbolId(symbol) + 1);
+      }
+    }
+    starts = new int[limit + 1];
+    for (SubscribedSymbols one : all) {
+      for (int symbol = 0; symbol < one.symbolCount(); symbol++) {
+        starts[one.symbolId(symbol) + 1] += one.isSubscribed(symbol) ? 1 : 0;
+      }
+    }
+    for (int id = 1; id <= limit; id++) {
+      starts[id] += starts[id - 1];
+    }
+    replicas = new int[starts[limit]];
+    symbols = new int[starts[limit]];
+    int[] next = Arrays.copyOf(starts, limit);
+    for (int replica = 0; replica < all.size(); replica++) {
+      SubscribedSymbols one = all.get(replica);
+      for (int symbol = 0; symbol < one.symbolCount(); symbol++) {
+        if (one.isSubscribed(symbol)) {
+          int place = next[one.symbolId(symbol)]++;
+          replicas[place] = replica;
+          symbols[place] = symbol;
         }
       }
     }
-    all.sort(Comparator.comparingInt(Subscriber::symbolId));
-    runners = all.stream().map(Subscriber::runner).toArray(Runner[]::new);
-    symbols = all.stream().mapToInt(Subscriber::symbol).toArray();
-    starts = new int[all.isEmpty() ? 0 : all.get(all.size() - 1).symbolId() + 2];
-
-    all.forEach(subscriber -> starts[subscriber.symbolId() + 1]++);
-    for (int id = 1; id < starts.length; id++) {
-      starts[id] += starts[id - 1];
-    }
   }
 
-  /** Asks the subscribers of the cursor's tick which state it will use. */
-  void prefetch(ReplayCursor tick, Prefetcher prefetcher) {
-    int id = Ticks.symbol(tick.firstTickWord);
-    if (id + 1 < starts.length) {
-      for (int i = starts[id], end = starts[id + 1]; i < end; i++) {
-        tick.symbol = symbols[i];
-        runners[i].prefetch(prefetcher);
-      }
-    }
-  }
-
-  /** Hands the cursor's tick to its subscribers, and returns how many got it. */
-  int deliver(ReplayCursor tick) {
-    int id = Ticks.symbol(tick.firstTickWord);
-    if (id + 1 >= starts.length) {
-      return 0;
-    }
-
-    int delivered = 0;
-    for (int i = starts[id], end = starts[id + 1]; i < end; i++) {
-      tick.symbol = symbols[i];
-      delivered += runners[i].tick() ? 1 : 0;
-    }
-    return delivered;
+  /** Returns a symbol's first place. Its last lies just before the next symbol's first. */
+  int start(int symbolId) {
+    return starts[Math.min(symbolId, starts.length - 1)];
   }
 }

@@ -35,7 +35,10 @@ public final class Warmup {
   private final SplittableRandom random = new SplittableRandom(0);
   private final Report report = new Report();
   private Replica replica;
-  private Replayer replayer;
+  private final Backlog.Blocks blocks = new Backlog.Blocks();
+  private final Prefetcher prefetcher = new Prefetcher();
+  private Router router;
+  private BacklogReader reader;
   private long earlierDeliveries;
   private long position = 1;
   private long timeNs = RUN_NS;
@@ -43,7 +46,21 @@ public final class Warmup {
   private Warmup(Replica replica, Artifacts materials) {
     this.materials = materials;
     this.replica = replica;
-    replayer = new Replayer(List.of(replica), new Replayer.Listener() {});
+    connect();
+  }
+
+  /** The entries take the way that they take in a worker. */
+  private void connect() {
+    Backlog backlog = new Backlog(replica, blocks, () -> {});
+    router = new Router(List.of(backlog));
+    reader = new BacklogReader(replica, backlog, new Replayer.Listener() {});
+  }
+
+  private void replay(UnsafeBuffer one) {
+    router.deal(one, 0, Long.MAX_VALUE);
+    reader.refill();
+    reader.replay(Integer.MAX_VALUE, prefetcher);
+    reader.recycle();
   }
 
   /** Returns how many ticks the code got. They stop {@code limitNs} after it has started. */
@@ -71,7 +88,7 @@ public final class Warmup {
         faultAndResume(symbols);
       }
     }
-    return earlierDeliveries + replayer.deliveries();
+    return earlierDeliveries + reader.deliveries();
   }
 
   /** A real fault or change must not be the first: all of a thread's strategies would wait. */
@@ -85,11 +102,11 @@ public final class Warmup {
     UnsafeBuffer large = new UnsafeBuffer(new byte[Records.body(change.length)]);
     large.putBytes(Records.body(0), change);
     Records.putHeader(large, 0, position++, change.length);
-    replayer.apply(large, 0);
+    replay(large);
     applyTicks(symbols);
-    earlierDeliveries += replayer.deliveries();
+    earlierDeliveries += reader.deliveries();
     replica = replica.revise(materials);
-    replayer = new Replayer(List.of(replica), new Replayer.Listener() {});
+    connect();
   }
 
   private void applyTicks(int[] symbols) {
@@ -133,6 +150,6 @@ public final class Warmup {
   private void applyBody(int length, int positions) {
     Records.putHeader(record, 0, position, length);
     position += positions;
-    replayer.apply(record, 0);
+    replay(record);
   }
 }

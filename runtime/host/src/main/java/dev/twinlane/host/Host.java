@@ -1,5 +1,7 @@
 package dev.twinlane.host;
 
+import org.jspecify.annotations.Nullable;
+import dev.twinlane.io.JobPool;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Network;
@@ -40,6 +42,7 @@ public final class Host implements AutoCloseable {
   private volatile boolean woken;
 
   private boolean urgent = true;
+  private @Nullable HostJobPool pool;
 
   private Host(HostConfig config, AgentMaker maker) {
     this.config = config;
@@ -88,6 +91,14 @@ public final class Host implements AutoCloseable {
         new BackgroundThread(this, config.endpoint() + " " + name, coreOwner);
     backgrounds.add(background);
     return background;
+  }
+
+  /** Returns the agent's way to the process's pool of threads. For the host's thread alone. */
+  public JobPool jobPool() {
+    if (pool == null) {
+      pool = new HostJobPool(this, PoolThreads.ofProcess());
+    }
+    return pool;
   }
 
   /** Runs a task on the host's thread, before a poll. Callers bound what they queue. */
@@ -170,6 +181,9 @@ public final class Host implements AutoCloseable {
   }
 
   private void takeWorkOfOtherThreads() {
+    if (pool != null) {
+      pool.collect();
+    }
     for (int i = 0; i < backgrounds.size(); i++) {
       backgrounds.get(i).deliver();
     }
@@ -181,6 +195,9 @@ public final class Host implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored")
   private void release() {
     network.close();
+    if (pool != null) {
+      pool.close();
+    }
     backgrounds.forEach(background -> background.join(CLOSE_WAIT_MS));
     loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     while (!loop.isTerminated()) {

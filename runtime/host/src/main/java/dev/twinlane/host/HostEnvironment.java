@@ -1,5 +1,6 @@
 package dev.twinlane.host;
 
+import dev.twinlane.io.JobPool;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
@@ -92,6 +93,11 @@ public final class HostEnvironment implements Environment {
     Background background = host.background(name);
     background.submit(Affinity::wakeThisThreadGently, done -> {});
     return background;
+  }
+
+  @Override
+  public JobPool jobPool() {
+    return host.jobPool();
   }
 
   @Override

@@ -57,6 +57,12 @@ public final class OwnCores {
     return BY_THREAD.containsKey(thread);
   }
 
+  /** Returns how many cores the process's other threads share, within its container's limit. */
+  static int shared() {
+    int available = Runtime.getRuntime().availableProcessors();
+    return SHARED.isEmpty() ? available : Math.min(available, SHARED.cardinality());
+  }
+
   /** Moves the calling thread to the core of the thread named, or off all owned cores. */
   public static void moveTo(String thread) {
     Integer core = BY_THREAD.get(thread);

@@ -34,6 +34,9 @@ public interface Environment {
     return background(name);
   }
 
+  /** Returns the agent's way to the other cores of its process. */
+  JobPool jobPool();
+
   /** Returns randomness that differs in every life of the process. */
   RandomGenerator random();
 

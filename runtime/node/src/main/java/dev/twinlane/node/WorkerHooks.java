@@ -30,20 +30,25 @@ public interface WorkerHooks {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
+  /** Returns the processor time that the calling thread has used. */
+  default long cpuNs() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+
   /**
-   * Returns how long a callback took, given what the clock measured. A host whose clock stands
-   * still while code runs makes up the figure. Called on the thread that replays the replica.
+   * Returns how long some entries took to replay, given what the clock measured. A host whose clock
+   * stands still while code runs makes up the figure. Called on the thread that replayed them.
    */
-  default long callbackNs(Replica replica, long measuredNs) {
+  default long replayNs(Replica replica, int entries, long measuredNs) {
     return measuredNs;
   }
 
   /** Called on the agent's thread for each replica at each checkpoint, twice a second. */
   default void onCheckpoint(Replica replica) {}
 
-  /** Called on the agent's thread for each intent that a replica saves, replays included. */
+  /** Called on the replaying thread for each intent that a replica saves, replays included. */
   default void onIntent(Replica replica, Order order) {}
 
-  /** Called on the agent's thread for each outcome that a replica reads, replays included. */
+  /** Called on the replaying thread for each outcome that a replica reads, replays included. */
   default void onOutcome(Replica replica, Order order, Report.Type outcome) {}
 }

@@ -14,6 +14,9 @@ public final class ReplicaEntries {
   /** The addressee of a record that no replica needs. */
   public static final int NONE = -2;
 
+  public static final int CLOCK = Entry.CODEC.tagOf(Entry.Clock.class);
+
+  private static final int CLOCK_TIME_AT = Entry.CODEC.offsetOf(new Entry.Clock(0, 0, 0), "timeNs");
   private static final int GRANT = Entry.CODEC.tagOf(Entry.Grant.class);
   private static final int CHANGE = Entry.CODEC.tagOf(Entry.Change.class);
   private static final boolean[] FOR_ALL = new boolean[1 << Byte.SIZE];
@@ -32,6 +35,11 @@ public final class ReplicaEntries {
   }
 
   private ReplicaEntries() {}
+
+  /** Returns the time of a record with the tag {@link #CLOCK}, making no garbage. */
+  public static long clockTimeNs(DirectBuffer buffer, int record) {
+    return buffer.getLong(Records.body(record) + CLOCK_TIME_AT);
+  }
 
   /** Returns the number of the strategy that needs a record, or {@link #ALL} or {@link #NONE}. */
   public static int addressee(DirectBuffer buffer, int record) {

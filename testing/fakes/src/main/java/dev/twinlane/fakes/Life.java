@@ -1,5 +1,6 @@
 package dev.twinlane.fakes;
 
+import dev.twinlane.io.JobPool;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
@@ -32,6 +33,7 @@ final class Life implements Environment, Network {
   private final ArrayDeque<Job> finished = new ArrayDeque<>();
   private final Runnable wakeUp = this::wakeUp;
   private final FakeNode.Code round = this::round;
+  private @Nullable FakeJobPool pool;
   private boolean alive = true;
   private boolean poked;
   private long deadlineNs = Long.MAX_VALUE;
@@ -81,6 +83,14 @@ final class Life implements Environment, Network {
     FakeBackground background = new FakeBackground(world, this);
     backgrounds.add(background);
     return background;
+  }
+
+  @Override
+  public JobPool jobPool() {
+    if (pool == null) {
+      pool = new FakeJobPool(world, this);
+    }
+    return pool;
   }
 
   @Override
@@ -168,6 +178,9 @@ final class Life implements Environment, Network {
     flush();
     wakeAt(world.nowNs());
     backgrounds.forEach(FakeBackground::advance);
+    if (pool != null) {
+      pool.recruit();
+    }
   }
 
   void end(boolean silently) {

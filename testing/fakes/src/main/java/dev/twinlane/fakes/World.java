@@ -35,6 +35,7 @@ public final class World {
   private final FakeNetwork network;
   private Observer observer = new Observer() {};
   private boolean tolerant;
+  private long spentNs;
   private long nowNs;
   private long scheduled;
 
@@ -129,5 +130,15 @@ public final class World {
     public int compareTo(Event other) {
       return atNs != other.atNs ? Long.compare(atNs, other.atNs) : Long.compare(order, other.order);
     }
+  }
+
+  /** Says that the code now running would take so long. A job on a pool's thread then does. */
+  public void spend(long durationNs) {
+    spentNs += durationNs;
+  }
+
+  /** Returns all that has been spent. */
+  long spentNs() {
+    return spentNs;
   }
 }

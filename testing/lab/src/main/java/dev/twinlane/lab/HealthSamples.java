@@ -79,16 +79,16 @@ final class HealthSamples implements Closeable {
   }
 
   private static Stream<String> slowCode(Survey survey, List<Health.StrategyHealth> strategies) {
-    Map<Integer, Boolean> apartEverywhere =
+    Map<Integer, Boolean> overloadedEverywhere =
         survey.workers().values().stream()
             .flatMap(worker -> worker.replicas().stream())
             .collect(
                 Collectors.toMap(
                     AdminMessage.ReplicaStatus::strategy,
-                    AdminMessage.ReplicaStatus::apart,
+                    AdminMessage.ReplicaStatus::overloaded,
                     Boolean::logicalAnd));
     return strategies.stream()
-        .filter(strategy -> apartEverywhere.getOrDefault(strategy.number(), false))
+        .filter(strategy -> overloadedEverywhere.getOrDefault(strategy.number(), false))
         .map(Health.StrategyHealth::name);
   }
 }

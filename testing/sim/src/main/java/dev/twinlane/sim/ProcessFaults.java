@@ -97,11 +97,12 @@ final class ProcessFaults {
     Deployment deployment = dice.pick(stage.plan.deployments());
     List<Site> sites = dice.oneIn(2) ? List.of(Site.values()) : List.of(stage.siteNear(node));
     ReplicaCheck replicas = stage.checks.replicas();
-    sites.forEach(site -> replicas.slow(site, deployment.strategy(), true));
+    long entryNs = dice.anyScale(100 * World.MICROSECOND_NS, 30 * World.MILLISECOND_NS);
+    sites.forEach(site -> replicas.slow(site, deployment.strategy(), entryNs));
     return stage.mendAfter(
         durationNs,
         "slow " + deployment.name(),
-        () -> sites.forEach(site -> replicas.slow(site, deployment.strategy(), false)));
+        () -> sites.forEach(site -> replicas.slow(site, deployment.strategy(), 0)));
   }
 
   private boolean drift(FakeNode node, long durationNs) {

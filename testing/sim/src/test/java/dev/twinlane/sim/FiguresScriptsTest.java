@@ -43,8 +43,8 @@ class FiguresScriptsTest {
   @Seeds
   void bothSitesValueEveryStrategyAlikeSlowOnesIncluded(long seed) {
     Script script = new Script(Setting.northTrades(seed));
-    script.stage.checks.replicas().slow(Site.SOUTH, 1, true);
-    script.runUntil(() -> script.count("slow replica set aside") == 1);
+    script.stage.checks.replicas().slow(Site.SOUTH, 1, MILLISECOND_NS / 2);
+    script.runMs(500);
     assertThat(valuations(script, SOUTH_WORKER)).hasSameSizeAs(Setting.KINDS);
     script.finish();
 

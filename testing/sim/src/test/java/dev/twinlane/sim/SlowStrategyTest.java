@@ -19,55 +19,54 @@ import java.util.Map;
 /** A strategy's code turns slow. */
 class SlowStrategyTest {
   private static final int SLOW = 1;
+  private static final long KEEPS_UP_NS = MILLISECOND_NS / 4;
 
   @Seeds
-  void slowStrategyTradesFailsOverAndTakesSnapshotsApartThenComesBack(long seed) {
-    Script script = slowed(seed, Site.NORTH, Site.SOUTH);
-    long apartAt = script.stage.checks.facts().position(0);
+  void slowStrategyThatKeepsUpTradesFailsOverAndTakesSnapshots(long seed) {
+    Script script = slowed(seed, KEEPS_UP_NS, Site.NORTH, Site.SOUTH);
+    long slowedAt = script.stage.checks.facts().position(0);
     script.awaitTradingFrom(Site.NORTH);
     script.runUntil(
-        () -> script.stage.checks.facts().newestSnapshot(Site.NORTH, 1, SLOW) > apartAt);
+        () -> script.stage.checks.facts().newestSnapshot(Site.NORTH, 1, SLOW) > slowedAt);
     assertThat(script.count("grant")).isEqualTo(Setting.KINDS.size());
 
     script.powerOff(1000, NORTH_LOG, NORTH_WORKER);
     script.awaitTradingFrom(Site.SOUTH);
     script.awaitHealth();
-    assertThat(apart(script, NORTH_WORKER)).containsExactly(SLOW);
-
-    script.stage.checks.replicas().slow(Site.NORTH, SLOW, false);
-    script.runUntil(() -> script.count("slow replica back") == 1);
-    assertThat(apart(script, NORTH_WORKER)).isEmpty();
-    assertThat(apart(script, SOUTH_WORKER)).containsExactly(SLOW);
+    assertThat(overloaded(script, NORTH_WORKER)).isEmpty();
     script.finish();
   }
 
   @Seeds
   void strategyThatIsStuckAtOneSiteMovesItsEmitterAndNoOtherDoes(long seed) {
-    Script script = slowed(seed, Site.NORTH);
-    script.node(NORTH_WORKER).stallDisk(true); // stops every background thread
+    Script script = slowed(seed, 100 * MILLISECOND_NS, Site.NORTH);
+    script.runUntil(() -> script.count("replica fell behind alone") > 0);
     script.runMs(2000);
+    assertThat(overloaded(script, NORTH_WORKER)).containsExactly(SLOW);
+    assertThat(overloaded(script, SOUTH_WORKER)).isEmpty();
+    assertThat(script.worker(NORTH_WORKER).lagNs()).isLessThan(50 * MILLISECOND_NS);
     assertThat(script.lane(SOUTH_LOG).strategies())
         .allMatch(s -> s.trading() && s.standbyReady() == (s.strategy() != SLOW))
         .allMatch(s -> s.emitter().equals(s.strategy() == SLOW ? "south" : "north"));
     assertThat(script.tap.sentSince(script.nowNs() - SECOND_NS))
         .anyMatch(seen -> seen.order().strategy == SLOW && seen.site() == Site.SOUTH)
         .anyMatch(seen -> seen.site() == Site.NORTH);
-    script.node(NORTH_WORKER).stallDisk(false);
+    script.stage.checks.replicas().slow(Site.NORTH, SLOW, 0);
+    script.runUntil(() -> script.count("replica caught up alone") > 0);
     script.awaitHealth();
+    assertThat(overloaded(script, NORTH_WORKER)).isEmpty();
     assertThat(script.worker(NORTH_WORKER).lagNs()).isLessThan(50 * MILLISECOND_NS);
     script.finish();
   }
 
   @Seeds
   void emitterThatIsSecondsBehindLogsEachCancellationOnceAndThenRecovers(long seed) {
-    Script script = slowed(seed, Site.NORTH, Site.SOUTH);
-    List<FakeNode> workers = List.of(script.node(NORTH_WORKER), script.node(SOUTH_WORKER));
-    workers.forEach(worker -> worker.setSyncNs(100 * MILLISECOND_NS)); // slows background threads
+    Script script = slowed(seed, 10 * MILLISECOND_NS, Site.NORTH, Site.SOUTH);
     script.runMs(5000);
     assertThat(script.tap.reports(Report.Type.CANCELLED_UNSENT))
         .as("a cancellation that shows the lag")
         .anyMatch(h -> h.report().timeNs - h.report().order.causeTimeNs > 2 * SECOND_NS);
-    workers.forEach(worker -> worker.setSyncNs(MILLISECOND_NS / 2));
+    List.of(Site.values()).forEach(site -> script.stage.checks.replicas().slow(site, SLOW, 0));
     script.awaitHealth();
     script.awaitTradingFrom(Site.NORTH);
     script.finish();
@@ -84,19 +83,17 @@ class SlowStrategyTest {
         .isEqualTo(intents);
   }
 
-  private static Script slowed(long seed, Site... sites) {
+  private static Script slowed(long seed, long entryNs, Site... sites) {
     Setting setting = Setting.northTrades(seed);
     setting.marketNs = 14 * SECOND_NS;
     Script script = new Script(setting);
-    List.of(sites).forEach(site -> script.stage.checks.replicas().slow(site, SLOW, true));
-    script.runUntil(() -> script.count("slow replica set aside") == sites.length);
-    assertThat(apart(script, NORTH_WORKER)).containsExactly(SLOW);
+    List.of(sites).forEach(site -> script.stage.checks.replicas().slow(site, SLOW, entryNs));
     return script;
   }
 
-  private static List<Integer> apart(Script script, String worker) {
+  private static List<Integer> overloaded(Script script, String worker) {
     return script.worker(worker).replicas().stream()
-        .filter(AdminMessage.ReplicaStatus::apart)
+        .filter(AdminMessage.ReplicaStatus::overloaded)
         .map(AdminMessage.ReplicaStatus::strategy)
         .toList();
   }

@@ -115,9 +115,13 @@ final class StrategyAlerts {
   private void checkReplica(ReplicaStatus replica) {
     StrategyHealth strategy = byNumber.get(replica.strategy());
     boolean retired = strategy != null && strategy.state() == StrategyState.RETIRED;
+    String name = strategy == null ? "strategy " + replica.strategy() : strategy.name();
     if (!replica.problem().isEmpty() && !retired) {
-      String name = strategy == null ? "strategy " + replica.strategy() : strategy.name();
       alerts.add(Alert.of(AlertKind.STRATEGY_FAULTED, name, replica.problem()));
+    }
+    if (replica.overloaded()) {
+      String text = "its code needs " + replica.loadNs() / 10_000_000 + "% of a core, so it falls behind";
+      alerts.add(Alert.of(AlertKind.STRATEGY_OVERLOADED, name, text));
     }
   }
 

@@ -138,8 +138,8 @@ final class StrategyDiagnosis {
     } else if (worker == null) {
       return endpoint + " is unreachable";
     } else if (worker.replicas().stream()
-        .anyMatch(r -> r.strategy() == status.strategy() && r.apart())) {
-      return "its code is slow, and " + endpoint + " may be behind with it";
+        .anyMatch(r -> r.strategy() == status.strategy() && r.overloaded())) {
+      return "its code needs more than a core, so it falls behind at " + endpoint;
     } else if (worker.loading() > 0) {
       return endpoint + " is loading or catching up";
     }

@@ -37,7 +37,7 @@ public record Layout(int lanes, List<Pair> pairs, List<Tenant> tenants) {
    *
    * @param movingTo the worker that it is moving to, or 0
    * @param load the cores that the busier of its replicas has lately needed
-   * @param slow whether a replica replays apart from the others
+   * @param slow whether a replica needs more than a core
    */
   public record Tenant(
       int number,
@@ -84,7 +84,7 @@ public record Layout(int lanes, List<Pair> pairs, List<Tenant> tenants) {
                 s.movingTo(),
                 s.stateBytes(),
                 replica == null ? 0 : replica.loadNs() / 1e9,
-                replica != null && replica.apart()));
+                replica != null && replica.overloaded()));
       }
     }
     tenants.sort(Comparator.comparingInt(Tenant::number));

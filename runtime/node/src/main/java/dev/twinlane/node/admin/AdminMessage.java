@@ -307,8 +307,8 @@ public sealed interface AdminMessage {
   /**
    * One lane at one worker. Counters start with the process.
    *
-   * @param lagNs how far its replicas are behind the exchange's clock, but for slow ones
-   * @param longestStepNs the longest that replaying one record has taken in the last one to two
+   * @param lagNs how far its replicas are behind the exchange's clock, but for those behind alone
+   * @param longestStepNs the longest that replaying a few entries has taken in the last one to two
    *     seconds, by the clock: with the saving of memory for a snapshot, page faults and
    *     collections
    * @param loading how many of its strategies have no caught-up replica yet
@@ -334,7 +334,7 @@ public sealed interface AdminMessage {
    * One replica.
    *
    * @param hash its state's, or 0 if positions were not asked for
-   * @param apart whether it is slow, and replays apart from the others
+   * @param overloaded whether it needs more than a core, and so falls behind
    * @param loadNs how long its code has lately run for each second of log time
    * @param problem its fault or contradiction, or empty
    * @param latch who gave a halt that holds here but is not in the log yet, and why, or empty
@@ -346,7 +346,7 @@ public sealed interface AdminMessage {
       long stateBytes,
       int outbox,
       boolean emitting,
-      boolean apart,
+      boolean overloaded,
       long loadNs,
       String problem,
       Map<Integer, Long> positions,

@@ -34,7 +34,7 @@ final class EmitQueue {
       for (int i = due.size(); i > 0; i--) {
         ReplicaSlot slot = due.remove();
         slot.due = false;
-        if (!slot.right.emit()) {
+        if (!slot.emit()) {
           add(slot);
         }
       }

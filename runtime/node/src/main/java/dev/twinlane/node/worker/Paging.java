@@ -64,7 +64,7 @@ final class Paging {
     List<T> page = new ArrayList<>();
     int symbols = 0;
     for (ReplicaSlot slot : from(slots, from)) {
-      if (!slot.serving || slot.lent()) {
+      if (!slot.serving() || slot.lent()) {
         continue;
       }
       if (slot.busy() && page.isEmpty()) {

@@ -1,5 +1,8 @@
 package dev.twinlane.node.worker;
 
+import dev.twinlane.node.worker.replay.CostMeter;
+import dev.twinlane.node.worker.replay.ReplayTask;
+import dev.twinlane.node.worker.replay.Replay;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.wire.Deployment;
@@ -38,30 +41,23 @@ final class ReplicaSlot {
   private State state = State.ABSENT;
   private @Nullable Replica replica;
 
-  @Nullable CallbackTimer gauge;
+  /** Its replay, while it is {@link State#REPLAYING}. */
+  private @Nullable ReplayTask task;
+
+  CostMeter cost = new CostMeter();
   @Nullable Tracked tracked;
 
   private DelayMeter delayMeter = new DelayMeter();
 
-  /** The position of the replica when it was lent. */
-  private long lentAt;
+  /** Where the replica stood when it stopped replaying, and whether it had caught up. */
+  private long stoppedAt;
 
-  private final ArrayDeque<Runnable> afterLoan = new ArrayDeque<>(1);
+  private boolean served;
+
+  private final ArrayDeque<Runnable> whenStill = new ArrayDeque<>(1);
 
   /** The order to rebuild that {@link #replica} has obeyed. */
   long rebuild;
-
-  /** Whether the replica has caught up once, so that renewals speak for it. */
-  boolean serving;
-
-  /** Where the replica replays, if it is slow. */
-  @Nullable Siding siding;
-
-  /** When the replica was last seen to be slow. */
-  long slowAtNs;
-
-  /** A log time that the replica has reached, or 0. */
-  long timeNs;
 
   /** Whether a report has contradicted the replica. */
   boolean contradicted;
@@ -71,6 +67,9 @@ final class ReplicaSlot {
 
   /** Whether it is in the worker's list of slots that may have something to emit. */
   boolean due;
+
+  /** Whether it was asked to emit while another thread had the replica. */
+  boolean emitMissed;
 
   /** The fault or contradiction that the operator was last told of. */
   String problem = "";
@@ -126,8 +125,35 @@ final class ReplicaSlot {
     state = State.ABSENT;
   }
 
-  void stop() {
-    state = State.STOPPED;
+  /** Takes the replica out of replay, if it is in it. It must be still. */
+  void stop(Replay replay) {
+    if (task != null) {
+      stoppedAt = task.position();
+      served = task.serving();
+      replay.stop(task);
+      task = null;
+      state = State.STOPPED;
+    }
+  }
+
+  /** Has the replica replayed from where it stands. */
+  void start(Replay replay, ReplayTask.Owner owner) {
+    task = replay.start(replica(), cost, served, owner);
+    state = State.REPLAYING;
+  }
+
+  /** Returns whether the replica has caught up once, so that renewals speak for it. */
+  boolean serving() {
+    return task == null ? served : task.serving();
+  }
+
+  /** See {@link EmissionRight#emit}. */
+  boolean emit() {
+    emitMissed = busy();
+    if (task != null) {
+      task.setEmits(right.named());
+    }
+    return right.emit();
   }
 
   int strategy() {
@@ -135,7 +161,7 @@ final class ReplicaSlot {
   }
 
   boolean ready() {
-    return serving && !contradicted && role() != Control.Role.NONE;
+    return serving() && !contradicted && role() != Control.Role.NONE;
   }
 
   Control.Role role() {
@@ -144,12 +170,7 @@ final class ReplicaSlot {
 
   /** Returns a position that the replica has reached, or 0 if there is none. */
   long position() {
-    if (lent()) {
-      return lentAt;
-    } else if (siding != null) {
-      return siding.position();
-    }
-    return replica == null ? 0 : replica.position();
+    return task == null ? stoppedAt : task.position();
   }
 
   /**
@@ -172,7 +193,7 @@ final class ReplicaSlot {
 
   /** Returns whether another thread has the replica. */
   boolean busy() {
-    return lent() || (siding != null && siding.busy());
+    return lent() || (task != null && task.inTurn());
   }
 
   boolean lent() {
@@ -186,13 +207,13 @@ final class ReplicaSlot {
   /** Takes the replica that a load or a change has made. */
   void follow(Replica next) {
     replica = next;
-    state = State.REPLAYING;
+    state = State.STOPPED;
+    stoppedAt = next.position();
     setback.clear();
     right.follow(next);
   }
 
   void lend() {
-    lentAt = position();
     state = State.LENT;
   }
 
@@ -200,33 +221,23 @@ final class ReplicaSlot {
   void takeBack(Runnable first) {
     state = State.STOPPED;
     first.run();
-    while (!afterLoan.isEmpty()) {
-      afterLoan.remove().run();
-    }
+    runWaiting();
   }
 
   /** Runs a task as soon as the agent may touch the replica. */
-  void whenStill(Runnable task) {
-    if (lent()) {
-      afterLoan.add(task);
-    } else if (siding == null) {
-      task.run();
+  void whenStill(Runnable work) {
+    if (busy()) {
+      whenStill.add(work);
     } else {
-      siding.whenStill(task);
+      work.run();
     }
   }
 
-  void reach(long logTimeNs) {
-    timeNs = Math.max(timeNs, logTimeNs);
-  }
-
-  /** Has the replica's next callbacks timed. */
-  void sample() {
-    Objects.requireNonNull(gauge).sample(timeNs);
-  }
-
-  boolean slow() {
-    return gauge != null && gauge.slow();
+  /** Runs all that waited for the replica, which is now still. */
+  void runWaiting() {
+    while (!whenStill.isEmpty() && !busy()) {
+      whenStill.remove().run();
+    }
   }
 
   boolean halted() {
@@ -236,12 +247,12 @@ final class ReplicaSlot {
   /** Stops emitting for good under the present grant, and forgets the replica. */
   void unload() {
     replica = null;
-    gauge = null;
+    cost = new CostMeter();
     tracked = null;
     state = State.ABSENT;
     delayMeter = new DelayMeter();
-    serving = false;
-    timeNs = 0;
+    served = false;
+    stoppedAt = 0;
     held = null;
     hashes.clear();
     right.emit();
@@ -249,6 +260,7 @@ final class ReplicaSlot {
 
   /** Proposes again whatever the log does not show yet. */
   void repeatProposals() {
+    emitMissed |= busy();
     right.repeatProposals();
     if (held != null && !held.equals(standing.held())) {
       proposer.propose(held);

@@ -1,5 +1,8 @@
 package dev.twinlane.node.worker;
 
+import dev.twinlane.node.worker.replay.TurnEvents;
+import dev.twinlane.node.worker.replay.ReplayTask;
+import dev.twinlane.node.worker.replay.Replay;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Background;
@@ -39,15 +42,14 @@ final class Replicas implements Agent {
   private final ReplicaLoader loader;
   private final Reviser reviser;
   private final FaultTraces faultTraces;
-  private final Cohorts cohorts;
+  private final Replay replay;
+  private final HashPublisher hashes;
   private final List<ReplicaSlot> slots = new ArrayList<>();
   private final Int2ObjectHashMap<ReplicaSlot> byNumber = new Int2ObjectHashMap<>();
   private final EmitQueue emitQueue;
 
   /** Slots found damaged while the snapshots were being polled. */
   private final ArrayDeque<ReplicaSlot> damaged = new ArrayDeque<>();
-
-  private List<ReplicaSlot> replaying = List.of();
 
   Replicas(Topology topology, WorkerSeat seat, WorkerHooks hooks, Emitter.Means means) {
     this.environment = means.environment();
@@ -71,9 +73,10 @@ final class Replicas implements Agent {
     Background background = environment.background("load");
     library = new ArtifactCache(environment, topology, seat, hooks, this::mayNeed);
     loader = new ReplicaLoader(environment, seat, snapshots, library, background, this::onLoaded);
-    cohorts = new Cohorts(environment, seat.logEndpoint(topology), settings, events);
+    replay = new Replay(environment, seat.logEndpoint(topology), settings, hooks, events);
+    hashes = new HashPublisher(seat.site(), means.proposer());
     faultTraces = new FaultTraces(environment, background);
-    reviser = new Reviser(environment, library, background, cohorts, this::onReturned);
+    reviser = new Reviser(environment, library, background, replay, this::onReturned);
   }
 
   /** Returns the slots, by strategy number. */
@@ -85,8 +88,8 @@ final class Replicas implements Agent {
     return byNumber.get(strategy);
   }
 
-  Cohorts cohorts() {
-    return cohorts;
+  Replay replay() {
+    return replay;
   }
 
   FaultTraces faultTraces() {
@@ -146,12 +149,12 @@ final class Replicas implements Agent {
   @Override
   public long poll(long nowNs) {
     emitQueue.emit();
-    long deadlineNs = cohorts.poll(nowNs);
+    reviser.poll();
+    long deadlineNs = replay.poll(nowNs);
     deadlineNs = Math.min(deadlineNs, snapshots.poll(nowNs));
     deadlineNs = Math.min(deadlineNs, loader.poll(nowNs));
-    reviser.poll();
     deadlineNs = Math.min(deadlineNs, library.poll(nowNs));
-    deadlineNs = Math.min(deadlineNs, cohorts.pollSidings(nowNs));
+    deadlineNs = Math.min(deadlineNs, hashes.poll(nowNs));
     if (damaged.isEmpty()) {
       return deadlineNs;
     }
@@ -198,9 +201,61 @@ final class Replicas implements Agent {
   }
 
   private void replay(ReplicaSlot slot, Replica replica) {
-    slot.gauge = new CallbackTimer(environment, hooks, replica, () -> cohorts.onSlow(slot));
-    cohorts.add(slot);
-    events.onStanding(replica);
+    slot.start(replay, (task, nowNs) -> onTurnEnded(slot, task, nowNs));
+    onStanding(slot, replica);
+  }
+
+  /** This is the way from replay to the emitter: a slot that is woken emits after the batch. */
+  private void onTurnEnded(ReplicaSlot slot, ReplayTask task, long nowNs) {
+    TurnEvents turn = task.events();
+    slot.delayMeter().reached(task.timeNs(), nowNs);
+    if (turn.outboxChanged() || slot.emitMissed) {
+      wake(slot);
+    }
+    for (int i = 0; i < turn.cancelledUnsent().size(); i++) {
+      noteCancelled(slot, turn.cancelledUnsent().get(i));
+    }
+    if (turn.standingChanged()) {
+      onStanding(slot, slot.replica());
+    }
+    if (turn.atCheckpoint()) {
+      onCheckpoint(slot, slot.replica(), nowNs);
+    }
+    slot.runWaiting();
+  }
+
+  /** Both replicas report it, since the emitter may die before it reads its own cancellation. */
+  private void noteCancelled(ReplicaSlot slot, Order order) {
+    String id = OrderIds.text(clusterId, seat.lane(), order.strategy, order.id);
+    boolean hedge = order.maxAgeNs == Order.NEVER_EXPIRES && order.kind != Order.Kind.CANCEL;
+    String warning = hedge ? ", a must-send order or later leg: check its positions" : "";
+    environment.note("cancelled unsent: order " + id + " of " + slot.deployment.name() + warning);
+  }
+
+  private void onStanding(ReplicaSlot slot, Replica replica) {
+    String problem = WorkerReport.problem(replica);
+    if (!problem.equals(slot.problem) && !problem.isEmpty()) {
+      environment.alarm(replica.deployment().name() + ": " + problem);
+    }
+    slot.problem = problem;
+    faultTraces.look(replica);
+    slot.contradicted = !replica.contradiction().isEmpty();
+    if (replica.stoppedBy().isPresent()) {
+      reviser.onStopped(slot, replica);
+    }
+    wake(slot);
+  }
+
+  private void onCheckpoint(ReplicaSlot slot, Replica replica, long nowNs) {
+    hooks.onCheckpoint(replica);
+    slot.denialNotes.look(replica, environment);
+    long position = replica.position();
+    long hash = replica.hash();
+    slot.hashes.add(position, hash);
+    trustIfAgreed(slot);
+    if (position > slot.standing.agreed() && slot.standing.part().speaksForSite()) {
+      hashes.add(position, new Entry.Hash(slot.strategy(), slot.rebuild, hash), nowNs);
+    }
   }
 
   private boolean mayNeed(String hash) {
@@ -217,7 +272,7 @@ final class Replicas implements Agent {
       slot.whenStill(() -> reload(slot));
     } else if (slot.hasReplica()) {
       Replica replica = slot.replica();
-      cohorts.remove(slot);
+      slot.stop(replay);
       slot.unload();
       snapshots.untrack(slot.strategy());
       loader.replace(slot, replica);
@@ -230,65 +285,10 @@ final class Replicas implements Agent {
     return Objects.requireNonNull(byNumber.get(strategy));
   }
 
-  private final class Events implements Cohort.Owner, Snapshots.Listener {
+  private final class Events implements Replay.Owner, Snapshots.Listener {
     @Override
-    public void onIntent(Replica replica, Order order) {
-      hooks.onIntent(replica, order);
-      wake(slotOf(order.strategy));
-    }
-
-    @Override
-    public void onOutcome(Replica replica, Order order, Report.Type outcome) {
-      hooks.onOutcome(replica, order, outcome);
-      // Both replicas report it, since the emitter may die before it reads its own cancellation.
-      if (outcome == Report.Type.CANCELLED_UNSENT) {
-        String id = OrderIds.text(clusterId, seat.lane(), order.strategy, order.id);
-        boolean hedge = order.maxAgeNs == Order.NEVER_EXPIRES && order.kind != Order.Kind.CANCEL;
-        String warning = hedge ? ", a must-send order or later leg: check its positions" : "";
-        environment.note(
-            "cancelled unsent: order " + id + " of " + replica.deployment().name() + warning);
-      }
-    }
-
-    @Override
-    public void onStanding(Replica replica) {
-      ReplicaSlot slot = slotOf(replica.strategy());
-      String problem = WorkerReport.problem(replica);
-      if (!problem.equals(slot.problem) && !problem.isEmpty()) {
-        environment.alarm(replica.deployment().name() + ": " + problem);
-      }
-      slot.problem = problem;
-      faultTraces.look(replica);
-      slot.contradicted = !replica.contradiction().isEmpty();
-      if (replica.stoppedBy().isPresent()) {
-        reviser.onStopped(slot, replica);
-      }
-      wake(slot);
-    }
-
-    @Override
-    public void onCheckpoint(long position) {
-      List<Entry.Hash> hashes = new ArrayList<>();
-      for (ReplicaSlot slot : replaying) {
-        if (slot.position() == position) {
-          Replica replica = slot.replica();
-          hooks.onCheckpoint(replica);
-          slot.denialNotes.look(replica, environment);
-          slot.hashes.add(position, replica.hash());
-          trustIfAgreed(slot);
-          if (position > slot.standing.agreed() && slot.standing.part().speaksForSite()) {
-            hashes.add(new Entry.Hash(slot.strategy(), slot.rebuild, replica.hash()));
-          }
-        }
-      }
-      if (!hashes.isEmpty()) {
-        means.proposer().propose(new Entry.Hashes(seat.site(), position, hashes));
-      }
-    }
-
-    @Override
-    public void beforeReplay(List<ReplicaSlot> members) {
-      replaying = members;
+    public void afterTurns() {
+      emitQueue.afterReplay();
     }
 
     @Override
@@ -297,23 +297,9 @@ final class Replicas implements Agent {
     }
 
     @Override
-    public void onStill(ReplicaSlot slot) {
-      wake(slot);
-    }
-
-    @Override
-    public void afterRecord() {
-      emitQueue.afterReplay();
-    }
-
-    @Override
-    public void onTrimmed(List<ReplicaSlot> members, long logStart) {
+    public void onTrimmed(List<Integer> strategies, long logStart) {
       loader.trimmedTo(logStart);
-      for (ReplicaSlot slot : members) {
-        if (slot.hasReplica() && slot.position() + 1 < logStart) {
-          reload(slot);
-        }
-      }
+      strategies.forEach(strategy -> reload(slotOf(strategy)));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.twinlane.node.worker;
 
+import dev.twinlane.node.worker.replay.Replay;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Artifacts;
 import dev.twinlane.engine.Replica;
@@ -18,14 +19,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes and rehearses changes. The replica leaves its cohort and is lent to a background thread, so
- * it alone waits. It then catches up like one that was just loaded, and its lag is leased apart.
+ * Makes and rehearses changes. The replica stops replaying and is lent to a background thread, so
+ * it alone waits. It then catches up like one that was just loaded.
  */
 final class Reviser {
   private final Environment environment;
   private final ArtifactCache library;
   private final Background background;
-  private final Cohorts cohorts;
+  private final Replay replay;
   private final BiConsumer<ReplicaSlot, Replica> returned;
 
   /** Each returns true once it is done with. */
@@ -36,12 +37,12 @@ final class Reviser {
       Environment environment,
       ArtifactCache library,
       Background background,
-      Cohorts cohorts,
+      Replay replay,
       BiConsumer<ReplicaSlot, Replica> returned) {
     this.environment = environment;
     this.library = library;
     this.background = background;
-    this.cohorts = cohorts;
+    this.replay = replay;
     this.returned = returned;
   }
 
@@ -74,7 +75,7 @@ final class Reviser {
     }
   }
 
-  /** The agent may not touch a replica again in the round in which this lends it. */
+  /** Comes before replay in a poll, so that it finds each replica still between two turns. */
   void poll() {
     if (!errands.isEmpty()) {
       errands.removeIf(BooleanSupplier::getAsBoolean);
@@ -92,7 +93,7 @@ final class Reviser {
     if (change == null) {
       return true;
     }
-    sideline(slot);
+    slot.stop(replay);
     Artifacts materials = library.find(change.deployment());
     if (materials != null) {
       lend(
@@ -113,7 +114,7 @@ final class Reviser {
       Deployment next,
       Artifacts materials,
       Consumer<AdminMessage> answer) {
-    if (slot == null || !slot.serving) {
+    if (slot == null || !slot.serving()) {
       answer.accept(new AdminMessage.Answer("its replica is not ready", true));
       return true;
     }
@@ -132,20 +133,13 @@ final class Reviser {
           returned.accept(slot, replica);
           answer.accept(new AdminMessage.Rehearsed(outcome));
         };
-    sideline(slot);
+    slot.stop(replay);
     lend(
         slot,
         () -> replica.rehearse(action, next, materials),
         ended,
         problem -> ended.accept(new Replica.Rehearsal(problem, "", List.of())));
     return true;
-  }
-
-  private void sideline(ReplicaSlot slot) {
-    if (slot.state() == ReplicaSlot.State.REPLAYING) {
-      cohorts.remove(slot);
-      slot.stop();
-    }
   }
 
   /** One strategy's lack of memory must not stop the worker's others. */

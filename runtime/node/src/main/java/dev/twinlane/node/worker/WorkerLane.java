@@ -182,7 +182,7 @@ public final class WorkerLane implements Agent {
 
     @Override
     public void onClose(Link link) {
-      replicas.cohorts().redial();
+      replicas.replay().redial();
     }
   }
 }

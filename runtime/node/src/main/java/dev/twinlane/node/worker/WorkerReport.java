@@ -1,5 +1,6 @@
 package dev.twinlane.node.worker;
 
+import dev.twinlane.node.worker.replay.Replay;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.link.Control;
@@ -61,8 +62,8 @@ final class WorkerReport {
   }
 
   private void add(ReplicaSlot slot) {
-    loading += slot.serving || slot.role() == Control.Role.NONE ? 0 : 1;
-    if (slot.gauge != null) {
+    loading += slot.serving() || slot.role() == Control.Role.NONE ? 0 : 1;
+    if (slot.hasReplica()) {
       Replica replica = slot.replica();
       statuses.add(
           new AdminMessage.ReplicaStatus(
@@ -72,8 +73,8 @@ final class WorkerReport {
               replica.bytes(),
               replica.outbox().size(),
               slot.right.emitting(),
-              slot.siding != null,
-              Math.round(slot.gauge.load() * 1e9),
+              slot.cost.overloaded(),
+              Math.round(slot.cost.load() * 1e9),
               problem(replica),
               withPositions ? replica.positions() : Map.of(),
               replica.denials(),
@@ -83,14 +84,15 @@ final class WorkerReport {
 
   private void finish() {
     if (--awaited == 0) {
-      Cohort main = replicas.cohorts().main();
+      Replay replay = replicas.replay();
+      long timeNs = replay.timeNs();
       statuses.sort(Comparator.comparingInt(AdminMessage.ReplicaStatus::strategy));
       AdminMessage status =
           new AdminMessage.WorkerStatus(
-              main.position(),
-              main.timeNs() == 0 ? 0 : Math.max(0, exchangeTimeNs - main.timeNs()),
-              main.longestStepNs(),
-              replicas.cohorts().deliveries(),
+              replay.position(),
+              timeNs == 0 ? 0 : Math.max(0, exchangeTimeNs - timeNs),
+              replay.longestStepNs(),
+              replay.deliveries(),
               loading,
               replicas.memoryBytes(),
               replicas.snapshots().counts(),

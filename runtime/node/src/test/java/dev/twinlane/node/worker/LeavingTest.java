@@ -14,6 +14,7 @@ class LeavingTest {
     around.fenced(around.grant());
     long sent = around.tick(1, 0);
     around.role = Control.Role.NONE;
+    around.publish(); // or the tick, on a link of its own, could come first
     around.tick(1, 0);
     around.role = Control.Role.HOST;
     around.publish();

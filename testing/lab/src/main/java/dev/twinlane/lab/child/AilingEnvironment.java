@@ -1,5 +1,6 @@
 package dev.twinlane.lab.child;
 
+import dev.twinlane.io.JobPool;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
@@ -76,6 +77,11 @@ final class AilingEnvironment implements Environment {
   @Override
   public Background urgentBackground(String name) {
     return real.urgentBackground(name);
+  }
+
+  @Override
+  public JobPool jobPool() {
+    return real.jobPool();
   }
 
   @Override

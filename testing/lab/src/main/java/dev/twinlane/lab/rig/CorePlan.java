@@ -1,5 +1,8 @@
 package dev.twinlane.lab.rig;
 
+import java.util.stream.Collectors;
+import java.util.Objects;
+import dev.twinlane.io.BadInputException;
 import dev.twinlane.host.Affinity;
 import dev.twinlane.host.OwnCores;
 import dev.twinlane.io.Names;
@@ -23,24 +26,48 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stands in for the nodes' separate machines by giving each thread on the path of a tick a core of
  * its own, as far as there are cores. All other threads, the standbys, the compilers and the lab's
- * too, share the rest until it is closed. Only one lab on a machine does this at a time.
+ * too, share the rest until it is closed. If the scenario asks, each worker instead gets a set of
+ * cores for all its threads. Only one lab on a machine does this at a time.
  */
 final class CorePlan implements AutoCloseable {
   /** One core in this many stays shared. */
   private static final int SHARED_ONE_IN = 4;
 
+  /** A worker with fewer cores has none to spare for its emitting lane alone. */
+  private static final int WORKER_CORES_TO_SPARE = 3;
+
   private record Seat(String process, String thread) {}
 
   private final Map<String, Map<String, Integer>> byProcess = new HashMap<>();
+  private final Map<String, BitSet> coresByWorker = new HashMap<>();
   private final @Nullable ServerSocket claim;
   private final BitSet all;
 
   CorePlan(Scenario scenario, Topology topology, ShaperPlan shaper) throws IOException {
-    claim = scenario.cluster().ownCores() && scenario.isHeavy() ? Ports.claimCores() : null;
+    int workerCores = scenario.cluster().workerCores();
+    List<String> workers =
+        ClusterConfig.nodeNames(topology).stream().filter(n -> workerCores > 0 && Names.workerOf(n) > 0).toList();
+    int present = Affinity.ofThisThread().cardinality();
+    if (workerCores * workers.size() >= present) {
+      throw new BadInputException(
+          "worker_cores: %d workers of %d cores leave none of this machine's %d for the other nodes"
+              .formatted(workers.size(), workerCores, present));
+    }
+    boolean wanted = workerCores > 0 || (scenario.cluster().ownCores() && scenario.isHeavy());
+    claim = wanted ? Ports.claimCores() : null;
+    if (claim == null && workerCores > 0) {
+      throw new BadInputException("worker_cores: another lab has divided this machine's cores");
+    }
     all = claim == null ? new BitSet() : Affinity.ofThisThread();
     BitSet shared = (BitSet) all.clone();
-    int spare = all.cardinality() - (all.cardinality() + SHARED_ONE_IN - 1) / SHARED_ONE_IN;
-    for (List<Seat> group : byUrgency(topology, shaper)) {
+    workers.forEach(worker -> setAside(worker, workerCores, shared));
+    int spare = shared.cardinality() - (shared.cardinality() + SHARED_ONE_IN - 1) / SHARED_ONE_IN;
+    List<List<Seat>> groups = scenario.cluster().ownCores() ? byUrgency(topology, shaper) : List.of();
+    for (List<Seat> group : groups) {
+      if (group.stream().anyMatch(seat -> coresByWorker.containsKey(seat.process))) {
+        group.forEach(this::seatWithinItsWorker);
+        continue;
+      }
       spare -= group.size();
       for (Seat seat : spare < 0 ? List.<Seat>of() : group) {
         int core = shared.length() - 1;
@@ -51,6 +78,31 @@ final class CorePlan implements AutoCloseable {
     if (claim != null) {
       Affinity.confineProcess(shared);
     }
+  }
+
+  private void setAside(String worker, int count, BitSet shared) {
+    BitSet cores = new BitSet();
+    for (int i = 0; i < count; i++) {
+      cores.set(shared.length() - 1);
+      shared.clear(shared.length() - 1);
+    }
+    coresByWorker.put(worker, cores);
+  }
+
+  private void seatWithinItsWorker(Seat seat) {
+    int[] cores = Objects.requireNonNull(coresByWorker.get(seat.process)).stream().toArray();
+    Map<String, Integer> seats = byProcess.computeIfAbsent(seat.process, any -> new TreeMap<>());
+    if (cores.length - seats.size() >= WORKER_CORES_TO_SPARE) {
+      seats.put(seat.thread, cores[seats.size()]);
+    }
+  }
+
+  /** Returns what must stand before a process's command, so that its JVM sees only its own cores. */
+  List<String> prefix(String process) {
+    BitSet cores = coresByWorker.get(process);
+    return cores == null
+        ? List.of()
+        : List.of("taskset", "-c", cores.stream().mapToObj(Integer::toString).collect(Collectors.joining(",")));
   }
 
   /** Returns the JVM option that tells a process of its cores. */

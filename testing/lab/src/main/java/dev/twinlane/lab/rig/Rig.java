@@ -136,6 +136,7 @@ public final class Rig implements Closeable {
       // Seven optimizing compilers on a few cores cost a light run more than they ever save it.
       process.command().add(1, "-XX:TieredStopAtLevel=1");
     }
+    process.command().addAll(0, cores.prefix(name));
     return process;
   }
 }

@@ -47,6 +47,7 @@ public record Scenario(
       int logNodesPerSite,
       boolean crossed,
       boolean ownCores,
+      int workerCores,
       Settings settings) {
     public Topology topology(int clusterId) {
       return new ClusterTable(lanes, crossed, settings)
@@ -138,6 +139,7 @@ public record Scenario(
             real.logNodesPerSite(),
             real.preferredLeaders().equals(Topology.crossedLanes(real.lanes())),
             false,
+            0,
             real.settings());
     for (PlannedFault fault : faults) {
       if (shape.nodes().stream().noneMatch(fault.effect()::hits)) {

@@ -36,8 +36,8 @@ public final class Checks implements Observer {
           Map.entry("is not used", "damaged snapshot passed over"),
           Map.entry("stopped echoing", "exchange stopped echoing"),
           Map.entry("which nothing kept needs", "jar or data set deleted"),
-          Map.entry("replays apart", "slow replica set aside"),
-          Map.entry("is quick again", "slow replica back"));
+          Map.entry("reads the log apart", "replica fell behind alone"),
+          Map.entry("shares the stream again", "replica caught up alone"));
 
   private final World world;
   private final Events events;
@@ -60,7 +60,7 @@ public final class Checks implements Observer {
     this.events = events;
     facts = new LogFacts(plan, events);
     orders = new OrderCheck(events, facts);
-    replicas = new ReplicaCheck(events, orders, facts);
+    replicas = new ReplicaCheck(world, events, orders, facts);
     emitters = new EmitterCheck(world, plan, events, facts, orders);
     for (int lane = 0; lane < plan.topology().lanes(); lane++) {
       lanes.add(new LogCheck(lane, events, facts));

@@ -1,5 +1,7 @@
 package dev.twinlane.sim.check;
 
+import dev.twinlane.fakes.World;
+import org.agrona.collections.Hashing;
 import static dev.twinlane.sim.Events.violation;
 
 import dev.twinlane.api.Strategy;
@@ -31,8 +33,9 @@ import java.util.stream.Stream;
  * strategy uses: the word then marks every copy of the spoiled state, snapshots included.
  */
 public final class ReplicaCheck {
-  private static final long SLOW_CALLBACK_NS = 1_000_000;
+  private static final long[] ENTRY_NS = {100, 100, 2_000, 20_000, 60_000};
 
+  private final World world;
   private final Events events;
   private final OrderCheck orders;
   private final LogFacts facts;
@@ -49,11 +52,12 @@ public final class ReplicaCheck {
 
   private final Set<Copy> spoiled = new LinkedHashSet<>();
   private final List<Plant> plants = new ArrayList<>();
-  private final Map<List<Object>, Integer> slowings = new HashMap<>();
+  private final Map<List<Object>, Long> slowings = new HashMap<>();
 
   private final Map<Site, Boolean> starved = new HashMap<>();
 
-  ReplicaCheck(Events events, OrderCheck orders, LogFacts facts) {
+  ReplicaCheck(World world, Events events, OrderCheck orders, LogFacts facts) {
+    this.world = world;
     this.facts = facts;
     facts.whenMoved(this::onMoved);
     this.events = events;
@@ -65,9 +69,9 @@ public final class ReplicaCheck {
     plants.add(new Plant(endpoint, strategy, cured));
   }
 
-  /** Makes a replica's callbacks seem slow, until this is undone as often as it was done. */
-  public void slow(Site site, int strategy, boolean slow) {
-    slowings.merge(List.of(site, strategy), slow ? 1 : -1, (a, b) -> a + b == 0 ? null : a + b);
+  /** Makes each of a replica's entries take so long. Zero restores its speed. */
+  public void slow(Site site, int strategy, long entryNs) {
+    slowings.compute(List.of(site, strategy), (key, former) -> entryNs == 0 ? null : entryNs);
   }
 
   /** Has a site's workers lack the memory to load or change a replica, or have it again. */
@@ -103,8 +107,18 @@ public final class ReplicaCheck {
       }
 
       @Override
-      public long callbackNs(Replica replica, long measuredNs) {
-        return slowings.containsKey(List.of(site, replica.strategy())) ? SLOW_CALLBACK_NS : 0;
+      public long cpuNs() {
+        return 0;
+      }
+
+      @Override
+      public long replayNs(Replica replica, int entries, long measuredNs) {
+        // Costs differ by replica and drift, so that turns are batched, cut and handed over.
+        long mix = Hashing.hash(replica.position() >> 10) + 7L * replica.strategy() + site.ordinal();
+        long usualNs = ENTRY_NS[Math.floorMod(mix, ENTRY_NS.length)];
+        long tookNs = entries * slowings.getOrDefault(List.of(site, replica.strategy()), usualNs);
+        world.spend(tookNs);
+        return tookNs;
       }
 
       @Override

@@ -1,4 +1,4 @@
-package dev.twinlane.node.worker;
+package dev.twinlane.node.worker.replay;
 
 /** The greatest of the values seen in the last one to two seconds. */
 final class RecentPeak {

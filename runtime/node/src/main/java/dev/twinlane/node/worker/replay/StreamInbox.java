@@ -1,5 +1,6 @@
-package dev.twinlane.node.worker;
+package dev.twinlane.node.worker.replay;
 
+import dev.twinlane.wire.ReplicaEntries;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
@@ -17,19 +18,13 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** One stream from the log node, and its records that have come but have not been taken. */
 final class StreamInbox implements LinkHandler {
-  private static final int CLOCK_TAG = Entry.CODEC.tagOf(Entry.Clock.class);
-  private static final int CLOCK_TIME_AT = Entry.CODEC.offsetOf(new Entry.Clock(0, 0, 0), "timeNs");
-  private static final int MIN_WINDOW_BYTES = 16 << 10;
 
   private static final int CREDIT_AT = Streaming.CODEC.offsetOf(new Streaming.Credit(0), "bytes");
 
   /** Whoever takes the records. */
   interface Reader {
-    /** Returns the slots that the stream is for. */
-    List<ReplicaSlot> slots();
-
-    /** Returns a position up to which they have all seen the log. */
-    long position();
+    /** Returns what to ask for now. */
+    Streaming.Subscribe request(int number, int windowBytes);
 
     /** Records up to a log time have come. */
     void onArrived(long logTimeNs);
@@ -54,7 +49,7 @@ final class StreamInbox implements LinkHandler {
     this.environment = environment;
     this.dialer = new Dialer(environment, logEndpoint, Streaming.SERVICE, this);
     this.reader = reader;
-    this.windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes);
+    this.windowBytes = windowBytes;
     // The last chunk may pass the window by a batch, so only a batch larger than that grows it.
     records = new ExpandableArrayBuffer(2 * this.windowBytes);
   }
@@ -65,12 +60,7 @@ final class StreamInbox implements LinkHandler {
     readAt = 0;
     writeAt = 0;
     uncreditedBytes = 0;
-    int[] strategies = reader.slots().stream().mapToInt(ReplicaSlot::strategy).toArray();
-    long furthest = reader.slots().stream().mapToLong(ReplicaSlot::position).max().orElse(0);
-    Streaming.CODEC.send(
-        dialer.link(),
-        new Streaming.Subscribe(
-            subscription, reader.position() + 1, furthest, strategies, windowBytes));
+    Streaming.CODEC.send(dialer.link(), reader.request(subscription, windowBytes));
   }
 
   /** Drops the link, which may have died without a word. */
@@ -97,12 +87,14 @@ final class StreamInbox implements LinkHandler {
   }
 
   /** Returns where the next record starts. It stays in place until another frame comes. */
-  int take() {
-    int record = readAt;
-    int length = Records.length(records, record);
+  int peek() {
+    return readAt;
+  }
+
+  void skip() {
+    int length = Records.length(records, readAt);
     readAt += length;
     uncreditedBytes += length;
-    return record;
   }
 
   @Override
@@ -133,9 +125,9 @@ final class StreamInbox implements LinkHandler {
               && Records.length(buffer, record) <= end - record,
           "a record does not fit its chunk");
       last = record;
-      if (Records.tag(buffer, record) == CLOCK_TAG
+      if (Records.tag(buffer, record) == ReplicaEntries.CLOCK
           && Records.bodyLength(buffer, record) > Long.BYTES) {
-        reader.onArrived(buffer.getLong(Records.body(record) + CLOCK_TIME_AT));
+        reader.onArrived(ReplicaEntries.clockTimeNs(buffer, record));
       }
     }
     environment.passed(Milestone.STREAMED, Records.position(buffer, last));

@@ -1,0 +1,109 @@
+package dev.twinlane.engine;
+
+import dev.twinlane.wire.Records;
+import dev.twinlane.wire.ReplicaEntries;
+import dev.twinlane.wire.Ticks;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** Deals one stream of {@link Records} out to the backlogs of the replicas that need each. */
+public final class Router {
+  private final Backlog[] backlogs;
+  private final Subscribers subscribers;
+  private final Int2ObjectHashMap<Backlog> byStrategy = new Int2ObjectHashMap<>();
+  private long position;
+  private long timeNs;
+  private long dealt;
+
+  /** Starts after the position that the backlog furthest behind has been given. */
+  public Router(List<Backlog> members) {
+    backlogs = members.toArray(Backlog[]::new);
+    subscribers = new Subscribers(members.stream().map(member -> member.symbols).toList());
+    members.forEach(member -> byStrategy.put(member.strategy, member));
+    position = members.stream().mapToLong(Backlog::givenThrough).min().orElse(0);
+  }
+
+  /** Returns the position up to which all is dealt. */
+  public long position() {
+    return position;
+  }
+
+  /** Returns the time of the last clock entry dealt, or 0. */
+  public long timeNs() {
+    return timeNs;
+  }
+
+  /** Returns how many entries it has added to backlogs. */
+  public long dealt() {
+    return dealt;
+  }
+
+  /** Notes that nothing more up to {@code through} concerns these replicas. */
+  public void advanceTo(long through) {
+    position = Math.max(position, through);
+  }
+
+  /**
+   * Deals a record, and returns whether it is done with it. It stops within a run of ticks once
+   * {@link #dealt} has reached {@code limit}, and goes on there when given the record again.
+   */
+  public boolean deal(DirectBuffer records, int record, long limit) {
+    int tag = Records.tag(records, record);
+    long at = Records.position(records, record);
+    if (tag == Ticks.TAG) {
+      return dealTicks(records, record, limit);
+    } else if (at <= position) {
+      return true;
+    }
+    position = at;
+    timeNs = tag == ReplicaEntries.CLOCK ? ReplicaEntries.clockTimeNs(records, record) : timeNs;
+    int addressee = ReplicaEntries.addressee(records, record);
+    if (addressee == ReplicaEntries.ALL) {
+      for (Backlog backlog : backlogs) {
+        give(backlog, records, record);
+      }
+    } else if (addressee != ReplicaEntries.NONE && byStrategy.containsKey(addressee)) {
+      give(byStrategy.get(addressee), records, record);
+    }
+    return true;
+  }
+
+  private void give(Backlog backlog, DirectBuffer records, int record) {
+    if (position > backlog.givenThrough) {
+      backlog.addRecord(records, record);
+      dealt++;
+    }
+  }
+
+  private boolean dealTicks(DirectBuffer records, int record, long limit) {
+    int run = Records.body(record);
+    int count = Ticks.count(Records.bodyLength(records, record));
+    long firstPosition = Records.position(records, record);
+    long baseTimeNs = Ticks.baseTimeNs(records, run);
+    for (int i = 0; i < count; i++) {
+      long second = records.getLong(Ticks.at(run, i) + Long.BYTES);
+      long at = firstPosition + Ticks.index(second);
+      if (at > position) {
+        if (dealt >= limit) {
+          return false;
+        }
+        position = at;
+        long first = records.getLong(Ticks.at(run, i));
+        dealTick(baseTimeNs + Ticks.timeOffsetNs(second), first, Ticks.size(second));
+      }
+    }
+    return true;
+  }
+
+  private void dealTick(long tickNs, long firstWord, long size) {
+    int id = Ticks.symbol(firstWord);
+    for (int place = subscribers.start(id), end = subscribers.start(id + 1); place < end; place++) {
+      Backlog backlog = backlogs[subscribers.replicas[place]];
+      if (position > backlog.givenThrough) {
+        backlog.addTick(position, tickNs, firstWord, size, subscribers.symbols[place]);
+        dealt++;
+      }
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package dev.twinlane.host;
+
+import dev.twinlane.io.JobPool;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The threads that compute for all agents of a process. They sleep while there is nothing to do. */
+final class PoolThreads {
+  private static final int PRIORITIES = JobPool.Priority.values().length;
+
+  /** With one, a single long job would hold up all the others. */
+  private static final int FEWEST = 2;
+
+  private static @Nullable PoolThreads ofProcess;
+
+  private final Thread[] threads;
+
+  /** A bit for each thread that sleeps, or is about to. Whoever clears it unparks the thread. */
+  private final AtomicLong idle = new AtomicLong();
+
+  private volatile HostJobPool[] agents = {};
+
+  private PoolThreads(int count) {
+    threads = new Thread[count];
+    for (int i = 0; i < count; i++) {
+      long bit = 1L << i;
+      threads[i] = new Thread(() -> work(bit), "pool " + i);
+      threads[i].setDaemon(true);
+    }
+  }
+
+  /** Starts them on first use. The agents compute too, so one core is left to them. */
+  static synchronized PoolThreads ofProcess() {
+    if (ofProcess == null) {
+      ofProcess = new PoolThreads(Math.min(Long.SIZE, Math.max(FEWEST, OwnCores.shared() - 1)));
+      Stream.of(ofProcess.threads).forEach(Thread::start);
+    }
+    return ofProcess;
+  }
+
+  synchronized void join(HostJobPool agent) {
+    agents = Stream.concat(Stream.of(agents), Stream.of(agent)).toArray(HostJobPool[]::new);
+  }
+
+  synchronized void leave(HostJobPool agent) {
+    agents = Stream.of(agents).filter(other -> !other.equals(agent)).toArray(HostJobPool[]::new);
+  }
+
+  /** Wakes the lowest thread that sleeps, whose core's cache is the most likely to be of use. */
+  void wakeOne() {
+    for (long bits = idle.get(); bits != 0; bits = idle.get()) {
+      if (idle.compareAndSet(bits, bits & (bits - 1))) {
+        LockSupport.unpark(threads[Long.numberOfTrailingZeros(bits)]);
+        return;
+      }
+    }
+  }
+
+  private void work(long bit) {
+    OwnCores.leave();
+    for (int turn = 0; true; turn = (turn + 1) & Short.MAX_VALUE) {
+      if (!runOne(turn)) {
+        sleep(bit);
+      }
+    }
+  }
+
+  /** Within a priority, the agents take turns to be asked first. */
+  private boolean runOne(int turn) {
+    HostJobPool[] all = agents;
+    for (int priority = 0; priority < PRIORITIES; priority++) {
+      for (int i = 0; i < all.length; i++) {
+        if (all[(turn + i) % all.length].runOne(priority)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * An agent queues a job and then reads the bits. This sets its bit and then reads the queues. So
+   * either the agent wakes a thread, or this one sees the job.
+   */
+  private void sleep(long bit) {
+    idle.accumulateAndGet(bit, (bits, own) -> bits | own);
+    if (hasJob()) {
+      idle.accumulateAndGet(bit, (bits, own) -> bits & ~own);
+    }
+    while ((idle.get() & bit) != 0) {
+      LockSupport.park(this);
+    }
+  }
+
+  private boolean hasJob() {
+    for (HostJobPool agent : agents) {
+      for (int priority = 0; priority < PRIORITIES; priority++) {
+        if (agent.hasJob(priority)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

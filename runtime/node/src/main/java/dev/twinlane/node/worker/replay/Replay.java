@@ -1,0 +1,114 @@
+package dev.twinlane.node.worker.replay;
+
+import dev.twinlane.engine.Backlog;
+import dev.twinlane.engine.Replica;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Environment;
+import dev.twinlane.node.WorkerHooks;
+import dev.twinlane.wire.Settings;
+import java.util.List;
+
+/**
+ * The replay of one lane of a worker. Each poll deals what the log node has sent to the replicas'
+ * backlogs, and has the scheduler give those replicas their turns.
+ */
+public final class Replay implements Agent {
+  private static final int MIN_WINDOW_BYTES = 16 << 10;
+
+  /** The worker that the replicas belong to. It is called on the agent's thread. */
+  public interface Owner {
+    /** Some turns have ended, and their tasks' owners have been told. */
+    void afterTurns();
+
+    /** Records up to a log time have come, though they may wait long to be applied. */
+    void onArrived(long logTimeNs);
+
+    /** The log no longer holds what these strategies need. It starts at {@code logStart}. */
+    void onTrimmed(List<Integer> strategies, long logStart);
+  }
+
+  final Environment environment;
+  final WorkerHooks hooks;
+  final Owner owner;
+  final Scheduler scheduler;
+  final Backlog.Blocks blocks = new Backlog.Blocks();
+  final RecentPeak longestStepNs = new RecentPeak();
+  long deliveries;
+
+  /** When the present poll began. */
+  long nowNs;
+
+  private final StreamGroups groups;
+
+  public Replay(
+      Environment environment, String logEndpoint, Settings settings, WorkerHooks hooks, Owner owner) {
+    this.environment = environment;
+    this.hooks = hooks;
+    this.owner = owner;
+    scheduler = Boolean.getBoolean("twinlane.ownedGroups") ? new OwnedScheduler(this) : new StealingScheduler(this);
+    groups =
+        new StreamGroups(
+            this, logEndpoint, Math.max(MIN_WINDOW_BYTES, settings.logMemoryBytes() / 32));
+  }
+
+  /**
+   * Starts to replay a replica from its position.
+   *
+   * @param serving whether it had caught up before a change stopped it
+   */
+  public ReplayTask start(Replica replica, CostMeter cost, boolean serving, ReplayTask.Owner keeper) {
+    ReplayTask task = new ReplayTask(this, replica, cost, serving, keeper);
+    groups.add(task);
+    return task;
+  }
+
+  /** Stops replaying a task that is not in a turn. */
+  public void stop(ReplayTask task) {
+    task.end();
+    if (task.group != null) {
+      task.group.remove(List.of(task));
+    }
+  }
+
+  /** Drops the streams' links, which may have died without a word. */
+  public void redial() {
+    groups.redial();
+  }
+
+  @Override
+  public long poll(long pollNs) {
+    nowNs = pollNs;
+    boolean more = scheduler.poll(groups.deal());
+    long deadlineNs = groups.poll(nowNs);
+    return more ? nowNs : deadlineNs;
+  }
+
+  /** Returns how many ticks strategies have been handed. */
+  public long deliveries() {
+    return deliveries;
+  }
+
+  /** Returns the longest that a few entries have lately taken, by the clock. */
+  public long longestStepNs() {
+    return longestStepNs.get(environment.nowNs());
+  }
+
+  /** Returns a position that all replicas have reached, but for those that are far behind alone. */
+  public long position() {
+    StreamGroup main = groups.main();
+    return main.tasks().stream()
+        .filter(task -> !task.overloaded())
+        .mapToLong(task -> task.isIdle() ? main.position() : task.position())
+        .min()
+        .orElse(main.position());
+  }
+
+  /** Returns the log time that those have reached, or 0 if it is not known. */
+  public long timeNs() {
+    return groups.main().tasks().stream()
+        .filter(task -> !task.overloaded() && task.timeNs() != 0)
+        .mapToLong(ReplayTask::timeNs)
+        .min()
+        .orElse(0);
+  }
+}

@@ -1,0 +1,177 @@
+package dev.twinlane.node.worker.replay;
+
+import dev.twinlane.engine.Backlog;
+import dev.twinlane.engine.BacklogReader;
+import dev.twinlane.engine.Replica;
+import dev.twinlane.io.JobPool.Priority;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's replay, which is the unit that is scheduled. It works through its backlog in turns,
+ * each on any thread. From the start of a turn to its end, the agent may not touch the replica.
+ */
+public final class ReplayTask {
+  /** The replica's keeper, which is called on the agent's thread. */
+  public interface Owner {
+    /** A turn has ended, and the replica has not moved since. */
+    void onTurnEnded(ReplayTask task, long nowNs);
+  }
+
+  private enum State {
+    IDLE,
+    /** The scheduler holds it, and will give it a turn. */
+    WAITING,
+    IN_TURN,
+    ENDED
+  }
+
+  final Replica replica;
+  final Backlog backlog;
+  final BacklogReader reader;
+  final CostMeter cost;
+  final TurnEvents events;
+
+  @Nullable StreamGroup group;
+
+  /** When it was last moved out of a group that it held up, or 0. */
+  long evictedNs;
+
+  /** The last time at which it was idle. */
+  long idleNs;
+
+  private final Replay replay;
+  private final Owner owner;
+  private State state = State.IDLE;
+  private boolean level;
+
+  // The reader's figures as of the last turn's start or end, for the agent.
+  private int taken;
+  private long position;
+  private long timeNs;
+  private long deliveries;
+  private double entryNs;
+  private boolean overloaded;
+
+  ReplayTask(Replay replay, Replica replica, CostMeter cost, boolean level, Owner owner) {
+    this.replay = replay;
+    this.replica = replica;
+    this.cost = cost;
+    this.level = level;
+    this.owner = owner;
+    events = new TurnEvents(replay.hooks, this);
+    backlog = new Backlog(replica, replay.blocks, this::onWork);
+    reader = new BacklogReader(replica, backlog, events);
+    position = replica.position();
+    entryNs = cost.entryNs();
+  }
+
+  /** Returns what the last turn produced. */
+  public TurnEvents events() {
+    return events;
+  }
+
+  public boolean inTurn() {
+    return state == State.IN_TURN;
+  }
+
+  /** Returns the replica's position at the end of its last turn. */
+  public long position() {
+    return position;
+  }
+
+  /** Returns the log time reached by then, or 0 if that is not known yet. */
+  public long timeNs() {
+    return timeNs;
+  }
+
+  /** Returns whether it has once caught up with the others, or has shown that it never will. */
+  public boolean serving() {
+    return level;
+  }
+
+  /** Says whether orders wait for it. */
+  public void setEmits(boolean emits) {
+    events.emits = emits;
+  }
+
+  /** Returns a position up to which its backlog has been given the log. */
+  public long givenThrough() {
+    return Math.max(backlog.givenThrough(), group == null ? 0 : group.position());
+  }
+
+  void markLevel() {
+    level = true;
+  }
+
+  boolean overloaded() {
+    return overloaded;
+  }
+
+  boolean isIdle() {
+    return state == State.IDLE;
+  }
+
+  boolean isWaiting() {
+    return state == State.WAITING;
+  }
+
+  /** Returns how many entries it has yet to apply, as far as the agent knows. */
+  int queued() {
+    return taken + backlog.size();
+  }
+
+  long predictedNs() {
+    return (long) (queued() * entryNs);
+  }
+
+  Priority priority() {
+    if (!level || overloaded) {
+      return Priority.LOW;
+    }
+    return events.emits ? Priority.HIGH : Priority.NORMAL;
+  }
+
+  private void onWork() {
+    if (state == State.IDLE) {
+      state = State.WAITING;
+      idleNs = replay.nowNs;
+      replay.scheduler.add(this);
+    }
+  }
+
+  void beginTurn() {
+    state = State.IN_TURN;
+    // While it has plenty, its backlog may go on filling the block that it has begun.
+    if (taken * entryNs < TurnBatch.LONGEST_NS) {
+      reader.refill();
+      taken = reader.size();
+    }
+  }
+
+  void endTurn(long nowNs) {
+    reader.recycle();
+    if (group != null) {
+      group.onApplied(taken - reader.size());
+    }
+    taken = reader.size();
+    replay.deliveries += reader.deliveries() - deliveries;
+    deliveries = reader.deliveries();
+    position = replica.position();
+    timeNs = reader.timeNs();
+    cost.reached(timeNs, nowNs);
+    entryNs = cost.entryNs();
+    overloaded = cost.overloaded();
+    level |= overloaded;
+    state = queued() == 0 ? State.IDLE : State.WAITING;
+    if (state == State.WAITING) {
+      replay.scheduler.add(this);
+    }
+    owner.onTurnEnded(this, nowNs);
+    events.clear();
+  }
+
+  /** Its backlog is dropped. No turn may be under way. */
+  void end() {
+    state = State.ENDED;
+  }
+}

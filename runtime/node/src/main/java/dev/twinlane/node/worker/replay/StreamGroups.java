@@ -1,0 +1,162 @@
+package dev.twinlane.node.worker.replay;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Decides which stream feeds each task, so that none holds up another's. Those that are up to date
+ * share the main group. One that was just loaded or changed, or whose backlog fills its group's
+ * budget, reads the log elsewhere until it is level again.
+ */
+final class StreamGroups {
+  /** Each costs the log node another pass over the log. Further tasks share the last. */
+  private static final int MAX_GROUPS = 10;
+
+  private static final int MAIN = 0;
+  private static final int JUST_LOADED = 1;
+
+  /** A task holds up the main group if it has this much work queued, or has had some for long. */
+  private static final long HEAVY_BACKLOG_NS = 10_000_000;
+
+  private static final long LONG_BACKLOG_NS = 100_000_000;
+
+  /** The members of other groups are behind anyway, and bear so many times more. */
+  private static final int PATIENCE_OF_OTHERS = 10;
+
+  private static final long JUDGE_EVERY_NS = 2_000_000;
+  private static final long EVICTED_FOR_NS = 1_000_000_000;
+
+  /** The main group goes back this far in log time, at most, to take a task in. */
+  private static final long NEAR_NS = 6_000_000;
+
+  private final Replay replay;
+  private final String logEndpoint;
+  private final int windowBytes;
+  private final List<StreamGroup> groups = new ArrayList<>();
+  private long judgeAtNs;
+
+  StreamGroups(Replay replay, String logEndpoint, int windowBytes) {
+    this.replay = replay;
+    this.logEndpoint = logEndpoint;
+    this.windowBytes = windowBytes;
+    groups.add(new StreamGroup(replay, logEndpoint, windowBytes));
+    groups.add(new StreamGroup(replay, logEndpoint, windowBytes));
+  }
+
+  StreamGroup main() {
+    return groups.get(MAIN);
+  }
+
+  /** One that has only paused for a change must not wait for those that are hours behind. */
+  void add(ReplayTask task) {
+    StreamGroup loaded = groups.get(JUST_LOADED);
+    (task.serving() && !loaded.tasks().isEmpty() ? spareGroup() : loaded).add(List.of(task));
+    judgeAtNs = 0;
+  }
+
+  void redial() {
+    groups.forEach(StreamGroup::redial);
+  }
+
+  /** Deals a slice of each stream, and returns whether any could go on at once. */
+  boolean deal() {
+    boolean more = false;
+    for (int i = 0; i < groups.size(); i++) {
+      more |= groups.get(i).deal();
+    }
+    return more;
+  }
+
+  long poll(long nowNs) {
+    if (nowNs >= judgeAtNs) {
+      judgeAtNs = nowNs + JUDGE_EVERY_NS;
+      for (int i = 0; i < groups.size(); i++) {
+        if (i != MAIN && isNearMain(groups.get(i))) {
+          rejoin(groups.get(i), nowNs);
+        }
+        if (groups.get(i).isHalfFull()) {
+          evict(groups.get(i), i == MAIN ? 1 : PATIENCE_OF_OTHERS, nowNs);
+        }
+      }
+    }
+    long deadlineNs = Long.MAX_VALUE;
+    for (int i = 0; i < groups.size(); i++) {
+      StreamGroup group = groups.get(i);
+      deadlineNs = Math.min(deadlineNs, Math.min(group.poll(nowNs), group.canDeal() ? nowNs : Long.MAX_VALUE));
+    }
+    return deadlineNs;
+  }
+
+  private boolean isNearMain(StreamGroup group) {
+    long mainNs = main().timeNs();
+    return !group.tasks().isEmpty()
+        && (group.position() >= main().position()
+            || (mainNs != 0 && group.timeNs() >= mainNs - NEAR_NS));
+  }
+
+  private void rejoin(StreamGroup group, long nowNs) {
+    List<ReplayTask> level = List.of();
+    for (int i = 0; i < group.tasks().size(); i++) {
+      ReplayTask task = group.tasks().get(i);
+      boolean calm =
+          nowNs - task.evictedNs >= EVICTED_FOR_NS
+              && !task.overloaded()
+              && task.predictedNs() < TurnBatch.LONGEST_NS;
+      if (task.evictedNs == 0 || calm) {
+        level = level.isEmpty() ? new ArrayList<>() : level;
+        level.add(task);
+      }
+    }
+    if (!level.isEmpty()) {
+      group.remove(level);
+      main().add(level);
+      for (ReplayTask task : level) {
+        task.markLevel();
+        if (task.evictedNs != 0) {
+          task.evictedNs = 0;
+          replay.environment.note(name(task) + " has caught up, and shares the stream again");
+        }
+      }
+    }
+  }
+
+  /** Moves out the members that are using up the budget while another has nothing to do. */
+  private void evict(StreamGroup group, int patience, long nowNs) {
+    if (group.tasks().size() == 1 || group.tasks().stream().noneMatch(ReplayTask::isIdle)) {
+      return;
+    }
+    List<ReplayTask> heavy =
+        group.tasks().stream()
+            .filter(task -> task.queued() > group.meanQueued())
+            .filter(
+                task ->
+                    task.predictedNs() > patience * HEAVY_BACKLOG_NS
+                        || nowNs - task.idleNs > patience * LONG_BACKLOG_NS)
+            .toList();
+    StreamGroup target = heavy.isEmpty() ? group : spareGroup();
+    if (!target.equals(group) && (group.equals(main()) || target.tasks().isEmpty())) {
+      group.remove(heavy);
+      target.add(heavy);
+      for (ReplayTask task : heavy) {
+        task.evictedNs = nowNs;
+        replay.environment.note(name(task) + " is behind, and reads the log apart from the others");
+      }
+    }
+  }
+
+  private StreamGroup spareGroup() {
+    for (int i = JUST_LOADED + 1; i < groups.size(); i++) {
+      if (groups.get(i).tasks().isEmpty()) {
+        return groups.get(i);
+      }
+    }
+    if (groups.size() < MAX_GROUPS) {
+      groups.add(new StreamGroup(replay, logEndpoint, windowBytes));
+    }
+    return groups.get(groups.size() - 1);
+  }
+
+  private static String name(ReplayTask task) {
+    return task.replica.deployment().name();
+  }
+}

@@ -1,0 +1,85 @@
+package dev.twinlane.node.worker.replay;
+
+import dev.twinlane.engine.Replayer;
+import dev.twinlane.engine.Replica;
+import dev.twinlane.node.WorkerHooks;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Keeps what a turn produces for the agent, and ends the turn at what must not wait. */
+public final class TurnEvents implements Replayer.Listener {
+  private final WorkerHooks hooks;
+  private final ReplayTask task;
+  private final List<Order> cancelledUnsent = new ArrayList<>(0);
+  private boolean outboxChanged;
+  private boolean standingChanged;
+  private boolean atCheckpoint;
+
+  /** The agent writes it at any time. A turn that reads an old value only ends later or sooner. */
+  volatile boolean emits;
+
+  TurnEvents(WorkerHooks hooks, ReplayTask task) {
+    this.hooks = hooks;
+    this.task = task;
+  }
+
+  public boolean outboxChanged() {
+    return outboxChanged;
+  }
+
+  /** See {@link Replayer.Listener#onStanding}. */
+  public boolean standingChanged() {
+    return standingChanged;
+  }
+
+  /** Returns whether the replica now stands at a checkpoint. */
+  public boolean atCheckpoint() {
+    return atCheckpoint;
+  }
+
+  public List<Order> cancelledUnsent() {
+    return cancelledUnsent;
+  }
+
+  void clear() {
+    outboxChanged = false;
+    standingChanged = false;
+    atCheckpoint = false;
+    if (!cancelledUnsent.isEmpty()) {
+      cancelledUnsent.clear();
+    }
+  }
+
+  @Override
+  public void onIntent(Replica replica, Order order) {
+    hooks.onIntent(replica, order);
+    outboxChanged = true;
+    if (emits) {
+      task.reader.interrupt();
+    }
+  }
+
+  @Override
+  public void onOutcome(Replica replica, Order order, Report.Type outcome) {
+    hooks.onOutcome(replica, order, outcome);
+    if (outcome == Report.Type.CANCELLED_UNSENT) {
+      Order copy = new Order();
+      copy.copyFrom(order);
+      cancelledUnsent.add(copy);
+    }
+  }
+
+  @Override
+  public void onStanding(Replica replica) {
+    standingChanged = true;
+    task.reader.interrupt();
+  }
+
+  @Override
+  public void onCheckpoint(long position) {
+    atCheckpoint = true;
+    task.reader.interrupt();
+  }
+}
