@@ -1,8 +1,10 @@
 package dev.twinlane.engine;
 
+import org.agrona.ExpandableArrayBuffer;
+import java.util.Objects;
 import dev.twinlane.wire.Records;
 import java.util.ArrayDeque;
-import org.agrona.BitUtil;
+
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -11,43 +13,37 @@ import org.jspecify.annotations.Nullable;
  * The entries that one replica has yet to see, as a {@link Router} writes them. One thread owns it.
  * Its {@link BacklogReader} takes whole blocks from it, and may then go to another thread.
  *
- * <p>An entry is one of the {@link Records}, padded to whole words, or else a tick. A tick has the
- * complement of its symbol's index where a record has its length, so that it starts below zero.
+ * <p>An entry has four words. A tick's are its position, its time, its first word, and its size above
+ * its symbol's index. Any other record has a position of 0, and then where its block keeps a copy.
  */
 public final class Backlog {
-  static final int TICK_BYTES = 32;
-  static final int SIZE_AT = 4;
-  static final int POSITION_AT = 8;
-  static final int TIME_AT = 16;
-  static final int FIRST_WORD_AT = 24;
+  static final int ENTRY_WORDS = 4;
 
-  private static final int BLOCK_BYTES = 64 * TICK_BYTES;
-  private static final UnsafeBuffer NO_ROOM = new UnsafeBuffer(new byte[0]);
+  private static final int BLOCK_WORDS = 64 * ENTRY_WORDS;
+  private static final long[] NO_ROOM = {};
+
+  /** A block whose records took more room than this is not kept for reuse. */
+  private static final int MAX_SPARE_RECORD_BYTES = 16 << 10;
 
   /** Some entries, and the block that follows. */
   static final class Block {
-    final UnsafeBuffer bytes;
+    final long[] words = new long[BLOCK_WORDS];
+    final ExpandableArrayBuffer records = new ExpandableArrayBuffer();
     int length;
     @Nullable Block next;
-
-    Block(int capacity) {
-      bytes = new UnsafeBuffer(new byte[capacity]);
-    }
   }
 
   /** Spare blocks for the backlogs of one thread. The last one used is the likeliest to be cached. */
   public static final class Blocks {
     private final ArrayDeque<Block> spare = new ArrayDeque<>();
 
-    private Block take(int bytes) {
-      return bytes > BLOCK_BYTES || spare.isEmpty()
-          ? new Block(Math.max(bytes, BLOCK_BYTES))
-          : spare.pop();
+    private Block take() {
+      return spare.isEmpty() ? new Block() : spare.pop();
     }
 
     void give(Block block) {
       block.next = null;
-      if (block.bytes.capacity() == BLOCK_BYTES) {
+      if (block.records.capacity() <= MAX_SPARE_RECORD_BYTES) {
         spare.push(block);
       }
     }
@@ -61,9 +57,13 @@ public final class Backlog {
   /** It has been given all that concerns it up to here, and takes none of that again. */
   long givenThrough;
 
-  private UnsafeBuffer room = NO_ROOM;
+  private long[] room = NO_ROOM;
   private int writeAt;
-  private int entries;
+  private int recordsAt;
+
+  /** The entries in all blocks but the last. */
+  private int earlierEntries;
+
   private @Nullable Block first;
   private @Nullable Block last;
 
@@ -78,7 +78,7 @@ public final class Backlog {
 
   /** Returns how many entries it holds that its reader has not taken. */
   public int size() {
-    return entries;
+    return earlierEntries + writeAt / ENTRY_WORDS;
   }
 
   /** Returns how far it had been given the log when it joined its router. */
@@ -92,36 +92,34 @@ public final class Backlog {
   }
 
   void addTick(long position, long timeNs, long firstWord, long size, int symbol) {
-    int at = reserve(TICK_BYTES);
-    UnsafeBuffer bytes = room;
-    bytes.putInt(at, ~symbol);
-    bytes.putInt(at + SIZE_AT, (int) size);
-    bytes.putLong(at + POSITION_AT, position);
-    bytes.putLong(at + TIME_AT, timeNs);
-    bytes.putLong(at + FIRST_WORD_AT, firstWord);
+    int at = reserve();
+    long[] words = room;
+    words[at] = position;
+    words[at + 1] = timeNs;
+    words[at + 2] = firstWord;
+    words[at + 3] = size << Integer.SIZE | symbol;
   }
 
   void addRecord(DirectBuffer records, int record) {
+    int at = reserve();
+    room[at] = 0;
+    room[at + 1] = recordsAt;
     int length = Records.length(records, record);
-    int at = reserve(padded(length));
-    room.putBytes(at, records, record, length);
+    Objects.requireNonNull(last).records.putBytes(recordsAt, records, record, length);
+    recordsAt += length;
   }
 
-  static int padded(int recordBytes) {
-    return BitUtil.align(recordBytes, Long.BYTES);
-  }
-
-  private int reserve(int bytes) {
-    if (writeAt + bytes > room.capacity()) {
-      addBlock(bytes);
+  private int reserve() {
+    if (writeAt == room.length) {
+      addBlock();
     }
-    entries++;
-    writeAt += bytes;
-    return writeAt - bytes;
+    writeAt += ENTRY_WORDS;
+    return writeAt - ENTRY_WORDS;
   }
 
-  private void addBlock(int bytes) {
-    Block block = blocks.take(bytes);
+  private void addBlock() {
+    Block block = blocks.take();
+    earlierEntries = size();
     if (last == null) {
       first = block;
       onFirstEntry.run();
@@ -130,7 +128,8 @@ public final class Backlog {
       last.next = block;
     }
     last = block;
-    room = block.bytes;
+    room = block.words;
+    recordsAt = 0;
     writeAt = 0;
   }
 
@@ -138,12 +137,12 @@ public final class Backlog {
   void handTo(BacklogReader reader) {
     if (first != null && last != null) {
       last.length = writeAt;
-      reader.append(first, last, entries);
+      reader.append(first, last, size());
       first = null;
       last = null;
       room = NO_ROOM;
       writeAt = 0;
-      entries = 0;
+      earlierEntries = 0;
     }
   }
 }

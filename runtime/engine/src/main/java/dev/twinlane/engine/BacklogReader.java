@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * no other uses the reader or the replica. The rest is for the backlog's thread.
  */
 public final class BacklogReader {
-  /** Bounds a look ahead among strategies that give no hints. */
-  private static final int MOST_HINTED = 128;
-
   private final Backlog backlog;
   private final Replayer replayer;
   private final ReplayCursor cursor;
@@ -40,6 +37,7 @@ public final class BacklogReader {
     this.backlog = backlog;
     replayer = new Replayer(List.of(replica), listener);
     cursor = replayer.cursor();
+    cursor.cause = Order.Cause.TICK;
     runner = replica.runner();
   }
 
@@ -105,20 +103,17 @@ public final class BacklogReader {
       return;
     }
     cursor.meter = Meter.current();
-    Block ahead = Objects.requireNonNull(block);
+    Block current = advance();
+    long[] words = current.words;
     int at = readAt;
     do {
-      if (at == ahead.length) {
-        ahead = Objects.requireNonNull(ahead.next);
-        at = 0;
-      }
-      int head = ahead.bytes.getInt(at);
-      if (head < 0) {
-        show(ahead.bytes, at, ~head);
+      if (words[at] != 0) {
+        show(words, at);
         runner.prefetch(prefetcher);
       }
-      at += head < 0 ? Backlog.TICK_BYTES : Backlog.padded(head);
-    } while (++hinted < Math.min(entries, MOST_HINTED) && prefetcher.hasRoom());
+      at += Backlog.ENTRY_WORDS;
+    } while (at < current.length && prefetcher.hasRoom());
+    hinted = (at - readAt) / Backlog.ENTRY_WORDS;
   }
 
   /** Applies up to so many entries, and returns how many. */
@@ -126,44 +121,55 @@ public final class BacklogReader {
     cursor.meter = Meter.current();
     interrupted = false;
     int count = 0;
-    for (; count < most && entries > 0 && !interrupted; count++) {
+    while (count < most && entries > 0 && !interrupted) {
       if (hinted == 0) {
         hint(prefetcher);
         prefetcher.fetch();
       }
-      hinted--;
-      entries--;
-      applyNext();
+      int applied = applyHinted(Math.min(hinted, most - count));
+      hinted -= applied;
+      entries -= applied;
+      count += applied;
     }
     return count;
   }
 
-  private void applyNext() {
+  /** Returns the block of the next entry. */
+  private Block advance() {
     Block current = Objects.requireNonNull(block);
     if (readAt == current.length) {
       current = Objects.requireNonNull(current.next);
       block = current;
       readAt = 0;
     }
-    UnsafeBuffer bytes = current.bytes;
-    int at = readAt;
-    int head = bytes.getInt(at);
-    if (head < 0) {
-      readAt = at + Backlog.TICK_BYTES;
-      show(bytes, at, ~head);
-      cursor.position = bytes.getLong(at + Backlog.POSITION_AT);
-      deliveries += runner.tick() ? 1 : 0;
-    } else {
-      readAt = at + Backlog.padded(head);
-      replayer.apply(bytes, at);
-    }
+    return current;
   }
 
-  private void show(UnsafeBuffer bytes, int tick, int symbol) {
-    long size = Integer.toUnsignedLong(bytes.getInt(tick + Backlog.SIZE_AT));
-    cursor.symbol = symbol;
-    cursor.firstTickWord = bytes.getLong(tick + Backlog.FIRST_WORD_AT);
-    cursor.secondTickWord = Ticks.secondWord(size, 0, 0);
-    cursor.causedBy(Order.Cause.TICK, bytes.getLong(tick + Backlog.TIME_AT));
+  /** The entries that have been looked at for hints all lie in the present block. */
+  private int applyHinted(int most) {
+    Block current = Objects.requireNonNull(block);
+    long[] words = current.words;
+    int start = readAt;
+    int end = start + most * Backlog.ENTRY_WORDS;
+    int at = start;
+    for (; at < end && !interrupted; at += Backlog.ENTRY_WORDS) {
+      if (words[at] == 0) {
+        replayer.apply(current.records, (int) words[at + 1]);
+        cursor.cause = Order.Cause.TICK;
+      } else {
+        show(words, at);
+        cursor.position = words[at];
+        deliveries += runner.tick() ? 1 : 0;
+      }
+    }
+    readAt = at;
+    return (at - start) / Backlog.ENTRY_WORDS;
+  }
+
+  private void show(long[] words, int tick) {
+    cursor.symbol = (int) words[tick + 3];
+    cursor.firstTickWord = words[tick + 2];
+    cursor.secondTickWord = Ticks.secondWord(words[tick + 3] >>> Integer.SIZE, 0, 0);
+    cursor.causeTimeNs = words[tick + 1];
   }
 }

@@ -1,5 +1,9 @@
 package dev.twinlane.bench;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import dev.twinlane.api.Prices;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.Replica;
@@ -47,6 +51,8 @@ final class ScalingBenchmark implements Agent, Network, Replay.Owner {
   private static final int SYMBOLS = 8000;
   private static final int RUN_TICKS = 256;
   private static final int RUNS = 400;
+  private static final long WARM_MS = 6000;
+  private static final long MEASURE_MS = 3000;
   private static final long MODEL_BYTES = 8 << 20;
   private static final int RECORD = Streaming.CHUNK_HEADER_BYTES;
 
@@ -207,19 +213,26 @@ final class ScalingBenchmark implements Agent, Network, Replay.Owner {
 
   public static void main(String[] args) throws IOException, InterruptedException {
     StrategyCode code = new StrategyCode(Files.readAllBytes(Path.of(args[0])));
-    ScalingBenchmark[] lanes = new ScalingBenchmark[2];
-    for (int i = 0; i < lanes.length; i++) {
-      int lane = i;
+    BlockingQueue<ScalingBenchmark> started = new LinkedBlockingQueue<>();
+    for (String name : List.of("lane 0", "lane 1")) {
       Host.start(
-          new HostConfig("lane" + lane, null, null, any -> null, false, System.err::println, Throwable::printStackTrace),
-          host -> lanes[lane] = new ScalingBenchmark(host, code, Integer.parseInt(args[1]), args[2]));
+          new HostConfig(name, null, null, any -> null, false, System.err::println, Throwable::printStackTrace),
+          host -> {
+            ScalingBenchmark lane = new ScalingBenchmark(host, code, Integer.parseInt(args[1]), args[2]);
+            started.add(lane);
+            return lane;
+          });
     }
-    Thread.sleep(7000);
-    long before = lanes[0].deliveries + lanes[1].deliveries;
-    Thread.sleep(3000);
+    List<ScalingBenchmark> lanes = List.of(started.take(), started.take());
+    var process = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    Thread.sleep(WARM_MS);
+    long cpuNs = -process.getProcessCpuTime();
+    long count = -lanes.stream().mapToLong(lane -> lane.deliveries).sum();
+    Thread.sleep(MEASURE_MS);
+    cpuNs += process.getProcessCpuTime();
+    count += lanes.stream().mapToLong(lane -> lane.deliveries).sum();
     System.out.printf(
-        "%.2f million deliveries/s on %d cores%n",
-        (lanes[0].deliveries + lanes[1].deliveries - before) / 3e6,
-        Runtime.getRuntime().availableProcessors());
+        "%.2f million deliveries/s on %d cores, at %d ns of processor time each%n",
+        count / 1e3 / MEASURE_MS, Runtime.getRuntime().availableProcessors(), cpuNs / count);
   }
 }

@@ -36,9 +36,6 @@ public final class ReplayTask {
   /** When it was last moved out of a group that it held up, or 0. */
   long evictedNs;
 
-  /** The last time at which it was idle. */
-  long idleNs;
-
   private final Replay replay;
   private final Owner owner;
   private State state = State.IDLE;
@@ -134,7 +131,6 @@ public final class ReplayTask {
   private void onWork() {
     if (state == State.IDLE) {
       state = State.WAITING;
-      idleNs = replay.nowNs;
       replay.scheduler.add(this);
     }
   }

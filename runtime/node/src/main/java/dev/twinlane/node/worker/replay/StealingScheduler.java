@@ -19,7 +19,7 @@ final class StealingScheduler implements Scheduler {
   private static final long BATCH_LIMIT_NS = 100_000;
 
   /** Waking a thread and being woken by it takes about half of this. */
-  private static final long EMITTER_HANDOVER_NS = Long.getLong("x.handover", 100_000);
+  private static final long EMITTER_HANDOVER_NS = 100_000;
 
   /** No order waits for a standby, so it is handed over only to keep the agent free. */
   private static final long STANDBY_HANDOVER_NS = 1_000_000;

@@ -15,10 +15,11 @@ final class StreamGroups {
   private static final int MAIN = 0;
   private static final int JUST_LOADED = 1;
 
-  /** A task holds up the main group if it has this much work queued, or has had some for long. */
-  private static final long HEAVY_BACKLOG_NS = 10_000_000;
-
-  private static final long LONG_BACKLOG_NS = 100_000_000;
+  /**
+   * A task holds up the main group if it has this much work queued. A whole budget of cheap entries
+   * is less, so a group that is behind as a whole stays together.
+   */
+  private static final long HEAVY_BACKLOG_NS = 40_000_000;
 
   /** The members of other groups are behind anyway, and bear so many times more. */
   private static final int PATIENCE_OF_OTHERS = 10;
@@ -130,8 +131,7 @@ final class StreamGroups {
             .filter(task -> task.queued() > group.meanQueued())
             .filter(
                 task ->
-                    task.predictedNs() > patience * HEAVY_BACKLOG_NS
-                        || nowNs - task.idleNs > patience * LONG_BACKLOG_NS)
+task.overloaded() || task.predictedNs() > patience * HEAVY_BACKLOG_NS)
             .toList();
     StreamGroup target = heavy.isEmpty() ? group : spareGroup();
     if (!target.equals(group) && (group.equals(main()) || target.tasks().isEmpty())) {

@@ -21,7 +21,7 @@ final class TurnBatch implements Job {
   /** A longer step may have waited for a core or a collection, which is not the strategy's cost. */
   private static final long DOUBTFUL_STEP_NS = 100_000;
 
-  private static final int MOST_STEP_ENTRIES = 32;
+  private static final int MOST_STEP_ENTRIES = 64;
   private static final ThreadLocal<Prefetcher> PREFETCHER = ThreadLocal.withInitial(Prefetcher::new);
 
   private final Replay replay;
