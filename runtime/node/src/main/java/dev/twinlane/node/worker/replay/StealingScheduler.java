@@ -18,8 +18,14 @@ final class StealingScheduler implements Scheduler {
   /** Ends a batch that takes longer than predicted. It may be on the agent's thread. */
   private static final long BATCH_LIMIT_NS = 100_000;
 
-  /** Waking a thread and being woken by it takes about half of this. */
-  private static final long EMITTER_HANDOVER_NS = 100_000;
+  /**
+   * An emitter's turn this long goes to the pool, so that the others need not wait for it. Waking a
+   * thread and being woken by it takes about half as long.
+   */
+  private static final long LONG_TURN_NS = 150_000;
+
+  /** Short turns are shared out only past this much, since their state must then change caches. */
+  private static final long EMITTER_HANDOVER_NS = 500_000;
 
   /** No order waits for a standby, so it is handed over only to keep the agent free. */
   private static final long STANDBY_HANDOVER_NS = 1_000_000;
@@ -83,13 +89,14 @@ final class StealingScheduler implements Scheduler {
 
   private void start(ArrayDeque<ReplayTask> tasks, Priority priority) {
     long handoverNs = stallNs + (priority == Priority.HIGH ? EMITTER_HANDOVER_NS : STANDBY_HANDOVER_NS);
+    long longTurnNs = priority == Priority.HIGH ? stallNs + LONG_TURN_NS : handoverNs;
     long offeredNs = 0;
     TurnBatch open = null;
     for (ReplayTask task = tasks.poll(); task != null; task = tasks.poll()) {
       if (!task.isWaiting()) {
         continue;
       }
-      if (task.cost.hasLongCallbacks() || task.predictedNs() > handoverNs || task.overloaded()) {
+      if (task.cost.hasLongCallbacks() || task.predictedNs() > longTurnNs || task.overloaded()) {
         TurnBatch alone = batch();
         alone.add(task);
         pool.submit(alone.lasting(TurnBatch.LONGEST_NS), priority);
