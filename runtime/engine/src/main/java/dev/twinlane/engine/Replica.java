@@ -371,16 +371,6 @@ public final class Replica implements Stateful {
     return ledger.orders.size();
   }
 
-  /** Has its next callbacks timed, for as long as the stopwatch wants. */
-  public void time(Stopwatch stopwatch) {
-    runner.stopwatch = stopwatch;
-  }
-
-  /** Returns how many callbacks its code has had since it started or resumed. */
-  public long callbacks() {
-    return runner.callbacks;
-  }
-
   long nextTimerNs() {
     return ledger.timers.nextNs();
   }

@@ -50,9 +50,6 @@ public final class Runner {
   private int newIntents;
   private @Nullable Throwable faultCause;
 
-  @Nullable Stopwatch stopwatch;
-  long callbacks;
-
   Runner(Replica replica, Deployment deployment, Ledger ledger, Strategy code, long position) {
     this.replica = replica;
     this.code = code;
@@ -182,7 +179,7 @@ public final class Runner {
       return false;
     }
     advanceTime(tick.causeTimeNs);
-    beginCallback();
+    begin();
     try {
       code.onTick(context, tick);
       checkBudgets();
@@ -198,7 +195,7 @@ public final class Runner {
     if (faulted) {
       return;
     }
-    beginCallback();
+    begin();
     try {
       callback.call().on(code, context, argument);
       checkBudgets();
@@ -207,14 +204,6 @@ public final class Runner {
       return;
     }
     commit();
-  }
-
-  private void beginCallback() {
-    callbacks++;
-    if (stopwatch != null) {
-      stopwatch.start();
-    }
-    begin();
   }
 
   private void begin() {
@@ -230,9 +219,6 @@ public final class Runner {
 
   private void commit() {
     memory.commit();
-    if (stopwatch != null && !stopwatch.stop()) {
-      stopwatch = null;
-    }
     if (hasTicket) {
       hasTicket = false;
       desk.discardTicket();

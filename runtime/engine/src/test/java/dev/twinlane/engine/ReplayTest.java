@@ -171,6 +171,44 @@ class ReplayTest {
         .hasSizeGreaterThan(50);
   }
 
+  @Property(seed = "9", tries = 40)
+  void backlogsGiveTheSameIntentsAndStateHoweverTheyAreDealtAndRead(@ForAll long seed) {
+    Random random = new Random(seed);
+    TestLog log = record(random, new Trace());
+    Trace expected = new Trace();
+    List<Replica> together = startAll();
+    replay(log, new Replayer(together, expected), together, log.position);
+
+    Trace actual = new Trace();
+    List<Replica> replicas = startAll();
+    Backlog.Blocks blocks = new Backlog.Blocks();
+    List<Backlog> backlogs = replicas.stream().map(r -> new Backlog(r, blocks, () -> {})).toList();
+    List<BacklogReader> readers =
+        replicas.stream().map(r -> new BacklogReader(r, backlogs.get(r.strategy()), actual)).toList();
+    Prefetcher prefetcher = new Prefetcher();
+    for (int round = 30; round >= 0; round--) {
+      boolean last = round == 0;
+      List<Backlog> group = backlogs.stream().filter(any -> last || random.nextBoolean()).toList();
+      Router router = new Router(group);
+      long limit = last ? Long.MAX_VALUE : random.nextInt(300);
+      for (byte[] record : log.records) {
+        if (router.dealt() >= limit || !router.deal(new UnsafeBuffer(record), 0, limit)) {
+          break;
+        }
+      }
+      group.forEach(backlog -> backlog.passed(router.position()));
+      for (BacklogReader reader : readers) {
+        reader.refill();
+        reader.hint(prefetcher);
+        reader.replay(last ? Integer.MAX_VALUE : random.nextInt(60), prefetcher);
+        reader.recycle();
+      }
+    }
+    assertThat(actual.lines).isEqualTo(expected.lines).isNotEmpty();
+    assertThat(replicas.stream().map(Replica::hash))
+        .containsExactlyElementsOf(together.stream().map(Replica::hash).toList());
+  }
+
   @Property(seed = "5", tries = 40)
   void h5SnapshotsAtOnePositionAreIdenticalWhateverSurroundsTheReplica(@ForAll long seed) {
     Random random = new Random(seed);

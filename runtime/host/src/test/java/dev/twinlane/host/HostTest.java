@@ -1,5 +1,7 @@
 package dev.twinlane.host;
 
+import dev.twinlane.io.JobPool;
+import dev.twinlane.io.Job;
 import static dev.twinlane.host.Peer.next;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,6 +41,45 @@ class HostTest extends TwoPeers {
         peer.run(() -> chain(peer.host.background("disk"), 2000, finished));
         assertThat(next(finished)).isZero();
       }
+    }
+  }
+
+  /** A lost wake-up would leave a job queued for good. */
+  @Test
+  void eachPooledJobRunsOnceAndIsDoneOnTheHostsThreadWhoeverTakesIt() throws Exception {
+    BlockingQueue<String> ended = new LinkedBlockingQueue<>();
+    class Repeated implements Job {
+      private int runs;
+      private int rounds;
+
+      @Override
+      public void run() {
+        runs++;
+      }
+
+      @Override
+      public void done() {
+        JobPool pool = witness.host.jobPool();
+        JobPool.Priority priority = JobPool.Priority.values()[rounds % 3];
+        if (++rounds == 2000) {
+          ended.add(runs + " " + Thread.currentThread().getName());
+        } else if (rounds % 2 == 0) {
+          pool.submit(this, priority);
+        } else {
+          pool.offer(this, priority);
+          pool.recruit();
+          if (pool.takeBack() instanceof Repeated taken) {
+            taken.run();
+            taken.done();
+          }
+        }
+      }
+    }
+    for (int i = 0; i < 5; i++) {
+      witness.run(() -> witness.host.jobPool().submit(new Repeated(), JobPool.Priority.HIGH));
+    }
+    for (int i = 0; i < 5; i++) {
+      assertThat(next(ended)).isEqualTo("2000 witness");
     }
   }
 

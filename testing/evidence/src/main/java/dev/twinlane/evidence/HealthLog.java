@@ -25,7 +25,7 @@ public final class HealthLog {
     ALERT,
     /** The subject is a node that is silent, recovering, loading or far behind the exchange. */
     BEHIND,
-    /** The subject is a strategy that each of its workers has set apart as slow. */
+    /** The subject is a strategy that needs more than a core at each of its workers. */
     SLOW_CODE,
     /** The subject is a process that the lab's machine kept waiting for a core. */
     STARVED

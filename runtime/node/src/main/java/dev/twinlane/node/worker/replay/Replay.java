@@ -45,7 +45,7 @@ public final class Replay implements Agent {
     this.environment = environment;
     this.hooks = hooks;
     this.owner = owner;
-    scheduler = Boolean.getBoolean("twinlane.ownedGroups") ? new OwnedScheduler(this) : new StealingScheduler(this);
+    scheduler = new Scheduler(this);
     groups =
         new StreamGroups(
             this, logEndpoint, Math.max(MIN_WINDOW_BYTES, settings.logMemoryBytes() / 32));

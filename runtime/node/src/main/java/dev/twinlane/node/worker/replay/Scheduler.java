@@ -1,14 +1,135 @@
 package dev.twinlane.node.worker.replay;
 
-/** Decides when and on which thread each task has its turns. */
-interface Scheduler {
+import dev.twinlane.io.JobPool;
+import dev.twinlane.io.JobPool.Priority;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Decides when and on which thread each task has its turns, emitters before standbys.
+ *
+ * <p>It offers short turns, in small batches, to whichever thread comes first. That is the agent's unless
+ * there is enough work to pay for handing some over, which costs more when other threads have lately
+ * been kept waiting for a core. Long callbacks always go to the pool, so that the agent never waits
+ * for one.
+ */
+final class Scheduler {
+  private static final long BATCH_NS = 30_000;
+
+  /** Ends a batch that takes longer than predicted. It may be on the agent's thread. */
+  private static final long BATCH_LIMIT_NS = 100_000;
+
+  /**
+   * An emitter's turn this long goes to the pool, so that the others need not wait for it. Waking a
+   * thread and being woken by it takes about half as long.
+   */
+  private static final long LONG_TURN_NS = 150_000;
+
+  /** Short turns are shared out only past this much, since their state must then change caches. */
+  private static final long EMITTER_HANDOVER_NS = 500_000;
+
+  /** No order waits for a standby, so it is handed over only to keep the agent free. */
+  private static final long STANDBY_HANDOVER_NS = 1_000_000;
+
+  /** The agent goes back to its links after this long. */
+  private static final long OWN_SHARE_NS = 150_000;
+
+  /** A stall of another thread counts for half as much after this long. */
+  private static final long STALL_HALF_LIFE_NS = 250_000_000;
+
+  private static final Priority[] PRIORITIES = Priority.values();
+
+  private final Replay replay;
+  private final JobPool pool;
+  private final List<ArrayDeque<ReplayTask>> waiting =
+      Stream.of(PRIORITIES).map(any -> new ArrayDeque<ReplayTask>()).toList();
+  private final ArrayDeque<TurnBatch> spare = new ArrayDeque<>();
+
+  /** About how long the pool's threads have lately been off their cores in mid-turn, at worst. */
+  private long stallNs;
+
+  private long stallHalvedNs;
+
+  Scheduler(Replay replay) {
+    this.replay = replay;
+    pool = replay.environment.jobPool();
+  }
+
   /** Takes a task that has entries to apply. */
-  void add(ReplayTask task);
+  void add(ReplayTask task) {
+    waiting.get(task.priority().ordinal()).add(task);
+  }
 
   /**
    * Starts turns, and runs some on the agent's thread. Returns whether to call again at once.
    *
    * @param streamsWait whether the agent has records to deal, which other threads may be waiting for
    */
-  boolean poll(boolean streamsWait);
+  boolean poll(boolean streamsWait) {
+    if (replay.nowNs - stallHalvedNs > STALL_HALF_LIFE_NS) {
+      stallHalvedNs = replay.nowNs;
+      stallNs /= 2;
+    }
+    for (Priority priority : PRIORITIES) {
+      start(waiting.get(priority.ordinal()), priority);
+    }
+    long ownNs = streamsWait ? 1 : OWN_SHARE_NS;
+    long untilNs = replay.environment.nowNs() + ownNs;
+    while (pool.takeBack() instanceof TurnBatch batch) {
+      ownNs -= batch.predictedNs();
+      batch.run();
+      batch.done();
+      pool.collect();
+      if (ownNs <= 0 || replay.environment.nowNs() >= untilNs) {
+        return true;
+      }
+    }
+    for (int i = 0; i < waiting.size(); i++) {
+      if (!waiting.get(i).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void start(ArrayDeque<ReplayTask> tasks, Priority priority) {
+    long handoverNs = stallNs + (priority == Priority.HIGH ? EMITTER_HANDOVER_NS : STANDBY_HANDOVER_NS);
+    long longTurnNs = priority == Priority.HIGH ? stallNs + LONG_TURN_NS : handoverNs;
+    long offeredNs = 0;
+    TurnBatch open = null;
+    for (ReplayTask task = tasks.poll(); task != null; task = tasks.poll()) {
+      if (!task.isWaiting()) {
+        continue;
+      }
+      if (task.cost.hasLongCallbacks() || task.predictedNs() > longTurnNs || task.overloaded()) {
+        TurnBatch alone = batch();
+        alone.add(task);
+        pool.submit(alone.lasting(TurnBatch.LONGEST_NS), priority);
+        continue;
+      }
+      open = open == null ? batch() : open;
+      offeredNs += task.predictedNs();
+      open.add(task);
+      if (open.predictedNs() >= BATCH_NS) {
+        pool.offer(open.lasting(BATCH_LIMIT_NS), priority);
+        open = null;
+      }
+    }
+    if (open != null) {
+      pool.offer(open.lasting(BATCH_LIMIT_NS), priority);
+    }
+    if (offeredNs > handoverNs) {
+      pool.recruit();
+    }
+  }
+
+  private TurnBatch batch() {
+    return spare.isEmpty() ? new TurnBatch(replay, this::onEnded) : spare.pop();
+  }
+
+  private void onEnded(TurnBatch batch) {
+    stallNs += Math.max(0, batch.stalledElsewhereNs() - stallNs) / 4;
+    spare.push(batch);
+  }
 }
