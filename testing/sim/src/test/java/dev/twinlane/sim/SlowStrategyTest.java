@@ -77,7 +77,7 @@ class SlowStrategyTest {
             .distinct()
             .mapToLong(Map.Entry::getValue)
             .sum();
-    assertThat(script.lane(SOUTH_LOG).strategies().get(SLOW).cancelledUnsent())
+    assertThat(script.lane(SOUTH_LOG).strategies().stream().filter(s -> s.strategy() == SLOW).mapToLong(AdminMessage.StrategyStatus::cancelledUnsent).sum())
         .as("cancellations in the log")
         .isGreaterThan(20)
         .isEqualTo(intents);
