@@ -40,6 +40,7 @@ public final class ReplayTask {
   private final Owner owner;
   private State state = State.IDLE;
   private boolean level;
+  private boolean emits;
 
   // The reader's figures as of the last turn's start or end, for the agent.
   private int taken;
@@ -88,7 +89,7 @@ public final class ReplayTask {
 
   /** Says whether orders wait for it. */
   public void setEmits(boolean emits) {
-    events.emits = emits;
+    this.emits = emits;
   }
 
   /** Returns a position up to which its backlog has been given the log. */
@@ -125,7 +126,7 @@ public final class ReplayTask {
     if (!level || overloaded) {
       return Priority.LOW;
     }
-    return events.emits ? Priority.HIGH : Priority.NORMAL;
+    return emits ? Priority.HIGH : Priority.NORMAL;
   }
 
   private void onWork() {
@@ -135,10 +136,11 @@ public final class ReplayTask {
     }
   }
 
-  void beginTurn() {
+  void beginTurn(long longTurnNs) {
+    events.stopsAtIntent = emits && longTurnNs == TurnBatch.LONGEST_NS;
     state = State.IN_TURN;
     // While it has plenty, its backlog may go on filling the block that it has begun.
-    if (taken * entryNs < TurnBatch.LONGEST_NS) {
+    if (taken * entryNs < longTurnNs) {
       reader.refill();
       taken = reader.size();
     }

@@ -38,6 +38,8 @@ final class Scheduler {
   /** A stall of another thread counts for half as much after this long. */
   private static final long STALL_HALF_LIFE_NS = 250_000_000;
 
+  private static final long LONGEST_POOL_TURN_NS = 50_000_000;
+
   private static final Priority[] PRIORITIES = Priority.values();
 
   private final Replay replay;
@@ -50,6 +52,14 @@ final class Scheduler {
   private long stallNs;
 
   private long stallHalvedNs;
+
+  /**
+   * How long a turn in the pool may last. A task rests from the end of its turn until the agent
+   * sees that, so an agent that is slow to do so gives longer turns, or the task would fall behind.
+   */
+  private long poolTurnNs = TurnBatch.LONGEST_NS;
+
+  private boolean runningOwn;
 
   Scheduler(Replay replay) {
     this.replay = replay;
@@ -78,8 +88,10 @@ final class Scheduler {
     long untilNs = replay.environment.nowNs() + ownNs;
     while (pool.takeBack() instanceof TurnBatch batch) {
       ownNs -= batch.predictedNs();
+      runningOwn = true;
       batch.run();
       batch.done();
+      runningOwn = false;
       pool.collect();
       if (ownNs <= 0 || replay.environment.nowNs() >= untilNs) {
         return true;
@@ -104,13 +116,13 @@ final class Scheduler {
       }
       if (task.cost.hasLongCallbacks() || task.predictedNs() > longTurnNs || task.overloaded()) {
         TurnBatch alone = batch();
-        alone.add(task);
-        pool.submit(alone.lasting(TurnBatch.LONGEST_NS), priority);
+        alone.add(task, poolTurnNs);
+        pool.submit(alone.lasting(poolTurnNs), priority);
         continue;
       }
       open = open == null ? batch() : open;
       offeredNs += task.predictedNs();
-      open.add(task);
+      open.add(task, TurnBatch.LONGEST_NS);
       if (open.predictedNs() >= BATCH_NS) {
         pool.offer(open.lasting(BATCH_LIMIT_NS), priority);
         open = null;
@@ -129,7 +141,11 @@ final class Scheduler {
   }
 
   private void onEnded(TurnBatch batch) {
-    stallNs += Math.max(0, batch.stalledElsewhereNs() - stallNs) / 4;
+    if (!runningOwn) {
+      stallNs += Math.max(0, batch.stalledNs() - stallNs) / 4;
+      long restedNs = replay.environment.nowNs() - batch.endedNs();
+      poolTurnNs = Math.min(LONGEST_POOL_TURN_NS, Math.max(TurnBatch.LONGEST_NS, restedNs));
+    }
     spare.push(batch);
   }
 }

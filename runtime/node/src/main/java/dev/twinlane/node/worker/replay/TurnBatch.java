@@ -13,6 +13,7 @@ import java.util.function.Consumer;
  * for main memory overlap. It ends when its time is up, even if some have had no turn.
  */
 final class TurnBatch implements Job {
+  /** How long a turn on one of the pool's threads lasts at most, while the agent is prompt. */
   static final long LONGEST_NS = 1_000_000;
 
   /** The clock is read after about this much work, or after so many entries if that is sooner. */
@@ -32,7 +33,6 @@ final class TurnBatch implements Job {
   private long clockNs;
   private long longestStepNs;
   private long stalledNs;
-  private @Nullable Thread ranOn;
 
   /** The thread's processor time less the clock's, when both were last read. */
   private long cpuOffsetNs;
@@ -43,9 +43,9 @@ final class TurnBatch implements Job {
     this.ended = ended;
   }
 
-  void add(ReplayTask task) {
+  void add(ReplayTask task, long longTurnNs) {
     predictedNs += task.predictedNs();
-    task.beginTurn();
+    task.beginTurn(longTurnNs);
     tasks.add(task);
   }
 
@@ -61,7 +61,6 @@ final class TurnBatch implements Job {
   @Override
   public void run() {
     Prefetcher prefetcher = PREFETCHER.get();
-    ranOn = Thread.currentThread();
     cpuOffsetNs = replay.hooks.cpuNs() - replay.environment.nowNs();
     int hinted = 0;
     for (int i = 0; i < tasks.size() && leftNs > 0; i++) {
@@ -99,9 +98,14 @@ final class TurnBatch implements Job {
     return Math.max(0, formerNs - cpuOffsetNs);
   }
 
-  /** Returns how long its last run waited for a core in mid-turn, if that was on another thread. */
-  long stalledElsewhereNs() {
-    return Thread.currentThread().equals(ranOn) ? 0 : stalledNs;
+  /** Returns how long its last run waited for a core in mid-turn. */
+  long stalledNs() {
+    return stalledNs;
+  }
+
+  /** Returns when its last run ended. */
+  long endedNs() {
+    return clockNs;
   }
 
   @Override

@@ -17,8 +17,8 @@ public final class TurnEvents implements Replayer.Listener {
   private boolean standingChanged;
   private boolean atCheckpoint;
 
-  /** The agent writes it at any time. A turn that reads an old value only ends later or sooner. */
-  volatile boolean emits;
+  /** Whether the agent is waiting to send what this turn decides. */
+  boolean stopsAtIntent;
 
   TurnEvents(WorkerHooks hooks, ReplayTask task) {
     this.hooks = hooks;
@@ -56,7 +56,7 @@ public final class TurnEvents implements Replayer.Listener {
   public void onIntent(Replica replica, Order order) {
     hooks.onIntent(replica, order);
     outboxChanged = true;
-    if (emits) {
+    if (stopsAtIntent) {
       task.reader.interrupt();
     }
   }
