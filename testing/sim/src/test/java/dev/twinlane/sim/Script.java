@@ -1,5 +1,6 @@
 package dev.twinlane.sim;
 
+import dev.twinlane.wire.Topology;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,6 +56,7 @@ final class Script {
     progress = new Progress(stage);
     stage.plan.deployments().forEach(d -> stage.operator.deploy(d, Strategies.jar(), () -> {}));
     await(progress::trading);
+    await(this::ledFromHome);
     stage.operator.openMarket();
     runMs(1000);
   }
@@ -181,6 +183,16 @@ final class Script {
     long mendedNs = nowNs();
     await(progress::settled);
     assertThat(tap.sentSince(mendedNs)).as("orders after the cluster mended").isNotEmpty();
+  }
+
+  /** Either site may win the first election, and scripts name the first lane's leader by its site. */
+  private String ledFromHome() {
+    Topology topology = stage.plan.topology();
+    String home = topology.logNodes().endpoint(topology.preferredLeaders().get(0), 0);
+    return stage.operator.statuses().get(home) instanceof AdminMessage.LaneStatus status
+            && status.member().role().equals("leader")
+        ? progress.trading()
+        : home + " does not lead yet";
   }
 
   private void await(Supplier<String> obstacle) {
