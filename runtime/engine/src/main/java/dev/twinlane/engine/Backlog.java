@@ -1,20 +1,19 @@
 package dev.twinlane.engine;
 
-import org.agrona.ExpandableArrayBuffer;
-import java.util.Objects;
 import dev.twinlane.wire.Records;
 import java.util.ArrayDeque;
-
+import java.util.Objects;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The entries that one replica has yet to see, as a {@link Router} writes them. One thread owns it.
  * Its {@link BacklogReader} takes whole blocks from it, and may then go to another thread.
  *
- * <p>An entry has four words. A tick's are its position, its time, its first word, and its size above
- * its symbol's index. Any other record has a position of 0, and then where its block keeps a copy.
+ * <p>An entry has four words. A tick's are its position, its time, its first word, and its size
+ * above its symbol's index. Any other record has a position of 0, and then where its block keeps a
+ * copy.
  */
 public final class Backlog {
   static final int ENTRY_WORDS = 4;
@@ -33,7 +32,9 @@ public final class Backlog {
     @Nullable Block next;
   }
 
-  /** Spare blocks for the backlogs of one thread. The last one used is the likeliest to be cached. */
+  /**
+   * Spare blocks for the backlogs of one thread. The last one used is the likeliest to be cached.
+   */
   public static final class Blocks {
     private final ArrayDeque<Block> spare = new ArrayDeque<>();
 

@@ -6,7 +6,6 @@ import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Ticks;
 import java.util.List;
 import java.util.Objects;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -184,7 +184,9 @@ class ReplayTest {
     Backlog.Blocks blocks = new Backlog.Blocks();
     List<Backlog> backlogs = replicas.stream().map(r -> new Backlog(r, blocks, () -> {})).toList();
     List<BacklogReader> readers =
-        replicas.stream().map(r -> new BacklogReader(r, backlogs.get(r.strategy()), actual)).toList();
+        replicas.stream()
+            .map(r -> new BacklogReader(r, backlogs.get(r.strategy()), actual))
+            .toList();
     Prefetcher prefetcher = new Prefetcher();
     for (int round = 30; round >= 0; round--) {
       boolean last = round == 0;

@@ -1,9 +1,8 @@
 package dev.twinlane.host;
 
-import org.jspecify.annotations.Nullable;
-import dev.twinlane.io.JobPool;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Background;
+import dev.twinlane.io.JobPool;
 import dev.twinlane.io.Network;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread that owns an agent and its sockets. Each round it reads the sockets, finishes jobs,

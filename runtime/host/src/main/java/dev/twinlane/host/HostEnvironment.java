@@ -1,10 +1,10 @@
 package dev.twinlane.host;
 
-import dev.twinlane.io.JobPool;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
+import dev.twinlane.io.JobPool;
 import dev.twinlane.io.Network;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;

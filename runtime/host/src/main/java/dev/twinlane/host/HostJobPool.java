@@ -10,7 +10,9 @@ import org.agrona.concurrent.ManyToManyConcurrentArrayQueue;
 import org.agrona.concurrent.ManyToOneConcurrentArrayQueue;
 import org.jspecify.annotations.Nullable;
 
-/** One agent's queues in the process's {@link PoolThreads}. They take no lock and make no garbage. */
+/**
+ * One agent's queues in the process's {@link PoolThreads}. They take no lock and make no garbage.
+ */
 final class HostJobPool implements JobPool {
   /** With fewer jobs on offer, they would be gone before another thread had woken. */
   private static final int OFFERS_WORTH_A_THREAD = 3;
@@ -47,7 +49,9 @@ final class HostJobPool implements JobPool {
     add(offered.get(priority.ordinal()), job);
   }
 
-  /** A queue seems full if it has come round to the place of a thread that is still taking a job. */
+  /**
+   * A queue seems full if it has come round to the place of a thread that is still taking a job.
+   */
   private static void add(Queue<Job> queue, Job job) {
     while (!queue.offer(job)) {
       Thread.onSpinWait();

@@ -6,7 +6,9 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The threads that compute for all agents of a process. They sleep while there is nothing to do. */
+/**
+ * The threads that compute for all agents of a process. They sleep while there is nothing to do.
+ */
 final class PoolThreads {
   private static final int PRIORITIES = JobPool.Priority.values().length;
 

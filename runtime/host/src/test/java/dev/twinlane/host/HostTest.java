@@ -1,11 +1,11 @@
 package dev.twinlane.host;
 
-import dev.twinlane.io.JobPool;
-import dev.twinlane.io.Job;
 import static dev.twinlane.host.Peer.next;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Background;
+import dev.twinlane.io.Job;
+import dev.twinlane.io.JobPool;
 import dev.twinlane.io.LinkHandler;
 import java.io.IOException;
 import java.util.concurrent.BlockingQueue;

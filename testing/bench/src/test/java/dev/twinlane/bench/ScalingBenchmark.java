@@ -1,9 +1,6 @@
 package dev.twinlane.bench;
 
 import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import dev.twinlane.api.Prices;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.Replica;
@@ -28,6 +25,7 @@ import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Ticks;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,6 +35,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -85,8 +85,25 @@ final class ScalingBenchmark implements Agent, Network, Replay.Owner {
       Map<String, String> parameters =
           Map.of("orders_per_second", "0", "model_bytes", "" + MODEL_BYTES, "work_rounds", rounds);
       Deployment deployment =
-          new Deployment(i, "s" + i, 0, Site.NORTH, 1, "", name, parameters, symbols, MODEL_BYTES + (256 << 10), Deployment.Limits.DEFAULTS);
-      replay.start(Replica.start(deployment, 1, code.create(name)), new CostMeter(), true, (task, nowNs) -> {}).setEmits(true);
+          new Deployment(
+              i,
+              "s" + i,
+              0,
+              Site.NORTH,
+              1,
+              "",
+              name,
+              parameters,
+              symbols,
+              MODEL_BYTES + (256 << 10),
+              Deployment.Limits.DEFAULTS);
+      replay
+          .start(
+              Replica.start(deployment, 1, code.create(name)),
+              new CostMeter(),
+              true,
+              (task, nowNs) -> {})
+          .setEmits(true);
     }
     while (chunks.size() < RUNS) {
       chunks.add(run(random, wanted));
@@ -216,9 +233,17 @@ final class ScalingBenchmark implements Agent, Network, Replay.Owner {
     BlockingQueue<ScalingBenchmark> started = new LinkedBlockingQueue<>();
     for (String name : List.of("lane 0", "lane 1")) {
       Host.start(
-          new HostConfig(name, null, null, any -> null, false, System.err::println, Throwable::printStackTrace),
+          new HostConfig(
+              name,
+              null,
+              null,
+              any -> null,
+              false,
+              System.err::println,
+              Throwable::printStackTrace),
           host -> {
-            ScalingBenchmark lane = new ScalingBenchmark(host, code, Integer.parseInt(args[1]), args[2]);
+            ScalingBenchmark lane =
+                new ScalingBenchmark(host, code, Integer.parseInt(args[1]), args[2]);
             started.add(lane);
             return lane;
           });

@@ -1,10 +1,10 @@
 package dev.twinlane.fakes;
 
-import dev.twinlane.io.JobPool;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Job;
+import dev.twinlane.io.JobPool;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.Names;

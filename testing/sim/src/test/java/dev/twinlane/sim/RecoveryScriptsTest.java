@@ -145,7 +145,7 @@ class RecoveryScriptsTest {
   @Seeds
   void h6PowerFailsAtEachStepOfTheEmittersSnapshots(long seed) {
     Setting setting = Setting.northTrades(seed);
-    setting.marketNs = 30 * SECOND_NS;
+    setting.marketNs = 90 * SECOND_NS; // each return home that fails doubles the wait, up to 16 s
     Script script = new Script(setting);
     FakeNode worker = script.node(NORTH_WORKER);
     for (int calls = 0; calls < 12; calls++) {

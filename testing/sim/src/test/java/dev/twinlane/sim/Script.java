@@ -1,6 +1,5 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.wire.Topology;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.sim.check.ChangeCheck;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -185,7 +185,9 @@ final class Script {
     assertThat(tap.sentSince(mendedNs)).as("orders after the cluster mended").isNotEmpty();
   }
 
-  /** Either site may win the first election, and scripts name the first lane's leader by its site. */
+  /**
+   * Either site may win the first election, and scripts name the first lane's leader by its site.
+   */
   private String ledFromHome() {
     Topology topology = stage.plan.topology();
     String home = topology.logNodes().endpoint(topology.preferredLeaders().get(0), 0);

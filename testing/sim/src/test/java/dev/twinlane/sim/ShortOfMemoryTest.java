@@ -33,7 +33,8 @@ class ShortOfMemoryTest {
     script.runMs(1000);
 
     script.awaitTradingFrom(Site.NORTH);
-    assertThat(script.lane(SOUTH_LOG).strategies()).anyMatch(s -> s.strategy() == 0 && !s.standbyReady());
+    assertThat(script.lane(SOUTH_LOG).strategies())
+        .anyMatch(s -> s.strategy() == 0 && !s.standbyReady());
     assertThat(script.ask(script.firstLane(SOUTH_WORKER).name(), new AdminMessage.Describe(0)))
         .isInstanceOfSatisfying(
             AdminMessage.Answer.class, answer -> assertThat(answer.toString()).contains(reason));

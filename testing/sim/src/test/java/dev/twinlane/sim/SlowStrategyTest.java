@@ -8,7 +8,6 @@ import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.sim.check.OrderCheck;
@@ -77,7 +76,11 @@ class SlowStrategyTest {
             .distinct()
             .mapToLong(Map.Entry::getValue)
             .sum();
-    assertThat(script.lane(SOUTH_LOG).strategies().stream().filter(s -> s.strategy() == SLOW).mapToLong(AdminMessage.StrategyStatus::cancelledUnsent).sum())
+    assertThat(
+            script.lane(SOUTH_LOG).strategies().stream()
+                .filter(s -> s.strategy() == SLOW)
+                .mapToLong(AdminMessage.StrategyStatus::cancelledUnsent)
+                .sum())
         .as("cancellations in the log")
         .isGreaterThan(20)
         .isEqualTo(intents);

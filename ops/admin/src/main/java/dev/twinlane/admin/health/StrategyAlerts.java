@@ -120,7 +120,8 @@ final class StrategyAlerts {
       alerts.add(Alert.of(AlertKind.STRATEGY_FAULTED, name, replica.problem()));
     }
     if (replica.overloaded()) {
-      String text = "its code needs " + replica.loadNs() / 10_000_000 + "% of a core, so it falls behind";
+      String text =
+          "its code needs " + replica.loadNs() / 10_000_000 + "% of a core, so it falls behind";
       alerts.add(Alert.of(AlertKind.STRATEGY_OVERLOADED, name, text));
     }
   }

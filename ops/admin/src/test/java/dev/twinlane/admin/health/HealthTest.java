@@ -178,10 +178,14 @@ class HealthTest {
     var replica =
         new ReplicaStatus(0, 9, 0, 0, 0, true, true, 1_300_000_000, "", Map.of(), Denials.NONE, "");
     var worker = new WorkerStatus(9, 0, 0, 0, 0, 0, null, List.of(replica));
-    Health health = Health.of(ONE_LANE, new Survey(lanes, Map.of("north.worker1/0", worker), null, Map.of()));
+    Health health =
+        Health.of(ONE_LANE, new Survey(lanes, Map.of("north.worker1/0", worker), null, Map.of()));
 
     assertThat(StatusText.lines(health))
-        .anyMatch(line -> line.contains(health.strategies().get(0).name()) && line.contains("needs 130% of a core"));
+        .anyMatch(
+            line ->
+                line.contains(health.strategies().get(0).name())
+                    && line.contains("needs 130% of a core"));
   }
 
   private void assertOnly(StrategyState state, Map<String, WorkerStatus> workers) {

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 
-/** Proposes replicas' hashes. They reach a checkpoint one by one, so it gathers them for a moment. */
+/**
+ * Proposes replicas' hashes. They reach a checkpoint one by one, so it gathers them for a moment.
+ */
 final class HashPublisher {
   private static final long GATHER_NS = 5_000_000;
 

@@ -1,10 +1,10 @@
 package dev.twinlane.node.worker;
 
-import dev.twinlane.node.worker.replay.CostMeter;
-import dev.twinlane.node.worker.replay.ReplayTask;
-import dev.twinlane.node.worker.replay.Replay;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.node.link.Control;
+import dev.twinlane.node.worker.replay.CostMeter;
+import dev.twinlane.node.worker.replay.Replay;
+import dev.twinlane.node.worker.replay.ReplayTask;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.ArrayDeque;

@@ -1,8 +1,5 @@
 package dev.twinlane.node.worker;
 
-import dev.twinlane.node.worker.replay.TurnEvents;
-import dev.twinlane.node.worker.replay.ReplayTask;
-import dev.twinlane.node.worker.replay.Replay;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Background;
@@ -11,12 +8,14 @@ import dev.twinlane.io.Names;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.link.Control;
+import dev.twinlane.node.worker.replay.Replay;
+import dev.twinlane.node.worker.replay.ReplayTask;
+import dev.twinlane.node.worker.replay.TurnEvents;
 import dev.twinlane.state.Memory;
 import dev.twinlane.state.snapshot.Snapshots;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
-import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayDeque;

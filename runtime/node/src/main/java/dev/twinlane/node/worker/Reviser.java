@@ -1,6 +1,5 @@
 package dev.twinlane.node.worker;
 
-import dev.twinlane.node.worker.replay.Replay;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Artifacts;
 import dev.twinlane.engine.Replica;
@@ -8,6 +7,7 @@ import dev.twinlane.io.Background;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.worker.replay.Replay;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package dev.twinlane.node.worker;
 
-import dev.twinlane.node.worker.replay.Replay;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.link.Control;
+import dev.twinlane.node.worker.replay.Replay;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

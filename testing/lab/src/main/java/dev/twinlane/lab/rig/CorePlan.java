@@ -1,10 +1,8 @@
 package dev.twinlane.lab.rig;
 
-import java.util.stream.Collectors;
-import java.util.Objects;
-import dev.twinlane.io.BadInputException;
 import dev.twinlane.host.Affinity;
 import dev.twinlane.host.OwnCores;
+import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.lab.scenario.Scenario;
@@ -19,7 +17,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,9 @@ final class CorePlan implements AutoCloseable {
   CorePlan(Scenario scenario, Topology topology, ShaperPlan shaper) throws IOException {
     int workerCores = scenario.cluster().workerCores();
     List<String> workers =
-        ClusterConfig.nodeNames(topology).stream().filter(n -> workerCores > 0 && Names.workerOf(n) > 0).toList();
+        ClusterConfig.nodeNames(topology).stream()
+            .filter(n -> workerCores > 0 && Names.workerOf(n) > 0)
+            .toList();
     int present = Affinity.ofThisThread().cardinality();
     if (workerCores * workers.size() >= present) {
       throw new BadInputException(
@@ -62,7 +64,8 @@ final class CorePlan implements AutoCloseable {
     BitSet shared = (BitSet) all.clone();
     workers.forEach(worker -> setAside(worker, workerCores, shared));
     int spare = shared.cardinality() - (shared.cardinality() + SHARED_ONE_IN - 1) / SHARED_ONE_IN;
-    List<List<Seat>> groups = scenario.cluster().ownCores() ? byUrgency(topology, shaper) : List.of();
+    List<List<Seat>> groups =
+        scenario.cluster().ownCores() ? byUrgency(topology, shaper) : List.of();
     for (List<Seat> group : groups) {
       if (group.stream().anyMatch(seat -> coresByWorker.containsKey(seat.process))) {
         group.forEach(this::seatWithinItsWorker);
@@ -97,12 +100,17 @@ final class CorePlan implements AutoCloseable {
     }
   }
 
-  /** Returns what must stand before a process's command, so that its JVM sees only its own cores. */
+  /**
+   * Returns what must stand before a process's command, so that its JVM sees only its own cores.
+   */
   List<String> prefix(String process) {
     BitSet cores = coresByWorker.get(process);
     return cores == null
         ? List.of()
-        : List.of("taskset", "-c", cores.stream().mapToObj(Integer::toString).collect(Collectors.joining(",")));
+        : List.of(
+            "taskset",
+            "-c",
+            cores.stream().mapToObj(Integer::toString).collect(Collectors.joining(",")));
   }
 
   /** Returns the JVM option that tells a process of its cores. */

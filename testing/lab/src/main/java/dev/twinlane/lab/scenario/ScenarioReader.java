@@ -119,7 +119,8 @@ final class ScenarioReader {
   private static Scenario.Cluster cluster(Section cluster, Scenario.Links links) {
     Settings usual = Settings.DEFAULTS.withFailureTimeoutMs(usualTimeoutMs(links));
     ClusterTable table =
-        ClusterTable.read(cluster, usual, "workers_per_site", "log_nodes_per_site", "own_cores", "worker_cores");
+        ClusterTable.read(
+            cluster, usual, "workers_per_site", "log_nodes_per_site", "own_cores", "worker_cores");
     return new Scenario.Cluster(
         cluster.count("workers_per_site", 1, MAX_WORKERS, 1),
         table.lanes(),

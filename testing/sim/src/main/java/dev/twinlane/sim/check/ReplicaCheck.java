@@ -1,13 +1,12 @@
 package dev.twinlane.sim.check;
 
-import dev.twinlane.fakes.World;
-import org.agrona.collections.Hashing;
 import static dev.twinlane.sim.Events.violation;
 
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Artifacts;
 import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.WorkerHooks;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.agrona.collections.Hashing;
 
 /**
  * Replicas agree at every checkpoint. It can plant a write in one replica's last word, which no
@@ -114,7 +114,8 @@ public final class ReplicaCheck {
       @Override
       public long replayNs(Replica replica, int entries, long measuredNs) {
         // Costs differ by replica and drift, so that turns are batched, cut and handed over.
-        long mix = Hashing.hash(replica.position() >> 10) + 7L * replica.strategy() + site.ordinal();
+        long mix =
+            Hashing.hash(replica.position() >> 10) + 7L * replica.strategy() + site.ordinal();
         long usualNs = ENTRY_NS[Math.floorMod(mix, ENTRY_NS.length)];
         long tookNs = entries * slowings.getOrDefault(List.of(site, replica.strategy()), usualNs);
         world.spend(tookNs);

@@ -47,7 +47,8 @@ public final class CostMeter {
       return;
     }
     if (windowLogNs != 0) {
-      load = (double) windowBusyNs / (double) Math.max(LEAST_WINDOW_LOG_NS, logTimeNs - windowLogNs);
+      load =
+          (double) windowBusyNs / (double) Math.max(LEAST_WINDOW_LOG_NS, logTimeNs - windowLogNs);
       overloadedWindows = load > OVERLOAD_CORES ? Math.min(2, overloadedWindows + 1) : 0;
     }
     longSteps /= 2;

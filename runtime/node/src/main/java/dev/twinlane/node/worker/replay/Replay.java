@@ -41,7 +41,11 @@ public final class Replay implements Agent {
   private final StreamGroups groups;
 
   public Replay(
-      Environment environment, String logEndpoint, Settings settings, WorkerHooks hooks, Owner owner) {
+      Environment environment,
+      String logEndpoint,
+      Settings settings,
+      WorkerHooks hooks,
+      Owner owner) {
     this.environment = environment;
     this.hooks = hooks;
     this.owner = owner;
@@ -56,7 +60,8 @@ public final class Replay implements Agent {
    *
    * @param serving whether it had caught up before a change stopped it
    */
-  public ReplayTask start(Replica replica, CostMeter cost, boolean serving, ReplayTask.Owner keeper) {
+  public ReplayTask start(
+      Replica replica, CostMeter cost, boolean serving, ReplayTask.Owner keeper) {
     ReplayTask task = new ReplayTask(this, replica, cost, serving, keeper);
     groups.add(task);
     return task;

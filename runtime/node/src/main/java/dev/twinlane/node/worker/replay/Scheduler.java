@@ -9,10 +9,10 @@ import java.util.stream.Stream;
 /**
  * Decides when and on which thread each task has its turns, emitters before standbys.
  *
- * <p>It offers short turns, in small batches, to whichever thread comes first. That is the agent's unless
- * there is enough work to pay for handing some over, which costs more when other threads have lately
- * been kept waiting for a core. Long callbacks always go to the pool, so that the agent never waits
- * for one.
+ * <p>It offers short turns, in small batches, to whichever thread comes first. That is the agent's
+ * unless there is enough work to pay for handing some over, which costs more when other threads
+ * have lately been kept waiting for a core. Long callbacks always go to the pool, so that the agent
+ * never waits for one.
  */
 final class Scheduler {
   private static final long BATCH_NS = 30_000;
@@ -74,7 +74,8 @@ final class Scheduler {
   /**
    * Starts turns, and runs some on the agent's thread. Returns whether to call again at once.
    *
-   * @param streamsWait whether the agent has records to deal, which other threads may be waiting for
+   * @param streamsWait whether the agent has records to deal, which other threads may be waiting
+   *     for
    */
   boolean poll(boolean streamsWait) {
     if (replay.nowNs - stallHalvedNs > STALL_HALF_LIFE_NS) {
@@ -106,7 +107,8 @@ final class Scheduler {
   }
 
   private void start(ArrayDeque<ReplayTask> tasks, Priority priority) {
-    long handoverNs = stallNs + (priority == Priority.HIGH ? EMITTER_HANDOVER_NS : STANDBY_HANDOVER_NS);
+    long handoverNs =
+        stallNs + (priority == Priority.HIGH ? EMITTER_HANDOVER_NS : STANDBY_HANDOVER_NS);
     long longTurnNs = priority == Priority.HIGH ? stallNs + LONG_TURN_NS : handoverNs;
     long offeredNs = 0;
     TurnBatch open = null;

@@ -83,7 +83,9 @@ final class StreamGroups {
     long deadlineNs = Long.MAX_VALUE;
     for (int i = 0; i < groups.size(); i++) {
       StreamGroup group = groups.get(i);
-      deadlineNs = Math.min(deadlineNs, Math.min(group.poll(nowNs), group.canDeal() ? nowNs : Long.MAX_VALUE));
+      deadlineNs =
+          Math.min(
+              deadlineNs, Math.min(group.poll(nowNs), group.canDeal() ? nowNs : Long.MAX_VALUE));
     }
     return deadlineNs;
   }
@@ -129,9 +131,7 @@ final class StreamGroups {
     List<ReplayTask> heavy =
         group.tasks().stream()
             .filter(task -> task.queued() > group.meanQueued())
-            .filter(
-                task ->
-task.overloaded() || task.predictedNs() > patience * HEAVY_BACKLOG_NS)
+            .filter(task -> task.overloaded() || task.predictedNs() > patience * HEAVY_BACKLOG_NS)
             .toList();
     StreamGroup target = heavy.isEmpty() ? group : spareGroup();
     if (!target.equals(group) && (group.equals(main()) || target.tasks().isEmpty())) {

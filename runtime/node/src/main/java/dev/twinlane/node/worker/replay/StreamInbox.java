@@ -1,6 +1,5 @@
 package dev.twinlane.node.worker.replay;
 
-import dev.twinlane.wire.ReplicaEntries;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
@@ -9,9 +8,8 @@ import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Milestone;
 import dev.twinlane.node.link.Streaming;
-import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
-import java.util.List;
+import dev.twinlane.wire.ReplicaEntries;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;

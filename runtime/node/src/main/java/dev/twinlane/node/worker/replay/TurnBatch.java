@@ -1,6 +1,5 @@
 package dev.twinlane.node.worker.replay;
 
-import org.jspecify.annotations.Nullable;
 import dev.twinlane.engine.BacklogReader;
 import dev.twinlane.engine.Prefetcher;
 import dev.twinlane.io.Job;
@@ -9,8 +8,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * A turn for each of a few tasks, on one thread. They share the cost of a hand-over, and their waits
- * for main memory overlap. It ends when its time is up, even if some have had no turn.
+ * A turn for each of a few tasks, on one thread. They share the cost of a hand-over, and their
+ * waits for main memory overlap. It ends when its time is up, even if some have had no turn.
  */
 final class TurnBatch implements Job {
   /** How long a turn on one of the pool's threads lasts at most, while the agent is prompt. */
@@ -23,7 +22,8 @@ final class TurnBatch implements Job {
   private static final long DOUBTFUL_STEP_NS = 100_000;
 
   private static final int MOST_STEP_ENTRIES = 64;
-  private static final ThreadLocal<Prefetcher> PREFETCHER = ThreadLocal.withInitial(Prefetcher::new);
+  private static final ThreadLocal<Prefetcher> PREFETCHER =
+      ThreadLocal.withInitial(Prefetcher::new);
 
   private final Replay replay;
   private final Consumer<TurnBatch> ended;
