@@ -58,7 +58,7 @@ class FiguresScriptsTest {
               .holdings();
       assertThat(one.netShares()).isEqualTo(held.stream().mapToLong(Holding::quantity).sum());
       assertThat(one.longValue() - one.shortValue() - one.unrealizedPnl())
-          .isEqualTo(held.stream().mapToLong(Holding::cost).sum());
+          .isEqualTo((double) held.stream().mapToLong(Holding::cost).sum());
     }
   }
 
