@@ -145,7 +145,7 @@ class RecoveryScriptsTest {
   @Seeds
   void h6PowerFailsAtEachStepOfTheEmittersSnapshots(long seed) {
     Setting setting = Setting.northTrades(seed);
-    setting.marketNs = 90 * SECOND_NS; // each return home that fails doubles the wait, up to 16 s
+    setting.marketNs = 75 * SECOND_NS; // each return home that fails doubles the wait, up to 16 s
     Script script = new Script(setting);
     FakeNode worker = script.node(NORTH_WORKER);
     for (int calls = 0; calls < 12; calls++) {
@@ -154,6 +154,7 @@ class RecoveryScriptsTest {
       worker.afterDiskCalls(calls, worker::powerLoss);
       script.runUntil(() -> worker.lives() > lives);
     }
+    script.runMs(Math.max(0, 50_000 - script.nowNs() / 1_000_000));
     script.finish();
     assertThat(script.count("log trimmed")).as("so each restart needed a snapshot").isPositive();
   }
