@@ -34,6 +34,9 @@ is the witness's round trip whichever site leads. The lane moves only when the d
 | The follower asks the witness when it notices | One more round trip to the witness at each onset |
 | The witness streams from its own log whenever it is fed | The witness's round trip, and nothing moves. **Chosen.** |
 
+I tried to spare the witness by relaying nothing to a site that waits for its own disk. That site's commits then took 392 ms
+instead of 13 in `SlowPartsTest`: the leader's window to it opens only with its syncs, and the relay is what feeds it.
+
 The owners' messages take the same way, numbered, so leases are renewed through a stall.
 
 Feeding the witness always would remove the 4 ms that an onset costs. [It was measured before](log-witness.md) and
