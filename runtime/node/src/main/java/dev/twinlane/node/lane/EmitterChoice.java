@@ -107,6 +107,8 @@ final class EmitterChoice {
    * if its own backlog is less than the holder's would be by now. A holder that stays silent is
    * probably dead, and then any twin will do: one that holds the right is also fed first.
    *
+   * <p>A twin that has lately stalled for longer itself, and come back, is no better.
+   *
    * <p>When a stall hits everyone, both leases end, and the twin's next renewal may come just
    * before the holder's. So the twin must have renewed twice, which gives the holder its turn.
    */
@@ -117,6 +119,7 @@ final class EmitterChoice {
     long silentNs = nowNs - holder.heardNs();
     return twin.able(strategy, nowNs)
         && speaking(twin, nowNs)
+        && silentNs >= twin.stallNs(nowNs)
         && (silentNs >= 2 * settings.readyLagNs()
             || twin.costNs(strategy) - commitWaitNs < holder.costNs(strategy) + silentNs);
   }

@@ -25,7 +25,7 @@ final class TwinComparison {
   /** A new process need only have run for this many failure timeouts. */
   private static final int NEW_PROCESS_TIMEOUTS = 10;
 
-  /** Each return that does not last doubles the rest, up to this. */
+  /** Each return that does not last quadruples the rest, up to this. */
   private static final long LONGEST_REST_NS = 16_000_000_000L;
 
   private static final long LASTING_RETURN_NS = 60_000_000_000L;
@@ -110,7 +110,7 @@ final class TwinComparison {
     if (side.holder == side.troubledHolder) {
       restNs = Math.max(restNs, REST_NS);
     }
-    restNs = Math.min(restNs << Math.min(failedReturns, Byte.SIZE), LONGEST_REST_NS);
+    restNs = Math.min(restNs << Math.min(2 * failedReturns, Byte.SIZE), LONGEST_REST_NS);
     return !side.slower
         && nowNs - side.troubleNs >= restNs
         && side.spells < 2 + 2 * side(home.other()).spells;
@@ -129,7 +129,7 @@ final class TwinComparison {
     boolean twinAble = twin.able(strategy, nowNs);
     if (able && twinAble) {
       // A twin that stalled a moment ago is likely to stall again, however quick it is now.
-      long expectedNs = Math.max((long) other.usualCostNs, other.troubleCostNs / 3);
+      long expectedNs = Math.max((long) other.usualCostNs, other.troubleCostNs / 2);
       compare(
           side, own.costNs(strategy), Math.max(twin.recentCostNs(strategy), expectedNs), stepNs);
       side.usualCostNs =

@@ -61,12 +61,16 @@ final class WorkerHealth {
     /** A worker whose renewals have waited for this many ready lags is cut off from the log. */
     private static final int CUT_OFF_LAGS = 10;
 
+    private static final long STALL_MEMORY_MS = 6_000;
+
     private final Settings settings;
     private Renewal latest = new Renewal();
     private Renewal previous = new Renewal();
     private long heardNs;
     private long steadySinceNs;
     private long promptSinceNs;
+    private long stallNs;
+    private long stalledNs;
 
     private Seat(Settings settings) {
       this.settings = settings;
@@ -79,6 +83,12 @@ final class WorkerHealth {
       next.read(buffer, offset, length);
       previous = latest;
       latest = next;
+      // A worker with nothing to emit for renews seldom, which is no stall.
+      boolean sameBusyWorker = latest.holder == previous.holder && previous.readyForAny();
+      if (sameBusyWorker && nowNs - heardNs > stallNs(nowNs)) {
+        stallNs = Math.min(nowNs - heardNs, settings.readyLagNs() * 3 / 2);
+        stalledNs = nowNs;
+      }
       heardNs = nowNs;
       if (!wasFresh || latest.holder != previous.holder) {
         steadySinceNs = nowNs;
@@ -105,6 +115,11 @@ final class WorkerHealth {
     /** Returns whether it is renewing, and has an exchange connection. */
     boolean fresh(long nowNs) {
       return latest.holder != 0 && nowNs - heardNs < settings.leaseNs();
+    }
+
+    /** Returns the longest silence from which it has lately come back. The memory of it fades. */
+    long stallNs(long nowNs) {
+      return stallNs * Math.max(0, STALL_MEMORY_MS - (nowNs - stalledNs) / 1_000_000) / STALL_MEMORY_MS;
     }
 
     /** Returns for how long it has been renewing without a break. */

@@ -68,6 +68,10 @@ public final class Renewal {
     return (word(strategy / Long.SIZE) & (1L << strategy)) != 0;
   }
 
+  public boolean readyForAny() {
+    return words > 0;
+  }
+
   public long delayNs(int strategy) {
     long ownNs = slower.isEmpty() ? -1 : slower.get(strategy);
     return ownNs < 0 ? delayNs : bounded(ownNs);

@@ -122,6 +122,17 @@ class GranterTest {
   }
 
   @Test
+  void holderMayStallForAsLongAsItsTwinHasLately() {
+    for (Site site : List.of(Site.SOUTH, Site.NORTH)) {
+      lagsMs.remove(site);
+      runMs(site == Site.SOUTH ? 150 : 120);
+      lagsMs.put(site, 0L);
+      runMs(300);
+    }
+    assertThat(grants()).containsExactly(TO_NORTH);
+  }
+
+  @Test
   void oneShortStallMovesNothingButManyDo() {
     stall();
     assertThat(recalls()).isZero();
@@ -177,8 +188,8 @@ class GranterTest {
   }
 
   @Test
-  void eachReturnThatFailsDoublesTheWait() {
-    for (long restMs : List.of(2000L, 4000L, 8000L, 16_000L, 16_000L)) {
+  void eachReturnThatFailsLengthensTheWait() {
+    for (long restMs : List.of(2000L, 8000L, 16_000L, 16_000L)) {
       lagsMs.put(Site.NORTH, 500L);
       msUntilMove();
       lagsMs.put(Site.NORTH, 0L);
