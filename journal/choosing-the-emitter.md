@@ -53,8 +53,13 @@ The guess was that false failovers cost latency, and should be made rare. They d
 a tenth of the moves, p99 is no better. So the default stays, and the number of moves is a poor figure by itself.
 
 With pauses from 8 to 25 ms, too short to end a lease, judging against the twin's recent worst cut the moves from 86 to 48, at the
-same p99 of 29 ms. Following the worst more slowly gave 56, and remembering it for 1 s rather than 0.4 s gave 51. On separate machines, before that
-change, the reference load still saw 328 changes of emitter with no fault, against 610 in release 1.
+same p99 of 29 ms. Following the worst more slowly gave 56, and remembering it for 1 s rather than 0.4 s gave 51.
+
+Separate machines, whose network stalls for up to 150 ms, told another story. The reference load with no fault saw 328 changes of emitter
+in one run and 1,795 in a later one, against 610 in release 1, and 3,152 with 2% packet loss. Nothing expired. Most were moves for short
+stalls, followed by a return: such stalls did not count as trouble, so no back-off applied. They do now, and the back-off grows fourfold.
+A holder may also stall for as long as its twin has lately. In the noise of the table that halved the moves at 40 ms, from 236 to 118,
+for a p99 of 46 ms instead of 45. These last rules have not been run on separate machines.
 
 ## What went wrong
 

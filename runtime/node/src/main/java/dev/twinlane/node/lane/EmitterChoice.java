@@ -47,7 +47,7 @@ final class EmitterChoice {
       return behind && comparison.outdone(from) ? Why.LAGGING : Why.NONE;
     } else if (comparison.outdone(from)) {
       return Why.LAGGING;
-    } else if (comparison.erratic(from) && !comparison.slower(from.other())) {
+    } else if (comparison.erratic(from) && comparison.rested(from.other(), nowNs)) {
       return Why.ERRATIC;
     } else if (preferred) {
       return Why.NONE;

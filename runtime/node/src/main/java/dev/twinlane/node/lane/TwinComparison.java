@@ -53,7 +53,7 @@ final class TwinComparison {
     /** How often it has lately turned slower. */
     double spells;
 
-    /** When it was last outdone, or unable while its twin was able. */
+    /** When it was last outdone or erratic, or unable while its twin was able. */
     long troubleNs;
 
     /** The most that its orders would have been delayed in its recent troubles. */
@@ -100,12 +100,16 @@ final class TwinComparison {
 
   /** Returns whether a site keeps turning slower for a moment, and its twin does not. */
   boolean erratic(Site site) {
-    return side(site).spells >= 3.5 + 3 * side(site.other()).spells;
+    return erratic(side(site), side(site.other()));
   }
 
-  /** Returns whether home has been as good as its twin for long enough to have the right back. */
-  boolean rested(Site home, long nowNs) {
-    Side side = side(home);
+  private static boolean erratic(Side side, Side other) {
+    return side.spells >= 3.5 + 3 * other.spells;
+  }
+
+  /** Returns whether a site has been as good as its twin for long enough to be given the right. */
+  boolean rested(Site site, long nowNs) {
+    Side side = side(site);
     long restNs = NEW_PROCESS_TIMEOUTS * settings.failureTimeoutNs();
     if (side.holder == side.troubledHolder) {
       restNs = Math.max(restNs, REST_NS);
@@ -113,7 +117,7 @@ final class TwinComparison {
     restNs = Math.min(restNs << Math.min(2 * failedReturns, Byte.SIZE), LONGEST_REST_NS);
     return !side.slower
         && nowNs - side.troubleNs >= restNs
-        && side.spells < 2 + 2 * side(home.other()).spells;
+        && side.spells < 2 + 2 * side(site.other()).spells;
   }
 
   private void update(
@@ -139,7 +143,7 @@ final class TwinComparison {
       side.slower = false;
       side.regret = 0;
     }
-    if (able ? side.slower && side.regret >= 1 : twinAble) {
+    if (able ? side.slower && (side.regret >= 1 || erratic(side, other)) : twinAble) {
       side.troubleNs = nowNs;
       side.troubledHolder = side.holder;
       long costNs = able ? own.costNs(strategy) : nowNs - own.heardNs();

@@ -138,6 +138,16 @@ class GranterTest {
     assertThat(recalls()).isZero();
     IntStream.range(0, 4).forEach(again -> stall());
     assertThat(recalls()).isOne();
+
+    // Two stalls of the twin make them look alike, but home has yet to rest.
+    release();
+    for (int i = 0; i < 2; i++) {
+      lagsMs.put(Site.SOUTH, 40L + 30 * i);
+      runMs(20);
+      lagsMs.put(Site.SOUTH, 0L);
+      runMs(200);
+    }
+    assertThat(recalls()).as("recalls before home has rested").isOne();
   }
 
   private void stall() {
