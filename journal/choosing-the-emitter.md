@@ -24,7 +24,7 @@ them, so those are counted separately.
 | A slight excess counts for at least a fifth; the twin's recent worst is the measure; further work on the log | 508 of 512 |
 
 The four that are left are a log node that is itself slow: `process north.log` rising to 12, 25 and 60 ms, and with hiccups of 25 ms.
-Nothing expires and no order waits 50 ms, but p99 is 18 to 21 ms against a bound of 16.4. With some seeds a site's loss also passes 60 ms, by up to 3.
+Seed 3, with the final rules, holds 507: the same four at South, and 12 ms intermittently. Nothing expires and no order waits 50 ms, but p99 is 18 to 21 ms against a bound of 16.4. With some seeds a site's loss also passes 60 ms, by up to 3.
 
 On real processes, with 8 strategies on a busy shared machine, one run each. Release 1 stopped some or all of them for up to 10 s in each.
 
