@@ -17,12 +17,13 @@ A leader whose clock stands still only waits longer, which is safe.
 The evidence is the wall clock, the times in echoes and in clock entries as they arrive, and a note of the time that the log node
 sends to a silent worker whenever its silence has doubled.
 
-On real processes, with a preloaded clock that skips a `SIGSTOP` of 3 s and the twin down, new orders that arrived over 500 ms old:
+On real processes, with a preloaded clock that skips a `SIGSTOP` of 3 s and the twin down, new orders that arrived over 500 ms old, in one run each:
 
 | Build | Monotonic clock stands | Both clocks stand |
 |---|---|---|
 | Release 1 | 15, of up to 3,056 ms | not run |
 | Wall clock and the log node's note | 0 | 3 |
+| And clock entries as they arrive | not run | 0 |
 
 The three probably came from reading the stream's socket in a round that did not read the control link's. So clock entries now count
 as they arrive, before any is replayed.

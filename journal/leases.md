@@ -43,6 +43,10 @@ Longest wait in the simulator, on the reference links, over seeds 2 to 5 (the la
 
 In the traces of the last column that were read, the lane that lost its emitters sent again after 45 to 47 ms. The rest is the other lane's election.
 
+On real processes, with 40 strategies and 20,000 ticks a second, on 32 cores with a load average near 40, one run each gave 62 ms for North's death,
+70 for South's, 95 for a pause of North, and 22 for a handover. p99 over those whole runs was 12 to 32 ms, so the machine's noise is in them.
+They do not show the goals of 60 and 20 ms to be met.
+
 ## Models
 
 | `testing/models/check.sh` | States | Result |

@@ -119,7 +119,9 @@ final class WorkerHealth {
 
     /** Returns the longest silence from which it has lately come back. The memory of it fades. */
     long stallNs(long nowNs) {
-      return stallNs * Math.max(0, STALL_MEMORY_MS - (nowNs - stalledNs) / 1_000_000) / STALL_MEMORY_MS;
+      return stallNs
+          * Math.max(0, STALL_MEMORY_MS - (nowNs - stalledNs) / 1_000_000)
+          / STALL_MEMORY_MS;
     }
 
     /** Returns for how long it has been renewing without a break. */

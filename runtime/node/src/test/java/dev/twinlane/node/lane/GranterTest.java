@@ -142,7 +142,7 @@ class GranterTest {
     // Two stalls of the twin make them look alike, but home has yet to rest.
     release();
     for (int i = 0; i < 2; i++) {
-      lagsMs.put(Site.SOUTH, 40L + 30 * i);
+      lagsMs.put(Site.SOUTH, 40L + 30L * i);
       runMs(20);
       lagsMs.put(Site.SOUTH, 0L);
       runMs(200);
