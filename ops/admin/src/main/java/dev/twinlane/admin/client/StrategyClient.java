@@ -152,6 +152,15 @@ public final class StrategyClient {
     return describeAfter(before);
   }
 
+  /** Like {@link #change}, for a command that has changed something and so cannot be refused. */
+  public AdminMessage.Description changeFurther(AdminMessage.Description before, Entry.Change.Action action, Deployment next, String who) throws IOException {
+    try {
+      return change(before, action, next, who);
+    } catch (BadInputException refused) {
+      throw new IOException(next.name() + " is paused, but " + refused.getMessage(), refused);
+    }
+  }
+
   /** Returns what the log says once the change that follows {@code before} is committed. */
   public AdminMessage.Description describeAfter(AdminMessage.Description before)
       throws IOException {
@@ -217,10 +226,8 @@ public final class StrategyClient {
   public AdminMessage.Books retire(String who, boolean keepPositions) throws IOException {
     AdminMessage.Description now = describeLatest();
     if (!now.deployment().retired()) {
-      if (!keepPositions) {
-        now = stopFlat(now, who);
-      }
-      now = change(now, Entry.Change.Action.REVISE, now.deployment().with(Draft::retire), who);
+      Deployment retired = now.deployment().with(Draft::retire);
+      now = keepPositions ? change(now, Entry.Change.Action.REVISE, retired, who) : changeFurther(stopFlat(now, who), Entry.Change.Action.REVISE, retired, who);
     }
     return await(now, books -> books.openOrders() == 0);
   }
@@ -244,7 +251,7 @@ public final class StrategyClient {
     // It is flat now, but a resting order can fill, or a new one be sent, before it is retired.
     AdminMessage.Description now =
         before.paused() ? before : change(before, Entry.Change.Action.PAUSE, deployment, who);
-    now = change(now, Entry.Change.Action.CANCEL_ORDERS, deployment, who);
+    now = changeFurther(now, Entry.Change.Action.CANCEL_ORDERS, deployment, who);
     String held = held(await(now, books -> books.openOrders() == 0));
     if (!held.isEmpty()) {
       throw new IOException(

@@ -66,7 +66,7 @@ final class Newcomers {
   static void checkLane(int lane, Site home, int lanes) {
     if (!serves(lane, home, lanes)) {
       throw new BadInputException(
-          "the name is taken by a deployment whose home is " + home.other().label());
+          "the name is reserved by an earlier attempt or deployment whose home is " + home.other().label());
     }
   }
 

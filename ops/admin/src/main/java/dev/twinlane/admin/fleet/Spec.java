@@ -124,7 +124,7 @@ public record Spec(
       throw new BadInputException("it is retired, and a name is never used again");
     } else if (homeSite().filter(site -> site != now.home()).isPresent()) {
       throw new BadInputException("its home is " + now.home().label() + ", which cannot change");
-    } else if (symbols.isEmpty()) {
+    } else if (symbols.isEmpty() && now.symbols().length == 0) {
       throw new BadInputException("it needs at least one symbol");
     }
     int[] wanted = symbolNumbers(names);

@@ -31,7 +31,7 @@ public record Steering(Roster roster, String who) {
           List<String> lines = new ArrayList<>(List.of(one.name() + " is paused."));
           if (cancelOrders) {
             client.await(
-                client.change(now, Entry.Change.Action.CANCEL_ORDERS, now.deployment(), who),
+                client.changeFurther(now, Entry.Change.Action.CANCEL_ORDERS, now.deployment(), who),
                 books -> books.openOrders() == 0);
             lines.add("It has no open orders.");
           }
