@@ -10,3 +10,6 @@ The borders were chosen where the fewest calls cross: the log's files, the sandb
 
 A node's class path could have been a folder `lib/node`. Scripts name `lib/twinlane-api-*.jar`, so `lib/` stays flat, and a node runs the server's jar
 alone, whose manifest lists what it needs. Maven writes that list from the module's dependencies, so it cannot drift.
+
+The runtime no longer depends on the simulated exchange: `cluster.json` holds its settings as unread JSON, and the node named "exchange" finds it as a service.
+`ops/admin` still does, for symbols' names and the market's bell, and the one command still holds the lab's subcommands.

@@ -42,7 +42,7 @@ class ModulesTest {
           harness, api io wire state engine
           trail, api io wire log
           node, api io wire state engine log trail
-          server, api io wire state engine log trail node exchange host
+          server, api io wire state engine log trail node host
           admin, api io wire state engine log trail node exchange host server
           """)
   void aModuleUsesOnlyThoseBeneathIt(String module, String beneath) {

@@ -87,7 +87,7 @@ public final class Desk implements AutoCloseable {
 
   public synchronized SymbolNames symbols() {
     if (symbols == null) {
-      symbols = SymbolNames.orNumbers(config().exchange());
+      symbols = SymbolNames.orNumbers(config());
     }
     return symbols;
   }

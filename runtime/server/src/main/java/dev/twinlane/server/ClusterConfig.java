@@ -1,6 +1,6 @@
 package dev.twinlane.server;
 
-import dev.twinlane.exchange.ExchangeConfig;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.host.Address;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the version of the file's format, {@link #VERSION}
  * @param nodes each of {@link #nodeNames}
  * @param endpoints each of every node's {@link #endpointsOf}
- * @param exchange the simulated exchange's market, if this cluster runs one
+ * @param exchange the settings of the {@link VenueProvider}, if this cluster runs an exchange
  * @param revoked the serials of certificates that were replaced
  * @param desks by name. They are clients of the nodes, and no part of the topology
  */
@@ -34,7 +34,7 @@ public record ClusterConfig(
     Topology topology,
     Map<String, Node> nodes,
     Map<String, Endpoint> endpoints,
-    @Nullable ExchangeConfig exchange,
+    @Nullable JsonNode exchange,
     List<String> revoked,
     Map<String, DeskConfig> desks) {
   public static final int VERSION = 1;
@@ -109,6 +109,7 @@ public record ClusterConfig(
     check(endpoints.size() == endpointCount, "an endpoint is listed that the topology lacks");
     nodes = Collections.unmodifiableMap(new TreeMap<>(nodes));
     endpoints = Collections.unmodifiableMap(new TreeMap<>(endpoints));
+    exchange = exchange == null || exchange.isNull() ? null : exchange;
     revoked = List.copyOf(revoked);
     check(desks.keySet().stream().allMatch(Names::isDesk), "a desk is north.desk or south.desk");
     desks = Collections.unmodifiableMap(new TreeMap<>(Map.copyOf(desks)));
@@ -120,7 +121,7 @@ public record ClusterConfig(
       Topology topology,
       Map<String, Node> nodes,
       Map<String, Endpoint> endpoints,
-      @Nullable ExchangeConfig exchange) {
+      @Nullable JsonNode exchange) {
     this(version, topology, nodes, endpoints, exchange, List.of(), Map.of());
   }
 

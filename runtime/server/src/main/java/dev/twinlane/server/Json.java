@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.InjectableValues;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -18,13 +19,11 @@ import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
-import dev.twinlane.exchange.market.FileOptions;
-import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Settings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,20 +32,12 @@ import java.util.Objects;
 /** Records as JSON: indented when written, and strictly checked when read. */
 public final class Json {
   private static final String WHOLE_DISK = "whole disk";
-  private static final String NO_TEXT = "no text";
-  private static final String NO_ITEMS = "no items";
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .addModule(new SimpleModule().addSerializer(Path.class, ToStringSerializer.instance))
           .addMixIn(Settings.class, AddedSettings.class)
-          .addMixIn(FileOptions.class, AddedFileOptions.class)
-          .addMixIn(MarketConfig.class, AddedMarketConfig.class)
-          .injectableValues(
-              new InjectableValues.Std()
-                  .addValue(WHOLE_DISK, Settings.WHOLE_DISK)
-                  .addValue(NO_TEXT, "")
-                  .addValue(NO_ITEMS, List.of()))
+          .injectableValues(new InjectableValues.Std().addValue(WHOLE_DISK, Settings.WHOLE_DISK))
           .enable(SerializationFeature.INDENT_OUTPUT)
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
@@ -69,18 +60,6 @@ public final class Json {
   interface AddedSettings {
     @JacksonInject(value = WHOLE_DISK, useInput = OptBoolean.TRUE)
     long archiveLimitBytes();
-  }
-
-  /** Likewise. */
-  interface AddedFileOptions {
-    @JacksonInject(value = NO_TEXT, useInput = OptBoolean.TRUE)
-    String timeZone();
-  }
-
-  /** Likewise. */
-  interface AddedMarketConfig {
-    @JacksonInject(value = NO_ITEMS, useInput = OptBoolean.TRUE)
-    List<Instrument> listings();
   }
 
   private Json() {}
@@ -132,6 +111,24 @@ public final class Json {
       throw new BadInputException(file + ":" + line + ": " + cause(e));
     } catch (IOException e) {
       throw new BadInputException("cannot read " + file + ": " + Failures.reason(e));
+    }
+  }
+
+  /** Returns a value as it would be read back from a file. */
+  public static JsonNode tree(Object value) {
+    try {
+      return MAPPER.readTree(compact(value));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Reads a part of a file, or throws {@link BadInputException}. */
+  public static <T> T read(JsonNode part, String name, Class<T> type) {
+    try {
+      return MAPPER.treeToValue(part, type);
+    } catch (JsonProcessingException e) {
+      throw new BadInputException(name + ": " + cause(e));
     }
   }
 

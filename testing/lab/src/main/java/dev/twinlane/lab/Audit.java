@@ -1,6 +1,7 @@
 package dev.twinlane.lab;
 
 import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.setup.SimulatedExchange;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.evidence.Run;
@@ -51,7 +52,7 @@ public final class Audit {
     workload = Workload.of(scenario);
     outside = new OutsideFaults(scenario);
     console = new Console(out);
-    ExchangeConfig exchange = operator.config().exchange();
+    ExchangeConfig exchange = SimulatedExchange.of(operator.config());
     if (exchange == null
         || exchange.durationNs() == ExchangeConfig.ENDLESS
         || exchange.days() == Sequences.MAX_DAYS) {

@@ -71,7 +71,7 @@ public final class LogDirectories {
       if (at.equals(clusterDirectory) || Files.isReadable(at.resolve(ClusterFiles.CONFIG_FILE))) {
         ClusterConfig config = ClusterFiles.read(at);
         if (config.topology().clusterId() == clusterId()) {
-          return SymbolNames.orNumbers(config.exchange());
+          return SymbolNames.orNumbers(config);
         } else if (clusterDirectory != null) {
           throw new BadInputException("those files are not of the cluster in " + clusterDirectory);
         }

@@ -153,7 +153,9 @@ public final class StrategyClient {
   }
 
   /** Like {@link #change}, for a command that has changed something and so cannot be refused. */
-  public AdminMessage.Description changeFurther(AdminMessage.Description before, Entry.Change.Action action, Deployment next, String who) throws IOException {
+  public AdminMessage.Description changeFurther(
+      AdminMessage.Description before, Entry.Change.Action action, Deployment next, String who)
+      throws IOException {
     try {
       return change(before, action, next, who);
     } catch (BadInputException refused) {
@@ -227,7 +229,10 @@ public final class StrategyClient {
     AdminMessage.Description now = describeLatest();
     if (!now.deployment().retired()) {
       Deployment retired = now.deployment().with(Draft::retire);
-      now = keepPositions ? change(now, Entry.Change.Action.REVISE, retired, who) : changeFurther(stopFlat(now, who), Entry.Change.Action.REVISE, retired, who);
+      now =
+          keepPositions
+              ? change(now, Entry.Change.Action.REVISE, retired, who)
+              : changeFurther(stopFlat(now, who), Entry.Change.Action.REVISE, retired, who);
     }
     return await(now, books -> books.openOrders() == 0);
   }
@@ -264,7 +269,7 @@ public final class StrategyClient {
   }
 
   private String held(AdminMessage.Books books) {
-    SymbolNames symbols = SymbolNames.orNumbers(operator.config().exchange());
+    SymbolNames symbols = SymbolNames.orNumbers(operator.config());
     List<Holding> open = books.holdings().stream().filter(held -> held.quantity() != 0).toList();
     return open.stream()
             .limit(POSITIONS_NAMED)

@@ -1,8 +1,10 @@
 package dev.twinlane.admin.client;
 
+import dev.twinlane.admin.setup.SimulatedExchange;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Ticks;
@@ -16,22 +18,19 @@ public final class SymbolNames {
   private final int count;
   private final @Nullable MarketConfig market;
 
-  public SymbolNames(Operator operator) {
-    this(operator.config().exchange());
-  }
-
-  public SymbolNames(@Nullable ExchangeConfig exchange) {
+  public SymbolNames(@Nullable ClusterConfig config) {
+    ExchangeConfig exchange = config == null ? null : SimulatedExchange.of(config);
     listed = exchange == null ? List.of() : exchange.loadMarket().symbols();
     market = exchange == null ? null : exchange.market();
     count = exchange == null ? Ticks.MAX_SYMBOLS : listed.size();
   }
 
   /** Symbols go by their numbers if the market's file is only on the exchange's host. */
-  public static SymbolNames orNumbers(@Nullable ExchangeConfig exchange) {
+  public static SymbolNames orNumbers(@Nullable ClusterConfig config) {
     try {
-      return new SymbolNames(exchange);
+      return new SymbolNames(config);
     } catch (BadInputException elsewhere) {
-      return new SymbolNames((ExchangeConfig) null);
+      return new SymbolNames(null);
     }
   }
 

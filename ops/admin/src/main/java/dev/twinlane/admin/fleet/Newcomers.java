@@ -66,7 +66,8 @@ final class Newcomers {
   static void checkLane(int lane, Site home, int lanes) {
     if (!serves(lane, home, lanes)) {
       throw new BadInputException(
-          "the name is reserved by an earlier attempt or deployment whose home is " + home.other().label());
+          "the name is reserved by an earlier attempt or deployment whose home is "
+              + home.other().label());
     }
   }
 

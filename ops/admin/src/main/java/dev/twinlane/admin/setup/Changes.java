@@ -1,6 +1,7 @@
 package dev.twinlane.admin.setup;
 
 import dev.twinlane.admin.toml.Section;
+import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -9,6 +10,7 @@ import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** How an edited {@code cluster.toml} differs from the cluster that was made from it. */
 final class Changes {
@@ -17,18 +19,22 @@ final class Changes {
   private final ClusterConfig before;
   private final ClusterToml file;
   private final ClusterConfig after;
+  private final @Nullable ExchangeConfig exchangeBefore;
+  private final @Nullable ExchangeConfig exchangeAfter;
 
   /** Throws {@link BadInputException} at the first change that a live cluster could not take. */
   Changes(ClusterConfig before, ClusterToml file) {
     this.before = before;
     this.file = file;
     this.after = file.config();
+    exchangeBefore = SimulatedExchange.of(before);
+    exchangeAfter = SimulatedExchange.of(after);
     checkShape(before.topology(), after.topology());
     file.top
         .table("exchange")
         .require(
-            before.exchange() == null
-                || (after.exchange() != null && before.exchange().hasSameMarket(after.exchange())),
+            exchangeBefore == null
+                || (exchangeAfter != null && exchangeBefore.hasSameMarket(exchangeAfter)),
             "market",
             "the market"
                 + FIXED
@@ -51,11 +57,11 @@ final class Changes {
     boolean settingsDiffer = !before.topology().settings().equals(after.topology().settings());
     if (Names.isDesk(node)) {
       return settingsDiffer
-          || !Objects.equals(before.exchange(), after.exchange())
+          || !Objects.equals(exchangeBefore, exchangeAfter)
           || !before.desk(node).equals(after.desk(node));
     }
     return (node.equals(Names.EXCHANGE)
-            ? !Objects.equals(before.exchange(), after.exchange())
+            ? !Objects.equals(exchangeBefore, exchangeAfter)
             : settingsDiffer)
         || !before.node(node).equals(after.node(node))
         || !first(before, node).equals(first(after, node));

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.setup;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.admin.toml.ClusterTable;
 import dev.twinlane.admin.toml.Section;
 import dev.twinlane.exchange.ExchangeConfig;
@@ -9,6 +10,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.DeskConfig;
+import dev.twinlane.server.Json;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import io.netty.util.NetUtil;
@@ -229,7 +231,7 @@ public final class ClusterToml {
     return basePort + 2 + row * topology.lanes() + Names.laneOf(endpoint);
   }
 
-  private @Nullable ExchangeConfig exchange(Markets markets) {
+  private @Nullable JsonNode exchange(Markets markets) {
     Section table = top.table("exchange");
     boolean closes = table.flag("closes", false);
     if (!table.has("market")) {
@@ -237,7 +239,7 @@ public final class ClusterToml {
       return null;
     }
     Path scenario = table.path("market");
-    return table.at("market", () -> markets.load(scenario, closes, topology.settings()));
+    return table.at("market", () -> Json.tree(markets.load(scenario, closes, topology.settings())));
   }
 
   private static String host(Section table, String key, String host) {

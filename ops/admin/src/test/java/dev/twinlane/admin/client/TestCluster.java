@@ -5,6 +5,7 @@ import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.host.Address;
 import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.server.Json;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
@@ -58,7 +59,7 @@ public final class TestCluster {
         ExchangeConfig.of(
             1, MarketConfig.steady(10, 100), ExchangeConfig.ENDLESS, 0, 0, settings, List.of());
     ClusterConfig config =
-        new ClusterConfig(ClusterConfig.VERSION, topology, nodes, endpoints, exchange);
+        new ClusterConfig(ClusterConfig.VERSION, topology, nodes, endpoints, Json.tree(exchange));
     NewCluster.write(directory, config);
     return config;
   }

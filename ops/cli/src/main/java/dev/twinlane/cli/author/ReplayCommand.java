@@ -73,7 +73,7 @@ public final class ReplayCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Ranges.check("--to", to, 1, Long.MAX_VALUE);
     ClusterConfig config = cluster == null ? null : ClusterFiles.read(cluster);
-    SymbolNames symbols = new SymbolNames(config == null ? null : config.exchange());
+    SymbolNames symbols = new SymbolNames(config);
     StrategyReplay.Result result =
         StrategyReplay.run(lanes(config), name, to, symbols::name, directory);
     result.lines().forEach(out::println);

@@ -1,6 +1,8 @@
 package dev.twinlane.cli.doctor;
 
 import dev.twinlane.admin.health.WitnessRoom;
+import dev.twinlane.admin.setup.SimulatedExchange;
+import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.host.DirectoryDisk;
 import dev.twinlane.host.Failures;
@@ -97,9 +99,10 @@ final class RoomCheck {
   }
 
   private static double ticksPerSecond(ClusterConfig config) {
-    return config.exchange() == null
+    ExchangeConfig exchange = SimulatedExchange.of(config);
+    return exchange == null
         ? USUAL_TICKS_PER_SECOND
-        : config.exchange().market().rates().stream()
+        : exchange.market().rates().stream()
             .mapToDouble(MarketConfig.Rate::ticksPerSecond)
             .filter(rate -> rate > 0)
             .max()

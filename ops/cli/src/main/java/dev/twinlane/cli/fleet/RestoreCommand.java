@@ -13,7 +13,6 @@ import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.client.HaltCall;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.SavedState;
-import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.wire.Deployment;
@@ -72,7 +71,7 @@ public final class RestoreCommand extends RolloutCommand {
   @Option(names = "--dry-run", description = "Checks the copy against the venue, and stops.")
   boolean dryRun;
 
-  private SymbolNames symbols = new SymbolNames((ExchangeConfig) null);
+  private SymbolNames symbols = new SymbolNames(null);
   private final Uploads checked = new Uploads();
 
   public RestoreCommand(PrintStream out) {
@@ -81,7 +80,7 @@ public final class RestoreCommand extends RolloutCommand {
 
   @Override
   protected int run(ApiClients desks) throws IOException {
-    symbols = new SymbolNames(ClusterFiles.read(cluster.directory).exchange());
+    symbols = new SymbolNames(ClusterFiles.read(cluster.directory));
     VenueBook.requireNoOpenOrders(openOrders);
     ClusterCopy copy = new ClusterCopy(roots, why -> out.println("Passed over: " + why));
     VenueBook venue = new VenueBook(positions, copy.names(), symbols);

@@ -10,6 +10,7 @@ import dev.twinlane.lab.shaper.Hop;
 import dev.twinlane.lab.shaper.ShaperPlan;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.DeskConfig;
+import dev.twinlane.server.Json;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -50,7 +51,7 @@ record Wiring(ClusterConfig config, ShaperPlan plan) {
     }
     Scenario.Links links = scenario.links();
     return new Wiring(
-        new ClusterConfig(ClusterConfig.VERSION, topology, nodes, endpoints, exchange)
+        new ClusterConfig(ClusterConfig.VERSION, topology, nodes, endpoints, Json.tree(exchange))
             .withDesks(desks),
         new ShaperPlan(scenario.seed(), links.spin(), links.witnessBitsPerSecond(), routes));
   }
