@@ -139,6 +139,12 @@ public final class LogLane implements Agent {
     AdminService.listen(environment, this::onRequest);
   }
 
+  /**
+   * One round: take in input and peers' messages, apply what has been committed, lead, and stream
+   * to workers. The order matters. A worker must hear of a recall before the lease behind it, and
+   * what leading has appended is sent by a second poll of the log, so that it waits for no further
+   * round.
+   */
   @Override
   public long poll(long nowNs) {
     long deadlineNs = inputs.poll(nowNs);
