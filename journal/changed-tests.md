@@ -152,6 +152,11 @@ A model's review of each diff, by one that wrote none of these changes except th
 | `DayScriptsTest` makes one more upgrade | Yes. The jar before the last is kept for `rollback`. | Yes |
 | `MainTest` no longer numbers simultaneous deployments | Yes. Numbers are claimed in the log. | Yes, with `AdmissionTest` and `NewcomersTest` |
 | `DashboardTest` puts its hostile name into the board, not into a deployment | Yes. Nodes refuse such a name. | Yes for the page, which is what it tests. |
+| `h14Survivor...` isolates North, and accepts a commit position equal to the saved one | Yes. With the relay its mutant was no longer caught. | Yes. It also waits for progress. |
+| `SlowStrategyTest` is rewritten, and `GaugeTest` is gone | Yes. No replica is set aside any more. | Yes. Slow entries now take simulated time, and the neighbours' lag is bounded. |
+| `Script` waits until the first lane is led from home | Yes. Either site may win the first election. | Yes |
+| `h6PowerFails...` keeps the market open for 75 s | Yes. Each failed return home doubles the wait. | Yes. The same twelve cuts. |
+| `LeavingTest` publishes its news before the tick | Yes. They travel on different links. | Yes |
 | `SicknessStatusTest` slows a lone worker's link by 130 ms, not 200 | In part. Its stream window of 16 KB cannot carry 200 ms. | **Looser.** A wider window would have kept the case. On real processes with default settings that case passes: no intent expired, and the longest wait was 236 ms. |
 
 These changes were made by their reviewer, and nobody else has checked them.
@@ -159,6 +164,6 @@ These changes were made by their reviewer, and nobody else has checked them.
 | Change | Why |
 |---|---|
 | The samples that plant breaches of P1 to P8 are not judged for P9 | They send late on purpose. P9 has planted breaches of its own. |
-| A slow probe works once in 4 ms, not on every tick | On a busy symbol it needed more than a core at both sites: 1,130 of its 1,546 intents expired. It is still set aside as slow. |
+| A slow probe works once in 4 ms, not on every tick | On a busy symbol it needed more than a core at both sites: 1,130 of its 1,546 intents expired.  |
 | P9 excuses an intent when the machine starved every way | See [judging P9](judging-p9.md#a-starved-machine). It is looser, by a measurement that the product cannot influence by stalling. |
 | The audit's time to resume counts from when a restarted exchange answers, within the same 8 s of grace | It already did for every other node. |

@@ -130,6 +130,9 @@ class Record:
 
     def starved(self, start: float, end: float) -> set[str]:
         """The processes that the lab's machine kept waiting for a core, as its kernel counted."""
+        # A look tells of the time since the last, and a starved lab looks seldom.
+        later = (seconds(row["time_ns"]) for row in self.health)
+        end = min((time for time in later if time >= end), default=math.inf)
         rows = (row for row in self.health if row["finding"] == "starved")
         return {row["subject"] for row in rows if start <= seconds(row["time_ns"]) <= end}
 

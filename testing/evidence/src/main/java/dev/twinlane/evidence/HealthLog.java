@@ -83,9 +83,9 @@ public final class HealthLog {
     return within(span).anyMatch(look -> look.getOrDefault(finding, Set.of()).contains(subject));
   }
 
-  /** Returns the processes that starved within a span. */
+  /** Returns the processes that starved within a span. A look tells of the time since the last. */
   public Set<String> starved(Span span) {
-    return within(span)
+    return looks.subMap(span.fromNs(), true, nextLookNs(span.toNs()), true).values().stream()
         .flatMap(look -> look.getOrDefault(Finding.STARVED, Set.of()).stream())
         .collect(Collectors.toSet());
   }
