@@ -1,5 +1,7 @@
 # A slow strategy is found by sampling, and replays on a siding
 
+Sidings have since given way to [turns on any core](replay-on-every-core.md).
+
 ## Problem
 
 All strategies of a worker's lane shared one thread. In a lab run of 20 quick strategies and two that take 1 ms a tick (one
