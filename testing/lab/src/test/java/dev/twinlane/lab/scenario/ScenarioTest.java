@@ -109,6 +109,8 @@ class ScenarioTest {
           "10s"                | "10s"\\ndays = 3\\nnight = "5s" | 3: the duration, less the nights, must leave
           "9s"                 | "11s"                         | 2: to must be from 0s to 10s, not 11s
           "9s"                 | "1s"                          | 2: measure must end after it starts
+          "cut"                | "hiccup"\\nadd = "1s"          | 19: [[faults]] needs every
+          "clock-jump"         | "slow-disk"                   | 29: slow-disk takes no by
           site = 2             | site = 0                      | 4: workers_per_site must be from 1 to 64
           site = 2             | site = 2.5                    | 4: workers_per_site must be a whole number
           workers_per_site = 2 | failure_timeout = "9s"        | 4: the failure timeout must be
@@ -136,6 +138,16 @@ class ScenarioTest {
     assertThatThrownBy(() -> Scenario.parse(text, FILE))
         .isInstanceOf(BadInputException.class)
         .hasMessageStartingWith("s.toml:" + message);
+  }
+
+  @Test
+  void aProcessThatStuttersMustRunBetweenItsStops() {
+    String text = GOOD + "[[faults]]\nat = '1s'\ndo = 'stutter'\ntarget = 'north'\nadd = '20ms'\n";
+
+    assertThat(Scenario.parse(text + "every = '25ms'", FILE).faults().get(0).everyNs())
+        .isEqualTo(25_000_000);
+    assertThatThrownBy(() -> Scenario.parse(text + "every = '20ms'", FILE))
+        .hasMessageContaining("every must be from 21ms");
   }
 
   @Test
