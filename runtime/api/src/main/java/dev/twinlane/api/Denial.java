@@ -1,6 +1,9 @@
 package dev.twinlane.api;
 
-/** Why the runtime refused a request. The exchange never hears of it, and no event follows. */
+/**
+ * Why the runtime refused a request. The exchange never hears of it, and no event follows. Replicas
+ * store the ordinal, so new constants go last.
+ */
 public enum Denial {
   /** The request was saved. */
   NONE,

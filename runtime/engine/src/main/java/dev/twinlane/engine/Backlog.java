@@ -8,8 +8,8 @@ import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries that one replica has yet to see, as a {@link Router} writes them. One thread owns it.
- * Its {@link BacklogReader} takes whole blocks from it, and may then go to another thread.
+ * The entries that one replica has yet to see, as a {@link RecordRouter} writes them. One thread
+ * owns it. Its {@link BacklogReader} takes whole blocks from it, and may then go to another thread.
  *
  * <p>An entry has four words. A tick's are its position, its time, its first word, and its size
  * above its symbol's index. Any other record has a position of 0, and then where its block keeps a

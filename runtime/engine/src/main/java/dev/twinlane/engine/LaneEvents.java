@@ -25,7 +25,7 @@ final class LaneEvents {
     this.replica = replica;
     this.runner = runner;
     this.ledger = ledger;
-    this.fields = ledger.standing;
+    this.fields = ledger.fields;
     this.desk = desk;
   }
 

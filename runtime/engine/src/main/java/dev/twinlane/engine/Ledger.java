@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 public final class Ledger {
   final Memory memory;
   public final SubscribedSymbols subscription;
-  public final ReplicaFields standing;
+  public final ReplicaFields fields;
   final Timers timers;
   public final Positions positions;
 
@@ -42,20 +42,19 @@ public final class Ledger {
     this.memory = memory;
     subscription = new SubscribedSymbols(deployment);
     tailAt = tailOffset(deployment);
-    standing = new ReplicaFields(take(ReplicaFields.WORDS), takeFromTail(ReplicaFields.TAIL_WORDS));
+    fields = new ReplicaFields(take(ReplicaFields.WORDS), takeFromTail(ReplicaFields.TAIL_WORDS));
     headAt += DeploymentRecord.words(deployment) * Long.BYTES;
     timers = new Timers(take(Timers.WORDS));
     int symbols = deployment.symbols().length;
     positions =
         new Positions(
-            take(Positions.words(symbols)), takeFromTail(Positions.tailWords(symbols)), standing);
-    prices =
-        new MarketPrices(take(symbols), takeFromTail(MarketPrices.tailWords(symbols)), standing);
+            take(Positions.words(symbols)), takeFromTail(Positions.tailWords(symbols)), fields);
+    prices = new MarketPrices(take(symbols), takeFromTail(MarketPrices.tailWords(symbols)), fields);
     intents =
-        new Intents(take(Intents.words(limits.outboxIntents())), deployment.strategy(), standing);
+        new Intents(take(Intents.words(limits.outboxIntents())), deployment.strategy(), fields);
     orders = new OpenOrders(take(OpenOrders.words(limits.openOrders())), positions);
-    groups = new LinkedGroups(takeFromTail(LinkedGroups.words(limits.openOrders())), standing);
-    restraints = new Restraints(standing);
+    groups = new LinkedGroups(takeFromTail(LinkedGroups.words(limits.openOrders())), fields);
+    restraints = new Restraints(fields);
   }
 
   /** Returns where the tail starts, which is where a memory of the first release ends. */
@@ -93,18 +92,18 @@ public final class Ledger {
 
   /** Follows a version of the rules from here on, unless it follows a later one. */
   void adopt(int version, List<Deployment.Carried> carried) {
-    boolean first = !standing.followsRevisedRules();
-    if (standing.raise(ReplicaFields.Field.RULES, version) && first) {
+    boolean first = !fields.followsRevisedRules();
+    if (fields.raise(ReplicaFields.Field.RULES, version) && first) {
       // No snapshot holds the quotes so far, so a twin that resumed from one does not know them.
       prices.forgetQuotes();
-      long day = standing.get(ReplicaFields.Field.DAY);
+      long day = fields.get(ReplicaFields.Field.DAY);
       boolean allToday = day == 1 && carried.isEmpty();
       for (int symbol = 0; symbol < subscription.symbolCount(); symbol++) {
         positions.startCounting(symbol, allToday, prices.last(symbol));
       }
       carried.forEach(
           held -> positions.addFilled(subscription.symbol(held.symbol()), -held.quantity()));
-      standing.set(ReplicaFields.Field.DAYS_FILLS_UNKNOWN, day == 0 || allToday ? 0 : 1);
+      fields.set(ReplicaFields.Field.DAYS_FILLS_UNKNOWN, day == 0 || allToday ? 0 : 1);
     }
   }
 
@@ -112,7 +111,7 @@ public final class Ledger {
     for (int symbol = 0; symbol < subscription.symbolCount(); symbol++) {
       positions.beginDay(symbol, prices.last(symbol));
     }
-    standing.set(ReplicaFields.Field.DAYS_FILLS_UNKNOWN, 0);
+    fields.set(ReplicaFields.Field.DAYS_FILLS_UNKNOWN, 0);
   }
 
   /**
@@ -120,8 +119,8 @@ public final class Ledger {
    * closed they are for the day to come, which has no fills yet.
    */
   void setStartOfDay(List<Deployment.Carried> typed) {
-    boolean open = standing.get(ReplicaFields.Field.MARKET_OPEN) != 0;
-    if (open && standing.get(ReplicaFields.Field.DAYS_FILLS_UNKNOWN) != 0) {
+    boolean open = fields.get(ReplicaFields.Field.MARKET_OPEN) != 0;
+    if (open && fields.get(ReplicaFields.Field.DAYS_FILLS_UNKNOWN) != 0) {
       throw new IllegalStateException(
           "today's fills began under the former release; set positions after the close");
     }

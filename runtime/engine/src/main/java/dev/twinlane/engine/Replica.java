@@ -2,6 +2,7 @@ package dev.twinlane.engine;
 
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.insight.Gauges;
 import dev.twinlane.engine.insight.StrategyLog;
 import dev.twinlane.engine.orders.Bookkeeper;
@@ -100,7 +101,7 @@ public final class Replica implements Stateful {
       replica = blank(deployment, position, code);
       replica.runner.fault(callback, bug.get());
     } else {
-      replica.ledger.standing.set(ReplicaFields.Field.STARTED, 1);
+      replica.ledger.fields.set(ReplicaFields.Field.STARTED, 1);
     }
     replica.ledger.subscription.parameterUse.stopWatching();
     return replica;
@@ -141,7 +142,7 @@ public final class Replica implements Stateful {
 
   private static Replica blank(Deployment deployment, long position, Strategy code) {
     Replica replica = new Replica(deployment, position, code, new Memory(memoryBytes(deployment)));
-    replica.ledger.standing.set(ReplicaFields.Field.LAYOUT_VERSION, ReplicaFields.LAYOUT);
+    replica.ledger.fields.set(ReplicaFields.Field.LAYOUT_VERSION, ReplicaFields.LAYOUT);
     DeploymentRecord.write(replica.ledger.memory, deployment);
     replica.ledger.carry(List.of(), deployment.carried());
     return replica;
@@ -184,7 +185,7 @@ public final class Replica implements Stateful {
         new Replica(deployment, position, code, grown(memory, memoryBytes(deployment)));
     boolean faulted = !replica.fault().isEmpty();
     MalformedException.check(
-        replica.ledger.standing.get(ReplicaFields.Field.LAYOUT_VERSION) == ReplicaFields.LAYOUT,
+        replica.ledger.fields.get(ReplicaFields.Field.LAYOUT_VERSION) == ReplicaFields.LAYOUT,
         "a snapshot has an unknown layout version");
     replica
         .declare(data)
@@ -282,17 +283,17 @@ public final class Replica implements Stateful {
 
   /** Returns the position of the last grant replayed, or 0. */
   public long epoch() {
-    return ledger.standing.get(ReplicaFields.Field.EPOCH);
+    return ledger.fields.get(ReplicaFields.Field.EPOCH);
   }
 
   /** Returns the highest epoch whose {@code FENCED} report was replayed, or 0. */
   public long fencedEpoch() {
-    return ledger.standing.get(ReplicaFields.Field.FENCED_EPOCH);
+    return ledger.fields.get(ReplicaFields.Field.FENCED_EPOCH);
   }
 
   /** Returns why the strategy's code gets no more events, or empty. Its outbox still counts. */
   public String fault() {
-    return ledger.standing.fault();
+    return ledger.fields.fault();
   }
 
   /** Returns what the strategy threw, for a log, if that happened since it started or resumed. */
@@ -310,13 +311,13 @@ public final class Replica implements Stateful {
    * empty. Such a replica must emit nothing. Fills are booked all the same.
    */
   public String contradiction() {
-    return ledger.standing.contradiction();
+    return ledger.fields.contradiction();
   }
 
   /** Returns what its fills add up to in each symbol, which leaves out start-of-day positions. */
   public Map<Integer, Long> positions() {
     Map<Integer, Long> positions = new TreeMap<>();
-    boolean revised = ledger.standing.followsRevisedRules();
+    boolean revised = ledger.fields.followsRevisedRules();
     for (int symbol = 0; symbol < ledger.subscription.symbolCount(); symbol++) {
       positions.put(
           ledger.subscription.symbolId(symbol),
@@ -360,11 +361,11 @@ public final class Replica implements Stateful {
   }
 
   public long denialCount() {
-    return ledger.standing.get(ReplicaFields.Field.DENIALS);
+    return ledger.fields.get(ReplicaFields.Field.DENIALS);
   }
 
   public Denials denials() {
-    return Denials.in(ledger.standing);
+    return Denials.in(ledger.fields);
   }
 
   public int openOrderCount() {

@@ -1,6 +1,7 @@
 package dev.twinlane.engine;
 
 import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
@@ -39,7 +40,7 @@ final class Revision {
     position = old.position() + 1;
     this.materials = materials;
     made = old;
-    started = old.ledger().standing.get(ReplicaFields.Field.STARTED) != 0;
+    started = old.ledger().fields.get(ReplicaFields.Field.STARTED) != 0;
     upgrade = !next.hasSameCode(old.deployment());
     former = new FormerState(started ? old.state() : List.of());
     try {
@@ -98,7 +99,7 @@ final class Revision {
     return runner.prepare(
         writableBytes,
         (code, context) -> {
-          if (!made.ledger().standing.followsRevisedRules()) {
+          if (!made.ledger().fields.followsRevisedRules()) {
             step = hook;
             made.ledger().carry(old.deployment().carried(), next.carried());
           } else if (setsPositions()) {
@@ -156,7 +157,7 @@ final class Revision {
     ledger.memory.commit();
     made.log().continueFrom(old.log());
     DeploymentRecord.write(ledger.memory, next);
-    ledger.standing.set(ReplicaFields.Field.STARTED, 1);
+    ledger.fields.set(ReplicaFields.Field.STARTED, 1);
     boolean resumes = action == Entry.Change.Action.RESUME;
     if (resumes || upgrade || !started) {
       made.runner().clearFault();

@@ -62,8 +62,8 @@ public final class Runner {
     cursor = new ReplayCursor(position, new Replayer.Listener() {});
     eventSteps = (int) Math.min(deployment.limits().steps(), Integer.MAX_VALUE);
     joinedAt = position;
-    timeNs = ledger.standing.get(ReplicaFields.Field.TIME_NS);
-    faulted = !ledger.standing.fault().isEmpty();
+    timeNs = ledger.fields.get(ReplicaFields.Field.TIME_NS);
+    faulted = !ledger.fields.fault().isEmpty();
   }
 
   /** Has the strategy bind its handles to the memory, and returns what it threw. Writes nothing. */
@@ -144,7 +144,7 @@ public final class Runner {
 
   void clearFault() {
     faulted = false;
-    ledger.standing.setFault("");
+    ledger.fields.setFault("");
   }
 
   /** Returns whether the cursor's entry is new to this replica. */
@@ -242,7 +242,7 @@ public final class Runner {
   public void fault(String callback, Throwable bug) {
     faulted = true;
     faultCause = bug;
-    ledger.standing.setFault(callback + " at position " + cursor.position + " " + describe(bug));
+    ledger.fields.setFault(callback + " at position " + cursor.position + " " + describe(bug));
     cursor.listener.onStanding(replica);
   }
 
@@ -265,7 +265,7 @@ public final class Runner {
   }
 
   void flush() {
-    ledger.standing.raise(ReplicaFields.Field.TIME_NS, timeNs);
+    ledger.fields.raise(ReplicaFields.Field.TIME_NS, timeNs);
     prices.flush();
   }
 

@@ -26,7 +26,7 @@ public final class SavedState {
 
   /** Returns whether a replica has state to save, which it lacks if it faulted at its start. */
   public static boolean exists(Replica replica) {
-    return replica.ledger().standing.get(ReplicaFields.Field.STARTED) != 0;
+    return replica.ledger().fields.get(ReplicaFields.Field.STARTED) != 0;
   }
 
   public static void write(Replica replica, OutputStream to) throws IOException {

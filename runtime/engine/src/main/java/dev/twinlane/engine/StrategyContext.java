@@ -33,17 +33,17 @@ final class StrategyContext extends Configured implements Context {
 
   @Override
   public long openTimeNs() {
-    return ledger.standing.get(ReplicaFields.Field.OPENED_NS);
+    return ledger.fields.get(ReplicaFields.Field.OPENED_NS);
   }
 
   @Override
   public boolean isMarketOpen() {
-    return ledger.standing.get(ReplicaFields.Field.MARKET_OPEN) != 0;
+    return ledger.fields.get(ReplicaFields.Field.MARKET_OPEN) != 0;
   }
 
   @Override
   public int tradingDay() {
-    return (int) ledger.standing.get(ReplicaFields.Field.DAY);
+    return (int) ledger.fields.get(ReplicaFields.Field.DAY);
   }
 
   @Override

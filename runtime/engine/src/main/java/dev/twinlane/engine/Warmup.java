@@ -2,6 +2,7 @@ package dev.twinlane.engine;
 
 import dev.twinlane.api.Prices;
 import dev.twinlane.api.TickKind;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.sandbox.BudgetExceeded;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -37,7 +38,7 @@ public final class Warmup {
   private Replica replica;
   private final Backlog.Blocks blocks = new Backlog.Blocks();
   private final Prefetcher prefetcher = new Prefetcher();
-  private Router router;
+  private RecordRouter router;
   private BacklogReader reader;
   private long earlierDeliveries;
   private long position = 1;
@@ -52,7 +53,7 @@ public final class Warmup {
   /** The entries take the way that they take in a worker. */
   private void connect() {
     Backlog backlog = new Backlog(replica, blocks, () -> {});
-    router = new Router(List.of(backlog));
+    router = new RecordRouter(List.of(backlog));
     reader = new BacklogReader(replica, backlog, new Replayer.Listener() {});
   }
 

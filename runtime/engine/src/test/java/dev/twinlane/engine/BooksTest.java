@@ -10,6 +10,7 @@ import dev.twinlane.api.Side;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Tick;
 import dev.twinlane.api.TickKind;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.state.Memory;

@@ -14,6 +14,8 @@ import dev.twinlane.api.Setup;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Table;
 import dev.twinlane.api.Tick;
+import dev.twinlane.engine.artifact.Artifacts;
+import dev.twinlane.engine.artifact.LoadedData;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Draft;

@@ -9,6 +9,7 @@ import dev.twinlane.api.LongMap;
 import dev.twinlane.api.OldState;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.insight.Gauges;
 import dev.twinlane.engine.insight.StateDump;
 import dev.twinlane.engine.insight.StrategyLog;

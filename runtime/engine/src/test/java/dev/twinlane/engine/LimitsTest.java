@@ -10,6 +10,7 @@ import dev.twinlane.api.Receipt;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Guards;

@@ -191,7 +191,7 @@ class ReplayTest {
     for (int round = 30; round >= 0; round--) {
       boolean last = round == 0;
       List<Backlog> group = backlogs.stream().filter(any -> last || random.nextBoolean()).toList();
-      Router router = new Router(group);
+      RecordRouter router = new RecordRouter(group);
       long limit = last ? Long.MAX_VALUE : random.nextInt(300);
       for (byte[] record : log.records) {
         if (router.dealt() >= limit || !router.deal(new UnsafeBuffer(record), 0, limit)) {

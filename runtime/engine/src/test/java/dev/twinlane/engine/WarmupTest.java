@@ -6,6 +6,7 @@ import dev.twinlane.api.Context;
 import dev.twinlane.api.OrderEvent;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Tick;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.wire.Deployment;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -3,9 +3,9 @@ package dev.twinlane.log;
 import dev.twinlane.log.frame.BatchFrame;
 import dev.twinlane.log.frame.Flags;
 import dev.twinlane.log.frame.Frames;
-import dev.twinlane.log.store.Backlog;
 import dev.twinlane.log.store.BatchCursor;
 import dev.twinlane.log.store.LogStore;
+import dev.twinlane.log.store.UnpassedBytes;
 
 /**
  * Streams the leader's log to one peer, a window ahead of its acknowledgements. Links lose nothing
@@ -19,7 +19,7 @@ final class Replicator {
   private final Limits limits;
   private final Peer peer;
   private final BatchCursor cursor;
-  private final Backlog inFlight = new Backlog();
+  private final UnpassedBytes inFlight = new UnpassedBytes();
   private boolean placed;
   private long matched;
 

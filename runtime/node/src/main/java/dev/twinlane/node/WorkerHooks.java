@@ -2,9 +2,9 @@ package dev.twinlane.node;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.twinlane.api.Strategy;
-import dev.twinlane.engine.Artifacts;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.Warmup;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Order;

@@ -6,8 +6,8 @@ import dev.twinlane.io.BadInputException;
  * The limits that catch a strategy gone wrong, rather than one that is full.
  *
  * @param maxNotional the most that one order may be worth, in whole units of currency
- * @param priceBandBps how far a buy may lie above the market's last price, or a sell below it, in
- *     hundredths of a percent
+ * @param priceBandBps how far a buy may lie above the offer, or a sell below the bid, in hundredths
+ *     of a percent
  * @param ordersPerSecond how many new orders and replaces it may save in a second of log time. A
  *     second's worth may come at once
  * @param runawayDenials how many breaches a second it may keep up before it latches off

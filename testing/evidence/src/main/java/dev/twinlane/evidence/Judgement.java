@@ -1,5 +1,6 @@
 package dev.twinlane.evidence;
 
+import dev.twinlane.evidence.check.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 

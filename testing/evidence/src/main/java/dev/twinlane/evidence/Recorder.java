@@ -1,8 +1,8 @@
 package dev.twinlane.evidence;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.twinlane.engine.ArtifactFinder;
-import dev.twinlane.engine.Artifacts;
+import dev.twinlane.engine.artifact.ArtifactFinder;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.evidence.replay.LaneReplay;
 import dev.twinlane.evidence.replay.ReplayTables;
 import dev.twinlane.evidence.replay.Turns;

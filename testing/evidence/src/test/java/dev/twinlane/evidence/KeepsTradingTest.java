@@ -3,6 +3,8 @@ package dev.twinlane.evidence;
 import static dev.twinlane.evidence.Sample.NEVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.evidence.check.Promise;
+import dev.twinlane.evidence.check.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

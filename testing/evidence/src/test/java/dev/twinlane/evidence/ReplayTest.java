@@ -9,7 +9,7 @@ import dev.twinlane.api.Side;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Tick;
 import dev.twinlane.api.TickKind;
-import dev.twinlane.engine.Artifacts;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;

@@ -3,6 +3,7 @@ package dev.twinlane.evidence;
 import static dev.twinlane.evidence.Sample.NEVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.evidence.check.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

@@ -3,7 +3,7 @@ package dev.twinlane.sim;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.engine.ArtifactFinder;
+import dev.twinlane.engine.artifact.ArtifactFinder;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;

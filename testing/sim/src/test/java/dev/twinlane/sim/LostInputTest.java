@@ -7,7 +7,7 @@ import dev.twinlane.api.Context;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Tick;
-import dev.twinlane.engine.Artifacts;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.exchange.Exchange;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.Observer;

@@ -1,8 +1,8 @@
 package dev.twinlane.admin.backup;
 
-import dev.twinlane.engine.ArtifactFinder;
-import dev.twinlane.engine.Artifacts;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.artifact.ArtifactFinder;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.host.ReadOnlyDisk;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;

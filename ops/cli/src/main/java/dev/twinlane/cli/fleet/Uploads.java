@@ -8,7 +8,7 @@ import dev.twinlane.cli.Ranges;
 import dev.twinlane.desk.FleetRoutes;
 import dev.twinlane.desk.client.ApiClient;
 import dev.twinlane.desk.http.Route;
-import dev.twinlane.engine.LoadedData;
+import dev.twinlane.engine.artifact.LoadedData;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;

@@ -6,13 +6,13 @@ import dev.twinlane.engine.ReplicaFields;
 final class Allowance {
   private static final long SECOND_NS = 1_000_000_000;
 
-  private final ReplicaFields standing;
+  private final ReplicaFields fields;
   private final ReplicaFields.Field paidNs;
   private final long costNs;
   private final long creditNs;
 
-  Allowance(ReplicaFields standing, ReplicaFields.Field paidNs, long perSecond) {
-    this.standing = standing;
+  Allowance(ReplicaFields fields, ReplicaFields.Field paidNs, long perSecond) {
+    this.fields = fields;
     this.paidNs = paidNs;
     costNs = (SECOND_NS + perSecond - 1) / perSecond;
     creditNs = costNs * perSecond;
@@ -23,10 +23,10 @@ final class Allowance {
   }
 
   void spend(int count, long nowNs) {
-    standing.set(paidNs, nowNs + owedNs(nowNs) + count * costNs);
+    fields.set(paidNs, nowNs + owedNs(nowNs) + count * costNs);
   }
 
   private long owedNs(long nowNs) {
-    return Math.max(0, standing.get(paidNs) - nowNs);
+    return Math.max(0, fields.get(paidNs) - nowNs);
   }
 }

@@ -19,7 +19,7 @@ public final class Bookkeeper {
   private final Replica replica;
   private final Runner runner;
   private final Ledger ledger;
-  private final ReplicaFields standing;
+  private final ReplicaFields fields;
   private final OpenOrders.Row root;
 
   /** One for each intent that the report settles. */
@@ -29,17 +29,17 @@ public final class Bookkeeper {
     this.replica = replica;
     this.runner = runner;
     this.ledger = ledger;
-    this.standing = ledger.standing;
+    this.fields = ledger.fields;
     this.root = ledger.orders.view();
   }
 
   public void grant() {
-    standing.set(ReplicaFields.Field.EPOCH, runner.cursor().position);
+    fields.set(ReplicaFields.Field.EPOCH, runner.cursor().position);
     listener().onStanding(replica);
   }
 
   public void report(Report report) {
-    long epoch = standing.get(ReplicaFields.Field.EPOCH);
+    long epoch = fields.get(ReplicaFields.Field.EPOCH);
     if (report.type == Report.Type.CANCELLED_UNSENT) {
       if (report.epoch == epoch) {
         cancelledUnsent(report);
@@ -59,13 +59,13 @@ public final class Bookkeeper {
   }
 
   private void fenced(long epoch) {
-    if (standing.raise(ReplicaFields.Field.FENCED_EPOCH, epoch)) {
+    if (fields.raise(ReplicaFields.Field.FENCED_EPOCH, epoch)) {
       listener().onStanding(replica);
     }
   }
 
   private void taken(Report report) {
-    standing.raise(ReplicaFields.Field.LAST_TAKEN_ID, report.order.id);
+    fields.raise(ReplicaFields.Field.LAST_TAKEN_ID, report.order.id);
     int row = ledger.intents.find(report.order.id);
     if (row < 0) {
       contradict(report, "names intent " + report.order.id + ", which is not in the outbox");
@@ -183,8 +183,8 @@ public final class Bookkeeper {
 
   /** Keeps the first contradiction, as later ones mostly follow from it. */
   private void contradict(Report report, String how) {
-    if (standing.contradiction().isEmpty()) {
-      standing.setContradiction(
+    if (fields.contradiction().isEmpty()) {
+      fields.setContradiction(
           "the " + report.type + " report at position " + runner.cursor().position + " " + how);
       listener().onStanding(replica);
     }

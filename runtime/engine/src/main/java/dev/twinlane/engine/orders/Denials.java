@@ -15,12 +15,12 @@ import java.time.Instant;
 public record Denials(long count, Denial last, long lastNs, boolean runaway) {
   public static final Denials NONE = new Denials(0, Denial.NONE, 0, false);
 
-  public static Denials in(ReplicaFields standing) {
+  public static Denials in(ReplicaFields fields) {
     return new Denials(
-        standing.get(ReplicaFields.Field.DENIALS),
-        Denial.values()[(int) standing.get(ReplicaFields.Field.LAST_DENIAL)],
-        standing.get(ReplicaFields.Field.LAST_DENIAL_NS),
-        standing.get(ReplicaFields.Field.RUNAWAY) != 0);
+        fields.get(ReplicaFields.Field.DENIALS),
+        Denial.values()[(int) fields.get(ReplicaFields.Field.LAST_DENIAL)],
+        fields.get(ReplicaFields.Field.LAST_DENIAL_NS),
+        fields.get(ReplicaFields.Field.RUNAWAY) != 0);
   }
 
   /** Says it in a few words. */

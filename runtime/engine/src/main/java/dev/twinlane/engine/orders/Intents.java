@@ -28,12 +28,12 @@ public final class Intents implements Outbox {
 
   private final SortedRows rows;
   private final int strategy;
-  private final ReplicaFields standing;
+  private final ReplicaFields fields;
 
-  public Intents(Region words, int strategy, ReplicaFields standing) {
+  public Intents(Region words, int strategy, ReplicaFields fields) {
     this.rows = new SortedRows(words, WIDTH);
     this.strategy = strategy;
-    this.standing = standing;
+    this.fields = fields;
   }
 
   public static long words(int capacity) {
@@ -57,7 +57,7 @@ public final class Intents implements Outbox {
 
   @Override
   public long lastTakenId() {
-    return standing.get(ReplicaFields.Field.LAST_TAKEN_ID);
+    return fields.get(ReplicaFields.Field.LAST_TAKEN_ID);
   }
 
   void add(Order order) {
@@ -76,7 +76,7 @@ public final class Intents implements Outbox {
             | (long) order.cause.ordinal() << CAUSE_SHIFT
             | (order.linked ? LINKED : 0)
             | (order.immediate ? IMMEDIATE : 0));
-    standing.set(ReplicaFields.Field.LAST_SAVED_ID, order.id);
+    fields.set(ReplicaFields.Field.LAST_SAVED_ID, order.id);
   }
 
   /** Returns an intent's row, or -1. */

@@ -243,7 +243,7 @@ public final class OrderDesk implements Ticket, Receipt {
 
   /** Ordinals run on through all the callbacks that one entry causes. */
   private long nextId() {
-    long afterLast = ledger.standing.get(ReplicaFields.Field.LAST_SAVED_ID) + 1;
+    long afterLast = ledger.fields.get(ReplicaFields.Field.LAST_SAVED_ID) + 1;
     return Math.max(afterLast, OrderIds.of(runner.cursor().position, 0));
   }
 

@@ -28,12 +28,10 @@ final class RiskLimits {
     this.runner = runner;
     orders =
         new Allowance(
-            ledger.standing, ReplicaFields.Field.ORDERS_PAID_NS, limits.guards().ordersPerSecond());
+            ledger.fields, ReplicaFields.Field.ORDERS_PAID_NS, limits.guards().ordersPerSecond());
     breaches =
         new Allowance(
-            ledger.standing,
-            ReplicaFields.Field.BREACHES_PAID_NS,
-            limits.guards().runawayDenials());
+            ledger.fields, ReplicaFields.Field.BREACHES_PAID_NS, limits.guards().runawayDenials());
     this.limits = limits;
     this.ledger = ledger;
   }
@@ -54,7 +52,7 @@ final class RiskLimits {
     if (quantity <= 0 || quantity > limits.maxOrderQuantity()) {
       return Denial.QUANTITY;
     }
-    boolean revised = ledger.standing.followsRevisedRules();
+    boolean revised = ledger.fields.followsRevisedRules();
     long market =
         revised ? marketPrice(symbol, side, quantity, atMarket) : ledger.prices.last(symbol);
     if (atMarket && market == 0) {
@@ -136,15 +134,15 @@ final class RiskLimits {
       return Denial.NONE;
     }
     Denial denial = verdict == Denial.NONE ? Denial.RATE : verdict;
-    ReplicaFields standing = ledger.standing;
-    standing.set(ReplicaFields.Field.DENIALS, standing.get(ReplicaFields.Field.DENIALS) + 1);
-    if (standing.get(ReplicaFields.Field.RUNAWAY) == 0) {
-      standing.set(ReplicaFields.Field.LAST_DENIAL, denial.ordinal());
-      standing.set(ReplicaFields.Field.LAST_DENIAL_NS, nowNs);
+    ReplicaFields fields = ledger.fields;
+    fields.set(ReplicaFields.Field.DENIALS, fields.get(ReplicaFields.Field.DENIALS) + 1);
+    if (fields.get(ReplicaFields.Field.RUNAWAY) == 0) {
+      fields.set(ReplicaFields.Field.LAST_DENIAL, denial.ordinal());
+      fields.set(ReplicaFields.Field.LAST_DENIAL_NS, nowNs);
     }
     if (isBreach(denial)) {
       breaches.spend(1, nowNs);
-      standing.set(ReplicaFields.Field.RUNAWAY, breaches.has(0, nowNs) ? 0 : 1);
+      fields.set(ReplicaFields.Field.RUNAWAY, breaches.has(0, nowNs) ? 0 : 1);
     }
     return denial;
   }

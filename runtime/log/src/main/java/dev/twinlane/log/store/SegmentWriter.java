@@ -29,7 +29,7 @@ public final class SegmentWriter implements Job {
   private final Background background;
   private final @Nullable SpareSegments spares;
   private final Histogram syncUs = new Histogram(2);
-  private final Backlog unwritten = new Backlog();
+  private final UnpassedBytes unwritten = new UnpassedBytes();
 
   private @Nullable Segment active;
   private boolean activeIsPrepared;

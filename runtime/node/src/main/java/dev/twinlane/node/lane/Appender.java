@@ -9,12 +9,13 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /** Gathers one leader's entries into batches, for one term. */
-final class Appender {
+public final class Appender {
   /** Enough for a tick's share of its batch, and for the same tick in the other lanes. */
   private static final int DISK_BYTES_PER_TICK = 64;
 
   /** Leaves room in a batch for the largest record that may follow. */
-  static final int MAX_BODY_BYTES = ReplicatedLog.MAX_PAYLOAD_BYTES / 2 - Records.HEADER_BYTES;
+  public static final int MAX_BODY_BYTES =
+      ReplicatedLog.MAX_PAYLOAD_BYTES / 2 - Records.HEADER_BYTES;
 
   private final ReplicatedLog log;
   private final long term;

@@ -21,6 +21,8 @@ import dev.twinlane.node.lane.artifact.ArtifactSweeper;
 import dev.twinlane.node.lane.artifact.DataStore;
 import dev.twinlane.node.lane.artifact.JarStore;
 import dev.twinlane.node.lane.artifact.NeededArtifacts;
+import dev.twinlane.node.lane.command.CommandNotes;
+import dev.twinlane.node.lane.command.Commands;
 import dev.twinlane.node.lane.feed.RecordPacking;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;

@@ -2,9 +2,9 @@ package dev.twinlane.node.worker;
 
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.Strategy;
-import dev.twinlane.engine.Artifacts;
-import dev.twinlane.engine.LoadedData;
 import dev.twinlane.engine.Warmup;
+import dev.twinlane.engine.artifact.Artifacts;
+import dev.twinlane.engine.artifact.LoadedData;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Environment;

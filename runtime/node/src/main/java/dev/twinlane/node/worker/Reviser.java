@@ -1,8 +1,8 @@
 package dev.twinlane.node.worker;
 
 import dev.twinlane.api.Strategy;
-import dev.twinlane.engine.Artifacts;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;

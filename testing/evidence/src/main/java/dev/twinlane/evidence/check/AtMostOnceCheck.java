@@ -1,7 +1,6 @@
 package dev.twinlane.evidence.check;
 
 import dev.twinlane.evidence.Arrival;
-import dev.twinlane.evidence.Promise;
 import dev.twinlane.evidence.Words;
 import org.agrona.collections.Long2LongHashMap;
 

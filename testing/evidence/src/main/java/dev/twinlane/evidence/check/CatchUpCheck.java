@@ -4,7 +4,6 @@ import dev.twinlane.evidence.Arrival;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.evidence.Json;
-import dev.twinlane.evidence.Promise;
 import dev.twinlane.evidence.Reach;
 import dev.twinlane.evidence.Replayed;
 import dev.twinlane.evidence.Row;

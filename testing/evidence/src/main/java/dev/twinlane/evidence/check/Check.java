@@ -2,8 +2,6 @@ package dev.twinlane.evidence.check;
 
 import dev.twinlane.evidence.Arrival;
 import dev.twinlane.evidence.Arrivals;
-import dev.twinlane.evidence.Promise;
-import dev.twinlane.evidence.Verdict;
 import dev.twinlane.evidence.Words;
 
 /** Judges one promise. */

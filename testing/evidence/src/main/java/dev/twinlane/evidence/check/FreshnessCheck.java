@@ -2,7 +2,6 @@ package dev.twinlane.evidence.check;
 
 import dev.twinlane.evidence.Arrival;
 import dev.twinlane.evidence.Conditions;
-import dev.twinlane.evidence.Promise;
 import dev.twinlane.evidence.Replayed;
 import dev.twinlane.evidence.TradingDays;
 import dev.twinlane.evidence.Words;

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.twinlane.evidence.Arrival;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.evidence.Latencies;
-import dev.twinlane.evidence.Promise;
 import dev.twinlane.evidence.Reach;
 import dev.twinlane.evidence.Words;
 import dev.twinlane.wire.Order;

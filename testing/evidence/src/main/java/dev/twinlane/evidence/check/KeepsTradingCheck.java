@@ -6,7 +6,6 @@ import dev.twinlane.evidence.Conditions;
 import dev.twinlane.evidence.Emitters;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.evidence.HealthLog;
-import dev.twinlane.evidence.Promise;
 import dev.twinlane.evidence.Replayed;
 import dev.twinlane.evidence.Span;
 import dev.twinlane.evidence.Table;

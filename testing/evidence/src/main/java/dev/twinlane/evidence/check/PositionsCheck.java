@@ -1,6 +1,5 @@
 package dev.twinlane.evidence.check;
 
-import dev.twinlane.evidence.Promise;
 import dev.twinlane.evidence.Reach;
 import dev.twinlane.evidence.Replayed;
 import dev.twinlane.evidence.Row;

@@ -2,7 +2,6 @@ package dev.twinlane.evidence.check;
 
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.evidence.Fault;
-import dev.twinlane.evidence.Promise;
 import dev.twinlane.evidence.Replayed;
 import dev.twinlane.evidence.Row;
 import dev.twinlane.evidence.Table;

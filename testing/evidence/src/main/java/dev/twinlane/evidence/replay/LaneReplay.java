@@ -1,6 +1,6 @@
 package dev.twinlane.evidence.replay;
 
-import dev.twinlane.engine.Artifacts;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.evidence.Run;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;

@@ -1,8 +1,8 @@
 package dev.twinlane.evidence.replay;
 
-import dev.twinlane.engine.Artifacts;
 import dev.twinlane.engine.Replayer;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.evidence.Run;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;

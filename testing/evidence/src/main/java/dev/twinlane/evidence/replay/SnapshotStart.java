@@ -1,7 +1,7 @@
 package dev.twinlane.evidence.replay;
 
-import dev.twinlane.engine.Artifacts;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.state.Memory;

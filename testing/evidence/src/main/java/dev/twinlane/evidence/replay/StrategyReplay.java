@@ -1,9 +1,9 @@
 package dev.twinlane.evidence.replay;
 
-import dev.twinlane.engine.ArtifactFinder;
-import dev.twinlane.engine.Artifacts;
 import dev.twinlane.engine.NamedState;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.artifact.ArtifactFinder;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.evidence.TableWriter;
 import dev.twinlane.evidence.Words;

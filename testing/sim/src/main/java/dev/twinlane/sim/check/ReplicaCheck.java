@@ -3,9 +3,9 @@ package dev.twinlane.sim.check;
 import static dev.twinlane.sim.Events.violation;
 
 import dev.twinlane.api.Strategy;
-import dev.twinlane.engine.Artifacts;
 import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;

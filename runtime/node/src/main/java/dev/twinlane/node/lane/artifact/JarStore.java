@@ -1,6 +1,6 @@
 package dev.twinlane.node.lane.artifact;
 
-import dev.twinlane.engine.ArtifactFinder;
+import dev.twinlane.engine.artifact.ArtifactFinder;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;

@@ -12,17 +12,19 @@ import org.agrona.MutableDirectBuffer;
  * a quote are, keeps only its change of price. A run needs no other to be read.
  */
 final class TickColumns {
-  private final Column newSymbols = new Column();
-  private final Column kinds = new Column();
-  private final Column sizes = new Column();
-  private final Column gapsNs = new Column();
-  private final Column symbols = new Column();
-  private final Column prices = new Column();
-  private final Column priceChanges = new Column();
-  private final Column[] all = {newSymbols, kinds, sizes, gapsNs, symbols, prices, priceChanges};
+  private final TickColumn newSymbols = new TickColumn();
+  private final TickColumn kinds = new TickColumn();
+  private final TickColumn sizes = new TickColumn();
+  private final TickColumn gapsNs = new TickColumn();
+  private final TickColumn symbols = new TickColumn();
+  private final TickColumn prices = new TickColumn();
+  private final TickColumn priceChanges = new TickColumn();
+  private final TickColumn[] all = {
+    newSymbols, kinds, sizes, gapsNs, symbols, prices, priceChanges
+  };
 
   void write(DirectBuffer in, int run, int count, VarintWriter out) {
-    for (Column column : all) {
+    for (TickColumn column : all) {
       column.clear();
     }
     int symbol = -1;
@@ -46,7 +48,7 @@ final class TickColumns {
       price = Ticks.price(first);
       timeNs = Ticks.timeOffsetNs(second);
     }
-    for (Column column : all) {
+    for (TickColumn column : all) {
       column.write(out);
     }
   }

@@ -1,6 +1,6 @@
 package dev.twinlane.node.worker.replay;
 
-import dev.twinlane.engine.Router;
+import dev.twinlane.engine.RecordRouter;
 import dev.twinlane.node.link.Streaming;
 import dev.twinlane.wire.Records;
 import java.util.List;
@@ -21,7 +21,7 @@ final class StreamGroup implements StreamInbox.Reader {
   private final StreamInbox inbox;
   private final int budgetEntries;
   private List<ReplayTask> tasks = List.of();
-  private Router router = new Router(List.of());
+  private RecordRouter router = new RecordRouter(List.of());
   private long queued;
 
   StreamGroup(Replay replay, String logEndpoint, int windowBytes) {
@@ -74,7 +74,7 @@ final class StreamGroup implements StreamInbox.Reader {
     tasks = members;
     tasks.forEach(task -> task.group = this);
     queued = tasks.stream().mapToLong(ReplayTask::queued).sum();
-    router = new Router(tasks.stream().map(task -> task.backlog).toList());
+    router = new RecordRouter(tasks.stream().map(task -> task.backlog).toList());
     inbox.subscribe();
   }
 

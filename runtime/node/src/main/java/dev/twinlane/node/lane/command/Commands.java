@@ -1,9 +1,10 @@
-package dev.twinlane.node.lane;
+package dev.twinlane.node.lane.command;
 
 import dev.twinlane.engine.Replica;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.lane.Appender;
 import dev.twinlane.node.lane.artifact.DataStore;
 import dev.twinlane.node.lane.artifact.JarStore;
 import dev.twinlane.node.lane.state.LaneState;
@@ -22,7 +23,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Checks an operator's commands before they reach the log. */
-final class Commands {
+public final class Commands {
 
   private static final Pattern OPERATOR = Pattern.compile("\\P{C}{0,64}");
 
@@ -31,7 +32,7 @@ final class Commands {
   private final JarStore jars;
   private final DataStore data;
 
-  Commands(int workers, int lane, JarStore jars, DataStore data) {
+  public Commands(int workers, int lane, JarStore jars, DataStore data) {
     this.data = data;
     this.workers = workers;
     this.lane = lane;
@@ -41,7 +42,7 @@ final class Commands {
   /**
    * Returns the entries to log, leaving out repeats. Throws {@link BadInputException} to refuse.
    */
-  List<Entry> check(AdminMessage.Command command, LaneState state, Site here) {
+  public List<Entry> check(AdminMessage.Command command, LaneState state, Site here) {
     List<Entry> entries = new ArrayList<>();
     Map<Integer, Deployment> deployed = new HashMap<>();
     state.strategies().forEach(hosted -> deployed.put(hosted.strategy(), hosted.deployment));

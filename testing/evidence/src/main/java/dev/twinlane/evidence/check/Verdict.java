@@ -1,4 +1,4 @@
-package dev.twinlane.evidence;
+package dev.twinlane.evidence.check;
 
 /**
  * The judgement of one promise.

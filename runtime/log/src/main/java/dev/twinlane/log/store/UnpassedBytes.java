@@ -3,7 +3,7 @@ package dev.twinlane.log.store;
 import org.agrona.collections.LongArrayQueue;
 
 /** Counts the bytes of the batches that some position has yet to pass. */
-public final class Backlog {
+public final class UnpassedBytes {
   private final LongArrayQueue positionsAndSizes = new LongArrayQueue(-1);
   private long bytes;
 

@@ -1,4 +1,4 @@
-package dev.twinlane.evidence;
+package dev.twinlane.evidence.check;
 
 /** The promises that the checker judges. */
 public enum Promise {

@@ -1,4 +1,4 @@
-package dev.twinlane.engine;
+package dev.twinlane.engine.artifact;
 
 import dev.twinlane.api.DataSet;
 import dev.twinlane.state.Memory;

@@ -1,4 +1,4 @@
-package dev.twinlane.node.lane;
+package dev.twinlane.node.lane.command;
 
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
@@ -6,25 +6,25 @@ import dev.twinlane.wire.Entry;
 import java.util.function.BooleanSupplier;
 
 /** Tells people of the operators' commands that a log node applies. */
-record CommandNotes(Environment environment, BooleanSupplier leading) {
-  void halted(Entry.Halt halt, long position) {
+public record CommandNotes(Environment environment, BooleanSupplier leading) {
+  public void halted(Entry.Halt halt, long position) {
     environment.note(
         "halt of " + halt.strategy() + " at position " + position + " " + halt.describe());
   }
 
-  void lifted(Entry.Lift lift, long position) {
+  public void lifted(Entry.Lift lift, long position) {
     String scope = "halt of " + lift.strategy();
     tell(Event.Kind.RESUME, scope + " lifted at position " + position + " by " + lift.operator());
   }
 
-  void reduced(Entry.ReduceOnly order, long position) {
+  public void reduced(Entry.ReduceOnly order, long position) {
     String what = "reduce-only of " + order.strategy() + (order.on() ? " begins" : " ends");
     tell(
         order.on() ? Event.Kind.PAUSE : Event.Kind.RESUME,
         what + " at position " + position + " by " + order.operator());
   }
 
-  void changed(Entry.Change change, long position) {
+  public void changed(Entry.Change change, long position) {
     String what = change.deployment().name() + ": change " + change.number();
     String text =
         what + " (" + change.action() + ") by " + change.operator() + " at position " + position;

@@ -1,6 +1,7 @@
-package dev.twinlane.node.lane;
+package dev.twinlane.node.lane.command;
 
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.lane.Appender;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Deployment;
@@ -10,9 +11,9 @@ import dev.twinlane.wire.Deployment;
  * deployments in memory and in each summary, so their number and size are bounded. Only growth is
  * refused: a change that makes a deployment no larger, such as a pause, always fits.
  */
-final class LaneRoom {
+public final class LaneRoom {
   static final int MAX_STRATEGIES = 16_384;
-  static final long MAX_BYTES = 16 << 20;
+  public static final long MAX_BYTES = 16 << 20;
 
   /** Leaves room for the rest of an entry, whose operator's name is its longest part. */
   static final int MAX_DEPLOYMENT_BYTES = Appender.MAX_BODY_BYTES - 512;
@@ -22,7 +23,7 @@ final class LaneRoom {
   private int strategies;
   private long bytes;
 
-  LaneRoom(LaneState state) {
+  public LaneRoom(LaneState state) {
     for (StrategyRecord strategy : state.strategies()) {
       strategies++;
       bytes +=
@@ -30,14 +31,14 @@ final class LaneRoom {
     }
   }
 
-  void add(Deployment deployment) {
+  public void add(Deployment deployment) {
     if (++strategies > MAX_STRATEGIES) {
       throw new BadInputException("a lane holds at most " + MAX_STRATEGIES + " strategies");
     }
     grow(deployment, 0);
   }
 
-  void change(StrategyRecord strategy, Deployment next) {
+  public void change(StrategyRecord strategy, Deployment next) {
     grow(next, strategy.deploymentBytes());
   }
 

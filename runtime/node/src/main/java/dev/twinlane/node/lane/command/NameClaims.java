@@ -1,4 +1,4 @@
-package dev.twinlane.node.lane;
+package dev.twinlane.node.lane.command;
 
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.lane.state.LaneState;
@@ -13,12 +13,12 @@ import java.util.Optional;
 import java.util.Set;
 
 /** Keeps names and numbers unique while one command is checked. */
-final class NameClaims {
+public final class NameClaims {
   private final Map<String, Entry.Claim> claims;
   private final Set<String> deployed = new HashSet<>();
   private int nextNumber;
 
-  NameClaims(LaneState state) {
+  public NameClaims(LaneState state) {
     claims = new HashMap<>(state.claims);
     claims.values().forEach(claim -> passOver(claim.strategy()));
     for (StrategyRecord strategy : state.strategies()) {
@@ -28,7 +28,7 @@ final class NameClaims {
   }
 
   /** Returns the claim to log, with a free number, or nothing if the name is claimed already. */
-  Optional<Entry.Claim> grant(Entry.Claim wish) {
+  public Optional<Entry.Claim> grant(Entry.Claim wish) {
     Deployment.checkName(wish.name());
     if (claims.containsKey(wish.name())) {
       return Optional.empty();
@@ -45,7 +45,7 @@ final class NameClaims {
   }
 
   /** Refuses a new deployment whose name another strategy has, or has claimed. */
-  void take(Deployment deployment) {
+  public void take(Deployment deployment) {
     Deployment.checkName(deployment.name());
     Entry.Claim claim = claims.get(deployment.name());
     refuseIf(

@@ -8,7 +8,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** Deals one stream of {@link Records} out to the backlogs of the replicas that need each. */
-public final class Router {
+public final class RecordRouter {
   private final Backlog[] backlogs;
   private final Subscribers subscribers;
   private final Int2ObjectHashMap<Backlog> byStrategy = new Int2ObjectHashMap<>();
@@ -17,7 +17,7 @@ public final class Router {
   private long dealt;
 
   /** Starts after the position that the backlog furthest behind has been given. */
-  public Router(List<Backlog> members) {
+  public RecordRouter(List<Backlog> members) {
     backlogs = members.toArray(Backlog[]::new);
     subscribers = new Subscribers(members.stream().map(member -> member.symbols).toList());
     members.forEach(member -> byStrategy.put(member.strategy, member));

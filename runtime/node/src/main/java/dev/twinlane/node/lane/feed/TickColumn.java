@@ -10,7 +10,7 @@ import org.agrona.MutableDirectBuffer;
  * One field of a run's ticks. It is stored as its lowest value, the step that all values share, and
  * for each value the number of steps, in as many bits as the highest needs.
  */
-final class Column {
+final class TickColumn {
   /** The widest is the difference of two prices. */
   private static final int MOST_BITS = 42;
 
