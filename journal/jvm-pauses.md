@@ -80,6 +80,26 @@ amount of garbage. The simulated exchange keeps its old collector, so that figur
 
 `python3 -m tools.speed.pauses FILE.toml DIR` gives these figures.
 
+`big-snapshots`, cut to 24 s with the snapshots starting at 12 s, ran three times each in turn on an idle machine, with new seeds: `08f20363` (Serial) against
+`95cc493e`. Shenandoah was made to collect every 3 s, far more often than it would.
+
+| | Serial | Shenandoah, and the changes above |
+|---|---|---|
+| Pauses over 1 ms, at log nodes and workers | 26 of 29 | 1 of 212 |
+| Longest pause of each run | 3.8, 3.6, 3.9 ms | 0.94, 1.66, 0.76 ms |
+| Longest step of replay in the 6 s before the snapshots | 6.1, 5.1, 5.9 ms | 1.6, 4.2, 4.6 ms |
+| Longest step during them | 5.2, 5.3, 4.0 ms | 5.1, 6.4, 4.8 ms |
+| Tick to order, p99 | 3.90, 4.02, 4.34 ms | 4.19, 3.98, 3.81 ms |
+| Tick to order, p99.9 | 6.2, 6.7, 8.6 ms | 10.4, 8.3, 7.0 ms |
+| A worker's peak, with 4,097 MiB of state | 4,747 to 4,777 MiB | 4,945 to 5,014 MiB |
+| A log node's peak | 542 to 590 MiB | 978 to 1,014 MiB |
+| The whole run's CPU | 605 to 731 s | 705 to 758 s |
+
+So collections are nearly within the limit, at a price in memory, and tick to order is no better. **The limit on a step is still not shown.** Steps of 4 to 6 ms come with
+and without a snapshot, when the JVM logs no such pause. The machine's virtual cores waited 1.1 to 3.6 s for their host in each run, which may be
+the cause, but I did not prove it. The snapshot code's own longest stall was 0.5 ms in one run, against 1.2 to 3.8 ms before. In the other two runs a
+stall of 4.0 and 7.4 ms from before the snapshots hides it, since that figure is a maximum since the start.
+
 While a data set of 1.5 GB was uploaded, on a quiet machine at 100,000 ticks/s, the four nodes had 53 pauses, the longest 0.55 ms. The other
 strategies' p99 in stretches of 4 s was 3.6 to 4.7 ms, against 3.6 to 3.9 ms before the upload began. That run ended before the workers fetched the data.
 A longer one on a crowded machine covered their allocation of it and the start of the fetch: their longest pause was 0.40 ms.
