@@ -76,7 +76,7 @@ class RestoreTest {
       assertRefused(cluster.run(restore), "positions.csv:2: the quantity must be a whole number");
       venueSays("keeper,1,-300,12.5\n", "");
       damageSnapshots("north.worker1");
-      assertRefused(cluster.run(restore), "every snapshot of keeper in the copy is damaged");
+      assertRefused(cluster.run(restore), "every snapshot of strategy 0 in the copy is damaged");
       assertThat(cluster.run("status").out()).contains("no strategy is deployed");
 
       restore += " --from " + old.resolve("data/south.worker1");

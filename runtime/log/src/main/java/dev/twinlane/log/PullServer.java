@@ -89,7 +89,11 @@ final class PullServer {
       } else if (!fetching) {
         // Both sites trim at about the same time, so damage found then is often archived here.
         fetching = true;
-        store.archive.fetch(request.from(), last, store.limits.chunkBytes, this::onFetched);
+        store.archive.fetch(
+            request.from(),
+            last,
+            store.limits.chunkBytes,
+            found -> onFetched(found.orElse(List.of())));
       }
     } else if (request.from() <= last) {
       mendCursor.seek(request.from());

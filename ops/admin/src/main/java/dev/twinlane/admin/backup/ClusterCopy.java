@@ -1,5 +1,6 @@
 package dev.twinlane.admin.backup;
 
+import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.artifact.ArtifactFinder;
 import dev.twinlane.engine.artifact.Artifacts;
@@ -18,23 +19,24 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The snapshots, jars and data sets anywhere under some directories. It never writes there. */
 public final class ClusterCopy {
   private final List<Path> directories = new ArrayList<>();
-  private final Map<String, List<Found>> byName = new TreeMap<>();
-  private final Consumer<String> passedOver;
+  private final Map<String, Found> byName = new TreeMap<>();
 
   private record Found(StoredSnapshot snapshot, Deployment deployment) {}
 
   /** {@code passedOver} hears of each snapshot that turns out to be damaged. */
   public ClusterCopy(List<Path> roots, Consumer<String> passedOver) throws IOException {
-    this.passedOver = passedOver;
+
     for (Path root : roots) {
       if (!Files.isDirectory(root)) {
         throw new BadInputException(root + " is not a directory");
@@ -54,20 +56,44 @@ public final class ClusterCopy {
         Comparator.comparing(StoredSnapshot::trusted)
             .thenComparingLong(StoredSnapshot::position)
             .reversed());
-    for (StoredSnapshot snapshot : snapshots) {
+    Map<Integer, List<StoredSnapshot>> byNumber =
+        snapshots.stream()
+            .collect(
+                Collectors.groupingBy(StoredSnapshot::strategy, TreeMap::new, Collectors.toList()));
+    for (List<StoredSnapshot> ofOne : byNumber.values()) {
+      choose(ofOne, passedOver);
+    }
+    if (byName.isEmpty()) {
+      throw new BadInputException("the copy holds no snapshot of a strategy that is not retired");
+    }
+  }
+
+  /** Only a header has a checksum of its own, so a name counts once the whole image is sound. */
+  private void choose(List<StoredSnapshot> bestFirst, Consumer<String> passedOver)
+      throws IOException {
+    Found chosen = null;
+    for (StoredSnapshot snapshot : bestFirst) {
+      if (chosen != null && snapshot.position() <= chosen.snapshot.position()) {
+        continue;
+      }
       try {
-        Deployment deployment = Replica.deploymentIn(snapshot);
-        byName
-            .computeIfAbsent(deployment.name(), name -> new ArrayList<>())
-            .add(new Found(snapshot, deployment));
+        Memory memory = snapshot.read();
+        Deployment deployment = Replica.deploymentIn(memory);
+        memory.free();
+        if (deployment.retired()) {
+          return;
+        }
+        chosen = chosen == null ? new Found(snapshot, deployment) : chosen;
       } catch (MalformedException e) {
         passedOver.accept(String.valueOf(e.getMessage()));
       }
     }
-    byName.values().removeIf(all -> all.stream().anyMatch(found -> found.deployment.retired()));
-    if (byName.isEmpty()) {
-      throw new BadInputException("the copy holds no snapshot of a strategy that is not retired");
+    if (chosen == null) {
+      throw new BadInputException(
+          "every snapshot of strategy %d in the copy is damaged; add another copy, or delete them"
+              .formatted(bestFirst.get(0).strategy()));
     }
+    byName.put(chosen.deployment.name(), chosen);
   }
 
   /** Returns the strategies that have a snapshot and are not retired, in order. */
@@ -80,16 +106,9 @@ public final class ClusterCopy {
    * state but no code. The caller frees its memory.
    */
   public Replica open(String name) throws IOException {
-    for (Found found : byName.getOrDefault(name, List.of())) {
-      try {
-        Memory memory = found.snapshot.read();
-        return Replica.resume(
-            found.deployment, found.snapshot.position(), Artifacts.NONE.code().get(), memory);
-      } catch (MalformedException e) {
-        passedOver.accept(String.valueOf(e.getMessage()));
-      }
-    }
-    throw new BadInputException("every snapshot of " + name + " in the copy is damaged");
+    Found found = Objects.requireNonNull(byName.get(name));
+    Strategy none = Artifacts.NONE.code().get();
+    return Replica.resume(found.deployment, found.snapshot.position(), none, found.snapshot.read());
   }
 
   public byte[] jar(Deployment deployment) throws IOException {

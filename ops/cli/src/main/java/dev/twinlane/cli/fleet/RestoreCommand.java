@@ -6,6 +6,7 @@ import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.fleet.Fleet;
 import dev.twinlane.admin.fleet.Plan;
 import dev.twinlane.admin.fleet.Spec;
+import dev.twinlane.api.Strategy;
 import dev.twinlane.desk.FleetRoutes;
 import dev.twinlane.desk.HaltRoutes;
 import dev.twinlane.desk.client.ApiClient;
@@ -13,6 +14,8 @@ import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.client.HaltCall;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.SavedState;
+import dev.twinlane.engine.artifact.LoadedData;
+import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.wire.Deployment;
@@ -141,11 +144,35 @@ public final class RestoreCommand extends RolloutCommand {
                 draft.data.remove(SavedState.DATA_SET);
               });
       checkSymbols(saved);
-      byte[] unused = copy.jar(next);
       next.data().values().forEach(hash -> checkData(copy.dataSet(next, hash), hash));
+      tryStart(next, replica, copy);
       return next;
     } finally {
       replica.memory().free();
+    }
+  }
+
+  /** Starts it here as the cluster will, so that nothing is refused once the first has begun. */
+  private static void tryStart(Deployment next, Replica saved, ClusterCopy copy)
+      throws IOException {
+    Map<String, LoadedData> data = new TreeMap<>();
+    Path state = Files.createTempFile("twinlane-restore", ".state");
+    try {
+      for (Map.Entry<String, String> named : next.data().entrySet()) {
+        data.put(named.getKey(), LoadedData.read(copy.dataSet(next, named.getValue())));
+      }
+      if (save(saved, state)) {
+        data.put(SavedState.DATA_SET, LoadedData.read(state));
+      }
+      Strategy code = new StrategyCode(copy.jar(next)).create(next.className());
+      Replica started = Replica.start(next, 1, code, Map.copyOf(data));
+      started.memory().free();
+      if (SavedState.exists(saved) && !started.fault().isEmpty()) {
+        throw new BadInputException(next.name() + " would be faulted: " + started.fault());
+      }
+    } finally {
+      data.values().forEach(LoadedData::free);
+      Files.delete(state);
     }
   }
 
@@ -192,9 +219,11 @@ public final class RestoreCommand extends RolloutCommand {
         Map<String, String> data = new TreeMap<>(deployment.data());
         data.values().forEach(hash -> uploads.dataSet(copy.dataSet(deployment, hash)));
         Path state = directory.resolve(deployment.name() + ".state");
-        if (save(copy.open(deployment.name()), state)) {
+        Replica replica = copy.open(deployment.name());
+        if (save(replica, state)) {
           data.put(SavedState.DATA_SET, uploads.dataSet(state));
         }
+        replica.memory().free();
         specs.add(Spec.restoring(deployment, data, symbols));
       }
       apply(specs, uploads, desk);
@@ -202,6 +231,9 @@ public final class RestoreCommand extends RolloutCommand {
           batch.stream().map(each -> Spec.restoring(each, each.data(), symbols)).toList(),
           new Uploads(),
           desk);
+    } catch (BadInputException late) {
+      throw new IOException(
+          "trading is halted, and not every strategy is restored: " + late.getMessage(), late);
     } finally {
       IoUtil.delete(directory.toFile(), true);
     }
@@ -211,14 +243,12 @@ public final class RestoreCommand extends RolloutCommand {
     try (OutputStream to = Files.newOutputStream(file)) {
       SavedState.write(replica, to);
       return SavedState.exists(replica);
-    } finally {
-      replica.memory().free();
     }
   }
 
   private void apply(List<Spec> specs, Uploads uploads, ApiClient desk) throws IOException {
     Plan plan = plan(desk, change(specs, uploads));
-    uploads.tryStarts(plan, name -> name + ": ");
+
     uploads.send(plan, desk, timeout());
     if (carryOut(desk, change(specs, uploads)) != 0) {
       throw new IOException("not every strategy is restored; give the same command again");

@@ -90,8 +90,11 @@ public final class Archive {
     }
   }
 
-  /** Reads trimmed batches from position {@code from} on. It finds none if that one is unsound. */
-  public void fetch(long from, long last, int mostBytes, Consumer<List<byte[]>> then) {
+  /**
+   * Reads trimmed batches from position {@code from} on. It finds none if that one is unsound, and
+   * gives no list if the archive fails, which may pass.
+   */
+  public void fetch(long from, long last, int mostBytes, Consumer<Optional<List<byte[]>>> then) {
     whenUnused(
         () ->
             Jobs.submit(
@@ -100,7 +103,11 @@ public final class Archive {
                 () -> background.submit(() -> read(from, last, mostBytes), then)));
   }
 
-  private List<byte[]> read(long from, long last, int mostBytes) {
+  long nowNs() {
+    return environment.nowNs();
+  }
+
+  private Optional<List<byte[]>> read(long from, long last, int mostBytes) {
     List<byte[]> batches = new ArrayList<>();
     try (FileWalk walk = new FileWalk()) {
       List<LogFile> files = LogFile.archived(environment.archive(), store.prefix);
@@ -114,9 +121,9 @@ public final class Archive {
       }
     } catch (IOException e) {
       // The asker raises the alarm. This site may be the only one that can trade.
-      batches.clear();
+      return Optional.empty();
     }
-    return batches;
+    return Optional.of(batches);
   }
 
   void discard(Segment segment) {

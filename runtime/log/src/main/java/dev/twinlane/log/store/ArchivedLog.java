@@ -4,6 +4,7 @@ import dev.twinlane.log.Batch;
 import dev.twinlane.log.LogReader;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class ArchivedLog {
   /** How many of the log's transfers are read at a time. Each read lists the archive anew. */
   private static final int TRANSFERS_A_LOAD = 4;
+
+  private static final long RETRY_NS = 500_000_000L;
 
   private final LogStore store;
   private final LongFunction<LogReader> liveReaders;
@@ -38,6 +41,7 @@ public final class ArchivedLog {
     private final ArrayDeque<byte[]> loaded = new ArrayDeque<>();
     private LogReader live;
     private long position;
+    private long retryAtNs;
     private boolean loading;
     private boolean closed;
 
@@ -64,7 +68,10 @@ public final class ArchivedLog {
 
     private @Nullable Batch nextLive() {
       Batch batch = live.next();
-      if (batch == null && live.trimmed() && position >= oldestPosition()) {
+      if (batch == null
+          && live.trimmed()
+          && position >= oldestPosition()
+          && store.archive.nowNs() >= retryAtNs) {
         loading = true;
         int bytes = TRANSFERS_A_LOAD * store.limits.transferBytes;
         store.archive.fetch(position, store.commit(), bytes, this::onLoaded);
@@ -72,10 +79,15 @@ public final class ArchivedLog {
       return batch;
     }
 
-    private void onLoaded(List<byte[]> batches) {
+    private void onLoaded(Optional<List<byte[]>> found) {
       loading = false;
-      loaded.addAll(batches);
-      unreadable = batches.isEmpty() ? Math.max(unreadable, position) : unreadable;
+      if (found.isEmpty()) {
+        retryAtNs = store.archive.nowNs() + RETRY_NS;
+      } else if (found.get().isEmpty()) {
+        unreadable = Math.max(unreadable, position);
+      } else {
+        loaded.addAll(found.get());
+      }
     }
 
     @Override

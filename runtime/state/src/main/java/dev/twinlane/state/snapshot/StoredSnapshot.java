@@ -43,6 +43,10 @@ public final class StoredSnapshot {
     return found;
   }
 
+  public int strategy() {
+    return header.strategy();
+  }
+
   public int clusterId() {
     return header.clusterId();
   }
