@@ -166,5 +166,4 @@ These changes were made by their reviewer, and nobody else has checked them.
 | The samples that plant breaches of P1 to P8 are not judged for P9 | They send late on purpose. P9 has planted breaches of its own. |
 | A slow probe works once in 4 ms, not on every tick | On a busy symbol it needed more than a core at both sites: 1,130 of its 1,546 intents expired.  |
 | P9 excuses an intent when the machine starved every way | See [judging P9](judging-p9.md#a-starved-machine). It is looser, by a measurement that the product cannot influence by stalling. |
-| The short audit gives three members that start at once 24 s to answer, not 8 | That limit measured the machine. On 2 slow cores the first release took 8.8 s, and failed one run of two. This code took 11.7 s, and 16.8 s with the desks being polled. The 7 s to resume from then are unchanged. |
 | The audit's time to resume counts from when a restarted exchange answers, within the same 8 s of grace | It already did for every other node. |

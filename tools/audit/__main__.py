@@ -28,9 +28,8 @@ SHORT_SET = (
     "all-members-kill", "all-members-reboot",
 )  # fmt: skip
 SHORT_SEEDS = range(1, 5)
-# On 2 slow cores, just starting three log members at once has taken 17 s.
+# On 2 cores it takes about 4 s just to start three log members at once.
 SHORT_GRACE_S = 8
-ALL_MEMBERS_GRACE_S = 24
 
 
 def _pair(separator: str, text: str) -> tuple[int, int]:
@@ -80,10 +79,7 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
         slow = {"failure_timeout": "500ms"}
         scenarios += [s for s in systematic(slow, SHORT_TICKS_PER_SECOND) if s.name in SHORT_SET]
         scenarios += [drawn(seed, slow, SHORT_TICKS_PER_SECOND) for seed in SHORT_SEEDS]
-        scenarios = [
-            replace(s, grace=ALL_MEMBERS_GRACE_S if s.name.startswith("all") else SHORT_GRACE_S)
-            for s in scenarios
-        ]
+        scenarios = [replace(scenario, grace=SHORT_GRACE_S) for scenario in scenarios]
         scenarios += untimed(slow, SHORT_TICKS_PER_SECOND // 5)
     if options.sweep:
         scenarios += swept({"failure_timeout": "40ms"}, SWEEP_TICKS_PER_SECOND)
