@@ -167,3 +167,8 @@ These changes were made by their reviewer, and nobody else has checked them.
 | A slow probe works once in 4 ms, not on every tick | On a busy symbol it needed more than a core at both sites: 1,130 of its 1,546 intents expired.  |
 | P9 excuses an intent when the machine starved every way | See [judging P9](judging-p9.md#a-starved-machine). It is looser, by a measurement that the product cannot influence by stalling. |
 | The audit's time to resume counts from when a restarted exchange answers, within the same 8 s of grace | It already did for every other node. |
+
+Two later changes, model-labelled like the rest:
+
+- The audit's 8 s for three restarted members to start was raised to 24 s after a failure on two slow cores. The review rejected that as looser, and it is reverted. The nodes really start about 3 s later there than in `451312d`.
+- `LostHistoryTest` restored old data directories but emptied both archives. Once an empty lane could be trimmed, that sometimes left a true gap, which `export` named in place of the halt. It now restores the archives of the same moment too. Its assertions are unchanged.

@@ -36,14 +36,14 @@ class LostHistoryTest {
           .succeeded();
       cluster.run("open-market").succeeded();
       cluster.await("positions", "\nmaker ");
-      restart(cluster, "mkdir copy && cp -a data/*.log data/*.worker1 data/witness copy");
+      restart(
+          cluster,
+          "mkdir copy && cp -a --parents data/*.log data/*.worker1 data/witness archive/*.log copy");
       cluster.awaitStatus("1 of 1 known strategies trading");
       cluster.run("handover north").succeeded();
       cluster.run("positions").succeeded();
 
-      restart(
-          cluster,
-          "cd copy && for node in *; do rm -rf ../data/$node ../archive/$node; mv $node ../data; done");
+      restart(cluster, "cd copy && for node in */*; do rm -rf ../$node; mv $node ../$node; done");
       cluster.awaitStatus("LaneHalted");
 
       for (String command :

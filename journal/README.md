@@ -1,0 +1,114 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. An entry describes its own time,
+so it may name classes and figures that have since changed. [The manual](../README.md#documentation) describes today's product.
+
+## The log
+
+- [Crossed lanes, or leaders at the emitting site](crossed-lanes.md)
+- [Sending when the cause commits, or after a record of the intent](intent-records.md)
+- [Elections from heartbeats, with no requests](log-elections.md)
+- [Commit on any two of three, and go round a slow link](any-two-of-three.md)
+- [Choose the leader by what it delivers](choosing-the-leader.md)
+- [The witness is fed only when it is needed](log-witness.md)
+- [Name ticks between the sites, and pack them for the witness](carrying-ticks-once.md)
+- [Segments hold batches and nothing else](log-storage.md)
+- [The disk holds most of what is above the floor](disk-tail.md)
+- [Shortening the sync](sync-designs.md)
+- [Keeping the log for a replica that is not there](retention.md)
+- [Several log nodes a site](several-log-nodes.md)
+- [One thread for an agent and its sockets](links.md)
+
+## Emitting and failover
+
+- [Leases leave the log, and follow the round trip](leases.md)
+- [The emitter is chosen by the measured time from tick to order](choosing-the-emitter.md)
+- [A failover in one timeout and two round trips to the witness](failover-time.md)
+- [The length of the failure timeout](failure-timeout.md)
+- [The present is taken from the last echo, not the greatest heartbeat](staleness-clock.md)
+- [Workers are told their standing, not the entries that made it](control-as-state.md)
+- [Restarting with no order cancelled](planned-restarts.md)
+
+## Replay and state
+
+- [The strategy is the unit that is scheduled](replay-on-every-core.md)
+- [A slow strategy is found by sampling, and replays on a siding](slow-strategies.md)
+- [A replica's state, and the cost of a delivery](replica-state.md)
+- [The cost of one delivery on an uneven mix](delivery-cost.md)
+- [Strategies hint at the state that coming ticks will use](prefetch-hints.md)
+- [Snapshots without a pause](snapshots-without-a-pause.md)
+- [Stopping a runaway strategy at the same place twice](strategy-budgets.md)
+- [Changing what replay computes](rules-of-replay.md)
+- [Letting stored records gain fields](stored-records.md)
+- [Day after day](trading-days.md)
+
+## Speed
+
+- [The baseline](baseline.md)
+- [Aeron Cluster as the peer](aeron-peer.md)
+- [Finding where an order's time goes](stages.md)
+- [Blocking against spinning](own-cores.md)
+- [Warm code and warm memory at the open](warm-code.md)
+- [Pauses of the JVM, and the 1 ms limit on a snapshot's stall](jvm-pauses.md)
+- [Two lanes in one cache line](false-sharing.md)
+- [Ten times the strategies](headroom.md)
+- [Bottlenecks on many machines](many-machines.md)
+- [Figures of the first release](release-1-figures.md)
+
+## Operating
+
+- [Where the API runs, and who may use it](desk.md)
+- [The desk's HTTP server is Jetty, and it drops the oldest silent client](desk-server.md)
+- [The dashboard's figures and page](dashboard.md)
+- [The desk decides what is an alert, and Prometheus passes it on](alerts.md)
+- [Answering while a site is silent, and telling of a stop within 2 s](silent-sites.md)
+- [A halt is a latch that proposes itself](halt.md)
+- [The price band's reference, and what counts as a runaway](risk-limits.md)
+- [Reduce-only, and finding a pair's lone leg](exposure.md)
+- [Changing a strategy at one position](changing-strategies.md)
+- [A strategy moves by running twice for a while](moving-strategies.md)
+- [The audit trail is written as the log commits](audit-trail.md)
+- [Starting again from a copy](backup.md)
+- [One file for a cluster](cluster-file.md)
+- [Starting and stopping a node](node-processes.md)
+
+## Authors, and the simulated exchange
+
+- [The starter project, the harness and the backtest](strategy-tools.md)
+- [Market data is checked once, into a temporary file](market-data-files.md)
+- [Holding the examples to an order rate](example-pacing.md)
+- [A feed that keeps no history](exchange-feed.md)
+- [An exchange that does not forget](exchange-journal.md)
+
+## Structure and testing
+
+- [The layout and the names](layout.md)
+- [Whole nodes are I/O-free, not only their protocol cores](whole-nodes-as-agents.md)
+- [A simulator of whole clusters](simulator.md)
+- [Showing that each rule is tested](mutants.md)
+- [Processes and faults in the lab](lab-processes.md)
+- [The link shaper](link-shaper.md)
+- [Judging a run from its files](judging-from-files.md)
+- [Judging P9](judging-p9.md)
+- [A run's report is static SVG, drawn from buckets](run-report.md)
+- [Testing power loss on real machines](power-loss.md)
+- [What "flat" and "bounded" mean](soak.md)
+- [Reading the code against what it relies on](conformance.md)
+- [Tests that were changed](changed-tests.md)
+
+## Faults that were found, and why the tests had missed them
+
+- [Faults in deploying and configuring](bugs-admission.md)
+- [Bugs found by the audit](bugs-audit.md)
+- [Wrong orders and wrong books](bugs-books.md)
+- [Faults in which the operator was told something false](bugs-desk.md)
+- [Full disks, full archives and read errors](bugs-disks.md)
+- [Bugs found by the hazard tests](bugs-hazards.md)
+- [Bugs found by the lab's first fault runs](bugs-lab.md)
+- [A replica that failed to load was never tried again](bugs-loading.md)
+- [Bugs found in the log](bugs-log.md)
+- [Market files that were misread without a word](bugs-market-files.md)
+- [Bugs found while running mutants](bugs-mutants.md)
+- [Bugs that the simulator found](bugs-simulator.md)
+- [A monotonic clock that stands still](bugs-standing-clock.md)
+- [Bugs in memory and snapshots](bugs-state.md)
