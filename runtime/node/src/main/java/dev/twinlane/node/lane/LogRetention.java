@@ -54,7 +54,7 @@ final class LogRetention {
 
   /** What a look leads to. */
   interface Output {
-    /** Tells a moving strategy's workers which hosts are absent, which no entry announces. */
+    /** Tells workers which hosts are absent and where the log starts, which no entry announces. */
     void refresh(StrategyRecord hosted);
 
     void propose(Entry.TrustAlone order);
@@ -105,11 +105,14 @@ final class LogRetention {
     List<StrategyRecord> strategies = state.strategies();
     for (int i = 0; i < strategies.size(); i++) {
       StrategyRecord hosted = strategies.get(i);
-      if (hosted.hosting().moving()) {
+      if (hosted.hosting().moving() || !hosted.agreement.suspended().isEmpty()) {
         output.refresh(hosted);
       }
       Site running = absent(hosted, here) ? here.other() : here;
+      // It cannot have been rebuilt, so it may be the very replica that went wrong.
+      boolean suspect = hosted.agreement.differs() && hosted.restorableFrom(running) < oldest;
       if (hosted.restorableFrom(running) >= safeFrom
+          || suspect
           || absent(hosted, running)
           || !absent(hosted, running.other())
           || hosted.trustedAlone(running)

@@ -158,7 +158,7 @@ final class WorkerControls implements LinkHandler {
         hosted.agreement.agreed(),
         hosted.agreement.agreedHash(),
         hosted.held(site, worker),
-        hosted.held(site.other()).trusted() > 0,
+        hosted.held(site.other()).trusted() >= Math.max(1, log.oldestPosition() - 1),
         log.firstPosition(),
         log.oldestPosition(),
         hosted.snapshotFrom(site, log.oldestPosition()),

@@ -80,6 +80,7 @@ public sealed interface Control {
    * @param agreed the last checkpoint at which the replicas were seen to agree
    * @param agreedHash their hash at that checkpoint
    * @param held what the log knows of this worker's snapshots
+   * @param twinHasSnapshot whether the twin holds a trusted one from which the log here runs on
    * @param logStart the lowest position on the log node's data disk
    * @param archiveStart the lowest position that it can stream, from its archive if need be
    * @param snapshotFrom the worker is to hold a snapshot from this position on, or 0

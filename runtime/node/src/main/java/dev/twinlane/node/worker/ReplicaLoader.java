@@ -24,7 +24,8 @@ import java.util.function.BiConsumer;
 /**
  * Builds replicas off the worker's thread: from a snapshot here, else from the twin's, else from
  * the strategy's start if the log still reaches back that far. A strategy that is moving here comes
- * from its hosts' snapshots. One that has left has its snapshots deleted.
+ * from its hosts' snapshots. One that has left has its snapshots deleted. A rebuild that
+ * finds no trusted start goes on from the state that is left, which the twins then compare.
  */
 final class ReplicaLoader implements Agent {
   private static final long RETRY_NS = 250_000_000L;
@@ -34,6 +35,7 @@ final class ReplicaLoader implements Agent {
   private final Snapshots snapshots;
   private final ArtifactCache library;
   private final BiConsumer<ReplicaSlot, Replica> loaded;
+  private final BiConsumer<ReplicaSlot, Tracked> kept;
   private final Background background;
   private final List<Build> unsupplied = new ArrayList<>();
   private final List<ReplicaSlot> waiting = new ArrayList<>();
@@ -46,12 +48,14 @@ final class ReplicaLoader implements Agent {
       Snapshots snapshots,
       ArtifactCache library,
       Background background,
-      BiConsumer<ReplicaSlot, Replica> loaded) {
+      BiConsumer<ReplicaSlot, Replica> loaded,
+      BiConsumer<ReplicaSlot, Tracked> kept) {
     this.environment = environment;
     this.seat = seat;
     this.snapshots = snapshots;
     this.library = library;
     this.loaded = loaded;
+    this.kept = kept;
     this.background = background;
   }
 
@@ -66,6 +70,13 @@ final class ReplicaLoader implements Agent {
   void replace(ReplicaSlot slot, Replica old) {
     slot.beginLoading();
     free(old.memory(), () -> load(slot));
+  }
+
+  void freeFormer(ReplicaSlot slot) {
+    if (slot.former != null) {
+      free(slot.former.replica().memory(), () -> {});
+      slot.former = null;
+    }
   }
 
   void free(Memory memory, Runnable done) {
@@ -101,6 +112,7 @@ final class ReplicaLoader implements Agent {
     if (slot.role() == Control.Role.NONE) {
       // The news may be old, from a log node that is catching up. Later snapshots may be needed.
       snapshots.discard(slot.strategy(), slot.standing.position());
+      freeFormer(slot);
       slot.leave();
       return;
     }
@@ -151,11 +163,35 @@ final class ReplicaLoader implements Agent {
           if (restored.isEmpty() && sources.hasNext()) {
             restore(slot, sources);
           } else if (restored.isEmpty() && source.wanted.minPosition() > slot.deployedAt) {
-            waiting.add(slot);
+            if (source.wanted.trustedOnly() && noTrustedStartIsLeft(slot)) {
+              useUntrusted(slot);
+            } else {
+              waiting.add(slot);
+            }
           } else {
             build(slot, restored);
           }
         });
+  }
+
+  /** Asked once the search has failed. A twin that only does not answer is waited for. */
+  private boolean noTrustedStartIsLeft(ReplicaSlot slot) {
+    return slot.role() == Control.Role.HOST
+        && slot.standing.suspended()
+        && slot.rebuild == slot.standing.rebuild()
+        && (!slot.standing.twinHasSnapshot() || snapshots.refused(slot.strategy()));
+  }
+
+  /** The strategy stays suspended until this state's hashes are agreed. */
+  private void useUntrusted(ReplicaSlot slot) {
+    Tracked former = slot.former;
+    if (former == null) {
+      restore(slot, List.of(source(slot, archiveStart, false, seat.site().other(), false)).iterator());
+    } else {
+      environment.note(slot.deployment.name() + " keeps its replica: no trusted start is left");
+      slot.former = null;
+      kept.accept(slot, former);
+    }
   }
 
   private boolean canStart(ReplicaSlot slot) {

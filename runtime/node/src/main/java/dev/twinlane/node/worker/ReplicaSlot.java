@@ -47,6 +47,18 @@ final class ReplicaSlot {
   CostMeter cost = new CostMeter();
   @Nullable Tracked tracked;
 
+  /**
+   * The replica from before a rebuild, until the new one has come as far. The log may be dropped
+   * past every trusted snapshot before or during the rebuild, and then this is all that can run.
+   */
+  @Nullable Tracked former;
+
+  /**
+   * Where the replica's snapshots begin, or 0 once they have. That deletes the untrusted ones from
+   * before, which a rebuild may need until then for the same reason.
+   */
+  long trackFrom;
+
   private DelayMeter delayMeter = new DelayMeter();
 
   /** Where the replica stood when it stopped replaying, and whether it had caught up. */
@@ -111,7 +123,7 @@ final class ReplicaSlot {
 
   /** Returns whether the replica, or one that is being made, may need a jar or a data set. */
   boolean mayNeed(String hash) {
-    return state == State.REPLAYING
+    return state == State.REPLAYING && former == null
         ? Objects.requireNonNull(replica).deployment().names(hash)
         : state != State.ABSENT;
   }

@@ -71,7 +71,9 @@ final class Replicas implements Agent {
             events);
     Background background = environment.background("load");
     library = new ArtifactCache(environment, topology, seat, hooks, this::mayNeed);
-    loader = new ReplicaLoader(environment, seat, snapshots, library, background, this::onLoaded);
+    loader =
+        new ReplicaLoader(
+            environment, seat, snapshots, library, background, this::onLoaded, this::run);
     replay = new Replay(environment, seat.logEndpoint(topology), settings, hooks, events);
     hashes = new HashPublisher(seat.site(), means.proposer());
     faultTraces = new FaultTraces(environment, background);
@@ -124,7 +126,7 @@ final class Replicas implements Agent {
       }
     } else if (standing.rebuild() != slot.rebuild) {
       slot.distrusted = true;
-      reload(slot);
+      reload(slot, true);
     } else if (slot.role() == Control.Role.NONE
         || (newMove && slot.role() == Control.Role.TARGET)) {
       reload(slot);
@@ -181,10 +183,21 @@ final class Replicas implements Agent {
       loader.replace(slot, replica);
       return;
     }
+    run(slot, new Tracked(slot, replica));
+  }
+
+  private void run(ReplicaSlot slot, Tracked tracked) {
+    Replica replica = tracked.replica();
     slot.follow(replica);
     slot.distrusted = false;
-    slot.tracked = new Tracked(slot, replica);
-    snapshots.track(slot.tracked);
+    slot.tracked = tracked;
+    slot.trackFrom = slot.standing.suspended() ? slot.standing.position() : 0;
+    if (slot.former != null) {
+      slot.trackFrom = Math.max(slot.trackFrom, slot.former.replica().position());
+    }
+    if (slot.trackFrom == 0) {
+      tracked.trackIn(snapshots);
+    }
     replay(slot, replica);
   }
 
@@ -246,6 +259,7 @@ final class Replicas implements Agent {
   }
 
   private void onCheckpoint(ReplicaSlot slot, Replica replica, long nowNs) {
+    letGoOfOlderState(slot, replica);
     hooks.onCheckpoint(replica);
     slot.denialNotes.look(replica, environment);
     long position = replica.position();
@@ -254,6 +268,15 @@ final class Replicas implements Agent {
     trustIfAgreed(slot);
     if (position > slot.standing.agreed() && slot.standing.part().speaksForSite()) {
       hashes.add(position, new Entry.Hash(slot.strategy(), slot.rebuild, hash), nowNs);
+    }
+  }
+
+  /** Gives up what a rebuild could fall back on, once the new replica has come as far. */
+  private void letGoOfOlderState(ReplicaSlot slot, Replica replica) {
+    if (slot.trackFrom != 0 && replica.position() >= slot.trackFrom) {
+      slot.trackFrom = 0;
+      loader.freeFormer(slot);
+      Objects.requireNonNull(slot.tracked).trackIn(snapshots);
     }
   }
 
@@ -267,14 +290,25 @@ final class Replicas implements Agent {
   }
 
   private void reload(ReplicaSlot slot) {
+    reload(slot, false);
+  }
+
+  /** Loads the replica anew. With {@code keep}, the old one becomes {@link ReplicaSlot#former}. */
+  private void reload(ReplicaSlot slot, boolean keep) {
     if (slot.busy()) {
-      slot.whenStill(() -> reload(slot));
+      slot.whenStill(() -> reload(slot, keep));
     } else if (slot.hasReplica()) {
       Replica replica = slot.replica();
       slot.stop(replay);
+      Tracked old = slot.tracked;
       slot.unload();
       snapshots.untrack(slot.strategy());
-      loader.replace(slot, replica);
+      if (keep && slot.former == null && slot.role() == Control.Role.HOST) {
+        slot.former = old;
+        loader.load(slot);
+      } else {
+        loader.replace(slot, replica);
+      }
       String what = slot.role() == Control.Role.NONE ? "letting go of " : "rebuilding ";
       environment.note(what + slot.deployment.name());
     }

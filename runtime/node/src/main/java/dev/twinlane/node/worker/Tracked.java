@@ -2,6 +2,7 @@ package dev.twinlane.node.worker;
 
 import dev.twinlane.engine.Replica;
 import dev.twinlane.state.Memory;
+import dev.twinlane.state.snapshot.Snapshots;
 import dev.twinlane.state.snapshot.Stateful;
 
 /**
@@ -12,11 +13,21 @@ final class Tracked implements Stateful {
   private final ReplicaSlot slot;
   private Replica replica;
   private Memory memory;
+  private boolean adopted;
 
   Tracked(ReplicaSlot slot, Replica replica) {
     this.slot = slot;
     this.replica = replica;
     memory = replica.memory();
+  }
+
+  void trackIn(Snapshots snapshots) {
+    if (adopted) {
+      snapshots.trackAgain(this);
+    } else {
+      snapshots.track(this);
+    }
+    adopted = true;
   }
 
   /** Turns to the replica that a change has made, and returns the memory of the last. */
@@ -25,6 +36,10 @@ final class Tracked implements Stateful {
     replica = next;
     memory = next.memory();
     return former;
+  }
+
+  Replica replica() {
+    return replica;
   }
 
   @Override

@@ -189,6 +189,7 @@ final class Fetcher implements LinkHandler {
     MalformedException.check(!queue.isEmpty(), "the twin refused a snapshot unasked");
     progressNs = context.nowNs();
     if (download == null) {
+      queue.element().account.refused = true;
       end();
     } else {
       retry();

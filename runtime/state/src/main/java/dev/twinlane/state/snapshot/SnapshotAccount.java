@@ -12,6 +12,9 @@ final class SnapshotAccount {
 
   @Nullable Stateful source;
 
+  /** Whether the donor said in the last restore that it has no snapshot that fits. */
+  boolean refused;
+
   /** Up to where the tracked source is known to be right. */
   long trustedPosition;
 

@@ -112,10 +112,16 @@ public final class Snapshots implements Agent {
     SnapshotAccount account = account(wanted.strategy());
     Restore restore = new Restore(account, wanted, donor, done);
     schedule.abandon(account);
+    account.refused = false;
     account.restores.add(restore);
     if (account.restores.size() == 1) {
       loader.add(restore);
     }
+  }
+
+  /** Returns whether the donor said in a strategy's last restore that it has nothing that fits. */
+  public boolean refused(int strategy) {
+    return account(strategy).refused;
   }
 
   private void onLoaded(Restore restore) {
@@ -131,11 +137,17 @@ public final class Snapshots implements Agent {
    * trusted nor of its present state are deleted, as they may hold diverged state.
    */
   public void track(Stateful source) {
+    trackAgain(source);
+    Trust.adopt(context, account(source.strategy()), source);
+  }
+
+  /** Goes on with the source that was tracked last, whose snapshots all stay. */
+  public void trackAgain(Stateful source) {
     untrack(source.strategy());
     SnapshotAccount account = account(source.strategy());
 
     account.source = source;
-    Trust.adopt(context, account, source);
+    account.trustedPosition = 0;
     schedule.enroll(account);
   }
 

@@ -13,7 +13,6 @@ final class Trust {
 
   /** Deletes the unmarked snapshots that a newly tracked source does not descend from. */
   static void adopt(SnapshotContext context, SnapshotAccount account, Stateful source) {
-    account.trustedPosition = 0;
     account.trustJobs++;
     Memory memory = source.memory();
     context.submit(new Adoption(context, account, source.position(), memory.hash()));
