@@ -33,6 +33,27 @@ from three snapshot intervals on.
 On real processes, with 64 MB data disks, 1 MB segments, 2 s snapshots and 60,000 ticks/s, a worker was killed for 60 s. The data disk
 stayed between 35% and 40% full while the archive grew by 100 MB. `drain 1` then took 9 s without the dead worker, and the status was READY.
 
+## A rebuild after the log was dropped
+
+Seeds 1401994 and 1404357 (on a5b59ebe) left a strategy suspended for good. In the first, the trusted snapshots stood at 67 and 92, full
+archives had dropped the log up to 500, and an operator's rebuild made both workers free their replicas. South's untrusted snapshot at 670 was
+never tried. No scripted test had combined a rebuild with a dropped log.
+
+| Option | Verdict |
+|---|---|
+| Refuse the rebuild when nothing trusted can be continued | It misses a mismatch, and a drop that follows the order. |
+| Fall back on untrusted snapshots only | The live replica is often the only state past the drop. |
+| **Keep the old replica and its snapshots until the new one has come as far** | Chosen. The strategy takes twice its memory during a rebuild. |
+
+If no trusted start is left, the worker goes on with the old replica, or after a restart with an untrusted snapshot. The suspension
+still ends only with agreement. After a mismatch such a replica is not trusted alone until an operator orders another rebuild or declares a site gone, since it may be the wrong one.
+
+My first version kept only the replica. `RebuildScriptsTest` showed that a rebuilt replica deleted the untrusted snapshots as soon as it was
+loaded, and then lost its log. So its snapshots now begin only when it has caught up.
+
+With the fix, 1401994 holds. In 1404357 the strategy that was stuck recovers, but the run takes another course and loses a different one: the log is dropped past all of its
+snapshots, and then both of its workers crash. No rebuild can help there; only keeping the log can.
+
 ## Moving without the dead worker
 
 | Option | Verdict |
