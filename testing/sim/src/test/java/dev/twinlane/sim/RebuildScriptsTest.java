@@ -83,7 +83,8 @@ class RebuildScriptsTest {
       script.node(log).data().setCapacityBytes(768 << 10);
     }
     long endNs = script.nowNs() + Script.PATIENCE_NS;
-    while (!logs.stream().allMatch(log -> script.lane(log).retention().unrestorable().contains(0))) {
+    while (!logs.stream()
+        .allMatch(log -> script.lane(log).retention().unrestorable().contains(0))) {
       assertThat(script.nowNs()).isLessThan(endNs);
       script.runMs(10);
     }

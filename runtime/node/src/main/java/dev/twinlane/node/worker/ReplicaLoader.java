@@ -24,8 +24,8 @@ import java.util.function.BiConsumer;
 /**
  * Builds replicas off the worker's thread: from a snapshot here, else from the twin's, else from
  * the strategy's start if the log still reaches back that far. A strategy that is moving here comes
- * from its hosts' snapshots. One that has left has its snapshots deleted. A rebuild that
- * finds no trusted start goes on from the state that is left, which the twins then compare.
+ * from its hosts' snapshots. One that has left has its snapshots deleted. A rebuild that finds no
+ * trusted start goes on from the state that is left, which the twins then compare.
  */
 final class ReplicaLoader implements Agent {
   private static final long RETRY_NS = 250_000_000L;
@@ -186,7 +186,8 @@ final class ReplicaLoader implements Agent {
   private void useUntrusted(ReplicaSlot slot) {
     Tracked former = slot.former;
     if (former == null) {
-      restore(slot, List.of(source(slot, archiveStart, false, seat.site().other(), false)).iterator());
+      restore(
+          slot, List.of(source(slot, archiveStart, false, seat.site().other(), false)).iterator());
     } else {
       environment.note(slot.deployment.name() + " keeps its replica: no trusted start is left");
       slot.former = null;

@@ -123,7 +123,7 @@ final class ReplicaSlot {
 
   /** Returns whether the replica, or one that is being made, may need a jar or a data set. */
   boolean mayNeed(String hash) {
-    return state == State.REPLAYING && former == null
+    return (state == State.REPLAYING && former == null)
         ? Objects.requireNonNull(replica).deployment().names(hash)
         : state != State.ABSENT;
   }
