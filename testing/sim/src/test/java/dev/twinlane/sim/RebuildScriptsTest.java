@@ -16,8 +16,11 @@ class RebuildScriptsTest {
   @Seeds
   void replicasGoOnAndAreComparedIfTheLogWasDroppedBefore(long seed) {
     Script script = start(seed);
+    giveWorkersRoom(script, 1);
     dropLog(script);
     script.command(new Entry.Rebuild(0));
+    script.runMs(500);
+    giveWorkersRoom(script, 1L << 30);
 
     script.finish();
     assertThat(script.count("entry TrustAlone")).isZero();
@@ -38,7 +41,7 @@ class RebuildScriptsTest {
   @Seeds
   void restartedWorkerUsesASnapshotThatIsNotTrusted(long seed) {
     Script script = start(seed);
-    script.powerOff(14_000, SOUTH_WORKER);
+    script.powerOff(16_000, SOUTH_WORKER);
     script.stage.checks.replicas().starve(Site.NORTH, true);
     script.runMs(3000);
     script.command(new Entry.TakeSnapshots(Site.NORTH, 0));
@@ -54,10 +57,12 @@ class RebuildScriptsTest {
   @Seeds
   void replicasThatDifferAreKeptButDoNotTradeUntilAnOperatorChooses(long seed) {
     Script script = start(seed);
+    giveWorkersRoom(script, 1);
     dropLog(script);
     script.stage.checks.replicas().plant("north.worker1/0", 0, () -> {});
     script.runUntil(() -> script.count("divergence detected") > 0);
     script.runMs(1000);
+    giveWorkersRoom(script, 1L << 30);
     script.powerOff(12_000, NORTH_WORKER);
     script.runMs(3500);
     assertThat(script.lane(SOUTH_LOG).strategies())
@@ -71,26 +76,35 @@ class RebuildScriptsTest {
   private static Script start(long seed) {
     Setting setting = Setting.northTrades(seed);
     setting.snapshotIntervalMs = Integer.MAX_VALUE;
-    setting.marketNs = 24 * SECOND_NS;
+    setting.marketNs = 27 * SECOND_NS;
     return new Script(setting);
   }
 
-  /** Leaves the logs no room until both have dropped their start. */
+  /** Workers with room would answer a dropped log with new snapshots. */
+  private static void giveWorkersRoom(Script script, long bytes) {
+    for (String worker : List.of(NORTH_WORKER, SOUTH_WORKER)) {
+      script.node(worker).data().setCapacityBytes(script.node(worker).data().usedBytes() + bytes);
+    }
+  }
+
+  /** Has both log nodes move the start of the log to their archives, and then lose those. */
   private static void dropLog(Script script) {
-    List<String> logs = List.of(NORTH_LOG, SOUTH_LOG);
-    for (String log : logs) {
-      script.node(log).archive().setCapacityBytes(script.node(log).archive().usedBytes() + 1);
+    for (String log : List.of(NORTH_LOG, SOUTH_LOG)) {
       script.node(log).data().setCapacityBytes(768 << 10);
     }
-    long endNs = script.nowNs() + Script.PATIENCE_NS;
-    while (!logs.stream()
-        .allMatch(log -> script.lane(log).retention().unrestorable().contains(0))) {
-      assertThat(script.nowNs()).isLessThan(endNs);
-      script.runMs(10);
+    for (String log : List.of(NORTH_LOG, SOUTH_LOG)) {
+      long endNs = script.nowNs() + Script.PATIENCE_NS;
+      while (script.lane(log).member().firstPosition() < 100) {
+        assertThat(script.nowNs()).isLessThan(endNs);
+        script.runMs(10);
+      }
     }
-    for (String log : logs) {
-      script.node(log).archive().setCapacityBytes(1L << 30);
+    for (String log : List.of(NORTH_LOG, SOUTH_LOG)) {
       script.node(log).data().setCapacityBytes(1L << 30);
+      script.powerOff(100, log);
+      script.node(log).archive().wipe();
+      script.runMs(1500);
+      assertThat(script.lane(log).retention().unrestorable()).contains(0);
     }
   }
 }
