@@ -52,7 +52,7 @@ My first version kept only the replica. `RebuildScriptsTest` showed that a rebui
 loaded, and then lost its log. So its snapshots now begin only when it has caught up.
 
 With the fix, 1401994 holds. In 1404357 the strategy that was stuck recovers, but the run takes another course and loses a different one: the log is dropped past all of its
-snapshots, and then both of its workers crash. No rebuild can help there; only keeping the log can.
+snapshots, and then both of its workers crash. No rebuild can help there; only keeping the log can. With the rule that keeps recent log on a full archive as well, both seeds hold.
 
 ## Moving without the dead worker
 
