@@ -29,6 +29,9 @@ all, and the longest wait 45 ms. `election-storm.toml` on real processes logged 
   difference now counts for more than the time it has lasted.
 - A leader with 700 ms syncs lost its term to a short stall, stood again with the better log, and held the lane for the
   2.1 s that its own vote took. This showed only on separate machines. A much slower disk now gives way in an election.
+- On an overloaded machine a lane changed sides every 100 to 500 ms. My reading is that the echo waits behind the ticks, which only
+  the leader takes, so the other site always looked better. A lane that bounces is now kept for 8 s. A test shows
+  that in simulated time; I did not run the overloaded machine again.
 - The simulator's random links make one site really nearer the exchange, so lanes rightly left their preferred site, and
   scripted tests that name the leader failed. Those scripts now give both sites the same links.
 

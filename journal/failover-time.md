@@ -28,3 +28,8 @@ of the first row already has the saved round trip, and a fixed 40 ms of detectio
 |---|---|---|
 | A site dies or pauses | 56 to 63 | 42.5 to 47.6 |
 | A site dies, with the witness 150 ms away | about 600, and intents expired | 475 to 478 |
+
+**False failovers against failover time.** With repeated pauses of one log node (simulated, `--slow 'process north.log hiccup'`),
+the longest wait was 14 ms for pauses of 12 ms, 27 ms for 25 ms, and 62 to 63 ms for 60 ms, 200 ms and 1 s. So in these runs no
+failover cost more than about 2 ms over the pause itself. I have no count of false failovers on quiet real machines, and no
+real failover wait: the only machines that I measured on were overloaded.

@@ -109,6 +109,18 @@ class SlowPartsTest {
   }
 
   @Test
+  void laneThatIsLateWhereverItIsLedStopsMoving() {
+    for (int i = 0; i < 1_000; i++) {
+      for (Site site : Site.values()) {
+        setInputDelayMs(site, cluster.leads(site, 0) ? 200 : 0);
+      }
+      cluster.runMs(5);
+    }
+
+    assertThat(terms()).isEqualTo(4);
+  }
+
+  @Test
   void inputsThatAreLateAtBothSitesMoveNothing() {
     for (int i = 0; i < 500; i++) {
       setInputDelayMs(Site.values()[i % 2], 195 + 10 * (i % 3));

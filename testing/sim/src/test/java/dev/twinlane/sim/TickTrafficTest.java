@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.Observer.Route;
 import dev.twinlane.io.Names;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -23,8 +24,16 @@ class TickTrafficTest {
   @Test
   void ticksAreNamedWhileBothSitesHaveTheFeedAndPackedWhenOneIsLate() {
     script.network.delay(NORTH_LOG, SOUTH_LOG, MILLISECOND_NS, 0);
-    script.network.delay(NORTH_LOG, Names.EXCHANGE, MILLISECOND_NS / 2, 0);
-    script.network.delay(SOUTH_LOG, Names.EXCHANGE, MILLISECOND_NS / 2, 0);
+    for (String log : List.of(NORTH_LOG, SOUTH_LOG)) {
+      script.network.delay(log, Names.EXCHANGE, MILLISECOND_NS / 2, 0);
+      script.network.delay(log, Names.WITNESS, 5 * MILLISECOND_NS, 0);
+      script.node(log).setSyncNs(MILLISECOND_NS / 5);
+    }
+    // A site has the feed only while it leads a lane, and South may have started with both.
+    script.runUntil(
+        () ->
+            script.node(NORTH_LOG).notes().stream()
+                .anyMatch(note -> note.contains("lane 1: leading")));
     double named = bytesPerTick();
 
     script.network.slowOneWay(Names.EXCHANGE, NORTH_LOG, 2 * MILLISECOND_NS);

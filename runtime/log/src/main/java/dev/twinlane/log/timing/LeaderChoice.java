@@ -24,6 +24,7 @@ public final class LeaderChoice {
   private static final long MARGIN_NS = 2_000_000;
   private static final int STABLE_TIMEOUTS = 10;
   private static final long LONGEST_STABLE_NS = 8_000_000_000L;
+  private static final long BOUNCE_NS = 2_000_000_000L;
   private static final int MOST_VISITS = 3;
   private static final long VISIT_REMEMBERED_NS = 30_000_000_000L;
 
@@ -35,6 +36,8 @@ public final class LeaderChoice {
   private long otherWorseNs;
   private long ledNs;
   private int visits = -1;
+  private boolean gaveUp;
+  private long keepUntilNs;
 
   /**
    * Makes the judge of one site.
@@ -54,6 +57,10 @@ public final class LeaderChoice {
   public void onElected(boolean otherWasSlower, long nowNs) {
     int earlier = nowNs - ledNs > VISIT_REMEMBERED_NS ? -1 : visits;
     visits = home ? 0 : Math.min(MOST_VISITS, earlier + (otherWasSlower ? 2 : 1));
+    // Under overload each site is late only while it leads, and would pass the lane back for ever.
+    boolean bounced = !home && gaveUp && nowNs - ledNs < BOUNCE_NS;
+    keepUntilNs = bounced ? nowNs + LONGEST_STABLE_NS : 0;
+    gaveUp = false;
     regret = 0;
     weighedNs = nowNs;
     otherWorseNs = nowNs;
@@ -95,7 +102,9 @@ public final class LeaderChoice {
 
   /** Returns whether staying has cost more than a handover that takes so long would. */
   public boolean otherIsFaster(long handoverNs) {
-    return regret > (LEAST_REGRET + square(handoverNs)) * (1 << Math.max(0, visits));
+    double price = (LEAST_REGRET + square(handoverNs)) * (1 << Math.max(0, visits));
+    gaveUp = ledNs >= keepUntilNs && regret > price;
+    return gaveUp;
   }
 
   /** Returns whether the other site is the preferred one, and has been well for long enough. */
