@@ -171,13 +171,11 @@ def deploys_are_true(record: Record) -> Iterator[str]:
 
 def saved(record: Record) -> Iterator[tuple[Row, State]]:
     """Yields each intent but the cancels, with what its strategy should have been by then."""
-    for strategy in record.workers:
-        changes = history(record, strategy)
-        states = _states(record, strategy)
-        for intent in record.intents:
-            if intent["strategy"] == strategy and intent["kind"] != "cancel":
-                passed = sum(change.position < int(intent["position"]) for change, _ in changes)
-                yield intent, states[passed]
+    changes = {strategy: history(record, strategy) for strategy in record.workers}
+    states = {strategy: _states(record, strategy) for strategy in record.workers}
+    for intent in (i for i in record.intents if i["strategy"] in states and i["kind"] != "cancel"):
+        strategy, position = intent["strategy"], int(intent["position"])
+        yield intent, states[strategy][sum(c.position < position for c, _ in changes[strategy])]
 
 
 def stopped_means_stopped(record: Record) -> Iterator[str]:

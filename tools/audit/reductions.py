@@ -33,9 +33,10 @@ def answers_are_true(record: Record) -> Iterator[str]:
 def only_positions_shrink(record: Record) -> Iterator[str]:
     """A probe's position may have been set by hand, so its fills do not give it."""
     for strategy in (name for name in record.workers if not name.startswith("Probe")):
-        logged = _logged(record, strategy)
+        if not (logged := _logged(record, strategy)):
+            continue
         fills = [fill for fill in record.trail.fills if fill["strategy"] == strategy]
-        for intent in (i for i in record.intents if logged and i["strategy"] == strategy):
+        for intent in (i for i in record.intents if i["strategy"] == strategy):
             position = int(intent["position"])
             before = [reduction.on for reduction in logged if reduction.position < position]
             # Hedges pass, and only they and cancels have no age limit.
