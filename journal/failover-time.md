@@ -31,5 +31,8 @@ of the first row already has the saved round trip, and a fixed 40 ms of detectio
 
 **False failovers against failover time.** With repeated pauses of one log node (simulated, `--slow 'process north.log hiccup'`),
 the longest wait was 14 ms for pauses of 12 ms, 27 ms for 25 ms, and 62 to 63 ms for 60 ms, 200 ms and 1 s. So in these runs no
-failover cost more than about 2 ms over the pause itself. I have no count of false failovers on quiet real machines, and no
-real failover wait: the only machines that I measured on were overloaded.
+failover cost more than about 2 ms over the pause itself. I have no count of false failovers on quiet real machines.
+
+**On real processes** there is one run, on a busy machine: 4 strategies, 1,000,000 ticks a second, North killed. The longest wait
+was 59.5 ms in the lane that lost its leader, and 63.3 ms in the lane that lost its emitters. At the reference load the
+machines that I measured on were overloaded before the fault.

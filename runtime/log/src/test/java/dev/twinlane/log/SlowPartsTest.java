@@ -51,6 +51,19 @@ class SlowPartsTest {
   }
 
   @Test
+  void siteWhoseDiskCannotKeepUpDoesNotHoldUpTheOther() {
+    cluster.appendGapNs = MILLISECOND_NS / 5;
+    cluster.node(NORTH).slowSyncs(100 * MILLISECOND_NS);
+
+    for (int i = 0; i < 300; i++) {
+      long last = cluster.log(SOUTH).lastPosition();
+      assertThat(cluster.await(() -> cluster.log(SOUTH).commitPosition() > last)).isLessThan(20);
+    }
+
+    assertThat(cluster.log(NORTH).lastPosition()).isLessThan(cluster.committed() / 2);
+  }
+
+  @Test
   void witnessRelaysBatchesPastASlowLink() {
     cluster.runMs(1_000);
     cluster.network.delay(Cluster.NORTH, Cluster.SOUTH, 60 * MILLISECOND_NS, 0);
