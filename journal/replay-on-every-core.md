@@ -51,6 +51,11 @@ when that is off its core and the lane's thread is idle. The replay stage counts
 - **A turn was tied to the agent's pace.** A scripted worker whose rounds took 30 ms never caught up, since each round gave a replica 1 ms or one intent. A
   turn in the pool now lasts as long as the agent took to collect the last.
 
+- **Threads do not make cores.** On a machine whose shared cores were already full, one run each: the even load let 1,789 intents expire before this work
+  and none after it, at 17.1 and 18.3 cores. But `uneven.toml` went from 2,824 expired to 20,929. Standbys were seconds behind, eight workers each had 13 pool threads for
+  the same 14 cores, and a sync took 16 ms. A lane whose pool threads stall for over 4 ms now works alone, for 0.5 s as an emitter and 4 s as a standby. That run was not repeated afterwards.
+  A quarter of the mix on six crowded cores, one run each, was worse with the back-off: p99 168 ms against 78, and 9 intents expired. It stays because it bounds the worst case.
+
 ## From one core to eight
 
 `ScalingBenchmark` feeds two lanes of 50 example strategies, 8 MB each, from streams that never run dry. It has the real replay and threads, and no sockets or
@@ -61,7 +66,7 @@ orders. Three runs on a machine with a load average of 21 to 26, in million deli
 | 1 | 13.0, 13.1, 16.4 | 13.1 |
 | 8 | 77.9, 62.4, 88.9 | 77.9 |
 
-That is 5.9 times, and 4.8 in the worst pair. The first version gave 4.9 times on the slower machine above.
+That is 5.9 times, and 4.8 in the worst pair, from before lanes backed off. The first version gave 4.9 times on the slower machine above.
 
 ## A strategy that needs more than a core
 
