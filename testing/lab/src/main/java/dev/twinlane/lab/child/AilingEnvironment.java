@@ -7,6 +7,7 @@ import dev.twinlane.io.Event;
 import dev.twinlane.io.JobPool;
 import dev.twinlane.io.Milestone;
 import dev.twinlane.io.Network;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
@@ -17,6 +18,7 @@ import java.util.random.RandomGenerator;
 final class AilingEnvironment implements Environment {
   private final Environment real;
   private final LongSupplier clockOffsetMs;
+  private final BooleanSupplier slow;
   private final Network network;
   private final Disk disk;
   private final ObjLongConsumer<Milestone> timer;
@@ -26,10 +28,13 @@ final class AilingEnvironment implements Environment {
       Network network,
       DiskHabits habits,
       LongSupplier clockOffsetMs,
+      BooleanSupplier slow,
+
       ObjLongConsumer<Milestone> timer) {
     this.timer = timer;
     this.real = real;
     this.clockOffsetMs = clockOffsetMs;
+    this.slow = slow;
     this.network = network;
     this.disk = new AilingDisk(real.disk(), habits);
   }
@@ -81,7 +86,7 @@ final class AilingEnvironment implements Environment {
 
   @Override
   public JobPool jobPool() {
-    return real.jobPool();
+    return new ConfinedPool(real.jobPool(), slow);
   }
 
   @Override

@@ -54,6 +54,6 @@ public final class AuditedNode extends HashingNode {
     }
     return writes == Writes.DIRECT
         ? real
-        : new AilingEnvironment(real, real.network(), writes, () -> 0, real::passed);
+        : new AilingEnvironment(real, real.network(), writes, () -> 0, () -> false, real::passed);
   }
 }

@@ -32,6 +32,8 @@ public final class NodeMain extends HashingNode {
         new TrappedNetwork(real.network(), patient),
         patient,
         patient::clockOffsetMs,
+        patient::isSlow,
+
         Trace.open(traces, endpoint)::passed);
   }
 

@@ -35,6 +35,10 @@ final class Patient implements DiskHabits {
     return ailments.clockOffsetMs();
   }
 
+  boolean isSlow() {
+    return ailments.slowPercent() != 100;
+  }
+
   /** Polls an agent, then burns the rest of the time that a slower machine would have taken. */
   long pollSlowly(Agent agent, long nowNs) {
     long percent = ailments.slowPercent();

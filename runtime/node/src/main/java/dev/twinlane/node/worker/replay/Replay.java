@@ -98,20 +98,19 @@ public final class Replay implements Agent {
     return longestStepNs.get(environment.nowNs());
   }
 
-  /** Returns a position that all replicas have reached, but for those that are far behind alone. */
+  /** Returns a position that all replicas have reached, but for the overloaded and the new. */
   public long position() {
     StreamGroup main = groups.main();
-    return main.tasks().stream()
-        .filter(task -> !task.overloaded())
-        .mapToLong(task -> task.isIdle() ? main.position() : task.position())
+    return groups.pacemakers()
+        .mapToLong(task -> task.isIdle() && main.equals(task.group) ? main.position() : task.position())
         .min()
         .orElse(main.position());
   }
 
   /** Returns the log time that those have reached, or 0 if it is not known. */
   public long timeNs() {
-    return groups.main().tasks().stream()
-        .filter(task -> !task.overloaded() && task.timeNs() != 0)
+    return groups.pacemakers()
+        .filter(task -> task.timeNs() != 0)
         .mapToLong(ReplayTask::timeNs)
         .min()
         .orElse(0);

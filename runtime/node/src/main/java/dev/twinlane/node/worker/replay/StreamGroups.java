@@ -2,6 +2,7 @@ package dev.twinlane.node.worker.replay;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Decides which stream feeds each task, so that none holds up another's. Those that are up to date
@@ -46,6 +47,13 @@ final class StreamGroups {
 
   StreamGroup main() {
     return groups.get(MAIN);
+  }
+
+  /** Returns the tasks that show how far the worker is: all but the overloaded and the new. */
+  Stream<ReplayTask> pacemakers() {
+    return groups.stream()
+        .flatMap(group -> group.tasks().stream())
+        .filter(task -> !task.overloaded() && (task.serving() || main().equals(task.group)));
   }
 
   /** One that has only paused for a change must not wait for those that are hours behind. */
