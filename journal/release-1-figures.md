@@ -420,3 +420,100 @@ In one lab run of 30 s on a busy machine, the desk counted
 the same 11,106 orders as `exchange.csv`, with a mean of 5.14 ms against the exchange's 4.87 ms.
 
 With 4,000 strategies a scrape is 1.6 MB, and took 94 ms at the median of 14 (206 ms at worst) on 14 busy cores of an AMD EPYC virtual machine.
+
+## Speed
+
+Every node on one virtual machine with 32 AMD EPYC cores of family 26, unless stated. The whole of `open.toml`, with its 60 s peak.
+
+### The opening minute
+
+`scenarios/open.toml`, three runs with new seeds, on the code of `ed847e0` and 30 of the cores. No intent was cancelled, and no emitter moved.
+
+| Tick to order, ms | Runs | Median | Times the floor | Aim |
+|---|---|---|---|---|
+| Floor | 2.12, 2.11, 2.13 | 2.12 |  |  |
+| p50 | 2.79, 2.85, 2.73 | 2.79 | 1.32 | 1.4 times the floor |
+| **p99** | 4.15, 4.50, 3.93 | 4.15 | 1.96 | 2 times |
+| p99.9 | 7.25, 8.29, 7.23 | 7.25 | 3.42 | 4 times |
+| Longest | 14.5, 16.8, 17.4 | 16.8 |  |  |
+| p99 of the first second | 6.60, 3.84, 5.77 | 5.77 | 2.72 | 4 times |
+| p99 of the worst strategy | 7.54, 7.96, 6.07 | 7.54 | 3.56 | 4 times |
+
+| Stage, µs | p50 | Mean of the slowest 1% of orders |
+|---|---|---|
+| Exchange to leader, with 500 µs of link | 604 | 786 |
+| Leader to follower, with 1,000 µs of link | 1,039 | 1,141 |
+| The follower's sync | 388 | 1,849 |
+| Waiting for the leader's sync | 31 | 514 |
+| To the worker | 47 | 313 |
+| Replay and sending | 52 | 329 |
+| To the exchange, with 500 µs of link | 539 | 556 |
+
+#### Beside Aeron Cluster
+
+Three runs each, in turn, on `bec5a22`. The ratios leave out Twinlane's 1 ms of exchange links; [the benchmark](../docs/internals/bench.md) says how the sides differ.
+
+| ms | p50 | p99 |
+|---|---|---|
+| Twinlane | 2.72, 2.76, 2.71 | 4.12, 4.30, 4.15 |
+| Aeron Cluster | 2.76, 2.77, 2.70 | 7.28, 4.46, 3.48 |
+| Ratio of the medians; the aim is 0.7 | 0.63 | 0.71 |
+
+Other work shared the machine during the first pair. Against Aeron's best run, the ratio of p99 is 0.91.
+
+![Percentiles of the six runs](open-percentiles.svg)
+
+### A site dies at the peak
+
+| Brief `north-dies`, in turn, ms | Runs | Median |
+|---|---|---|
+| Twinlane | 93.8, 101, 93.0 | **93.8** |
+| Aeron Cluster | 366, 363, 374 | 366 |
+
+The ratio is 0.26; the aim is 0.5, and 200 ms at most. With North down, p99 was 13.6, 13.9, 13.6 ms, where the witness's distance allows 11.1.
+
+![Tick to order while North dies](north-dies.svg)
+
+### Other workloads
+
+One run each, so these are no medians. Nothing was cancelled. The rows with a fault count the time with a site down in their percentiles.
+
+| Variation, ms | p50 | p99 | Longest | Emitters moved |
+|---|---|---|---|---|
+| `north-dies` | 12.2 | 13.9 | 99.2 | 200 |
+| `handover` | 2.74 | 4.50 | 21.6 | 400 |
+| `catch-up` | 2.75 | 4.39 | 59.0 | 100 |
+| `short`, brief | 2.75 | 4.11 | 25.0 | 0 |
+| The same with two dashboards open | 2.80 | 4.46 | 23.0 | 0 |
+| `home-leaders`, brief | 3.85 | 6.62 | 21.1 | 0 |
+| `home-north-dies`, brief | 12.4 | 16.1 | 167 | 200 |
+| `scenarios/headroom.toml` | 3.27 | 11.7 | 138 | 0 |
+| `headroom-north-dies` | 12.5 | 137 | 333 | 10,000 |
+
+A worker that was 5 s behind replayed at 5 to 6 times the peak rate. A cold start into 8 s of the peak had a p99 of 5.9 ms. The handover's longest wait misses its aim of
+20 ms, and the headroom's p99 misses its 10.5 ms. `north-dies`, `handover`, `catch-up` and `headroom-north-dies` ran on `9d35892`, when a lane's summary still stalled it once a second.
+
+### Beside the baseline, on a slower machine
+
+An EPYC of family 25, whose 32 cores are hardware threads and whose host had other tenants. Three runs each, in turn with the [baseline](baseline.md) `bec976e`.
+
+| ms | Baseline | `bec5a22` for the open, `169a09c` for the site's loss |
+|---|---|---|
+| `open.toml`, p50 | 34, 23, never sent | 4.6, 7.5, 3.7 |
+| `open.toml`, p99 | never sent in all three | 14.0, 27.2, 8.6 |
+| CPU seconds that the host withheld in those runs | 108, 25, 166 | 27, 210, 7 |
+| `site-loss.toml`, failover wait | 235, never sent, 399 | 110, 111, 117 |
+| `site-loss.toml`, p99 | 43, 156, 82 | 17.9, 18.2, 17.8 |
+
+Spinning costs 1.3 to 1.5 times the baseline's CPU time. On this machine, a few commits earlier, `headroom.toml` and a cold start fell 100 ms or more behind in every run, and intents expired in most.
+
+### Resources
+
+| Process, in the opening run | CPU seconds | Peak memory |
+|---|---|---|
+| Log node, with two spinning lanes | 276 | 0.58 GB |
+| Worker with 3.5 GB of state, one lane spinning | 190 | 3.9 GB |
+| Witness | 23 | 0.34 GB, also with a site down |
+| Desk | 5 | 0.12 GB |
+
+The log takes 17.3 bytes a tick. The shaper was 8 µs late at p50, and 140 µs at p99.

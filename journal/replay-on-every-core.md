@@ -73,8 +73,17 @@ That is 5.9 times, and 4.8 in the worst pair, from before lanes backed off. The 
 One lab run with `worker_cores = 4`: twelve quick strategies, and one that needed 4.3 cores. It fell over 9 s behind, on a stream of its own. The others' lag stayed
 at 3 to 6 ms, and `StrategyOverloaded` named it at both desks. Their p99 was not compared with a run without it.
 
+## On a quiet machine
+
+One run each on `e629d970`, before lanes backed off, on 32 quiet cores. The even load, cut to 30 s of the peak, had a p99 of 3.25 ms against 3.47 on `451312d`, for 19% more
+CPU time. `uneven.toml`, cut to 20 s, still let 578 intents expire and moved 440 emitters. Its heavy strategies were measured at 3 to 10 cores each in the first 10 s.
+
+The lab's `slow` fault slowed only the lane's thread, so turns in the pool escaped it, and the hazard with a lagging standby no longer had one. A slow node now leaves all
+turns to that thread. A worker's reported lag had also left out every replica that read the log apart; it now leaves out only the overloaded and the new.
+
 ## What is left
 
-- No quiet machine was to be had, so the final code has no medians for `uneven.toml`, `headroom.toml`, the random mixes or a site's loss.
+
+- The final code has no medians for `uneven.toml`, `headroom.toml`, the random mixes or a site's loss.
 - Each stream apart is a pass over the log on the log node's lane thread, and a lane has at most ten streams.
 - The first long callback of a strategy that was quick still runs on the lane's thread.

@@ -29,7 +29,6 @@ final class AilingEnvironment implements Environment {
       DiskHabits habits,
       LongSupplier clockOffsetMs,
       BooleanSupplier slow,
-
       ObjLongConsumer<Milestone> timer) {
     this.timer = timer;
     this.real = real;

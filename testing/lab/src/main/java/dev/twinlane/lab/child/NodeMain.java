@@ -33,7 +33,6 @@ public final class NodeMain extends HashingNode {
         patient,
         patient::clockOffsetMs,
         patient::isSlow,
-
         Trace.open(traces, endpoint)::passed);
   }
 

@@ -101,15 +101,18 @@ public final class Replay implements Agent {
   /** Returns a position that all replicas have reached, but for the overloaded and the new. */
   public long position() {
     StreamGroup main = groups.main();
-    return groups.pacemakers()
-        .mapToLong(task -> task.isIdle() && main.equals(task.group) ? main.position() : task.position())
+    return groups
+        .pacemakers()
+        .mapToLong(
+            task -> task.isIdle() && main.equals(task.group) ? main.position() : task.position())
         .min()
         .orElse(main.position());
   }
 
   /** Returns the log time that those have reached, or 0 if it is not known. */
   public long timeNs() {
-    return groups.pacemakers()
+    return groups
+        .pacemakers()
         .filter(task -> task.timeNs() != 0)
         .mapToLong(ReplayTask::timeNs)
         .min()
