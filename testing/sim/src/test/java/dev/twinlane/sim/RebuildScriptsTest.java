@@ -73,6 +73,30 @@ class RebuildScriptsTest {
     assertThat(script.count("spoiled replica cured")).isOne();
   }
 
+  @Seeds
+  void replicaSpoiledInARebuildIsComparedWithATwinThatLostItsLog(long seed) {
+    Script script = start(seed);
+    giveWorkersRoom(script, 1);
+    archiveStartOfLog(script, List.of(SOUTH_LOG));
+    // A power cut straight after the trim could undo it.
+    script.runMs(200);
+    loseArchive(script, SOUTH_LOG);
+    script.stage.checks.replicas().starve(Site.NORTH, true);
+    script.command(new Entry.Rebuild(0));
+    script.runMs(500);
+    giveWorkersRoom(script, 1L << 30);
+    script.stage.checks.replicas().plant("north.worker1/0", 0, () -> {});
+    script.stage.checks.replicas().starve(Site.NORTH, false);
+    script.runMs(5000);
+    assertThat(script.count("entry TrustAlone")).isZero();
+    assertThat(script.lane(SOUTH_LOG).strategies())
+        .anyMatch(status -> status.suspended().startsWith("its replicas differ"));
+
+    script.command(new Entry.Rebuild(0));
+    script.finish();
+    assertThat(script.count("spoiled replica cured")).isOne();
+  }
+
   private static Script start(long seed) {
     Setting setting = Setting.northTrades(seed);
     setting.snapshotIntervalMs = Integer.MAX_VALUE;
@@ -89,22 +113,29 @@ class RebuildScriptsTest {
 
   /** Has both log nodes move the start of the log to their archives, and then lose those. */
   private static void dropLog(Script script) {
-    for (String log : List.of(NORTH_LOG, SOUTH_LOG)) {
+    List<String> logs = List.of(NORTH_LOG, SOUTH_LOG);
+    archiveStartOfLog(script, logs);
+    logs.forEach(log -> loseArchive(script, log));
+  }
+
+  private static void archiveStartOfLog(Script script, List<String> logs) {
+    for (String log : logs) {
       script.node(log).data().setCapacityBytes(768 << 10);
     }
-    for (String log : List.of(NORTH_LOG, SOUTH_LOG)) {
+    for (String log : logs) {
       long endNs = script.nowNs() + Script.PATIENCE_NS;
       while (script.lane(log).member().firstPosition() < 100) {
         assertThat(script.nowNs()).isLessThan(endNs);
         script.runMs(10);
       }
     }
-    for (String log : List.of(NORTH_LOG, SOUTH_LOG)) {
-      script.node(log).data().setCapacityBytes(1L << 30);
-      script.powerOff(100, log);
-      script.node(log).archive().wipe();
-      script.runMs(1500);
-      assertThat(script.lane(log).retention().unrestorable()).contains(0);
-    }
+  }
+
+  private static void loseArchive(Script script, String log) {
+    script.node(log).data().setCapacityBytes(1L << 30);
+    script.powerOff(100, log);
+    script.node(log).archive().wipe();
+    script.runMs(1500);
+    assertThat(script.lane(log).retention().unrestorable()).contains(0);
   }
 }
