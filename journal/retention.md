@@ -54,6 +54,9 @@ loaded, and then lost its log. So its snapshots now begin only when it has caugh
 With the fix, 1401994 holds. In 1404357 the strategy that was stuck recovers, but the run takes another course and loses a different one: the log is dropped past all of its
 snapshots, and then both of its workers crash. No rebuild can help there; only keeping the log can. With the rule that keeps recent log on a full archive as well, both seeds hold.
 
+That was the root: the lane trimmed half of its log whenever the data disk was short, whatever the archive could take.
+So while the archive is short too, nothing is trimmed that a start from the last three intervals needs. The disk may then run low and pause the ticks, which can be mended.
+
 ## Moving without the dead worker
 
 | Option | Verdict |

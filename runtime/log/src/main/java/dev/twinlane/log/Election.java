@@ -1,5 +1,6 @@
 package dev.twinlane.log;
 
+import dev.twinlane.io.Disk;
 import dev.twinlane.log.frame.Flags;
 import dev.twinlane.log.store.LogStore;
 import org.jspecify.annotations.Nullable;
@@ -131,7 +132,10 @@ final class Election {
   private void campaign() {
     boolean catchUp = false;
     boolean otherIsThere = other.active() || (witness.active() && witness.has(Flags.HEARS_THIRD));
-    if (handsOver(other) || handsOver(witness)) {
+    if (!member.store.reserve.fits(Disk.BLOCK_BYTES)) {
+      // A term begins with an entry. Its write would stop the node, again after each restart.
+      standing = false;
+    } else if (handsOver(other) || handsOver(witness)) {
       stand();
     } else if (backs(other) || (member.nowNs < handoverEndsNs && otherIsThere) || yields()) {
       standing = false;

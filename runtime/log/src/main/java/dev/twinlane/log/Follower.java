@@ -50,7 +50,7 @@ final class Follower {
       member.skipTo(frame);
       leader = frame.id() == Relay.ATTEMPT ? leader : from;
       follow(from, frame.durable(), frame.commit(), frame.floor());
-      if (frame.batchBytes() == 0 || !member.full()) {
+      if (frame.batchBytes() == 0 || member.canStore(frame)) {
         boolean gap = frame.previousPosition() > store.last();
         member.environment.passed(Milestone.REPLICATED, frame.lastPosition());
         long agreed = store.adopt(frame);

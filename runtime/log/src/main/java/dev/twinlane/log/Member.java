@@ -273,6 +273,11 @@ public final class Member implements Agent {
         || store.writer.unwrittenBytes() > 4L * limits.windowBytes;
   }
 
+  /** One frame of a catch-up can be larger than all that a nearly full disk has left. */
+  boolean canStore(BatchFrame frame) {
+    return !full() && store.reserve.fits(frame.batchBytes());
+  }
+
   boolean stalled() {
     return store.writer.stalled(nowNs);
   }

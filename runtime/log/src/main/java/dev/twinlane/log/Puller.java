@@ -55,7 +55,7 @@ final class Puller {
     if (wanted && member.leader == null && shipment.isAheadOf(store)) {
       member.follower.forget();
       member.skipTo(shipment);
-      agreed = member.full() ? LogStore.MISMATCH : store.adopt(shipment);
+      agreed = member.canStore(shipment) ? store.adopt(shipment) : LogStore.MISMATCH;
       store.commit(Math.min(agreed, shipment.commit()));
       store.raiseFloor(shipment.floor());
     }

@@ -209,6 +209,59 @@ class RetentionScriptsTest {
     assertThat(alerts(script, AlertKind.LOG_HELD)).isEmpty();
   }
 
+  @Seeds
+  void rebuildFindsItsLogThoughBothDisksAreFull(long seed) {
+    Script script = onSmallDisks(setting(seed));
+    script.powerOff(3000, NORTH_WORKER, SOUTH_WORKER);
+    script.command(new Entry.Rebuild(0));
+    for (String log : List.of(NORTH_LOG, SOUTH_LOG)) {
+      script.node(log).archive().setCapacityBytes(script.node(log).archive().usedBytes());
+      script.node(log).data().setForeignBytes(DISK_BYTES);
+    }
+    script.runMs(3500);
+    List.of(NORTH_LOG, SOUTH_LOG).forEach(log -> script.node(log).data().setForeignBytes(0));
+
+    script.finish();
+  }
+
+  @Seeds
+  void healthyStrategyKeepsItsLogWhileNoDiskHasRoom(long seed) {
+    Script script = withFullArchivesAndNoSnapshotDue(seed);
+    List.of(NORTH_WORKER, SOUTH_WORKER).stream()
+        .map(worker -> script.node(worker).data())
+        .forEach(disk -> disk.setCapacityBytes(disk.usedBytes() + 1));
+    script.runMs(OUTAGE_MS + 14_000);
+    assertThat(alerts(script, AlertKind.DISK_FULL)).isNotEmpty();
+    script.powerOff(100, NORTH_WORKER, SOUTH_WORKER, NORTH_LOG);
+    script.runMs(2000);
+    List.of(NORTH_WORKER, SOUTH_WORKER, NORTH_LOG, SOUTH_LOG)
+        .forEach(node -> script.node(node).data().setCapacityBytes(1L << 30));
+
+    script.finish();
+    assertThat(script.count("stopped by its disk")).isZero();
+  }
+
+  @Seeds
+  void snapshotsAreTakenEarlyWhenTheLogHasNoRoom(long seed) {
+    Script script = withFullArchivesAndNoSnapshotDue(seed);
+    outlast(script);
+    script.powerOff(100, NORTH_WORKER, SOUTH_WORKER);
+
+    script.finish();
+  }
+
+  private static Script withFullArchivesAndNoSnapshotDue(long seed) {
+    Setting setting = setting(seed);
+    setting.snapshotIntervalMs = Integer.MAX_VALUE;
+    setting.marketNs = 45 * SECOND_NS;
+    Script script = new Script(setting);
+    for (String log : List.of(NORTH_LOG, SOUTH_LOG)) {
+      script.node(log).archive().setCapacityBytes(script.node(log).archive().usedBytes() + 1);
+      script.node(log).data().setCapacityBytes(DISK_BYTES);
+    }
+    return script;
+  }
+
   private static Setting setting(long seed) {
     Setting setting = Setting.northTrades(seed);
     setting.workers = 2;

@@ -77,6 +77,11 @@ public final class DiskReserve implements Job {
     return freeBytes() < floorBytes(space);
   }
 
+  /** Returns whether every lane could store so much and leave half of the last room for trimming. */
+  public boolean fits(int bytes) {
+    return freeBytes() - (long) limits.lanesPerDisk * bytes >= floorBytes(space) / 2;
+  }
+
   public Optional<Trouble> trouble() {
     return low() ? Optional.of(Trouble.of(Trouble.Kind.DISK_FULL, describe())) : Optional.empty();
   }

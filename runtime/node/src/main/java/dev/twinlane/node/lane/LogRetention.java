@@ -21,8 +21,8 @@ import org.agrona.collections.Long2LongHashMap;
 /**
  * Decides where the log that replicas may still need is kept. It stays on the data disk until it
  * has taken half of the room there, and then goes on to the archive, from which workers can replay
- * too. If even the archive cannot keep it, a replica whose twin is absent is trusted by itself, so
- * that its snapshots take the log's place.
+ * too. If even the archive cannot keep it, it stays until snapshots take its place. Workers are
+ * asked for those at once, and a replica whose twin is absent is trusted by itself.
  */
 final class LogRetention {
   private static final long LOOK_EVERY_NS = 250_000_000L;
@@ -47,10 +47,11 @@ final class LogRetention {
   /** How far the lane had come at past looks, back to the first that is overdue. */
   private final ArrayDeque<Mark> marks = new ArrayDeque<>();
 
-  /** By strategy, since when its only running replica has been short of log. */
+  /** By strategy, since when only one of its replicas has run. */
   private final Long2LongHashMap aloneSinceNs = new Long2LongHashMap(Long.MIN_VALUE);
 
   private long lookAtNs;
+  private long safeFrom;
 
   /** What a look leads to. */
   interface Output {
@@ -82,9 +83,53 @@ final class LogRetention {
 
   /** Returns the lowest position to keep on the data disk. */
   long keepFrom(LaneState state) {
-    long first = Math.min(log.firstPosition(), state.position + 1);
-    long affordable = room.dataIsShort() ? first + (state.position + 1 - first) / 2 : first;
-    return Math.max(state.keepFrom(), affordable);
+    long affordable = affordableFrom(state);
+    if (room.archiveIsShort(state.keepFrom())) {
+      // What leaves the data disk now may be dropped, so the disk has to run low instead.
+      for (StrategyRecord hosted : state.strategies()) {
+        for (Site site : Site.values()) {
+          if (mustStayRestorable(state, hosted, site)) {
+            affordable = Math.min(affordable, hosted.restorableFrom(site));
+          }
+        }
+      }
+    }
+    return Math.max(state.keepFrom(), Math.max(affordable, firstPosition(state)));
+  }
+
+  private long firstPosition(LaneState state) {
+    return Math.min(log.firstPosition(), state.position + 1);
+  }
+
+  private long affordableFrom(LaneState state) {
+    long first = firstPosition(state);
+    return room.dataIsShort() ? first + (state.position + 1 - first) / 2 : first;
+  }
+
+  /** Returns the lowest position that is neither lost nor about to be for lack of room. */
+  long safeFrom() {
+    return Math.max(safeFrom, log.oldestPosition());
+  }
+
+  /**
+   * Returns whether a site's last trusted start outweighs room: that of the nearest replica that
+   * runs, or any recent one while the strategy is suspended or has no replica.
+   */
+  private boolean mustStayRestorable(LaneState state, StrategyRecord hosted, Site site) {
+    long start = hosted.restorableFrom(site);
+    if (!hosted.needsLog() || site == state.gone || start < log.oldestPosition()) {
+      return false;
+    }
+    Site running = state.gone == here || absent(hosted, here) ? here.other() : here;
+    return absent(hosted, running) || !hosted.agreement.suspended().isEmpty()
+        ? start >= overduePosition(environment.nowNs())
+        : site == running;
+  }
+
+  /** Returns how far the lane had come so long ago that snapshots should have passed it, or 0. */
+  private long overduePosition(long nowNs) {
+    Mark oldest = marks.peek();
+    return oldest != null && nowNs - oldest.atNs >= overdueNs ? oldest.position : 0;
   }
 
   /** Returns whether a strategy's host at a site runs no replica that could emit. */
@@ -101,24 +146,24 @@ final class LogRetention {
 
     mark(state.position, nowNs);
     long oldest = log.oldestPosition();
-    long safeFrom = room.archiveIsShort() ? oldest + (log.firstPosition() - oldest) / 2 : oldest;
+    safeFrom = room.archiveIsShort(state.keepFrom()) ? affordableFrom(state) : oldest;
     List<StrategyRecord> strategies = state.strategies();
     for (int i = 0; i < strategies.size(); i++) {
       StrategyRecord hosted = strategies.get(i);
-      if (hosted.hosting().moving() || !hosted.agreement.suspended().isEmpty()) {
+      if (hosted.hosting().moving()
+          || !hosted.agreement.suspended().isEmpty()
+          || hosted.restorableFrom(here) < safeFrom) {
         output.refresh(hosted);
       }
       Site running = absent(hosted, here) ? here.other() : here;
       // It cannot have been rebuilt, so it may be the very replica that went wrong.
       boolean suspect = hosted.agreement.differs() && hosted.restorableFrom(running) < oldest;
-      if (hosted.restorableFrom(running) >= safeFrom
-          || suspect
+      if (suspect
           || absent(hosted, running)
           || !absent(hosted, running.other())
-          || hosted.trustedAlone(running)
           || state.gone == running.other()) {
         aloneSinceNs.remove(hosted.strategy());
-      } else if (nowNs - aloneSinceNs.computeIfAbsent(hosted.strategy(), s -> nowNs) > ABSENCE_NS) {
+      } else if (nowNs - aloneSinceNs.computeIfAbsent(hosted.strategy(), s -> nowNs) > ABSENCE_NS && hosted.restorableFrom(running) < safeFrom && !hosted.trustedAlone(running)) {
         output.propose(new Entry.TrustAlone(hosted.strategy(), running));
       }
     }
@@ -140,9 +185,7 @@ final class LogRetention {
   }
 
   Retention report(LaneState state, long nowNs) {
-    Mark oldest = marks.peek();
-    long overdue = oldest != null && nowNs - oldest.atNs >= overdueNs ? oldest.position : 0;
-    long usualFrom = Math.max(overdue, log.firstPosition());
+    long usualFrom = Math.max(overduePosition(nowNs), log.firstPosition());
     List<Integer> unrestorable = new ArrayList<>();
     Map<String, Retention.Holder> holders = new HashMap<>();
     for (StrategyRecord hosted : state.strategies()) {

@@ -41,17 +41,22 @@ final class LogRoom {
     return storedBytes > log.dataRoomBytes() / lanes;
   }
 
-  /** Returns whether the archive would have to drop segments to take what is on the data disk. */
-  boolean archiveIsShort() {
-    return storedBytes > log.archiveRoomBytes();
+  /** Returns whether the archive would have to drop a position to take what is on the data disk. */
+  boolean archiveIsShort(long position) {
+    return (double) storedBytes > archiveBytes(position);
+  }
+
+  /** Returns the archive's room, with what the entries below a position could give up. */
+  private double archiveBytes(long position) {
+    double entryBytes = storedBytes / (log.lastPosition() + 2.0 - log.firstPosition());
+    long older = Math.max(0, Math.min(position, log.firstPosition()) - log.oldestPosition());
+    return entryBytes * (double) older + (double) log.archiveRoomBytes();
   }
 
   /** Returns for how long a position can be kept if the log grows as it does, or -1 if unknown. */
   long secondsLeft(long position) {
-    double entryBytes = storedBytes / (log.lastPosition() + 2.0 - log.firstPosition());
-    double olderBytes = entryBytes * (double) Math.max(0, position - log.oldestPosition());
     long dataBytes = Math.max(0, (log.dataRoomBytes() / lanes - storedBytes) / 2);
-    double roomBytes = olderBytes + (double) dataBytes + (double) log.archiveRoomBytes();
+    double roomBytes = archiveBytes(position) + (double) dataBytes;
     return grownBytes == 0 ? -1 : (long) (roomBytes * grownNs / grownBytes / 1e9);
   }
 }

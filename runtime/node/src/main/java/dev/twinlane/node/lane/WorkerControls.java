@@ -161,7 +161,7 @@ final class WorkerControls implements LinkHandler {
         hosted.held(site.other()).trusted() >= Math.max(1, log.oldestPosition() - 1),
         log.firstPosition(),
         log.oldestPosition(),
-        hosted.snapshotFrom(site, log.oldestPosition()),
+        hosted.snapshotFrom(site, retention.safeFrom()),
         new Control.Part(
             hosting.role(worker),
             hosting.worker(),
