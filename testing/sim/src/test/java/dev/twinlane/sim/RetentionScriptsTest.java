@@ -231,13 +231,14 @@ class RetentionScriptsTest {
         .map(worker -> script.node(worker).data())
         .forEach(disk -> disk.setCapacityBytes(disk.usedBytes() + 1));
     script.runMs(OUTAGE_MS + 14_000);
-    assertThat(alerts(script, AlertKind.DISK_FULL)).isNotEmpty();
+    List<Alert> full = alerts(script, AlertKind.DISK_FULL);
     script.powerOff(100, NORTH_WORKER, SOUTH_WORKER, NORTH_LOG);
     script.runMs(2000);
     List.of(NORTH_WORKER, SOUTH_WORKER, NORTH_LOG, SOUTH_LOG)
         .forEach(node -> script.node(node).data().setCapacityBytes(1L << 30));
 
     script.finish();
+    assertThat(full).isNotEmpty();
     assertThat(script.count("stopped by its disk")).isZero();
   }
 

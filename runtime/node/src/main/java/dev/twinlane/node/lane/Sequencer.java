@@ -181,6 +181,9 @@ final class Sequencer {
     /** Whether its day has no more items. */
     boolean ended;
 
+    /** Whether it has passed over items, which the source must send again. */
+    boolean refused;
+
     Input(Source source, long next, int window) {
       this.source = source;
       this.next = next;
@@ -202,6 +205,11 @@ final class Sequencer {
 
     void allow(long mostItems) {
       long ahead = Math.min(window, mostItems);
+      if (ahead > 0 && refused) {
+        refused = false;
+        allowed = next;
+        source.start(next, this);
+      }
       if (ahead > 0 && allowed - next <= ahead * 3 / 4) {
         allowed = next + ahead;
         source.allow(allowed);
@@ -287,6 +295,11 @@ final class Sequencer {
           "a run of ticks has an impossible length");
       long first = Ticks.firstSequence(buffer, run);
       if (first > next || first + count <= next) {
+        return;
+      }
+      if (appender.roomForTicks() == 0) {
+        // They were allowed while the disk had room, and would now use up its reserve.
+        refused = true;
         return;
       }
       MutableDirectBuffer out = appender.buffer();
