@@ -52,10 +52,32 @@ My first version kept only the replica. `RebuildScriptsTest` showed that a rebui
 loaded, and then lost its log. So its snapshots now begin only when it has caught up.
 
 With the fix, 1401994 holds. In 1404357 the strategy that was stuck recovers, but the run takes another course and loses a different one: the log is dropped past all of its
-snapshots, and then both of its workers crash. No rebuild can help there; only keeping the log can. With the rule that keeps recent log on a full archive as well, both seeds hold.
+snapshots, and then both of its workers crash. No rebuild can help there; only keeping the log can.
+
+## Keeping a running strategy's log on a full archive
 
 That was the root: the lane trimmed half of its log whenever the data disk was short, whatever the archive could take.
-So while the archive is short too, nothing is trimmed that a start from the last three intervals needs. The disk may then run low and pause the ticks, which can be mended.
+Now, while the archive is short too, nothing is trimmed past the last trusted snapshot of a running strategy. Workers are asked for snapshots
+at once, so trimming normally goes on. If they cannot take any, the ticks pause. Both seeds held on their old commit with a first version of this rule,
+which kept only starts from the last three intervals. They were not run with the final one, since seeds have shifted.
+
+With that first version a log node on a 768 kB disk stopped for lack of space at every restart. The trimming had hidden three ways past the reserve:
+
+| Cause | Fix |
+|---|---|
+| Ticks that the feed had been allowed while the disk had room were logged whatever was left. They took the 96 kB reserve in about a second. | The leader passes over them, and asks for them again when there is room. |
+| Each new term writes an entry, so the full node stopped again after each election: 59 times in one script. | A member does not stand unless a block fits. |
+| One frame of a catch-up can be larger than the last room. This was found by reading, and no test isolates it. | A member refuses a frame that does not fit. |
+
+My wrong guess was that the last room was too small for a summary and a ballot. A larger one changed nothing.
+`healthyStrategyKeepsItsLogWhileNoDiskHasRoom` fails without the rule. No earlier script had taken away the room of the archives, the log disks and the workers together.
+
+What remains:
+
+- A strategy that is suspended, or has no replica at all, keeps its log against a full archive only until its snapshot is three intervals and 5 s old.
+  After that it can still be lost, as `LogHeld` warns.
+- Log that had already gone to a roomy archive still expires early if that archive then fills. Snapshots are asked for at that moment, but nothing waits for them.
+- While the ticks pause, other entries still use the reserve. Once it is gone the lane stands until an operator frees or grows the data disks.
 
 ## Moving without the dead worker
 
