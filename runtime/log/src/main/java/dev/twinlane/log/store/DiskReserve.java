@@ -77,7 +77,9 @@ public final class DiskReserve implements Job {
     return freeBytes() < floorBytes(space);
   }
 
-  /** Returns whether every lane could store so much and leave half of the last room for trimming. */
+  /**
+   * Returns whether every lane could store so much and leave half of the last room for trimming.
+   */
   public boolean fits(int bytes) {
     return freeBytes() - (long) limits.lanesPerDisk * bytes >= floorBytes(space) / 2;
   }

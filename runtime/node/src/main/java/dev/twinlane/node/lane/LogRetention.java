@@ -121,7 +121,7 @@ final class LogRetention {
       return false;
     }
     Site running = state.gone == here || absent(hosted, here) ? here.other() : here;
-    return absent(hosted, running) || !hosted.agreement.suspended().isEmpty()
+    return (absent(hosted, running) || !hosted.agreement.suspended().isEmpty())
         ? start >= overduePosition(environment.nowNs())
         : site == running;
   }
@@ -163,7 +163,9 @@ final class LogRetention {
           || !absent(hosted, running.other())
           || state.gone == running.other()) {
         aloneSinceNs.remove(hosted.strategy());
-      } else if (nowNs - aloneSinceNs.computeIfAbsent(hosted.strategy(), s -> nowNs) > ABSENCE_NS && hosted.restorableFrom(running) < safeFrom && !hosted.trustedAlone(running)) {
+      } else if (nowNs - aloneSinceNs.computeIfAbsent(hosted.strategy(), s -> nowNs) > ABSENCE_NS
+          && hosted.restorableFrom(running) < safeFrom
+          && !hosted.trustedAlone(running)) {
         output.propose(new Entry.TrustAlone(hosted.strategy(), running));
       }
     }
