@@ -122,3 +122,22 @@ suspended strategies too, which it used to skip.
 
 My own wrong guess: I first judged "no snapshot is usable" by the better of the two sites' entries in the log. But a wiped worker
 that cannot start never corrects its entry. Only the running replica's word counts.
+
+## A spoiled replica that was trusted alone
+
+Seed 1609861 (on 25aad62d) broke P4. South's full archive had dropped the log up to 200, and the trusted snapshots stood at 33. An operator's
+rebuild made South's worker free its good replica, and it could load no other. North, whose log was whole, was spoiled as it replayed.
+South's log node took its own worker for absent and logged `TrustAlone` for North, and South then fetched the spoiled snapshot.
+
+Keeping the old replica through a rebuild (4b27f507) ends this sequence. With that commit alone on 25aad62d the seed takes the same course up to the rebuild,
+the twins are compared, and it holds. `replicaSpoiledInARebuildIsComparedWithATwinThatLostItsLog` fails on 25aad62d with the same message. The earlier rebuild scripts dropped the log at both sites, never at one.
+
+**The kind is not fixed.** If one site has lost the log behind every trusted snapshot and its worker restarts with no later snapshot, nothing is left there to compare.
+The twin is trusted alone after 2 s, and a divergence in it is copied, although the twin's site still has the whole log.
+Seed 1707160 (on dbb8d5d3) came to this through a full archive, and holds now that a running strategy's log is kept. A lost archive still leads there:
+on cb769d8b, a script that wipes South's archive, restarts South's worker and spoils North breaks P4 with all three seeds. That script is not among the tests.
+Withholding `TrustAlone` would leave the strategy with one replica for good. The sound fix is to read the missing log from the other site's archive, which is not built.
+
+Keeping the old replica has a price too. Seeds 1702963, 1705509 and 1706902 hold just before 4b27f507, and on 988d41f6 they end with a strategy suspended.
+South's log no longer reached a trusted start. In the first two South kept a spoiled replica, and in the third it had none and did not trust North alone.
+All three hold on cb769d8b, but the rules that stalled them are unchanged, so a lost archive may still cause such a stall.
