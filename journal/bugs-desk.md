@@ -43,3 +43,9 @@ scripts wait for "READY: 2 of 2" before they open the market, and so may users' 
 
 A cancellation that is proposed twice is counted twice, while the trail lists it once. It takes a control link that breaks between the commit and
 its news, a grant that survives that, and a replica that has not read the first record yet. Counting exactly would need the ids in the lane's summary.
+
+## An export during a change of leader
+
+Once lanes chose their leader by delivery, they changed leaders with no fault. A survey in which one member had stepped down and the other had not yet
+won showed no leader, so `export` called its answer incomplete, and other commands could refuse. `KeptFormatsTest` met it once, on a busy machine. A desk now looks again, for
+up to 0.5 s, if a lane that was led a moment ago has no leader. No test provokes the gap on purpose.

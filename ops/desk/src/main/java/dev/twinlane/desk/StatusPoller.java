@@ -18,6 +18,7 @@ public final class StatusPoller implements AutoCloseable {
   private static final long PERIOD_NS = 750_000_000L;
   private static final long STALE_NS = 2 * PERIOD_NS;
   private static final long SHORTEST_GAP_NS = 100_000_000L;
+  private static final long LEADER_CHANGE_NS = 500_000_000L;
   private static final Duration SECOND_LOOK = Duration.ofMillis(250);
   private static final Duration PATIENCE = Duration.ofMillis(1500);
 
@@ -26,6 +27,7 @@ public final class StatusPoller implements AutoCloseable {
   private final List<Consumer<View>> watchers = new CopyOnWriteArrayList<>();
   private final Thread thread = new Thread(this::watch, "status");
   private volatile @Nullable View latest;
+  private volatile @Nullable View lastLed;
 
   StatusPoller(Operator operator) {
     this.operator = operator;
@@ -44,9 +46,27 @@ public final class StatusPoller implements AutoCloseable {
     return view == null || view.askedNs() - oldestNs < 0 ? since(oldestNs) : view;
   }
 
-  /** Returns a view that was asked for after this call began. */
+  /**
+   * Returns a view that was asked for after this call began. Lanes change leaders with no fault,
+   * and both members may answer in between, so it looks again if a lane has only just lost its
+   * leader.
+   */
   public View fresh() {
-    return since(System.nanoTime());
+    long startNs = System.nanoTime();
+    View view = since(startNs);
+    while (!isLed(view) && wasLedAt(startNs) && System.nanoTime() - startNs < LEADER_CHANGE_NS) {
+      view = since(System.nanoTime());
+    }
+    return view;
+  }
+
+  private boolean isLed(View view) {
+    return view.survey().isLed(operator.config().topology().lanes());
+  }
+
+  private boolean wasLedAt(long timeNs) {
+    View led = lastLed;
+    return led != null && timeNs - led.askedNs() < STALE_NS;
   }
 
   View view(boolean fresh) {
@@ -75,6 +95,10 @@ public final class StatusPoller implements AutoCloseable {
     View view = new View(timeMs, askedNs, survey, Health.of(operator.config().topology(), survey));
     watchers.forEach(watcher -> watcher.accept(view));
     latest = view;
+    if (isLed(view)) {
+      lastLed = view;
+    }
+
     return view;
   }
 
