@@ -14,3 +14,9 @@ counterpart here (acknowledging and deciding while recovering share one check), 
 older term's entry. The random-fault test, at 150 seeds, caught only four. `RulesTest` and the scripted tests caught
 thirteen. The survivor, announcing before the sync, showed only when a second batch waited behind a write;
 `leaderAnnouncesOnlyWhatItHasSynced` now catches it.
+
+## An acknowledgement that had no link
+
+Seed 2014472, one of 50,000, stopped a lane for good. A follower synced a new leader's first entry while its link was down, and counted the
+acknowledgement as sent. Usually the next batch brings another, but a leader appends nothing until that entry commits. Nothing now counts as told without a link.
+The fix shifts the seed's course, so the proof is `followerAcknowledgesOnANewLinkWhatItSyncedWithoutOne`. The scripted tests had never broken a link between a write and its sync.

@@ -141,3 +141,4 @@ Withholding `TrustAlone` would leave the strategy with one replica for good. The
 Keeping the old replica has a price too. Seeds 1702963, 1705509 and 1706902 hold just before 4b27f507, and on 988d41f6 they end with a strategy suspended.
 South's log no longer reached a trusted start. In the first two South kept a spoiled replica, and in the third it had none and did not trust North alone.
 All three hold on cb769d8b, but the rules that stalled them are unchanged, so a lost archive may still cause such a stall.
+Seed 2040070 on cb769d8b ends that way: a strategy that was being moved stays suspended, with replicas that differ even when rebuilt. It is not mended.

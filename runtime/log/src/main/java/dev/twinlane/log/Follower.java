@@ -105,8 +105,16 @@ final class Follower {
     tell(member.peers[1], held);
   }
 
-  /** A site tells the witness only about what it got from there. */
+  /**
+   * A site tells the witness only about what it got from there. Nothing counts as told while the
+   * link is down: a new leader appends no more until its first entry is acknowledged, so no later
+   * acknowledgement would make up for that one.
+   */
   private void tell(Peer peer, long held) {
+    if (peer.session.link() == null) {
+      return;
+    }
+
     Claims said = claimsOf(peer);
     long of = peer.site == null ? said.sent : matched;
     long commit = Math.min(store.commit(), of);

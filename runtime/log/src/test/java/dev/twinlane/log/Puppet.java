@@ -14,6 +14,7 @@ import dev.twinlane.log.frame.Frames;
 import dev.twinlane.log.frame.Session;
 import dev.twinlane.log.store.BatchView;
 import java.util.Arrays;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -24,6 +25,7 @@ final class Puppet implements Agent, LinkHandler {
   long lastTerm;
   long last;
   boolean beating = true;
+  boolean dialing = true;
 
   int heardFlags;
   long heardTerm;
@@ -52,7 +54,13 @@ final class Puppet implements Agent, LinkHandler {
     if (beating) {
       send(Frames.BEAT, term, flags | Flags.HEARS_YOU, lastTerm, last);
     }
-    return Math.min(session.poll(nowNs), nowNs + Cluster.TIMEOUT_NS / 10);
+    return Math.min(
+        dialing ? session.poll(nowNs) : Long.MAX_VALUE, nowNs + Cluster.TIMEOUT_NS / 10);
+  }
+
+  void hangUp() {
+    dialing = false;
+    Objects.requireNonNull(session.link()).close();
   }
 
   void send(int tag, long... fields) {

@@ -99,6 +99,23 @@ class RulesTest implements ReplicatedLog.Owner {
   }
 
   @Test
+  void followerAcknowledgesOnANewLinkWhatItSyncedWithoutOne() {
+    lead(1, 0, 1);
+    southNode.stallDisk(true);
+    lead(1, 0, 1, 1);
+    act(north, Puppet::hangUp);
+    southNode.stallDisk(false);
+    settle();
+    assertThat(north.agent().acknowledged).isEqualTo(1);
+
+    act(north, puppet -> puppet.dialing = true);
+    world.runFor(1_200 * World.MILLISECOND_NS);
+    lead(1, 2, 1, 1);
+
+    assertThat(north.agent().acknowledged).isEqualTo(2);
+  }
+
+  @Test
   void followerCommitsWhatItHoldsWithTheWitness() {
     lead(1, 0, 1);
 
