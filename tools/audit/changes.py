@@ -77,7 +77,7 @@ class State:
             return self._running(code, int(command.option("--param").split("=")[1]), self.data)
         if verb == "rollback" and self.former:
             return self._running(*self.former)
-        return replace(self, retired=self.retired or verb == "retire")
+        return replace(self, retired=True, former=None) if verb == "retire" else self
 
     def _running(self, code: int, mark: int, data: int) -> State:
         former = self.former if code == self.code else (self.code, self.mark, self.data)
