@@ -90,6 +90,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [The link shaper](link-shaper.md)
 - [Judging a run from its files](judging-from-files.md)
 - [Judging P9](judging-p9.md)
+- [Checking the second release](checking-the-second-release.md)
 - [A run's report is static SVG, drawn from buckets](run-report.md)
 - [Testing power loss on real machines](power-loss.md)
 - [What "flat" and "bounded" mean](soak.md)

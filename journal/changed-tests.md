@@ -157,6 +157,9 @@ A model's review of each diff, by one that wrote none of these changes except th
 | `Script` waits until the first lane is led from home | Yes. Either site may win the first election. | Yes |
 | `h6PowerFails...` keeps the market open for 75 s | Yes. Each failed return home doubles the wait. | Yes. The same twelve cuts. |
 | `LeavingTest` publishes its news before the tick | Yes. They travel on different links. | Yes |
+| `TickTrafficTest` fixes its disks' speed and the witness's distance | Yes. Its seed had drawn a slow site, so the lanes were not crossed. | Yes. Its limits are the same. |
+| The mutants `READ_AHEAD_EPOCH` and `RESTART_KEEPS_EPOCH` have new anchors | Yes. Their classes are gone. | Yes, by reading: the same rule is dropped, and the same test must fail in the same words. They were not run for this review. |
+| The lab's `slow` keeps a worker's replay on the lane's thread | Yes. The pool's threads were not slowed, so the standby of `h3` did not lag. | Yes. The test is unchanged. A slowed worker no longer exercises the pool. |
 | `SicknessStatusTest` slows a lone worker's link by 130 ms, not 200 | In part. Its stream window of 16 KB cannot carry 200 ms. | **Looser.** A wider window would have kept the case. On real processes with default settings that case passes: no intent expired, and the longest wait was 236 ms. |
 
 These changes were made by their reviewer, and nobody else has checked them.
