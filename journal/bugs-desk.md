@@ -49,3 +49,8 @@ its news, a grant that survives that, and a replica that has not read the first 
 Once lanes chose their leader by delivery, they changed leaders with no fault. A survey in which one member had stepped down and the other had not yet
 won showed no leader, so `export` called its answer incomplete, and other commands could refuse. `KeptFormatsTest` met it once, on a busy machine. A desk now looks again, for
 up to 0.5 s, if a lane that was led a moment ago has no leader. No test provokes the gap on purpose.
+
+## Maintenance that ended with an alert standing
+
+`MaintenanceTest` once found `PartSlow` for a worker just after `maintenance end` of its log node. Its last renewal had waited 1.2 s. `maintenance end` now
+also waits until the leader finds nothing amiss with the workers that the node is or feeds.

@@ -10,6 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -103,17 +107,34 @@ class AuthoringTest {
   void aStrategyWhoseDeploymentHasExpiredIsReplayedFromASnapshot() throws IOException {
     ClusterConfig config = ClusterFiles.read(directory.resolve("run"));
     Path copy = Files.createDirectory(directory.resolve("expired"));
+    Map<Long, List<Path>> segments = new TreeMap<>();
+
     for (Path source : config.logDirectories(1)) {
       try (Stream<Path> files = Files.list(source)) {
         for (Path file : files.toList()) {
           String name = file.getFileName().toString();
-          if (!name.matches(".*-at0*1-.*") && Files.notExists(copy.resolve(name))) {
-            Files.createSymbolicLink(copy.resolve(name), file);
+          if (Files.notExists(copy.resolve(name))) {
+            Path link = Files.createSymbolicLink(copy.resolve(name), file);
+            Matcher start = Pattern.compile("-at(\\d+)-").matcher(name);
+            if (start.find()) {
+              segments
+                  .computeIfAbsent(Long.valueOf(start.group(1)), any -> new ArrayList<>())
+                  .add(link);
+            }
           }
         }
       }
     }
     String replay = "replay pairs-hedger-1 --log DIR/expired --out DIR/late";
+    // A lane may start its second segment before anything is deployed.
+    for (List<Path> oldest : segments.values()) {
+      for (Path link : oldest) {
+        Files.delete(link);
+      }
+      if (run(replay.replace("late", "whole" + oldest.get(0).getFileName())).exitCode() != 0) {
+        break;
+      }
+    }
     run(replay).refused("no snapshot of it here fits");
 
     String summary = run(replay + " --snapshots " + config.workerDirectories(1).get(0)).succeeded();

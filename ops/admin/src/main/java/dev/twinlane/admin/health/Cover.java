@@ -8,6 +8,7 @@ import dev.twinlane.log.Trouble;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
+import dev.twinlane.node.admin.WorkerPath;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
@@ -126,9 +127,22 @@ public record Cover(Topology topology, String node, Survey survey) {
           checkCopies(site, lane, obstacles);
         }
         strategies(view).forEach(strategy -> checkTwins(strategy, obstacles));
+        checkPaths(view, obstacles);
       }
     }
     return obstacles;
+  }
+
+  /** A worker that has just found its log node again can be caught up, and still count as slow. */
+  private void checkPaths(LaneStatus view, List<String> obstacles) {
+    Site site = Names.siteOf(node).orElseThrow();
+    for (WorkerPath path : view.paths()) {
+      if (!path.sickness().isEmpty()
+          && strategies(view).stream()
+              .anyMatch(one -> Names.worker(site, one.worker()).equals(path.worker()))) {
+        obstacles.add(path.sickness());
+      }
+    }
   }
 
   /** The log cannot tell: for one lease a worker that has just lost its disk still looks ready. */
