@@ -87,3 +87,20 @@ turns to that thread. A worker's reported lag had also left out every replica th
 - The final code has no medians for `uneven.toml`, `headroom.toml`, the random mixes or a site's loss.
 - Each stream apart is a pass over the log on the log node's lane thread, and a lane has at most ten streams.
 - The first long callback of a strategy that was quick still runs on the lane's thread.
+
+## Sharing out too early on a machine with little to spare
+
+On 32 hardware threads of a slower processor, the even load's p99 was 291, 273 and 6.4 ms, against 18.9, 5.6 and 5.8 on `451312d`. My guess was that after any
+stall every lane has a backlog at once, recruits threads, and takes the cores that syncs need. I did not confirm that with a profile.
+
+Short turns were shared out from 0.5 ms of work for emitters and 1 ms for standbys. Against 3 ms and 30 ms, with 8 s of calm and 12 s of the peak, in turn:
+
+| | 0.5 and 1 ms | 3 and 30 ms |
+|---|---|---|
+| p99, ms | never sent, never sent, 110 | 16, 129, 81 |
+| Intents expired | 1,384, 18,777, 0 | 0, 0, 0 |
+| Emitters moved | 176, 300, 190 | 0, 176, 78 |
+| CPU seconds that the host withheld | 37, 89, 17 | 31, 29, 6 |
+
+The later thresholds won each pair, and stay. The host was kinder to them in each pair too, so the evidence is weak, and they do not end the collapse.
+They were not run on the uneven mix, in `ScalingBenchmark`, or on a quiet machine. One of these runs also reached term 102: under noise, lanes change leaders far too often.

@@ -18,7 +18,7 @@ from .scenario import Scenario
 from .sweep import swept, untimed
 from .systematic import systematic
 
-CORES_PER_LAB = 8
+CORES_PER_LAB = 16
 PEAK_TICKS_PER_SECOND = 40_000
 SHORT_TICKS_PER_SECOND = 10_000
 SWEEP_TICKS_PER_SECOND = 5_000
