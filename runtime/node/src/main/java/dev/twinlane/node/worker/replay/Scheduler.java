@@ -27,13 +27,10 @@ final class Scheduler {
   private static final long LONG_TURN_NS = 150_000;
 
   /** Short turns are shared out only past this much, since their state must then change caches. */
-  private static final long EMITTER_HANDOVER_NS = 3_000_000;
+  private static final long EMITTER_HANDOVER_NS = 500_000;
 
-  /**
-   * No order waits for a standby, so it is handed over only when far behind. After any stall all
-   * lanes have a backlog at once, and threads for each would take the cores that the log's syncs need.
-   */
-  private static final long STANDBY_HANDOVER_NS = 30_000_000;
+  /** No order waits for a standby, so it is handed over only to keep the agent free. */
+  private static final long STANDBY_HANDOVER_NS = 1_000_000;
 
   /** The agent goes back to its links after this long. */
   private static final long OWN_SHARE_NS = 150_000;
