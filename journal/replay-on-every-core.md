@@ -102,5 +102,6 @@ Short turns were shared out from 0.5 ms of work for emitters and 1 ms for standb
 | Emitters moved | 176, 300, 190 | 0, 176, 78 |
 | CPU seconds that the host withheld | 37, 89, 17 | 31, 29, 6 |
 
-The later thresholds won each pair, and stay. The host was kinder to them in each pair too, so the evidence is weak, and they do not end the collapse.
-They were not run on the uneven mix, in `ScalingBenchmark`, or on a quiet machine. One of these runs also reached term 102: under noise, lanes change leaders far too often.
+The later thresholds won each pair. The host was kinder to them in each pair too, so the evidence is weak, and they do not end the collapse.
+They were taken out again: with them `h6PowerFailsAtEachStepOfTheEmittersSnapshots` saw no orders after the cluster mended, with one seed, and I have not found why.
+They are in the commit "Share turns out only under a large backlog", and are the first thing to take up. One of these runs also reached term 102: under noise, lanes change leaders far too often.
