@@ -15,7 +15,6 @@ import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The actions on a whole site, or on one of its workers. */
@@ -73,7 +72,7 @@ public record ControlRoutes(Desk desk) {
   /** Returns what has not moved yet, or nothing. */
   private String left(Workers workers) {
     View view = desk.views().fresh();
-    if (!IntStream.range(0, desk.config().topology().lanes()).allMatch(view.survey()::hasLeader)) {
+    if (!view.survey().isLed(desk.config().topology().lanes())) {
       return "a lane has no leader in reach";
     }
     String other = workers.site().other().label();

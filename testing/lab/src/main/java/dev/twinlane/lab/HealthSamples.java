@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Writes {@code health.csv}: what {@code twinlane status} would have said at each look. */
@@ -39,7 +38,7 @@ final class HealthSamples implements Closeable {
     Survey survey = look.survey();
     Health health = Health.of(topology, survey);
     boolean trading =
-        IntStream.range(0, topology.lanes()).allMatch(survey::hasLeader)
+        survey.isLed(topology.lanes())
             && health.strategies().stream().allMatch(Health.StrategyHealth::trading);
     Finding state =
         health.ready() ? Finding.READY : trading ? Finding.TRADING : Finding.NOT_TRADING;

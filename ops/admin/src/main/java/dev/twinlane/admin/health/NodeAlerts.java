@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /** The alerts about sites, nodes, links and lanes that one {@link Survey} shows. */
 final class NodeAlerts {
@@ -45,7 +44,7 @@ final class NodeAlerts {
 
   private void checkSite(Topology topology, Site site) {
     if (survey.lost(site)) {
-      boolean led = IntStream.range(0, topology.lanes()).allMatch(survey::hasLeader);
+      boolean led = survey.isLed(topology.lanes());
       add(
           AlertKind.SITE_LOST,
           site.label(),
