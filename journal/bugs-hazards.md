@@ -7,6 +7,7 @@
 | A file of expired outcomes could show one order as both cancelled and accepted, with no way to tell which counted. | Reading, while testing that file | A cancellation that follows a later grant is void, and grants were not saved. | They are saved. | `outcomesFileShowsThatACancellationCameAfterALaterGrant` |
 | The snapshot counter could stay low while strategies stalled. | Reading | It times the work between records, but lines are saved inside the strategy's writes. | Workers also time each record. | `BigSnapshotsCheck` |
 | All four lanes had steps of 2.7 to 4.9 ms in the last 3 s of their 2 GB snapshots. | `big-snapshots` | Two lanes halve the pace. The saved lines passed an eighth of the memory, and the snapshots finished at full speed, in 37 s instead of 41. | The budget is a quarter. The next run kept its pace and had no such peak, but was noisier throughout. | `BigSnapshotsCheck` |
+| A standby that was 4 s behind had three emitters (H3). | `lagging-standby`, once in CI | To save a commit, a holder starts at the venue's direct answer to its fence. But a replica that has read its grant may still be seconds behind, which waiting for `Fenced` had ruled out. The simulated case only looked before the grant was read. | The direct answer counts only for a replica that read its grant within 100 ms of the news. | `holderThatIsBehindWaitsUntilItHasReadFenced` |
 
 ## Open
 

@@ -180,3 +180,9 @@ Two later changes, model-labelled like the rest:
 
 `aStrategyWhoseDeploymentHasExpiredIsReplayedFromASnapshot` left out a lane's first segment, and expected a replay to be refused. Once it was not, most likely because the deployment
 lay in the second. It now removes the oldest segments until the replay fails, and then asserts what it did before. Nobody else has reviewed this.
+
+## The lagging standby, by replica
+
+`h3StandbySecondsBehindWhenTheEmittersSiteDies` failed in CI, and showed a real fault, which is [mended](bugs-hazards.md). Its assertion was also out of date: it forbade any emitter
+while the worker's slowest replica was 2 s behind, though replicas now catch up one by one. It now requires each emitting replica to have reached what the log had committed 2 s earlier.
+The scenario and the limit are unchanged.

@@ -12,8 +12,10 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
@@ -36,7 +38,8 @@ final class Samples implements Closeable {
           "snapshots_fetched",
           "snapshots_pending",
           "longest_stall_ns",
-          "longest_step_ns");
+          "longest_step_ns",
+          "emitting_position");
 
   private final Path directory;
   private final Reading.Source readings;
@@ -87,18 +90,23 @@ final class Samples implements Closeable {
     }
     for (Map.Entry<String, AdminMessage.WorkerStatus> row : survey.workers().entrySet()) {
       AdminMessage.WorkerStatus w = row.getValue();
+      LongSummaryStatistics emitters =
+          w.replicas().stream()
+              .filter(AdminMessage.ReplicaStatus::emitting)
+              .collect(Collectors.summarizingLong(AdminMessage.ReplicaStatus::position));
       List<?> values =
           List.of(
               w.position(),
               w.lagNs(),
               w.loading(),
-              w.replicas().stream().filter(AdminMessage.ReplicaStatus::emitting).count(),
+              emitters.getCount(),
               w.replicas().stream().mapToLong(AdminMessage.ReplicaStatus::outbox).sum(),
               w.snapshots().taken(),
               w.snapshots().fetched(),
               w.snapshots().pending(),
               w.snapshots().longestStallNs(),
-              w.longestStepNs());
+              w.longestStepNs(),
+              emitters.getCount() == 0 ? "" : emitters.getMin());
       printStatus(timeNs, row.getKey(), Collections.nCopies(MEMBER_COLUMNS.size(), ""), values);
     }
     status.flush();

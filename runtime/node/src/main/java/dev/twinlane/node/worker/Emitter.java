@@ -17,6 +17,9 @@ final class Emitter {
   /** Allows for the time from the check to the socket, and for jitter on the way. */
   private static final long AGE_MARGIN_NS = 5_000_000L;
 
+  /** A replica that reads its grant this long after the control link told of it is behind. */
+  private static final long BEHIND_NS = 100_000_000L;
+
   /** What all of a worker's emitters share. */
   record Means(Environment environment, Venue venue, Lease lease, Proposer proposer) {}
 
@@ -40,6 +43,11 @@ final class Emitter {
   private final Report cancellation = new Report();
   private final Cancellations cancellations = new Cancellations();
 
+  private final long grantedNs;
+
+  /** Whether the replica was level with the log when it read its grant. */
+  private boolean level;
+
   private boolean fenceSent;
 
   /** The highest ID that the venue took before the fence, or -1 until it has said so. */
@@ -57,6 +65,7 @@ final class Emitter {
     this.means = means;
     this.replica = replica;
     this.epoch = epoch;
+    grantedNs = means.environment.nowNs();
     submission.epoch = epoch;
     cancellation.epoch = epoch;
     cancellation.type = Report.Type.CANCELLED_UNSENT;
@@ -88,13 +97,14 @@ final class Emitter {
    */
   boolean emit(long heldBelow, boolean halted) {
     if (!fenceSent && replica.epoch() == epoch) {
+      level |= means.environment.nowNs() - grantedNs < BEHIND_NS;
       if (!means.lease.valid()) {
         return false;
       }
       fenceSent = true;
       means.venue.fence(replica.strategy(), epoch);
     }
-    if (!live() && answeredId >= 0) {
+    if (!live() && level && answeredId >= 0) {
       resume();
     } else if (resumed && replica.fencedEpoch() == epoch) {
       cancelPassedOver();
@@ -125,7 +135,8 @@ final class Emitter {
    * taken in order, so no later one was, and the fence sees to it that none will be.
    *
    * <p>It waits for the log after all if that intent is unknown here, which means lost history, or
-   * if the next is a later leg, whose fate the answer to the first decides.
+   * if the next is a later leg, whose fate the answer to the first decides. So does a replica that
+   * is behind, which has caught up once it reads {@code FENCED}.
    */
   private void resume() {
     Outbox outbox = replica.outbox();

@@ -49,6 +49,16 @@ class EmitterTest {
   }
 
   @Test
+  void holderThatIsBehindWaitsUntilItHasReadFenced() {
+    long epoch = rig.grantAheadOfTheStream(300);
+    long intent = fresh();
+    rig.lastTaken(epoch, 0);
+    assertThat(rig.sent).as("sent before it has caught up").isEmpty();
+    rig.fenced(epoch);
+    assertThat(rig.sent).containsExactly(intent);
+  }
+
+  @Test
   void answerThatTheReplicaCannotPlaceStartsNothing() {
     long pair = rig.tick(Surroundings.PAIR_PRICE, 0);
     fresh();

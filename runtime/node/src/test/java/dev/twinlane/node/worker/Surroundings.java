@@ -120,6 +120,16 @@ final class Surroundings {
     return epoch;
   }
 
+  /** Grants the right to the worker, whose stream brings the grant so long after the news. */
+  long grantAheadOfTheStream(long lagMs) {
+    holder = applicant;
+    epoch = log.add(new Entry.Grant(0, Site.NORTH, holder));
+    logNode.call(agent -> sendStanding());
+    runMs(lagMs);
+    publish();
+    return epoch;
+  }
+
   /** Grants the right to the twin. The news reaches the worker ahead of the records before it. */
   void grantToTwinAheadOfTheStream() {
     holder = -2;

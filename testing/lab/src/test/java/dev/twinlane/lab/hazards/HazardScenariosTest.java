@@ -39,8 +39,16 @@ class HazardScenariosTest {
     run.sayMs("from the death to its first fence", fence.timeNs() - deathNs);
     assertThat(fence.text("event")).isEqualTo("fence");
     assertThat(fence.timeNs()).isGreaterThan(stillBehind.timeNs());
-    assertThat(where(samples, row -> row.number("lag_ns") > 2 * SECOND_NS))
-        .allMatch(row -> row.number("emitting") == 0, "emits nothing while it is behind");
+    // Each replica catches up by itself, so the worker's lag is only that of its slowest.
+    List<Row> log = run.rows("status.csv", row -> row.is("endpoint", "south.log/0"));
+    assertThat(where(samples, row -> row.number("emitting") > 0))
+        .isNotEmpty()
+        .allMatch(
+            row ->
+                row.number("emitting_position")
+                    >= first(log, then -> then.timeNs() >= row.timeNs() - 2 * SECOND_NS)
+                        .number("commit_position"),
+            "no replica emits while it is behind");
 
     List<Row> fromReady = where(fromSouth, row -> !slow.contains(row.text("strategy")));
     long resumedNs = first(fromReady, Row::taken).timeNs();
