@@ -86,6 +86,12 @@ groups:
         annotations:
           summary: "{{ $labels.subject }}: Free space on its data disk, or mend what holds the log."
           runbook: docs/runbook.md#diskfull
+      - alert: LogIrreplaceable
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="LogIrreplaceable"})
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.subject }}: Mend or retire the strategies, or enlarge the archive."
+          runbook: docs/runbook.md#logirreplaceable
       - alert: NodeUnreachable
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="NodeUnreachable"})
         labels: {severity: warning}

@@ -41,13 +41,21 @@ public interface ReplicatedLog extends Agent {
    */
   long dataRoomBytes();
 
+  /** Returns whether half of that reserve is gone too, so that a leader should log no routine. */
+  default boolean reserveIsShort() {
+    return false;
+  }
+
   /**
    * Asks for this many segments to be kept prepared for a surge, as far as the disk has room. They
    * are made at once while no order waits for the disk, and otherwise while the log grows slowly.
    */
   default void prepare(int segments, boolean noOrderWaits) {}
 
-  /** Returns how much more this lane may archive before its oldest segment has to go early. */
+  /**
+   * Returns how much more this lane may archive before its oldest segment has to go early, or -1 if
+   * the archive takes nothing and what waits for it crowds the data disk.
+   */
   long archiveRoomBytes();
 
   /** Returns the lowest position from which the archive and the log leave no gap. */
@@ -132,6 +140,11 @@ public interface ReplicatedLog extends Agent {
      * Returns the position from which nothing may expire for its age. A lack of room overrides it.
      */
     default long neededFrom() {
+      return Long.MAX_VALUE;
+    }
+
+    /** Returns the position from which nothing may go, even if that leaves the log no room. */
+    default long irreplaceableFrom() {
       return Long.MAX_VALUE;
     }
 

@@ -90,6 +90,11 @@ final class SiteLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean reserveIsShort() {
+    return store.reserve.halfUsed();
+  }
+
+  @Override
   public void prepare(int segments, boolean noOrderWaits) {
     store.writer.prepare(segments, noOrderWaits);
   }

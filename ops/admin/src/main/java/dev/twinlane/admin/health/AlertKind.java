@@ -23,6 +23,7 @@ public enum AlertKind {
   SITE_LOST(Severity.CRITICAL, 0.25, "Check that the other site trades, then bring this one back."),
   SITE_CANNOT_BE_LOST(Severity.CRITICAL, 5, "Start no maintenance, and mend what the text names."),
   DISK_FULL(Severity.CRITICAL, 0, "Free space on its data disk, or mend what holds the log."),
+  LOG_IRREPLACEABLE(Severity.CRITICAL, 0, "Mend or retire the strategies, or enlarge the archive."),
   NODE_UNREACHABLE(Severity.WARNING, 2, "Read its last output, and start it again."),
   DESK_SILENT(Severity.WARNING, 2, "Start the desk, so that its site can be halted in a split."),
   PART_SLOW(Severity.WARNING, 2, "Mend the disk, link or machine that the text names."),

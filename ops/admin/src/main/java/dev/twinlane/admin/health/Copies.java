@@ -63,15 +63,27 @@ final class Copies {
               .formatted(holder.reason(), endpoint, holder.position(), outlook(kept, holder));
       alerts.add(Alert.of(AlertKind.LOG_HELD, holder.name(), text));
     }
+    if (!kept.filling().isEmpty()) {
+      String text =
+          "its disk and its archive are full of log that alone can rebuild "
+              + names(view, kept.filling())
+              + "; it drops none, and logs no ticks, until these have new trusted snapshots or are"
+              + " retired, or it has more room";
+      alerts.add(Alert.of(AlertKind.LOG_IRREPLACEABLE, endpoint, text));
+    }
     if (!kept.lackingFiles().isEmpty()) {
-      List<String> names =
-          view.strategies().stream()
-              .filter(strategy -> kept.lackingFiles().contains(strategy.strategy()))
-              .map(StrategyStatus::name)
-              .toList();
-      String text = "it lacks a jar or data set of " + Alert.some(names, ", ");
+      String text = "it lacks a jar or data set of " + names(view, kept.lackingFiles());
       alerts.add(Alert.of(AlertKind.FILE_MISSING, Names.nodeOf(endpoint), text));
     }
+  }
+
+  private static String names(LaneStatus view, List<Integer> numbers) {
+    return Alert.some(
+        view.strategies().stream()
+            .filter(strategy -> numbers.contains(strategy.strategy()))
+            .map(StrategyStatus::name)
+            .toList(),
+        ", ");
   }
 
   private static String outlook(Retention kept, Retention.Holder holder) {

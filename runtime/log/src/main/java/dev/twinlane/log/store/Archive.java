@@ -75,7 +75,7 @@ public final class Archive {
     return keeper == null ? store.first() : keeper.oldestPosition();
   }
 
-  /** Returns what may still be archived before the oldest segment has to go early. */
+  /** See {@link ReplicatedLog#archiveRoomBytes}. */
   public long roomBytes() {
     return keeper == null ? 0 : keeper.roomBytes();
   }

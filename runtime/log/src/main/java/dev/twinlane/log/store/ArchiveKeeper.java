@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A segment expires at the end of the retention, or sooner if the archive would pass its limit
  * or run short of room. What the archive does not take waits on the data disk, and is dropped once
- * it holds more of that disk than is left for the log.
+ * it holds more of that disk than is left for the log. None of this befalls a segment that the
+ * owner cannot replace: the data disk runs low instead.
  */
 final class ArchiveKeeper {
   private static final long MAX_REREAD_INTERVAL_MS = 60_000;
@@ -83,8 +84,10 @@ final class ArchiveKeeper {
     return unbrokenThrough + 1 >= first ? Math.min(unbrokenFrom, first) : first;
   }
 
-  /** Returns what this lane may still add before its oldest segment has to go early. */
   long roomBytes() {
+    if (2 * waitingBytes > store.reserve.roomBytes() && stuck(environment.nowNs())) {
+      return -1;
+    }
     long onDisk = (space.freeBytes() - marginBytes()) / store.limits.lanesPerDisk;
     return Math.max(0, Math.min(onDisk, policy.limitBytes() - index.bytes()) - waitingBytes);
   }
@@ -110,14 +113,18 @@ final class ArchiveKeeper {
       startJob(nowNs);
     }
     // This needs nothing of the archive, whose thread may hang on a server that does not answer.
-    while (waitingBytes > store.reserve.roomBytes() && (!failure.isEmpty() || slow(nowNs))) {
+    while (waitingBytes > store.reserve.roomBytes() && stuck(nowNs) && mayGo(waiting.element())) {
       drop();
     }
   }
 
-  /** Returns whether the oldest segment that waits has done so for longer than a move takes. */
-  private boolean slow(long nowNs) {
-    return nowNs - waiting.element().sinceNs() > PATIENCE_NS;
+  /** Returns whether the archive fails, or a segment has waited for longer than a move takes. */
+  private boolean stuck(long nowNs) {
+    return !failure.isEmpty() || nowNs - waiting.element().sinceNs() > PATIENCE_NS;
+  }
+
+  private boolean mayGo(Item item) {
+    return item.segment().last() < policy.owner().irreplaceableFrom();
   }
 
   private void startJob(long nowNs) {
@@ -127,13 +134,17 @@ final class ArchiveKeeper {
     // A lane with nothing to add gives way later, or a busy one would push out all its history.
     boolean shortOfRoom =
         space.freeBytes() < (next == null ? marginBytes() / 4 * 3 : marginBytes() + nextBytes);
+    boolean crowded = shortOfRoom || index.bytes() + nextBytes > policy.limitBytes();
     if (nowNs >= rereadAtNs) {
       reread(nowNs);
     } else if (oldest != null
         && nowNs >= expireAtNs
-        && (shortOfRoom || index.bytes() + nextBytes > policy.limitBytes() || due(oldest, nowNs))) {
+        && ((crowded && mayGo(oldest)) || due(oldest, nowNs))) {
       expire(oldest, shortOfRoom && !due(oldest, nowNs));
-    } else if (next != null && indexed && nowNs >= moveAtNs && (oldest == null || !shortOfRoom)) {
+    } else if (next != null
+        && indexed
+        && nowNs >= moveAtNs
+        && (oldest == null || (mayGo(oldest) ? !shortOfRoom : !crowded))) {
       move(next);
     } else if (indexed && nowNs >= measureAtNs) {
       run(() -> true, outcome -> {});

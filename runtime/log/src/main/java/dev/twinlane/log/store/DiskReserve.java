@@ -17,8 +17,9 @@ import java.util.SplittableRandom;
  * commit and a summary to be written, so a disk that the log filled to the brim would stay full.
  *
  * <p>Once the disk is {@linkplain #low low}, the log takes no more ticks but all else goes on. Once
- * it is {@linkplain #full full}, it takes nothing, and the member only votes, answers and trims.
- * Other programs can fill the disk too, so a file holds some space until the disk is that full.
+ * the reserve is {@linkplain #halfUsed half used}, it takes only what can free room. Once it is
+ * {@linkplain #full full}, it takes nothing, and the member only votes, answers and trims. Other
+ * programs can fill the disk too, so a file holds some space until the disk is that full.
  */
 public final class DiskReserve implements Job {
   static final long MAX_BYTES = 512 << 20;
@@ -71,6 +72,10 @@ public final class DiskReserve implements Job {
 
   public boolean low() {
     return roomBytes() == 0;
+  }
+
+  public boolean halfUsed() {
+    return freeBytes() < bytesOf(space.totalBytes()) / 2;
   }
 
   public boolean full() {

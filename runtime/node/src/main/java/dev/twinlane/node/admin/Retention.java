@@ -11,13 +11,16 @@ import java.util.List;
  * @param holders what keeps the log for longer than usual
  * @param secondsLeft for how long there is room for what they keep, at the present rate, or -1 if
  *     that is not known
+ * @param filling the strategies for which the data disk is low, since only its log can rebuild them
  */
 public record Retention(
     List<Integer> unrestorable,
     List<Integer> lackingFiles,
     List<Holder> holders,
-    long secondsLeft) {
-  public static final Retention NONE = new Retention(List.of(), List.of(), List.of(), -1);
+    long secondsLeft,
+    List<Integer> filling) {
+  public static final Retention NONE =
+      new Retention(List.of(), List.of(), List.of(), -1, List.of());
 
   /**
    * A worker or a strategy that keeps the log from being trimmed.

@@ -45,6 +45,14 @@ public final class Appender {
     return (log.dataRoomBytes() + DISK_BYTES_PER_TICK - 1) / DISK_BYTES_PER_TICK;
   }
 
+  /**
+   * Returns whether the data disk is so full that the lane logs nothing by routine. Clocks,
+   * checkpoints and leases would use up the room for the entries that let the log be trimmed.
+   */
+  boolean resting() {
+    return log.reserveIsShort();
+  }
+
   long term() {
     return term;
   }

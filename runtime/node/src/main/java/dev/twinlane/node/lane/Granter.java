@@ -54,7 +54,7 @@ final class Granter {
 
   long poll(long nowNs) {
     // Decisions rest on committed state, so the last ones must be part of it.
-    if (state.position < decidedThrough || !appender.hasRoom()) {
+    if (state.position < decidedThrough || !appender.hasRoom() || appender.resting()) {
       return Long.MAX_VALUE;
     }
     if (nowNs >= decideAtNs) {

@@ -45,8 +45,8 @@ final class Leadership {
     this.state = state;
     chronicle = new GrantEvents(output);
     appender = new Appender(log, settings);
-    sequencer = new Sequencer(state, appender, inputs, settings);
     WorkerHealth seats = traffic.seats;
+    sequencer = new Sequencer(state, seats, appender, inputs, settings);
     thinner = new HashThinner(state);
     leases = new Leases(state, seats, appender, settings, traffic::route, nowNs);
     leases.confirmRecent(nowNs);

@@ -81,6 +81,9 @@ final class Leases {
 
   /** Confirms a worker's latest renewal. */
   void confirm(WorkerHealth.Seat seat, long nowNs) {
+    if (appender.resting()) {
+      return;
+    }
     Renewal renewal = seat.latest();
     long lengthNs = lengthNs(seat, nowNs);
     if (lengthNs > limitNs && appender.hasRoom()) {

@@ -167,7 +167,7 @@ public final class LogLane implements Agent {
       controls.tellTime(state.timeNs);
       traffic.poll(state, nowNs);
       deadlineNs = Math.min(deadlineNs, streams.pump(state, nowNs));
-      retention.measure(nowNs);
+      retention.measure(state, nowNs);
       trimmer.poll(state, nowNs);
       deadlineNs = Math.min(deadlineNs, trail.poll(log, state.position, nowNs));
     }
@@ -413,6 +413,11 @@ public final class LogLane implements Agent {
     @Override
     public long neededFrom() {
       return state.keepFrom();
+    }
+
+    @Override
+    public long irreplaceableFrom() {
+      return retention.irreplaceableFrom();
     }
 
     @Override

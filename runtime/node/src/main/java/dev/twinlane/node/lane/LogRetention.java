@@ -21,8 +21,9 @@ import org.agrona.collections.Long2LongHashMap;
 /**
  * Decides where the log that replicas may still need is kept. It stays on the data disk until it
  * has taken half of the room there, and then goes on to the archive, from which workers can replay
- * too. If even the archive cannot keep it, it stays until snapshots take its place. Workers are
- * asked for those at once, and a replica whose twin is absent is trusted by itself.
+ * too. If even the archive cannot keep it, each strategy's {@linkplain LastStarts last start} stays
+ * until snapshots take its place. Workers are asked for those at once, and a replica whose twin is
+ * absent is trusted by itself.
  */
 final class LogRetention {
   private static final long LOOK_EVERY_NS = 250_000_000L;
@@ -42,6 +43,7 @@ final class LogRetention {
   private final WorkerHealth seats;
   private final NeededArtifacts artifacts;
   private final LogRoom room;
+  private final LastStarts lastStarts;
   private final long overdueNs;
 
   /** How far the lane had come at past looks, back to the first that is overdue. */
@@ -52,6 +54,8 @@ final class LogRetention {
 
   private long lookAtNs;
   private long safeFrom;
+  private long measureAtNs;
+  private long irreplaceableFrom = 1;
 
   /** What a look leads to. */
   interface Output {
@@ -76,6 +80,7 @@ final class LogRetention {
     this.log = log;
     this.seats = seats;
     room = new LogRoom(log, topology.lanes());
+    lastStarts = new LastStarts(here, log, seats);
     overdueNs =
         OVERDUE_INTERVALS * topology.settings().snapshotIntervalMs() * 1_000_000L
             + OVERDUE_GRACE_NS;
@@ -85,14 +90,8 @@ final class LogRetention {
   long keepFrom(LaneState state) {
     long affordable = affordableFrom(state);
     if (room.archiveIsShort(state.keepFrom())) {
-      // What leaves the data disk now may be dropped, so the disk has to run low instead.
-      for (StrategyRecord hosted : state.strategies()) {
-        for (Site site : Site.values()) {
-          if (mustStayRestorable(state, hosted, site)) {
-            affordable = Math.min(affordable, hosted.restorableFrom(site));
-          }
-        }
-      }
+      // The archive would not take it, and workers read it more quickly from here.
+      affordable = Math.min(affordable, irreplaceableFrom());
     }
     return Math.max(state.keepFrom(), Math.max(affordable, firstPosition(state)));
   }
@@ -111,19 +110,9 @@ final class LogRetention {
     return Math.max(safeFrom, log.oldestPosition());
   }
 
-  /**
-   * Returns whether a site's last trusted start outweighs room: that of the nearest replica that
-   * runs, or any recent one while the strategy is suspended or has no replica.
-   */
-  private boolean mustStayRestorable(LaneState state, StrategyRecord hosted, Site site) {
-    long start = hosted.restorableFrom(site);
-    if (!hosted.needsLog() || site == state.gone || start < log.oldestPosition()) {
-      return false;
-    }
-    Site running = state.gone == here || absent(hosted, here) ? here.other() : here;
-    return (absent(hosted, running) || !hosted.agreement.suspended().isEmpty())
-        ? start >= overduePosition(environment.nowNs())
-        : site == running;
+  /** Returns the position from which nothing may be dropped, however short room is. */
+  long irreplaceableFrom() {
+    return irreplaceableFrom;
   }
 
   /** Returns how far the lane had come so long ago that snapshots should have passed it, or 0. */
@@ -172,8 +161,12 @@ final class LogRetention {
   }
 
   /** Measures the disks, which a lane that is still catching up needs too. */
-  void measure(long nowNs) {
+  void measure(LaneState state, long nowNs) {
     room.poll(nowNs);
+    if (nowNs >= measureAtNs) {
+      measureAtNs = nowNs + LOOK_EVERY_NS;
+      irreplaceableFrom = lastStarts.lowest(state, nowNs);
+    }
   }
 
   private void mark(long position, long nowNs) {
@@ -213,7 +206,20 @@ final class LogRetention {
                     .thenComparing(Retention.Holder::name))
             .limit(MAX_HOLDERS)
             .toList(),
-        room.secondsLeft(state.keepFrom()));
+        room.secondsLeft(state.keepFrom()),
+        filling(state, nowNs));
+  }
+
+  /** Returns the strategies whose last starts keep a data disk that is low from being trimmed. */
+  private List<Integer> filling(LaneState state, long nowNs) {
+    if (log.dataRoomBytes() > 0 || !room.archiveIsShort(state.keepFrom())) {
+      return List.of();
+    }
+    long affordable = affordableFrom(state);
+    return state.strategies().stream()
+        .filter(hosted -> lastStarts.of(state, hosted, nowNs) < affordable)
+        .map(StrategyRecord::strategy)
+        .toList();
   }
 
   /** Blames an absent twin before the replica that waits for it. */

@@ -43,14 +43,14 @@ final class LogRoom {
 
   /** Returns whether the archive would have to drop a position to take what is on the data disk. */
   boolean archiveIsShort(long position) {
-    return (double) storedBytes > archiveBytes(position);
+    return log.archiveRoomBytes() < 0 || (double) storedBytes > archiveBytes(position);
   }
 
   /** Returns the archive's room, with what the entries below a position could give up. */
   private double archiveBytes(long position) {
     double entryBytes = storedBytes / (log.lastPosition() + 2.0 - log.firstPosition());
     long older = Math.max(0, Math.min(position, log.firstPosition()) - log.oldestPosition());
-    return entryBytes * (double) older + (double) log.archiveRoomBytes();
+    return entryBytes * (double) older + (double) Math.max(0, log.archiveRoomBytes());
   }
 
   /** Returns for how long a position can be kept if the log grows as it does, or -1 if unknown. */

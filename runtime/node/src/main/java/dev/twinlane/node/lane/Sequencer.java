@@ -31,6 +31,7 @@ final class Sequencer {
   private static final long CHECKPOINT_INTERVAL_NS = 500_000_000L;
 
   private final LaneState state;
+  private final WorkerHealth seats;
   private final Appender appender;
   private final RecentFeed recent;
   private final Input feed;
@@ -46,8 +47,10 @@ final class Sequencer {
   private long clockNs;
   private long checkpointAtNs;
 
-  Sequencer(LaneState state, Appender appender, Inputs inputs, Settings settings) {
+  Sequencer(
+      LaneState state, WorkerHealth seats, Appender appender, Inputs inputs, Settings settings) {
     this.state = state;
+    this.seats = seats;
     this.appender = appender;
     this.recent = inputs.recent();
     // At the default, a quarter of a second of 2,000,000 ticks: a far feed keeps up too.
@@ -117,13 +120,15 @@ final class Sequencer {
       feed.allow(appender.roomForTicks());
       reports.allow(Long.MAX_VALUE);
     }
-    if (timeNs >= clockNs + CLOCK_INTERVAL_NS) {
+    if (timeNs >= clockNs + CLOCK_INTERVAL_NS && !appender.resting()) {
       clockNs = timeNs;
       appender.add(new Entry.Clock(timeNs, feed.next, reports.next));
     }
     if (nowNs >= checkpointAtNs) {
       checkpointAtNs = nowNs + CHECKPOINT_INTERVAL_NS;
-      appender.add(new Entry.Checkpoint());
+      if (!appender.resting() || seats.couldAgreeAnew(state, nowNs)) {
+        appender.add(new Entry.Checkpoint());
+      }
     }
   }
 

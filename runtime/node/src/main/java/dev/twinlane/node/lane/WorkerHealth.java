@@ -1,11 +1,13 @@
 package dev.twinlane.node.lane;
 
 import dev.twinlane.io.Site;
+import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.link.Renewal;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.DirectBuffer;
 
@@ -48,6 +50,25 @@ final class WorkerHealth {
       }
     }
     return true;
+  }
+
+  /** Returns whether a checkpoint could now make a snapshot trusted, or end a suspension. */
+  boolean couldAgreeAnew(LaneState state, long nowNs) {
+    return state.strategies().stream()
+        .filter(StrategyRecord::awaitsAgreement)
+        .anyMatch(
+            hosted ->
+                Arrays.stream(Site.values())
+                    .allMatch(site -> hashesAt(state, hosted, site, nowNs)));
+  }
+
+  /** Returns whether a site would publish a strategy's hash, or need not. */
+  private boolean hashesAt(LaneState state, StrategyRecord hosted, Site site, long nowNs) {
+    return site == state.gone
+        || hosted.trustedAlone(site.other())
+        || at(site, hosted.worker()).able(hosted.strategy(), nowNs)
+        || (hosted.hosting().moving()
+            && at(site, hosted.hosting().target()).able(hosted.strategy(), nowNs));
   }
 
   private void growTo(int worker) {

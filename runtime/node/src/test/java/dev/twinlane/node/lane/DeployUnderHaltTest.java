@@ -24,6 +24,7 @@ class DeployUnderHaltTest {
     sequencer =
         new Sequencer(
             log.state,
+            SoloLog.seats(),
             log.appender,
             SoloLog.inputs(new SequencerTest.Input(), new SequencerTest.Input()),
             SoloLog.SETTINGS);

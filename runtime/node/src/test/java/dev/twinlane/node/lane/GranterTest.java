@@ -8,7 +8,6 @@ import dev.twinlane.node.link.Confirmation;
 import dev.twinlane.node.link.Renewal;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Report;
-import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -23,8 +22,7 @@ class GranterTest {
   private static final Entry.Grant TO_SOUTH = new Entry.Grant(0, Site.SOUTH, 2);
 
   private final SoloLog log = new SoloLog();
-  private final WorkerHealth seats =
-      new WorkerHealth(new Topology(1, 1, List.of(Site.SOUTH), SoloLog.SETTINGS));
+  private final WorkerHealth seats = SoloLog.seats();
 
   /** How far behind each site's worker is. One that is missing does not renew. */
   private final Map<Site, Long> lagsMs = new EnumMap<>(Map.of(Site.NORTH, 0L, Site.SOUTH, 0L));

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.lane.state.Placement;
 import dev.twinlane.wire.Entry;
-import dev.twinlane.wire.Topology;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -13,8 +12,7 @@ class MoverTest {
   private static final long MS = 1_000_000;
 
   private final SoloLog log = new SoloLog();
-  private final WorkerHealth seats =
-      new WorkerHealth(new Topology(1, 1, List.of(Site.SOUTH), SoloLog.SETTINGS));
+  private final WorkerHealth seats = SoloLog.seats();
   private final Mover mover = new Mover(log.state, seats, log.appender, SoloLog.SETTINGS);
   private final long since;
   private long nowNs = 10_000 * MS;

@@ -142,7 +142,12 @@ class SequencerTest {
   void aLaneThatHasNeverHadAStrategyStartsOnThePresentDay() {
     SoloLog empty = new SoloLog();
     reports.day = 9;
-    new Sequencer(empty.state, empty.appender, SoloLog.inputs(feed, reports), SoloLog.SETTINGS)
+    new Sequencer(
+            empty.state,
+            SoloLog.seats(),
+            empty.appender,
+            SoloLog.inputs(feed, reports),
+            SoloLog.SETTINGS)
         .poll(1);
     empty.commit();
     assertThat(List.of(feed.from, reports.from, empty.state.nextReportSequence))
@@ -157,7 +162,12 @@ class SequencerTest {
     SoloLog empty = new SoloLog();
     reports.day = 9;
     Sequencer first =
-        new Sequencer(empty.state, empty.appender, SoloLog.inputs(feed, reports), SoloLog.SETTINGS);
+        new Sequencer(
+            empty.state,
+            SoloLog.seats(),
+            empty.appender,
+            SoloLog.inputs(feed, reports),
+            SoloLog.SETTINGS);
     first.deploy(List.of(SoloLog.deploy(0)), Optional.empty());
     first.poll(1);
     empty.commit();
@@ -181,7 +191,12 @@ class SequencerTest {
     feed.stop();
     reports.stop();
     Sequencer next =
-        new Sequencer(log.state, log.appender, SoloLog.inputs(feed, reports), SoloLog.SETTINGS);
+        new Sequencer(
+            log.state,
+            SoloLog.seats(),
+            log.appender,
+            SoloLog.inputs(feed, reports),
+            SoloLog.SETTINGS);
     next.poll(1);
     log.commit();
     return next;

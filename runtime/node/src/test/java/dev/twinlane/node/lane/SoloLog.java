@@ -14,6 +14,7 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -111,6 +112,10 @@ final class SoloLog implements ReplicatedLog {
 
   StrategyRecord hosted(int strategy) {
     return Objects.requireNonNull(state.find(strategy));
+  }
+
+  static WorkerHealth seats() {
+    return new WorkerHealth(new Topology(1, 1, List.of(Site.SOUTH), SETTINGS));
   }
 
   static Inputs inputs(Source feed, Source reports) {

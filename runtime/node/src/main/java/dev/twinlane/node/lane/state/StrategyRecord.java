@@ -262,6 +262,13 @@ public final class StrategyRecord {
     return !(current().retired() && agreement.hopeless());
   }
 
+  /** Returns whether a rebuild or a snapshot waits for the replicas to agree. */
+  public boolean awaitsAgreement() {
+    return !agreement.hopeless()
+        && (!agreement.suspended().isEmpty()
+            || held.stream().anyMatch(snapshots -> snapshots.newer() > agreement.agreed()));
+  }
+
   /** Returns whether a worker holds a trusted snapshot that is no older than the move. */
   public boolean heldForMove(Site site, int worker) {
     return hosting.moving() && held(site, worker).trusted() >= hosting.since();

@@ -1,0 +1,119 @@
+package dev.twinlane.sim;
+
+import static dev.twinlane.fakes.World.SECOND_NS;
+import static dev.twinlane.sim.Script.NORTH_LOG;
+import static dev.twinlane.sim.Script.NORTH_WORKER;
+import static dev.twinlane.sim.Script.SOUTH_LOG;
+import static dev.twinlane.sim.Script.SOUTH_WORKER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.admin.health.Alert;
+import dev.twinlane.admin.health.AlertKind;
+import dev.twinlane.wire.Draft;
+import dev.twinlane.wire.Entry;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Log that is the only way to rebuild a strategy outlasts any lack of room. */
+class LastStartScriptsTest {
+  private static final List<String> LOGS = List.of(NORTH_LOG, SOUTH_LOG);
+  private static final long DISK_BYTES = 768 << 10;
+
+  /** Long enough for the log to fill such a disk twice over. */
+  private static final long OUTAGE_MS = 20_000;
+
+  @Seeds
+  void strategiesWithNoReplicaOutlastFullArchives(long seed) {
+    Script script = onSmallDisks(seed, 40);
+    fillArchives(script);
+    script.powerOff(OUTAGE_MS, NORTH_WORKER, SOUTH_WORKER);
+    script.runMs(OUTAGE_MS - 1000);
+    List<Alert> alerts = irreplaceable(script);
+
+    finish(script);
+    assertThat(alerts).hasSize(2).allMatch(alert -> alert.text().contains(name(script, 0)));
+  }
+
+  @Seeds
+  void archiveThatFillsLaterKeepsWhatItHasTaken(long seed) {
+    Script script = onSmallDisks(seed, 50);
+    script.powerOff(OUTAGE_MS + 10_000, NORTH_WORKER, SOUTH_WORKER);
+    script.runMs(10_000);
+    assertThat(script.lane(SOUTH_LOG))
+        .matches(
+            lane -> lane.retention().holders().get(0).position() < lane.member().firstPosition());
+    fillArchives(script);
+    script.runMs(OUTAGE_MS - 3000);
+    script.powerOff(100, NORTH_LOG, SOUTH_LOG);
+
+    finish(script);
+  }
+
+  @Test
+  void laneWhoseTicksPauseForMinutesGoesOnWhenItsWorkersReturn() {
+    Script script = onSmallDisks(1, 150);
+    fillArchives(script);
+    List<String> workers = List.of(NORTH_WORKER, SOUTH_WORKER);
+    workers.stream()
+        .map(worker -> script.node(worker).data())
+        .forEach(disk -> disk.setCapacityBytes(disk.usedBytes() + 1));
+    script.runMs(120_000);
+    assertThat(irreplaceable(script)).isNotEmpty();
+    workers.forEach(worker -> script.node(worker).data().setCapacityBytes(1L << 30));
+
+    finish(script);
+  }
+
+  @Seeds
+  void retiringAStrategyThatNobodyRunsLetsTheOthersTrade(long seed) {
+    Script script = onSmallDisks(seed, 45);
+    script.command(new Entry.Move(0, 2));
+    script.runUntil(() -> script.count("entry Moved") == 1);
+    fillArchives(script);
+    script.powerOff(10 * OUTAGE_MS, "north.worker2", "south.worker2");
+    script.runMs(OUTAGE_MS + 5000);
+    assertThat(irreplaceable(script))
+        .isNotEmpty()
+        .allMatch(alert -> alert.text().contains(name(script, 0)))
+        .noneMatch(alert -> alert.text().contains(name(script, 1)));
+
+    script.command(script.change(Draft::retire));
+    script.runMs(5000);
+    long retiredNs = script.nowNs();
+    script.runUntil(() -> !script.tap.sentSince(retiredNs).isEmpty());
+    assertThat(irreplaceable(script)).isEmpty();
+  }
+
+  private static Script onSmallDisks(long seed, long marketSeconds) {
+    Setting setting = Setting.northTrades(seed);
+    setting.workers = 2;
+    setting.marketNs = marketSeconds * SECOND_NS;
+    Script script = new Script(setting);
+    script.runUntil(() -> script.count("log trimmed") > 0);
+    LOGS.forEach(log -> script.node(log).data().setCapacityBytes(DISK_BYTES));
+    return script;
+  }
+
+  private static void fillArchives(Script script) {
+    LOGS.stream()
+        .map(log -> script.node(log).archive())
+        .forEach(archive -> archive.setCapacityBytes(archive.usedBytes() + 1));
+  }
+
+  /** The log nodes get no more room than they had. */
+  private static void finish(Script script) {
+    script.finish();
+    assertThat(irreplaceable(script)).isEmpty();
+    assertThat(script.count("stopped by its disk")).isZero();
+  }
+
+  private static String name(Script script, int strategy) {
+    return script.stage.plan.deployments().get(strategy).name();
+  }
+
+  private static List<Alert> irreplaceable(Script script) {
+    return script.health().alerts().stream()
+        .filter(alert -> alert.name() == AlertKind.LOG_IRREPLACEABLE)
+        .toList();
+  }
+}
