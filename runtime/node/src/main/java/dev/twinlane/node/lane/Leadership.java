@@ -21,13 +21,13 @@ final class Leadership {
   private final LaneState state;
   private final Appender appender;
   private final Sequencer sequencer;
-  private final GrantEvents chronicle;
+  private final GrantEvents grantEvents;
   private final HashThinner thinner;
   private final Leases leases;
   private final Granter granter;
-  private final SiteReturn homecoming;
+  private final SiteReturn siteReturn;
   private final Mover mover;
-  private final HaltAppender halter;
+  private final HaltAppender halts;
   private @Nullable Link commander;
   private long commandPosition;
   private AdminMessage.Answer verdict = AdminMessage.Answer.DONE;
@@ -43,7 +43,7 @@ final class Leadership {
       GrantEvents.Output output,
       long nowNs) {
     this.state = state;
-    chronicle = new GrantEvents(output);
+    grantEvents = new GrantEvents(output);
     appender = new Appender(log, settings);
     WorkerHealth seats = traffic.seats;
     sequencer = new Sequencer(state, seats, appender, inputs, settings);
@@ -51,9 +51,9 @@ final class Leadership {
     leases = new Leases(state, seats, appender, settings, traffic::route, nowNs);
     leases.confirmRecent(nowNs);
     EmitterChoice choice = new EmitterChoice(state, seats, traffic.comparisons, settings, nowNs);
-    granter = new Granter(state, choice, leases, appender, settings, chronicle);
-    homecoming = new SiteReturn(log, state, appender, here, settings);
-    halter = new HaltAppender(state, appender);
+    granter = new Granter(state, choice, leases, appender, settings, grantEvents);
+    siteReturn = new SiteReturn(log, state, appender, here, settings);
+    halts = new HaltAppender(state, appender);
     mover = new Mover(state, seats, appender, settings);
   }
 
@@ -64,7 +64,7 @@ final class Leadership {
   /** Logs a checked proposal if there is room. Workers repeat those that are lost. */
   void propose(DirectBuffer buffer, int offset, int length) {
     if (Codec.tag(buffer, offset) == HALT_TAG) {
-      halter.propose((Entry.Halt) Entry.CODEC.decode(buffer, offset, length));
+      halts.propose((Entry.Halt) Entry.CODEC.decode(buffer, offset, length));
     } else if (Codec.tag(buffer, offset) == HASHES_TAG) {
       Entry.Hashes due = thinner.thin((Entry.Hashes) Entry.CODEC.decode(buffer, offset, length));
       if (!due.hashes().isEmpty() && appender.hasRoom()) {
@@ -98,7 +98,7 @@ final class Leadership {
         others.add(entry);
       }
     }
-    sequencer.deploy(deploys, halter.haltOfAll());
+    sequencer.deploy(deploys, halts.haltOfAll());
     others.forEach(sequencer::command);
     answerAt(appender.lastPosition() + (entries.isEmpty() ? 1 : 0), link, AdminMessage.Answer.DONE);
   }
@@ -119,18 +119,18 @@ final class Leadership {
     if (commander != null && state.position >= commandPosition) {
       answer(verdict);
     }
-    homecoming.poll(nowNs);
+    siteReturn.poll(nowNs);
     mover.poll(nowNs);
     sequencer.poll(nowNs);
     long deadlineNs = Math.min(leases.poll(nowNs), granter.poll(nowNs));
     appender.flush();
-    chronicle.poll(nowNs);
+    grantEvents.poll(nowNs);
     return deadlineNs;
   }
 
   void end() {
     sequencer.stop();
-    chronicle.tell();
+    grantEvents.tell();
     answer(new AdminMessage.Answer("the lane changed leaders before the command committed", true));
   }
 

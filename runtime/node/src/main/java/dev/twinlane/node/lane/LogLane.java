@@ -75,7 +75,7 @@ public final class LogLane implements Agent {
   private LaneState state;
   private @Nullable LogReader reader;
   private @Nullable Leadership leadership;
-  private boolean crewAble;
+  private boolean workersCanTrade;
 
   /**
    * The term in which an operator declared the other site gone, or -1. A witness at its quota lets
@@ -152,7 +152,7 @@ public final class LogLane implements Agent {
     long deadlineNs = inputs.poll(nowNs);
     log.setFit(fitness.judge(leadership != null, nowNs));
     log.setInputDelayNs(inputs.delayNs(nowNs));
-    crewAble = traffic.ableHere(state, nowNs);
+    workersCanTrade = traffic.ableHere(state, nowNs);
     long logDeadlineNs = log.poll(nowNs);
     boolean more = false;
     if (log.serving()) {
@@ -392,7 +392,7 @@ public final class LogLane implements Agent {
 
     @Override
     public boolean useful() {
-      return crewAble;
+      return workersCanTrade;
     }
 
     @Override

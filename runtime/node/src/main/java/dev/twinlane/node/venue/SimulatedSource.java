@@ -14,7 +14,7 @@ import dev.twinlane.wire.StreamMessage;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** One of the simulated exchange's streams. */
+/** A client of the feed or the report stream, in the protocol of the simulated exchange. */
 public final class SimulatedSource implements Source, LinkHandler {
   private static final int HEARTBEAT_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Heartbeat.class);
   private static final int PING_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Ping.class);

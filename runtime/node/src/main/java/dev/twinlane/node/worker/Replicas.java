@@ -37,7 +37,7 @@ final class Replicas implements Agent {
   private final long memoryBytes;
   private final Events events = new Events();
   private final Snapshots snapshots;
-  private final ArtifactCache library;
+  private final ArtifactCache artifacts;
   private final ReplicaLoader loader;
   private final Reviser reviser;
   private final FaultTraces faultTraces;
@@ -70,14 +70,14 @@ final class Replicas implements Agent {
                 settings.snapshotBytesPerSecond() / topology.lanes()),
             events);
     Background background = environment.background("load");
-    library = new ArtifactCache(environment, topology, seat, hooks, this::mayNeed);
+    artifacts = new ArtifactCache(environment, topology, seat, hooks, this::mayNeed);
     loader =
         new ReplicaLoader(
-            environment, seat, snapshots, library, background, this::onLoaded, this::run);
+            environment, seat, snapshots, artifacts, background, this::onLoaded, this::run);
     replay = new Replay(environment, seat.logEndpoint(topology), settings, hooks, events);
     hashes = new HashPublisher(seat.site(), means.proposer());
     faultTraces = new FaultTraces(environment, background);
-    reviser = new Reviser(environment, library, background, replay, this::onReturned);
+    reviser = new Reviser(environment, artifacts, background, replay, this::onReturned);
   }
 
   /** Returns the slots, by strategy number. */
@@ -154,7 +154,7 @@ final class Replicas implements Agent {
     long deadlineNs = replay.poll(nowNs);
     deadlineNs = Math.min(deadlineNs, snapshots.poll(nowNs));
     deadlineNs = Math.min(deadlineNs, loader.poll(nowNs));
-    deadlineNs = Math.min(deadlineNs, library.poll(nowNs));
+    deadlineNs = Math.min(deadlineNs, artifacts.poll(nowNs));
     deadlineNs = Math.min(deadlineNs, hashes.poll(nowNs));
     if (damaged.isEmpty()) {
       return deadlineNs;

@@ -40,7 +40,7 @@ public final class WorkerLane implements Agent {
   private final Renewer renewer;
   private final Confirmation confirmation = new Confirmation();
   private final Pauses pauses;
-  private final WorkerHalts brake;
+  private final WorkerHalts halts;
   private Control.@Nullable Assigned assigned;
   private long session;
   private long renewAtNs;
@@ -58,7 +58,7 @@ public final class WorkerLane implements Agent {
     replicas = new Replicas(topology, seat, hooks, means);
     renewer = new Renewer(seat, means, settings);
     pauses = new Pauses(means, control);
-    brake = new WorkerHalts(means, replicas);
+    halts = new WorkerHalts(means, replicas);
     venue.onLastTaken(this::onLastTaken);
     AdminService.listen(environment, this::onRequest);
     InsightService.listen(environment, replicas);
@@ -84,7 +84,7 @@ public final class WorkerLane implements Agent {
     } else if (request instanceof AdminMessage.Describe describe) {
       WorkerReport.books(replicas.find(describe.strategy()), replicas.faultTraces(), answer);
     } else if (request instanceof AdminMessage.Latch latch) {
-      brake.onRequest(latch, answer);
+      halts.onRequest(latch, answer);
     } else if (request instanceof AdminMessage.Prepare prepare) {
       replicas.reviser().prepare(replicas.find(prepare.deployment().strategy()), prepare, answer);
     } else {
@@ -104,7 +104,7 @@ public final class WorkerLane implements Agent {
     if (nowNs >= repeatAtNs) {
       repeatAtNs = nowNs + settings.failureTimeoutNs() / 2;
       replicas.repeatProposals();
-      brake.repeatProposals();
+      halts.repeatProposals();
     }
     deadlineNs = Math.min(deadlineNs, replicas.poll(nowNs));
     if (nowNs >= renewAtNs) {
@@ -134,7 +134,7 @@ public final class WorkerLane implements Agent {
         throw new MalformedException("a standing came before its assignment");
       }
       ReplicaSlot added = new ReplicaSlot(assigned, standing, means);
-      brake.applyTo(added);
+      halts.applyTo(added);
       if (replicas.slots().isEmpty()) {
         renewAtNs = 0;
       }
@@ -171,9 +171,9 @@ public final class WorkerLane implements Agent {
       } else if (message instanceof Control.Assigned next) {
         assigned = next;
       } else if (message instanceof Control.Latch latch) {
-        brake.onRelayed(latch.halt());
+        halts.onRelayed(latch.halt());
       } else if (message instanceof Control.HaltsLogged logged) {
-        brake.onLogged(logged.ids());
+        halts.onLogged(logged.ids());
       } else if (message instanceof Control.SnapshotsDue due && due.position() > snapshotsDueAt) {
         snapshotsDueAt = due.position();
         replicas.snapshots().takeAll();

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-class LibraryTest {
+class ArtifactCacheTest {
   private static final byte[] RUNNING = {1};
   private static final byte[] REPLACED = {2};
 
@@ -27,8 +27,8 @@ class LibraryTest {
 
   @Test
   void aJarThatNoReplicaRunsIsLetGoAndFetchedAgainWhenNeeded() {
-    world.start("north.log/0", LibraryTest::logNode);
-    FakeEndpoint<ArtifactCache> worker = world.start("north.worker1/0", LibraryTest::library);
+    world.start("north.log/0", ArtifactCacheTest::logNode);
+    FakeEndpoint<ArtifactCache> worker = world.start("north.worker1/0", ArtifactCacheTest::library);
     assertThat(holds(worker)).containsExactly(false, false);
     assertThat(holds(worker)).containsExactly(true, true);
 
