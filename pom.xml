@@ -29,7 +29,10 @@
     <module>ops/cli</module>
     <module>sdk/examples</module>
     <module>sdk/harness</module>
+    <module>sdk/output</module>
+    <module>sdk/replay</module>
     <module>sdk/backtest</module>
+    <module>venues/market</module>
     <module>venues/exchange</module>
     <module>testing/fakes</module>
     <module>testing/sim</module>

@@ -19,6 +19,7 @@
       <groupId>dev.twinlane</groupId>
       <artifactId>twinlane-exchange</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.tomlj</groupId>

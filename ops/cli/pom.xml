@@ -12,12 +12,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.twinlane</groupId>
-      <artifactId>twinlane-lab</artifactId>
+      <artifactId>twinlane-desk</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>dev.twinlane</groupId>
-      <artifactId>twinlane-sim</artifactId>
+      <artifactId>twinlane-replay</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -33,6 +33,19 @@
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
+    </dependency>
+    <!-- Only packed beside the command, which finds them as services. -->
+    <dependency>
+      <groupId>dev.twinlane</groupId>
+      <artifactId>twinlane-lab</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.twinlane</groupId>
+      <artifactId>twinlane-sim</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>

@@ -17,7 +17,12 @@
     </dependency>
     <dependency>
       <groupId>dev.twinlane</groupId>
-      <artifactId>twinlane-evidence</artifactId>
+      <artifactId>twinlane-engine</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.twinlane</groupId>
+      <artifactId>twinlane-output</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -12,17 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.twinlane</groupId>
-      <artifactId>twinlane-wire</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.twinlane</groupId>
-      <artifactId>twinlane-log</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.twinlane</groupId>
-      <artifactId>twinlane-engine</artifactId>
+      <artifactId>twinlane-replay</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

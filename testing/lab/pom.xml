@@ -21,6 +21,15 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>dev.twinlane</groupId>
+      <artifactId>twinlane-exchange</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>
@@ -39,6 +48,9 @@
   </dependencies>
   <build>
     <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
       <resource>
         <directory>../../sdk/examples/target</directory>
         <includes>

@@ -8,30 +8,21 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>twinlane-exchange</artifactId>
-  <description>The simulated exchange and its markets.</description>
+  <description>The simulated exchange.</description>
   <dependencies>
     <dependency>
       <groupId>dev.twinlane</groupId>
-      <artifactId>twinlane-wire</artifactId>
+      <artifactId>twinlane-market</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.twinlane</groupId>
+      <artifactId>twinlane-server</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-csv</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-compress</artifactId>
-      <version>1.28.0</version>
-    </dependency>
-    <dependency>
-      <groupId>de.siegmar</groupId>
-      <artifactId>fastcsv</artifactId>
-      <version>4.1.0</version>
-    </dependency>
-    <dependency>
-      <groupId>commons-io</groupId>
-      <artifactId>commons-io</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.twinlane</groupId>

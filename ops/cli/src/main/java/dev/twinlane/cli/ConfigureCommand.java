@@ -1,14 +1,14 @@
 package dev.twinlane.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.admin.client.Credentials;
 import dev.twinlane.admin.client.Users;
+import dev.twinlane.admin.setup.ClusterToml;
 import dev.twinlane.admin.setup.Setup;
-import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.host.Address;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
-import dev.twinlane.lab.scenario.Scenario;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.DeskConfig;
 import dev.twinlane.wire.Settings;
@@ -17,6 +17,7 @@ import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.ServiceLoader;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -56,7 +57,7 @@ final class ConfigureCommand implements Callable<Integer> {
   public Integer call() {
     Setup.Result result;
     try {
-      result = new Setup(cluster).apply(file, renewed, ConfigureCommand::simulatedExchange);
+      result = new Setup(cluster).apply(file, renewed, ConfigureCommand::readMarket);
     } catch (IOException e) {
       throw new BadInputException("--cluster: " + Failures.reason(e));
     }
@@ -99,7 +100,10 @@ final class ConfigureCommand implements Callable<Integer> {
     return first + (endpoints.size() == 1 ? "" : "-" + (first.port() + endpoints.size() - 1));
   }
 
-  private static ExchangeConfig simulatedExchange(Path file, boolean closes, Settings settings) {
-    return Scenario.load(file.normalize()).exchange(closes, settings, List.of());
+  private static JsonNode readMarket(Path file, boolean closes, Settings settings) {
+    return ServiceLoader.load(ClusterToml.Markets.class)
+        .findFirst()
+        .orElseThrow(() -> new BadInputException("nothing on this class path reads a market"))
+        .load(file.normalize(), closes, settings);
   }
 }

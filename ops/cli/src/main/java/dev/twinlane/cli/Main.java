@@ -1,5 +1,6 @@
 package dev.twinlane.cli;
 
+import dev.twinlane.admin.setup.CommandProvider;
 import dev.twinlane.cli.author.BacktestCommand;
 import dev.twinlane.cli.author.ReplayCommand;
 import dev.twinlane.cli.author.StrategyCommands;
@@ -11,10 +12,6 @@ import dev.twinlane.cli.fleet.RestoreCommand;
 import dev.twinlane.cli.fleet.ReviseCommands;
 import dev.twinlane.cli.fleet.ShowCommand;
 import dev.twinlane.cli.fleet.SteerCommands;
-import dev.twinlane.cli.lab.AuditCommand;
-import dev.twinlane.cli.lab.LabCommands;
-import dev.twinlane.cli.lab.MarketCommands;
-import dev.twinlane.cli.lab.SimCommand;
 import dev.twinlane.host.Failures;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,8 +19,10 @@ import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -64,15 +63,11 @@ public final class Main {
       CommandLine halt = new CommandLine(new Main()).addSubcommand(new HaltCommands.Halt(out));
       return execute(halt, out, err, arguments);
     }
-    Menu.Family lab =
-        () ->
-            new CommandLine(new LabCommands(out))
-                .addSubcommand(new AuditCommand(out))
-                .addSubcommand(new AuditCommand.Node(out));
-    Menu.Family cluster =
-        () -> new CommandLine(new Cluster()).addSubcommand(new ConfigureCommand(out));
-    Menu.Family maintenance = () -> MaintenanceCommands.create(out);
-    Menu.Family log = () -> LogVerifyCommand.family(out, err);
+    Menu.Deferred cluster =
+        () -> List.of(new CommandLine(new Cluster()).addSubcommand(new ConfigureCommand(out)));
+    Menu.Deferred maintenance = () -> List.of(MaintenanceCommands.create(out));
+    Menu.Deferred log = () -> List.of(LogVerifyCommand.family(out, err));
+    Menu.Deferred provided = () -> provided(out);
     Menu menu =
         new Menu()
             .section(
@@ -137,12 +132,18 @@ public final class Main {
             .section("Write strategies", new StrategyCommands(out), new BacktestCommand(out))
             .section(
                 "Try and test",
-                new LabCommands.Demo(out),
-                lab,
-                new SimCommand(out),
+                provided,
                 new MarketCommands.Open(out),
                 new MarketCommands.Close(out));
     return execute(menu.build(new Main(), arguments), out, err, arguments);
+  }
+
+  /** The order of a class path is arbitrary, so the providers are sorted. */
+  private static List<Object> provided(PrintStream out) {
+    return ServiceLoader.load(CommandProvider.class).stream()
+        .sorted(Comparator.comparing(provider -> provider.type().getName()))
+        .flatMap(provider -> provider.get().commands(out).stream())
+        .toList();
   }
 
   /** Runs one of {@code commands}, puts any failure into one line, and returns the exit code. */

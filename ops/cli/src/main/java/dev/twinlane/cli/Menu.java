@@ -17,18 +17,18 @@ final class Menu {
   private final Map<String, List<Object>> sections = new LinkedHashMap<>();
   private final Map<String, Object> byName = new HashMap<>();
 
-  /** Makes a command that has subcommands, only when it is needed. */
-  interface Family {
-    CommandLine create();
+  /** Makes commands only when the arguments name none of the others. */
+  interface Deferred {
+    List<Object> create();
   }
 
   /**
-   * Adds commands under a heading. Each is annotated with {@link Command}, or is a {@link Family}.
+   * Adds commands under a heading. Each is annotated with {@link Command}, or is {@link Deferred}.
    */
   Menu section(String heading, Object... commands) {
     sections.put(heading, List.of(commands));
     for (Object command : commands) {
-      if (!(command instanceof Family)) {
+      if (!(command instanceof Deferred)) {
         byName.put(command.getClass().getAnnotation(Command.class).name(), command);
       }
     }
@@ -46,10 +46,13 @@ final class Menu {
     sections.forEach(
         (heading, members) -> {
           for (Object member : members) {
-            CommandLine line =
-                member instanceof Family family ? family.create() : new CommandLine(member);
-            commands.addSubcommand(line);
-            headings.put(line.getCommandName(), heading);
+            for (Object command :
+                member instanceof Deferred later ? later.create() : List.of(member)) {
+              CommandLine line =
+                  command instanceof CommandLine made ? made : new CommandLine(command);
+              commands.addSubcommand(line);
+              headings.put(line.getCommandName(), heading);
+            }
           }
         });
     commands.getHelpSectionMap().remove(UsageMessageSpec.SECTION_KEY_COMMAND_LIST_HEADING);

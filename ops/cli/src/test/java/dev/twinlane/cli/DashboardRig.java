@@ -10,6 +10,7 @@ import com.microsoft.playwright.options.AriaRole;
 import dev.twinlane.admin.client.Credentials;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.exchange.ExchangeControl;
+import dev.twinlane.exchange.hosted.SimulatedExchange;
 import dev.twinlane.io.Site;
 import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.wire.Deployment;
@@ -109,7 +110,7 @@ abstract class DashboardRig {
 
   ExchangeControl.Status exchange() throws IOException {
     return (ExchangeControl.Status)
-        operator.askExchange(new ExchangeControl.GetStatus(false), PATIENCE);
+        SimulatedExchange.ask(operator::ask, new ExchangeControl.GetStatus(false), PATIENCE);
   }
 
   String url(String desk) {

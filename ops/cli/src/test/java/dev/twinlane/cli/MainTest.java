@@ -2,6 +2,7 @@ package dev.twinlane.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.desk.ShellCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -103,7 +104,7 @@ class MainTest {
     }
     String script =
         words.stream()
-            .map(NodeCommand::quote)
+            .map(ShellCommand::quote)
             .collect(Collectors.joining(" ", "printf '%s,' ", ""));
     assertThat(
             Outcome.of(new ProcessBuilder("sh", "-c", script).directory(directory.toFile()).start())

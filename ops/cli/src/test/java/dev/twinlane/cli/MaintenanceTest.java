@@ -6,6 +6,7 @@ import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.setup.Setup;
 import dev.twinlane.exchange.ExchangeControl;
+import dev.twinlane.exchange.hosted.SimulatedExchange;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
 import java.io.IOException;
@@ -69,7 +70,7 @@ class MaintenanceTest {
       Health health = Health.of(operator.config().topology(), operator.survey(PATIENCE));
       assertThat(health.alerts()).isEmpty();
       assertThat(health.strategies()).hasSize(2).allMatch(s -> s.cancelledUnsent() == 0);
-      operator.askExchange(new ExchangeControl.WriteCsv(List.of()), PATIENCE);
+      SimulatedExchange.ask(operator::ask, new ExchangeControl.WriteCsv(List.of()), PATIENCE);
       List<String> rows =
           Files.readAllLines(
               operator.config().archiveDirectory("exchange").resolve(ExchangeControl.CSV_FILE));

@@ -37,13 +37,18 @@ class ModulesTest {
           log, io
           state, io
           wire, api io
-          exchange, api io wire
+          output, io
+          market, api io wire
+          exchange, api io wire market server
           engine, api io wire state
           harness, api io wire state engine
           trail, api io wire log
           node, api io wire state engine log trail
           server, api io wire state engine log trail node host
-          admin, api io wire state engine log trail node exchange host server
+          admin, api io wire state engine log trail node host server
+          desk, api io wire state engine log trail node host server admin
+          replay, api io wire state engine log output
+          backtest, api io wire state engine output market exchange
           """)
   void aModuleUsesOnlyThoseBeneathIt(String module, String beneath) {
     noClasses()
@@ -53,6 +58,17 @@ class ModulesTest {
         .dependOnClassesThat(
             resideInAPackage("dev.twinlane..")
                 .and(resideOutsideOfPackages(packages(module + " " + beneath))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void theCommandDependsOnNeitherTheSimulatedExchangeNorTheTestRigs() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages("cli"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(packages("exchange fakes sim lab evidence bench"))
         .check(CLASSES);
   }
 

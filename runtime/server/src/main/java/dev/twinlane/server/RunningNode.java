@@ -8,7 +8,6 @@ import dev.twinlane.host.Identity;
 import dev.twinlane.host.OwnCores;
 import dev.twinlane.host.ReadOnlyDisk;
 import dev.twinlane.io.Agent;
-import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
@@ -28,7 +27,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.ServiceLoader;
 import java.util.function.BiConsumer;
 
 /** One node's agents, each on a host of its own. */
@@ -96,10 +94,7 @@ final class RunningNode implements Closeable {
   private Agent agent(Environment environment, int lane) {
     Topology topology = config.topology();
     if (node.equals(Names.EXCHANGE)) {
-      return ServiceLoader.load(VenueProvider.class)
-          .findFirst()
-          .orElseThrow(() -> new BadInputException("this class path has no exchange"))
-          .start(environment, config);
+      return HostedVenue.of(config).orElseThrow().start(environment);
     } else if (node.equals(Names.WITNESS)) {
       return Nodes.witness(environment, topology);
     }

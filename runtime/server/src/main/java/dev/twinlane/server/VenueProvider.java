@@ -1,11 +1,12 @@
 package dev.twinlane.server;
 
-import dev.twinlane.io.Agent;
-import dev.twinlane.io.Environment;
+import com.fasterxml.jackson.databind.JsonNode;
 
 /**
- * Runs the node named "exchange". It comes from the class path, so that no other node carries one.
+ * Supplies the node named "exchange". It comes from the class path, so that neither the other nodes
+ * nor the operator's tools depend on any one venue.
  */
 public interface VenueProvider {
-  Agent start(Environment environment, ClusterConfig config);
+  /** Reads {@link ClusterConfig#exchange}, which nothing else interprets. */
+  HostedVenue read(JsonNode settings);
 }

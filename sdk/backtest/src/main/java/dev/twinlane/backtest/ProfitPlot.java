@@ -1,8 +1,8 @@
 package dev.twinlane.backtest;
 
-import dev.twinlane.evidence.markup.Outline;
-import dev.twinlane.evidence.markup.Plot;
-import dev.twinlane.evidence.markup.Scale;
+import dev.twinlane.output.markup.Outline;
+import dev.twinlane.output.markup.Plot;
+import dev.twinlane.output.markup.Scale;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.Duration;

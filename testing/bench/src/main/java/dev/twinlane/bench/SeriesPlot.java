@@ -1,9 +1,9 @@
 package dev.twinlane.bench;
 
 import dev.twinlane.evidence.Latencies;
-import dev.twinlane.evidence.markup.Outline;
-import dev.twinlane.evidence.markup.Plot;
-import dev.twinlane.evidence.markup.Scale;
+import dev.twinlane.output.markup.Outline;
+import dev.twinlane.output.markup.Plot;
+import dev.twinlane.output.markup.Scale;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.DoubleSummaryStatistics;

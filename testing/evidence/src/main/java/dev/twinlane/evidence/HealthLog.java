@@ -1,5 +1,6 @@
 package dev.twinlane.evidence;
 
+import dev.twinlane.output.Spelling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -34,7 +35,8 @@ public final class HealthLog {
   /** The process that carries every link. */
   public static final String SHAPER = "shaper";
 
-  private static final List<String> FINDINGS = Stream.of(Finding.values()).map(Words::of).toList();
+  private static final List<String> FINDINGS =
+      Stream.of(Finding.values()).map(Spelling::of).toList();
 
   private final NavigableMap<Long, Map<Finding, Set<String>>> looks = new TreeMap<>();
 

@@ -10,6 +10,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;
 import dev.twinlane.log.store.History;
+import dev.twinlane.output.TableWriter;
 import dev.twinlane.wire.Deployment;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -73,7 +74,7 @@ final class Recorder {
 
   static void writeConditions(Conditions conditions, Path directory) throws IOException {
     Json.writeRun(directory, conditions);
-    try (TableWriter table = new TableWriter(directory, Table.FAULTS)) {
+    try (TableWriter table = Table.FAULTS.writerIn(directory)) {
       for (FaultEvent event : FaultEvent.of(conditions.faults())) {
         table.row(event.timeNs(), event.phase(), event.action(), event.target(), event.peer());
       }
@@ -81,7 +82,7 @@ final class Recorder {
   }
 
   private void writeHashes(ReplayTables names) throws IOException {
-    try (TableWriter table = new TableWriter(directory, Table.HASHES)) {
+    try (TableWriter table = Table.HASHES.writerIn(directory)) {
       for (Site site : Site.values()) {
         HashLog.read(
             run.hashLogs(),
@@ -92,7 +93,7 @@ final class Recorder {
   }
 
   private void writeReplicas(ReplayTables names) throws IOException {
-    try (TableWriter table = new TableWriter(directory, Table.REPLICAS)) {
+    try (TableWriter table = Table.REPLICAS.writerIn(directory)) {
       for (Run.LastReplica last : run.replicas()) {
         String name = names.name(last.strategy());
         table.row(name, last.site().label(), last.position(), last.hash(), last.problem());
@@ -104,7 +105,7 @@ final class Recorder {
   private void writePositions(ReplayTables names) throws IOException {
     Set<Integer> strategies = new TreeSet<>(run.exchangePositions().keySet());
     names.deployments().forEach(deployment -> strategies.add(deployment.strategy()));
-    try (TableWriter table = new TableWriter(directory, Table.POSITIONS)) {
+    try (TableWriter table = Table.POSITIONS.writerIn(directory)) {
       for (int strategy : strategies) {
         Map<String, Map<Integer, Long>> sources = new TreeMap<>();
         sources.put(Names.EXCHANGE, run.exchangePositions().getOrDefault(strategy, Map.of()));

@@ -3,6 +3,7 @@ package dev.twinlane.evidence;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.output.Spelling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,7 +54,7 @@ public final class Stages {
   /** Spells a stage's figures as whole microseconds, in the order of {@link #HEADINGS}. */
   public static List<String> cells(JsonNode stage) {
     return Stream.of("p50", "p99", "p999", "mean", "tail_mean")
-        .map(field -> Words.count(Math.round(stage.path(field).asDouble())))
+        .map(field -> Spelling.count(Math.round(stage.path(field).asDouble())))
         .toList();
   }
 

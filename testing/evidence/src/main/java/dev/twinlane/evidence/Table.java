@@ -1,5 +1,8 @@
 package dev.twinlane.evidence;
 
+import dev.twinlane.output.TableWriter;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 
 /** The CSV files of the evidence, with their columns. */
@@ -35,5 +38,9 @@ public enum Table {
 
   List<String> columns() {
     return List.of(header.split(","));
+  }
+
+  public TableWriter writerIn(Path directory) throws IOException {
+    return new TableWriter(directory.resolve(file), columns());
   }
 }

@@ -3,6 +3,7 @@ package dev.twinlane.evidence;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.twinlane.io.Site;
+import dev.twinlane.output.TableWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;

@@ -2,6 +2,7 @@ package dev.twinlane.evidence;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.io.Site;
+import dev.twinlane.output.Spelling;
 import dev.twinlane.wire.Order;
 import java.math.BigDecimal;
 import java.util.List;
@@ -21,23 +22,14 @@ public final class Words {
   static final List<String> RESULTS = List.of(ACCEPTED, REJECTED, DUPLICATE, STALE_EPOCH);
   static final List<String> OUTCOMES = List.of(ACCEPTED, REJECTED, CANCELLED_UNSENT, NONE);
   public static final List<String> SITES = Stream.of(Site.values()).map(Site::label).toList();
-  static final List<String> KINDS = Stream.of(Order.Kind.values()).map(Words::of).toList();
-  static final List<String> CAUSES = Stream.of(Order.Cause.values()).map(Words::of).toList();
+  static final List<String> KINDS = Stream.of(Order.Kind.values()).map(Spelling::of).toList();
+  static final List<String> CAUSES = Stream.of(Order.Cause.values()).map(Spelling::of).toList();
 
   private Words() {}
-
-  /** Spells {@code CANCELLED_UNSENT} as {@code cancelled-unsent}. */
-  public static String of(Enum<?> value) {
-    return value.name().toLowerCase(Locale.ROOT).replace('_', '-');
-  }
 
   /** Returns whether a result or an outcome says that the exchange took the order. */
   public static boolean taken(String word) {
     return word.equals(ACCEPTED) || word.equals(REJECTED);
-  }
-
-  public static String count(long count) {
-    return String.format(Locale.ROOT, "%,d", count);
   }
 
   /** Spells a wait that the report gives in microseconds. */

@@ -2,6 +2,7 @@ package dev.twinlane.evidence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.output.TableWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +42,7 @@ class CsvPropertiesTest {
               names,
       @ForAll long number)
       throws IOException {
-    try (TableWriter table = new TableWriter(directory, Table.GRANTS)) {
+    try (TableWriter table = Table.GRANTS.writerIn(directory)) {
       names.forEach(name -> table.row(name, number, "north", 1));
     }
     List<String> read = new ArrayList<>();
@@ -58,7 +59,7 @@ class CsvPropertiesTest {
 
   @Example
   void formulasStayTextAndNegativeNumbersStayNumbers() throws IOException {
-    try (TableWriter table = new TableWriter(directory, Table.POSITIONS)) {
+    try (TableWriter table = Table.POSITIONS.writerIn(directory)) {
       table.row("=SUM(1,2)", "a \"b\"", "north", -5L);
     }
     assertThat(directory.resolve("positions.csv"))

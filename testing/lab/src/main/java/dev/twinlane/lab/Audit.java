@@ -1,11 +1,11 @@
 package dev.twinlane.lab;
 
 import dev.twinlane.admin.client.Operator;
-import dev.twinlane.admin.setup.SimulatedExchange;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.evidence.Run;
 import dev.twinlane.exchange.ExchangeConfig;
+import dev.twinlane.exchange.hosted.SimulatedExchange;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.lab.faults.Commands;
 import dev.twinlane.lab.faults.OutsideFaults;
@@ -15,6 +15,7 @@ import dev.twinlane.lab.remote.Meters;
 import dev.twinlane.lab.rig.Workspace;
 import dev.twinlane.lab.scenario.Scenario;
 import dev.twinlane.lab.scenario.Workload;
+import dev.twinlane.server.HostedVenue;
 import dev.twinlane.wire.Sequences;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -52,7 +53,10 @@ public final class Audit {
     workload = Workload.of(scenario);
     outside = new OutsideFaults(scenario);
     console = new Console(out);
-    ExchangeConfig exchange = SimulatedExchange.of(operator.config());
+    ExchangeConfig exchange =
+        HostedVenue.of(operator.config()).orElse(null) instanceof SimulatedExchange simulated
+            ? simulated.config()
+            : null;
     if (exchange == null
         || exchange.durationNs() == ExchangeConfig.ENDLESS
         || exchange.days() == Sequences.MAX_DAYS) {

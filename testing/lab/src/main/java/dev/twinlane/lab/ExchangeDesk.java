@@ -2,6 +2,7 @@ package dev.twinlane.lab;
 
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.exchange.ExchangeControl;
+import dev.twinlane.exchange.hosted.SimulatedExchange;
 import dev.twinlane.io.Names;
 import dev.twinlane.lab.faults.Timeline;
 import dev.twinlane.server.ClusterConfig;
@@ -46,7 +47,7 @@ record ExchangeDesk(Operator operator) {
 
   /** Has the exchange write its record into its archive, with these names of the strategies. */
   void writeCsv(List<String> strategyNames) throws IOException {
-    operator.askExchange(new ExchangeControl.WriteCsv(strategyNames), CSV_PATIENCE);
+    SimulatedExchange.ask(operator::ask, new ExchangeControl.WriteCsv(strategyNames), CSV_PATIENCE);
   }
 
   /** Moves that record into {@code directory}, from the archive where {@code layout} has it. */
@@ -59,6 +60,6 @@ record ExchangeDesk(Operator operator) {
 
   private ExchangeControl.Status askStatus(ExchangeControl request, Duration timeout)
       throws IOException {
-    return (ExchangeControl.Status) operator.askExchange(request, timeout);
+    return (ExchangeControl.Status) SimulatedExchange.ask(operator::ask, request, timeout);
   }
 }

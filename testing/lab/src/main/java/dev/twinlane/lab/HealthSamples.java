@@ -4,10 +4,10 @@ import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.evidence.HealthLog.Finding;
 import dev.twinlane.evidence.Table;
-import dev.twinlane.evidence.TableWriter;
-import dev.twinlane.evidence.Words;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.output.Spelling;
+import dev.twinlane.output.TableWriter;
 import dev.twinlane.wire.Topology;
 import java.io.Closeable;
 import java.io.IOException;
@@ -30,7 +30,7 @@ final class HealthSamples implements Closeable {
       throws IOException {
     this.starved = starved;
     this.topology = topology;
-    table = new TableWriter(directory, Table.HEALTH);
+    table = Table.HEALTH.writerIn(directory);
   }
 
   void add(Monitor.Look look) {
@@ -59,7 +59,7 @@ final class HealthSamples implements Closeable {
   }
 
   private void add(long timeNs, Finding finding, Stream<String> subjects) {
-    subjects.distinct().forEach(subject -> table.row(timeNs, Words.of(finding), subject));
+    subjects.distinct().forEach(subject -> table.row(timeNs, Spelling.of(finding), subject));
   }
 
   private static Stream<String> behind(Survey survey) {

@@ -1,13 +1,13 @@
 package dev.twinlane.sim;
 
 import dev.twinlane.exchange.Exchange;
-import dev.twinlane.exchange.market.Market;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.market.Market;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.lane.feed.RecentFeed;

@@ -4,8 +4,8 @@ import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 
 import dev.twinlane.exchange.ExchangeConfig;
-import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.io.Site;
+import dev.twinlane.market.MarketConfig;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Settings;

@@ -6,11 +6,11 @@ import static dev.twinlane.fakes.World.SECOND_NS;
 
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.exchange.ExchangeConfig;
-import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.market.MarketConfig;
 import dev.twinlane.sim.check.OrderWaits;
 import dev.twinlane.sim.slow.Ailment;
 import dev.twinlane.wire.Deployment;

@@ -2,10 +2,10 @@ package dev.twinlane.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.exchange.market.FileOptions;
-import dev.twinlane.exchange.market.MarketFile;
-import dev.twinlane.exchange.market.RecordedMarket;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.market.FileOptions;
+import dev.twinlane.market.MarketFile;
+import dev.twinlane.market.RecordedMarket;
 import dev.twinlane.wire.Ticks;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -5,8 +5,8 @@ import static dev.twinlane.fakes.World.SECOND_NS;
 
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.exchange.ExchangeConfig;
-import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.io.Site;
+import dev.twinlane.market.MarketConfig;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Guards;
 import dev.twinlane.wire.Settings;

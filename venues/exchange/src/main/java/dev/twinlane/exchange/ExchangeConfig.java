@@ -1,8 +1,8 @@
 package dev.twinlane.exchange;
 
-import dev.twinlane.exchange.market.Market;
-import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.market.Market;
+import dev.twinlane.market.MarketConfig;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.twinlane.exchange;
 
 import dev.twinlane.exchange.journal.Event;
-import dev.twinlane.exchange.market.Market;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.market.Market;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.twinlane.exchange;
 
 import dev.twinlane.exchange.journal.Event;
-import dev.twinlane.exchange.market.MarketConfig;
+import dev.twinlane.market.MarketConfig;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Ticks;

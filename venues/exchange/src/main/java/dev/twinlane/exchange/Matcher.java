@@ -3,7 +3,7 @@ package dev.twinlane.exchange;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.exchange.journal.Event;
-import dev.twinlane.exchange.market.Dice;
+import dev.twinlane.market.Dice;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Ticks;

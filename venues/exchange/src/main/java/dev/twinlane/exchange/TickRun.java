@@ -1,6 +1,6 @@
 package dev.twinlane.exchange;
 
-import dev.twinlane.exchange.market.Market;
+import dev.twinlane.market.Market;
 import dev.twinlane.wire.Ticks;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;

@@ -11,9 +11,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Side;
 import dev.twinlane.exchange.ExchangeControl.Status;
-import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeVolume;
+import dev.twinlane.market.MarketConfig;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;

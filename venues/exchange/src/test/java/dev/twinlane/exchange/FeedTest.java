@@ -7,10 +7,10 @@ import static dev.twinlane.exchange.Rig.send;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.exchange.Peer.Tick;
-import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Names;
+import dev.twinlane.market.MarketConfig;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.StreamMessage.Gap;

@@ -11,9 +11,9 @@ import static dev.twinlane.exchange.Rig.submit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Side;
-import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.io.Names;
+import dev.twinlane.market.MarketConfig;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Ticks;
 import dev.twinlane.wire.VenueMessage;

@@ -11,10 +11,10 @@ import static dev.twinlane.exchange.Rig.submit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Side;
-import dev.twinlane.exchange.market.FileOptions;
-import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.io.DiskFile;
+import dev.twinlane.market.FileOptions;
+import dev.twinlane.market.MarketConfig;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;

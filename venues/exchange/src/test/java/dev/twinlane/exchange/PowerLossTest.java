@@ -10,10 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Side;
 import dev.twinlane.exchange.ExchangeControl.Position;
-import dev.twinlane.exchange.market.Market;
-import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeVolume;
+import dev.twinlane.market.Market;
+import dev.twinlane.market.MarketConfig;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.StreamMessage;

@@ -2,12 +2,12 @@ package dev.twinlane.exchange;
 
 import dev.twinlane.api.Side;
 import dev.twinlane.exchange.ExchangeControl.Status;
-import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.market.MarketConfig;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.StreamMessage;

@@ -1,7 +1,6 @@
 package dev.twinlane.admin.client;
 
 import dev.twinlane.engine.sandbox.StrategyCode;
-import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.host.Console;
 import dev.twinlane.host.Identity;
 import dev.twinlane.io.BadInputException;
@@ -145,11 +144,6 @@ public final class Operator implements AutoCloseable {
     } catch (IOException e) {
       throw new IOException(endpoint + ": " + e.getMessage(), e);
     }
-  }
-
-  /** Sends one request to the simulated exchange and returns its answer. */
-  public ExchangeControl askExchange(ExchangeControl request, Duration timeout) throws IOException {
-    return ask(Names.EXCHANGE, ExchangeControl.SERVICE, ExchangeControl.CODEC, request, timeout);
   }
 
   /** Returns the hash by which a {@link Deployment} names a jar. */

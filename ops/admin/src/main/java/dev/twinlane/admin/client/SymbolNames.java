@@ -1,10 +1,8 @@
 package dev.twinlane.admin.client;
 
-import dev.twinlane.admin.setup.SimulatedExchange;
-import dev.twinlane.exchange.ExchangeConfig;
-import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.server.HostedVenue;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Ticks;
@@ -16,13 +14,12 @@ import org.jspecify.annotations.Nullable;
 public final class SymbolNames {
   private final List<String> listed;
   private final int count;
-  private final @Nullable MarketConfig market;
+  private final @Nullable HostedVenue venue;
 
   public SymbolNames(@Nullable ClusterConfig config) {
-    ExchangeConfig exchange = config == null ? null : SimulatedExchange.of(config);
-    listed = exchange == null ? List.of() : exchange.loadMarket().symbols();
-    market = exchange == null ? null : exchange.market();
-    count = exchange == null ? Ticks.MAX_SYMBOLS : listed.size();
+    venue = config == null ? null : HostedVenue.of(config).orElse(null);
+    listed = venue == null ? List.of() : venue.symbols();
+    count = venue == null ? Ticks.MAX_SYMBOLS : listed.size();
   }
 
   /** Symbols go by their numbers if the market's file is only on the exchange's host. */
@@ -68,9 +65,9 @@ public final class SymbolNames {
   }
 
   private Optional<Instrument> instrument(int number) {
-    return market == null || number >= listed.size()
+    return venue == null || number >= listed.size()
         ? Optional.empty()
-        : Optional.of(market.instrument(listed.get(number)));
+        : Optional.of(venue.instrument(listed.get(number)));
   }
 
   public String name(int number) {

@@ -1,11 +1,11 @@
 package dev.twinlane.admin.setup;
 
 import dev.twinlane.admin.toml.Section;
-import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.server.HostedVenue;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.util.List;
@@ -19,22 +19,22 @@ final class Changes {
   private final ClusterConfig before;
   private final ClusterToml file;
   private final ClusterConfig after;
-  private final @Nullable ExchangeConfig exchangeBefore;
-  private final @Nullable ExchangeConfig exchangeAfter;
+  private final @Nullable HostedVenue exchangeBefore;
+  private final @Nullable HostedVenue exchangeAfter;
 
   /** Throws {@link BadInputException} at the first change that a live cluster could not take. */
   Changes(ClusterConfig before, ClusterToml file) {
     this.before = before;
     this.file = file;
     this.after = file.config();
-    exchangeBefore = SimulatedExchange.of(before);
-    exchangeAfter = SimulatedExchange.of(after);
+    exchangeBefore = HostedVenue.of(before).orElse(null);
+    exchangeAfter = HostedVenue.of(after).orElse(null);
     checkShape(before.topology(), after.topology());
     file.top
         .table("exchange")
         .require(
             exchangeBefore == null
-                || (exchangeAfter != null && exchangeBefore.hasSameMarket(exchangeAfter)),
+                || (exchangeAfter != null && exchangeBefore.canBecome(exchangeAfter)),
             "market",
             "the market"
                 + FIXED

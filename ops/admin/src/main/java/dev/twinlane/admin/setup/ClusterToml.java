@@ -3,14 +3,12 @@ package dev.twinlane.admin.setup;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.admin.toml.ClusterTable;
 import dev.twinlane.admin.toml.Section;
-import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.host.Address;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.DeskConfig;
-import dev.twinlane.server.Json;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import io.netty.util.NetUtil;
@@ -35,9 +33,9 @@ public final class ClusterToml {
   private static final Pattern HOST_NAME =
       Pattern.compile("(" + LABEL + "\\.){0,20}(?!\\d+\\.?$)" + LABEL + "\\.?");
 
-  /** Makes the simulated exchange from a scenario's market. */
+  /** Makes the settings of a cluster's own venue from the file that {@code market} names. */
   public interface Markets {
-    ExchangeConfig load(Path scenario, boolean closes, Settings settings);
+    JsonNode load(Path file, boolean closes, Settings settings);
   }
 
   final Section top;
@@ -239,7 +237,7 @@ public final class ClusterToml {
       return null;
     }
     Path scenario = table.path("market");
-    return table.at("market", () -> Json.tree(markets.load(scenario, closes, topology.settings())));
+    return table.at("market", () -> markets.load(scenario, closes, topology.settings()));
   }
 
   private static String host(Section table, String key, String host) {

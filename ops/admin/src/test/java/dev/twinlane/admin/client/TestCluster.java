@@ -2,8 +2,8 @@ package dev.twinlane.admin.client;
 
 import dev.twinlane.admin.setup.NewCluster;
 import dev.twinlane.exchange.ExchangeConfig;
-import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.host.Address;
+import dev.twinlane.market.MarketConfig;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.Json;
 import dev.twinlane.wire.Settings;

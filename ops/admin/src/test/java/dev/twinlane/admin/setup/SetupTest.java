@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.exchange.ExchangeConfig;
-import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.host.CertificateFiles;
 import dev.twinlane.host.Identity;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.market.MarketConfig;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
+import dev.twinlane.server.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,14 +48,15 @@ class SetupTest {
       """;
   private static final ClusterToml.Markets MARKETS =
       (file, closes, settings) ->
-          ExchangeConfig.of(
-              1,
-              MarketConfig.steady(10, 100),
-              closes ? 1 : ExchangeConfig.ENDLESS,
-              0,
-              0,
-              settings,
-              List.of());
+          Json.tree(
+              ExchangeConfig.of(
+                  1,
+                  MarketConfig.steady(10, 100),
+                  closes ? 1 : ExchangeConfig.ENDLESS,
+                  0,
+                  0,
+                  settings,
+                  List.of()));
 
   @TempDir Path directory;
 

@@ -2,11 +2,11 @@ package dev.twinlane.cli.author;
 
 import dev.twinlane.api.Prices;
 import dev.twinlane.api.Strategy;
-import dev.twinlane.evidence.TableWriter;
-import dev.twinlane.exchange.market.Market;
-import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.harness.Harness;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.market.Market;
+import dev.twinlane.market.MarketConfig;
+import dev.twinlane.output.TableWriter;
 import dev.twinlane.wire.Ticks;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,10 +1,9 @@
 package dev.twinlane.cli.doctor;
 
-import dev.twinlane.evidence.Conditions;
+import dev.twinlane.admin.setup.SyncTimes;
 import dev.twinlane.host.DirectoryDisk;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.Names;
-import dev.twinlane.lab.rig.Resources;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.wire.Settings;
 import java.io.IOException;
@@ -48,7 +47,7 @@ final class DiskCheck {
   }
 
   /** Judges sync times. A worker syncs only snapshots, for which no order waits. */
-  static Finding judge(String name, Conditions.IdleSync sync, Settings settings) {
+  static Finding judge(String name, SyncTimes sync, Settings settings) {
     String text =
         "a sync takes "
             + Finding.millis(sync.p50Ns())
@@ -71,7 +70,7 @@ final class DiskCheck {
     Path probe = Files.createTempDirectory(data, "doctor");
     try {
       new DirectoryDisk(probe).openDirect("direct").close();
-      findings.add(judge(name, Resources.idleSync(probe), settings));
+      findings.add(judge(name, SyncTimes.measure(probe), settings));
     } finally {
       Files.deleteIfExists(probe.resolve("direct"));
       Files.delete(probe);

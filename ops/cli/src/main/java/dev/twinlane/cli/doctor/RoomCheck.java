@@ -1,9 +1,6 @@
 package dev.twinlane.cli.doctor;
 
 import dev.twinlane.admin.health.WitnessRoom;
-import dev.twinlane.admin.setup.SimulatedExchange;
-import dev.twinlane.exchange.ExchangeConfig;
-import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.host.DirectoryDisk;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.Disk;
@@ -11,11 +8,13 @@ import dev.twinlane.io.SmallFiles;
 import dev.twinlane.log.store.Archive;
 import dev.twinlane.log.store.DiskReserve;
 import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.server.HostedVenue;
 import dev.twinlane.wire.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.OptionalDouble;
 
 /** Whether a log node's archive works, and how much log it and the witness's disk can hold. */
 final class RoomCheck {
@@ -99,13 +98,9 @@ final class RoomCheck {
   }
 
   private static double ticksPerSecond(ClusterConfig config) {
-    ExchangeConfig exchange = SimulatedExchange.of(config);
-    return exchange == null
-        ? USUAL_TICKS_PER_SECOND
-        : exchange.market().rates().stream()
-            .mapToDouble(MarketConfig.Rate::ticksPerSecond)
-            .filter(rate -> rate > 0)
-            .max()
-            .orElse(USUAL_TICKS_PER_SECOND);
+    return HostedVenue.of(config)
+        .map(HostedVenue::peakTicksPerSecond)
+        .orElse(OptionalDouble.empty())
+        .orElse(USUAL_TICKS_PER_SECOND);
   }
 }

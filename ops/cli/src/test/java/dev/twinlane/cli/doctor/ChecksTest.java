@@ -6,7 +6,7 @@ import static dev.twinlane.cli.doctor.Finding.Verdict.WARN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.setup.Setup;
-import dev.twinlane.evidence.Conditions.IdleSync;
+import dev.twinlane.admin.setup.SyncTimes;
 import dev.twinlane.io.Disk.Space;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.wire.Settings;
@@ -31,10 +31,10 @@ class ChecksTest {
   void syncsAndRoundTripsAreJudgedAgainstTheFailureTimeout() {
     assertThat(
             List.of(
-                DiskCheck.judge("north.log", new IdleSync(MS, 50 * MS), SETTINGS),
-                DiskCheck.judge("north.log", new IdleSync(3 * MS, 4 * MS), SETTINGS),
-                DiskCheck.judge("witness", new IdleSync(MS, 51 * MS), SETTINGS),
-                DiskCheck.judge("north.worker1", new IdleSync(MS, 51 * MS), SETTINGS),
+                DiskCheck.judge("north.log", new SyncTimes(MS, 50 * MS), SETTINGS),
+                DiskCheck.judge("north.log", new SyncTimes(3 * MS, 4 * MS), SETTINGS),
+                DiskCheck.judge("witness", new SyncTimes(MS, 51 * MS), SETTINGS),
+                DiskCheck.judge("north.worker1", new SyncTimes(MS, 51 * MS), SETTINGS),
                 LinkCheck.judge("north.log", "witness", 10 * MS, 50 * MS, SETTINGS),
                 LinkCheck.judge("north.log", "witness", 10 * MS, 51 * MS, SETTINGS),
                 LinkCheck.judge("north.log", "witness", 51 * MS, 51 * MS, SETTINGS),

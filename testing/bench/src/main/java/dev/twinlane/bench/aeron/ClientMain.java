@@ -2,9 +2,9 @@ package dev.twinlane.bench.aeron;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.twinlane.exchange.market.Market;
-import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.lab.scenario.Scenario;
+import dev.twinlane.market.Market;
+import dev.twinlane.market.MarketConfig;
 import io.aeron.Aeron;
 import io.aeron.cluster.client.AeronCluster;
 import io.aeron.cluster.client.EgressListener;

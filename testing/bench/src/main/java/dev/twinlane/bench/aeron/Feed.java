@@ -1,6 +1,6 @@
 package dev.twinlane.bench.aeron;
 
-import dev.twinlane.exchange.market.Market;
+import dev.twinlane.market.Market;
 import io.aeron.cluster.client.AeronCluster;
 import java.nio.ByteBuffer;
 import org.agrona.concurrent.IdleStrategy;

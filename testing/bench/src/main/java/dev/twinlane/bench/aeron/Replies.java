@@ -2,8 +2,8 @@ package dev.twinlane.bench.aeron;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.twinlane.evidence.Latencies;
-import dev.twinlane.exchange.market.Market;
 import dev.twinlane.lab.scenario.Scenario;
+import dev.twinlane.market.Market;
 
 /** Which ticks ask for a reply, and how long after its scheduled time each got one. */
 final class Replies {

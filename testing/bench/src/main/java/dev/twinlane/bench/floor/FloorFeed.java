@@ -1,7 +1,7 @@
 package dev.twinlane.bench.floor;
 
-import dev.twinlane.exchange.market.Market;
 import dev.twinlane.lab.scenario.Scenario;
+import dev.twinlane.market.Market;
 import dev.twinlane.wire.Ticks;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.twinlane.exchange.market.Market;
-import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.lab.scenario.Scenario;
+import dev.twinlane.market.Market;
+import dev.twinlane.market.MarketConfig;
 import java.nio.file.Path;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,7 @@ package dev.twinlane.evidence.check;
 
 import dev.twinlane.evidence.Arrival;
 import dev.twinlane.evidence.Words;
+import dev.twinlane.output.Spelling;
 import org.agrona.collections.Long2LongHashMap;
 
 /** P2: no order is taken twice or sent again, and epochs are enforced. */
@@ -48,9 +49,9 @@ public final class AtMostOnceCheck extends Check {
 
   @Override
   String conclude() {
-    return Words.count(takenEpochByKey.size())
+    return Spelling.count(takenEpochByKey.size())
         + " orders were each taken once under the current epoch, none was resent, and "
-        + Words.count(refused)
+        + Spelling.count(refused)
         + " from a superseded emitter were refused";
   }
 }

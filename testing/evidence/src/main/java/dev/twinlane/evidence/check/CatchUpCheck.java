@@ -8,11 +8,11 @@ import dev.twinlane.evidence.Reach;
 import dev.twinlane.evidence.Replayed;
 import dev.twinlane.evidence.Row;
 import dev.twinlane.evidence.Table;
-import dev.twinlane.evidence.Words;
 import dev.twinlane.evidence.replay.ReplayHashes;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
+import dev.twinlane.output.Spelling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -108,7 +108,7 @@ public final class CatchUpCheck extends Check {
             ? "No node came back with a bad disk; "
             : "After the return of " + String.join(", ", returned) + ", ")
         + "no history is missing, and all "
-        + Words.count(current.size())
+        + Spelling.count(current.size())
         + " live replicas reached the end of the log with the right hash";
   }
 

@@ -2,7 +2,7 @@ package dev.twinlane.evidence.check;
 
 import dev.twinlane.evidence.Arrival;
 import dev.twinlane.evidence.Arrivals;
-import dev.twinlane.evidence.Words;
+import dev.twinlane.output.Spelling;
 
 /** Judges one promise. */
 public abstract class Check implements Arrivals.Listener {
@@ -33,7 +33,7 @@ public abstract class Check implements Arrivals.Listener {
     if (breaches == 0) {
       return promise.verdict(true, checked);
     }
-    String more = breaches == 1 ? "" : " (the first of " + Words.count(breaches) + " breaches)";
+    String more = breaches == 1 ? "" : " (the first of " + Spelling.count(breaches) + " breaches)";
     return promise.verdict(false, firstBreach + more);
   }
 }

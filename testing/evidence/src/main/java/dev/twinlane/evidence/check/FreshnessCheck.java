@@ -5,6 +5,7 @@ import dev.twinlane.evidence.Conditions;
 import dev.twinlane.evidence.Replayed;
 import dev.twinlane.evidence.TradingDays;
 import dev.twinlane.evidence.Words;
+import dev.twinlane.output.Spelling;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import java.util.OptionalLong;
@@ -42,7 +43,7 @@ public final class FreshnessCheck extends Check {
   public void onOrder(Arrival.OfOrder order) {
     Replayed.Intent intent = order.intent();
     if (intent != null
-        && order.at().result().equals(Words.of(Report.Type.ACCEPTED))
+        && order.at().result().equals(Spelling.of(Report.Type.ACCEPTED))
         && order.at().timeNs() > days.endNs(intent.causeTimeNs())) {
       breach(order.at(), "had an order accepted after its trading day had ended");
     }
@@ -68,7 +69,7 @@ public final class FreshnessCheck extends Check {
       return "No order that can expire was sent";
     }
     return "Of "
-        + Words.count(checked)
+        + Spelling.count(checked)
         + " orders that can expire, the closest to its limit was "
         + (worstOvershootNs <= 0
             ? Words.millis(-worstOvershootNs) + " inside it"

@@ -7,6 +7,7 @@ import dev.twinlane.evidence.Fault;
 import dev.twinlane.evidence.Latencies;
 import dev.twinlane.evidence.Reach;
 import dev.twinlane.evidence.Words;
+import dev.twinlane.output.Spelling;
 import dev.twinlane.wire.Order;
 import java.util.List;
 
@@ -52,7 +53,7 @@ public final class HaltCheck extends Check {
 
   @Override
   public void onOrder(Arrival.OfOrder order) {
-    if (applies() && !order.at().row().text("kind").equals(Words.of(Order.Kind.CANCEL))) {
+    if (applies() && !order.at().row().text("kind").equals(Spelling.of(Order.Kind.CANCEL))) {
       watches.forEach(watch -> check(watch, order));
     }
   }
@@ -101,7 +102,7 @@ public final class HaltCheck extends Check {
   String conclude() {
     long slowestNs = watches.stream().mapToLong(watch -> watch.stopNs).max().orElse(0);
     return "Across "
-        + Words.count(watches.size())
+        + Spelling.count(watches.size())
         + " halts, the last order from a worker that was reached arrived "
         + Words.millis(slowestNs)
         + " after the command";

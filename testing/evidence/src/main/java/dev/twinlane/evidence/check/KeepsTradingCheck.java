@@ -10,6 +10,7 @@ import dev.twinlane.evidence.Replayed;
 import dev.twinlane.evidence.Span;
 import dev.twinlane.evidence.Table;
 import dev.twinlane.evidence.Words;
+import dev.twinlane.output.Spelling;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -84,16 +85,16 @@ public final class KeepsTradingCheck extends Check {
         .values()
         .forEach(this::checkOutagesTold);
     return "Of "
-        + Words.count(log.intents.size())
+        + Spelling.count(log.intents.size())
         + " intents, "
-        + Words.count(owed)
+        + Spelling.count(owed)
         + " had a healthy way, and the exchange took each of those in time; the status told of "
-        + Words.count(outages)
+        + Spelling.count(outages)
         + " longer outages of a strategy"
         + (starved == 0
             ? ""
             : "; "
-                + Words.count(starved)
+                + Spelling.count(starved)
                 + " were late while this machine had too few cores for any way");
   }
 

@@ -2,7 +2,7 @@ package dev.twinlane.evidence.check;
 
 import dev.twinlane.evidence.Arrival;
 import dev.twinlane.evidence.Replayed;
-import dev.twinlane.evidence.Words;
+import dev.twinlane.output.Spelling;
 import dev.twinlane.wire.OrderIds;
 import java.util.Arrays;
 
@@ -39,9 +39,9 @@ public final class LogOrderCheck extends Check {
 
   @Override
   String conclude() {
-    return Words.count(taken)
+    return Spelling.count(taken)
         + " orders of "
-        + Words.count(Arrays.stream(lastIds).filter(id -> id > 0).count())
+        + Spelling.count(Arrays.stream(lastIds).filter(id -> id > 0).count())
         + " strategies arrived in the order in which they were decided";
   }
 }

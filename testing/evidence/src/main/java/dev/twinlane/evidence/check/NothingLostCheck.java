@@ -4,6 +4,7 @@ import dev.twinlane.evidence.Arrival;
 import dev.twinlane.evidence.Replayed;
 import dev.twinlane.evidence.Table;
 import dev.twinlane.evidence.Words;
+import dev.twinlane.output.Spelling;
 import dev.twinlane.wire.Order;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -91,11 +92,11 @@ public final class NothingLostCheck extends Check {
       }
     }
     return "Of "
-        + Words.count(log.intents.size())
+        + Spelling.count(log.intents.size())
         + " saved intents, the exchange took "
-        + Words.count(taken.cardinality())
+        + Spelling.count(taken.cardinality())
         + " with the same terms and outcome, and "
-        + Words.count(cancelled)
+        + Spelling.count(cancelled)
         + " expired unsent";
   }
 

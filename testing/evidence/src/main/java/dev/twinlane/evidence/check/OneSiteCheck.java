@@ -7,6 +7,7 @@ import dev.twinlane.evidence.Span;
 import dev.twinlane.evidence.Words;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.output.Spelling;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -131,7 +132,7 @@ public final class OneSiteCheck extends Check {
     }
     return stop
         + ", and no strategy's orders overlapped across "
-        + Words.count(moves)
+        + Spelling.count(moves)
         + " changes of emitter";
   }
 }

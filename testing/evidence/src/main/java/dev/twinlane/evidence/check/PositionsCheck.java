@@ -6,6 +6,7 @@ import dev.twinlane.evidence.Row;
 import dev.twinlane.evidence.Table;
 import dev.twinlane.evidence.Words;
 import dev.twinlane.io.Names;
+import dev.twinlane.output.Spelling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,9 +63,9 @@ public final class PositionsCheck extends Check {
       }
       book.forEach((symbol, bySource) -> compare(strategy, symbol, bySource));
     }
-    return Words.count(compared)
+    return Spelling.count(compared)
         + " positions at the live sites equal the exchange's, "
-        + Words.count(open)
+        + Spelling.count(open)
         + " of them not zero";
   }
 

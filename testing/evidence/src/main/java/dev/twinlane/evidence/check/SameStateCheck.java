@@ -5,9 +5,9 @@ import dev.twinlane.evidence.Fault;
 import dev.twinlane.evidence.Replayed;
 import dev.twinlane.evidence.Row;
 import dev.twinlane.evidence.Table;
-import dev.twinlane.evidence.Words;
 import dev.twinlane.evidence.replay.ReplayHashes;
 import dev.twinlane.io.Site;
+import dev.twinlane.output.Spelling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -101,9 +101,9 @@ public final class SameStateCheck extends Check {
                 + " in common, too few to compare");
       }
     }
-    return Words.count(matches)
+    return Spelling.count(matches)
         + " live hashes equal those of a fresh replay, and the two sites agree at all "
-        + Words.count(pairs)
+        + Spelling.count(pairs)
         + " points that both reached";
   }
 }

@@ -6,6 +6,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.log.Batch;
 import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.replay.ReplayGroup;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
@@ -67,8 +68,11 @@ public final class LaneReplay {
     this.lane = lane;
     this.turns = turns;
     this.tables = tables;
-    List<Run.LastReplica> probes =
-        live.stream().sorted(Comparator.comparingLong(Run.LastReplica::position)).toList();
+    List<ReplayGroup.Probe> probes =
+        live.stream()
+            .map(last -> new ReplayGroup.Probe(last.strategy(), last.position()))
+            .sorted(Comparator.comparingLong(ReplayGroup.Probe::position))
+            .toList();
     groups =
         IntStream.range(0, groupCount)
             .mapToObj(

@@ -3,8 +3,10 @@ package dev.twinlane.evidence.replay;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.evidence.Run;
 import dev.twinlane.evidence.Table;
-import dev.twinlane.evidence.TableWriter;
-import dev.twinlane.evidence.Words;
+import dev.twinlane.output.Spelling;
+import dev.twinlane.output.TableWriter;
+import dev.twinlane.replay.IntentLedger;
+import dev.twinlane.replay.ReplayGroup;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
@@ -34,13 +36,13 @@ public final class ReplayTables implements Closeable {
 
   public ReplayTables(Run run, Path directory) throws IOException {
     this.run = run;
-    lanes = new TableWriter(directory, Table.LANES);
-    days = new TableWriter(directory, Table.DAYS);
-    halts = new TableWriter(directory, Table.HALTS);
-    grants = new TableWriter(directory, Table.GRANTS);
-    strategies = new TableWriter(directory, Table.STRATEGIES);
-    intents = new TableWriter(directory, Table.INTENTS);
-    hashes = new TableWriter(directory, Table.REPLAY_HASHES);
+    lanes = Table.LANES.writerIn(directory);
+    days = Table.DAYS.writerIn(directory);
+    halts = Table.HALTS.writerIn(directory);
+    grants = Table.GRANTS.writerIn(directory);
+    strategies = Table.STRATEGIES.writerIn(directory);
+    intents = Table.INTENTS.writerIn(directory);
+    hashes = Table.REPLAY_HASHES.writerIn(directory);
   }
 
   void learn(Deployment deployment) {
@@ -100,15 +102,15 @@ public final class ReplayTables implements Closeable {
         OrderIds.text(run.clusterId(), deployment.lane(), deployment.strategy(), order.id),
         OrderIds.position(order.id),
         OrderIds.ordinal(order.id),
-        Words.of(order.kind),
+        Spelling.of(order.kind),
         run.symbol(order.symbol),
-        Words.of(order.side),
+        Spelling.of(order.side),
         order.quantity,
         order.price,
-        Words.of(order.cause),
+        Spelling.of(order.cause),
         order.causeTimeNs - run.openNs(),
         line.maxAgeNs() == Order.NEVER_EXPIRES ? "" : (Object) line.maxAgeNs(),
-        line.outcome);
+        line.outcome());
   }
 
   void strategy(Replica replica, long finalPosition) {

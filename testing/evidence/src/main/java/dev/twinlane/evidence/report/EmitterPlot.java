@@ -2,12 +2,12 @@ package dev.twinlane.evidence.report;
 
 import dev.twinlane.evidence.Emitters;
 import dev.twinlane.evidence.Span;
-import dev.twinlane.evidence.Words;
-import dev.twinlane.evidence.markup.Outline;
-import dev.twinlane.evidence.markup.Plot;
-import dev.twinlane.evidence.markup.Scale;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.output.Spelling;
+import dev.twinlane.output.markup.Outline;
+import dev.twinlane.output.markup.Plot;
+import dev.twinlane.output.markup.Scale;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +79,7 @@ final class EmitterPlot {
     plot.yAxis(
         y,
         List.of(0.0, y.high()),
-        n -> n == 0 ? "0" : Words.count((long) n) + " strategies",
+        n -> n == 0 ? "0" : Spelling.count((long) n) + " strategies",
         time.x);
     for (Site site : Site.values()) {
       TreeMap<Long, Integer> gainedByPx = new TreeMap<>();

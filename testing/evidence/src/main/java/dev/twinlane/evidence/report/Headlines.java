@@ -3,7 +3,8 @@ package dev.twinlane.evidence.report;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.evidence.Latencies;
 import dev.twinlane.evidence.Words;
-import dev.twinlane.evidence.markup.Element;
+import dev.twinlane.output.Spelling;
+import dev.twinlane.output.markup.Element;
 import java.util.Locale;
 
 /** The figures at the top of {@code report.html}. */
@@ -70,6 +71,6 @@ final class Headlines {
   }
 
   private String count(String pointer) {
-    return Words.count(report.at(pointer).asLong());
+    return Spelling.count(report.at(pointer).asLong());
   }
 }

@@ -4,8 +4,8 @@ import dev.twinlane.evidence.Latencies;
 import dev.twinlane.evidence.Measurements;
 import dev.twinlane.evidence.Span;
 import dev.twinlane.evidence.Words;
-import dev.twinlane.evidence.markup.Outline;
-import dev.twinlane.evidence.markup.Plot;
+import dev.twinlane.output.markup.Outline;
+import dev.twinlane.output.markup.Plot;
 import java.util.List;
 import java.util.stream.LongStream;
 

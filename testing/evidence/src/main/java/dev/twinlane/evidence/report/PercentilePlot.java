@@ -3,10 +3,10 @@ package dev.twinlane.evidence.report;
 import dev.twinlane.evidence.Latencies;
 import dev.twinlane.evidence.Measurements;
 import dev.twinlane.evidence.WaitFigures;
-import dev.twinlane.evidence.Words;
-import dev.twinlane.evidence.markup.Outline;
-import dev.twinlane.evidence.markup.Plot;
-import dev.twinlane.evidence.markup.Scale;
+import dev.twinlane.output.Spelling;
+import dev.twinlane.output.markup.Outline;
+import dev.twinlane.output.markup.Plot;
+import dev.twinlane.output.markup.Scale;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +52,7 @@ final class PercentilePlot {
     Plot plot =
         new Plot(
             "%s: tick to order by percentile, over the %s intents in the window"
-                .formatted(measured.run().name(), Words.count(count)),
+                .formatted(measured.run().name(), Spelling.count(count)),
             BOTTOM + 30);
     List<Double> ticks = new ArrayList<>(List.of(Math.log10(2)));
     IntStream.rangeClosed(0, (int) nines).forEach(nine -> ticks.add((double) nine));

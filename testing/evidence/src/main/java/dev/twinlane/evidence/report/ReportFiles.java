@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.evidence.Judgement;
 import dev.twinlane.evidence.Measurements;
 import dev.twinlane.evidence.WaitFigures;
-import dev.twinlane.evidence.markup.Plot;
+import dev.twinlane.output.markup.Plot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -8,10 +8,11 @@ import dev.twinlane.evidence.Stages;
 import dev.twinlane.evidence.WaitFigures;
 import dev.twinlane.evidence.Words;
 import dev.twinlane.evidence.check.Verdict;
-import dev.twinlane.evidence.markup.Element;
-import dev.twinlane.evidence.markup.Page;
-import dev.twinlane.evidence.markup.Plot;
-import dev.twinlane.evidence.markup.Sheet;
+import dev.twinlane.output.Spelling;
+import dev.twinlane.output.markup.Element;
+import dev.twinlane.output.markup.Page;
+import dev.twinlane.output.markup.Plot;
+import dev.twinlane.output.markup.Sheet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -123,7 +124,7 @@ final class ReportPage {
           List<String> names = wave.stream().limit(3).map(Emitters.Change::strategy).toList();
           row.text(Objects.requireNonNull(first.from()).label() + " to " + first.to().label())
               .text(String.join(", ", names) + (wave.size() > names.size() ? ", …" : ""))
-              .number(Words.count(wave.size()))
+              .number(Spelling.count(wave.size()))
               .number(Words.seconds(first.timeNs()))
               .number(Words.seconds(wave.get(wave.size() - 1).timeNs()));
         });
@@ -182,7 +183,7 @@ final class ReportPage {
         List.of("Intents", "p50", "p99", "p99.9", "Max"),
         rows,
         (waits, row) -> {
-          row.text(waits.getKey()).number(Words.count(waits.getValue().path("count").asLong()));
+          row.text(waits.getKey()).number(Spelling.count(waits.getValue().path("count").asLong()));
           PERCENTILES.forEach(field -> row.number(Words.waited(waits.getValue().path(field))));
         });
   }
@@ -195,7 +196,7 @@ final class ReportPage {
   }
 
   private static String megabytes(long bytes) {
-    return Words.count(Math.round(bytes / (double) (1 << 20))) + " MiB";
+    return Spelling.count(Math.round(bytes / (double) (1 << 20))) + " MiB";
   }
 
   private Element section(String heading) {

@@ -2,9 +2,9 @@ package dev.twinlane.evidence.report;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.evidence.Stages;
-import dev.twinlane.evidence.Words;
-import dev.twinlane.evidence.markup.Plot;
-import dev.twinlane.evidence.markup.Scale;
+import dev.twinlane.output.Spelling;
+import dev.twinlane.output.markup.Plot;
+import dev.twinlane.output.markup.Scale;
 import java.util.Map;
 
 /** Plots the stages end to end, as means, since percentiles do not add up. */
@@ -23,7 +23,7 @@ final class StagesPlot {
     whole = report.path("traced_us");
     String title =
         "%s: tick to order by stage, over %s traced orders"
-            .formatted(report.path("name").asText(), Words.count(whole.path("count").asLong()));
+            .formatted(report.path("name").asText(), Spelling.count(whole.path("count").asLong()));
     plot = new Plot(title, Plot.TOP + (stages.size() + 1) * ROW_PX + 12);
   }
 
@@ -61,7 +61,7 @@ final class StagesPlot {
   private void drawBar(String colour, Scale x, int row, double fromUs, double micros) {
     double right = Math.max(x.px(fromUs) + 1, x.px(fromUs + micros));
     plot.box(colour, x.px(fromUs), middle(row) - 8, right, middle(row) + 8);
-    plot.text("start", right + 6, middle(row), Words.count(Math.round(micros)) + " µs");
+    plot.text("start", right + 6, middle(row), Spelling.count(Math.round(micros)) + " µs");
   }
 
   private static double top(int row) {

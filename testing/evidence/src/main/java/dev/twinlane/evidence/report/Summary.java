@@ -5,6 +5,7 @@ import dev.twinlane.evidence.Latencies;
 import dev.twinlane.evidence.Stages;
 import dev.twinlane.evidence.Table;
 import dev.twinlane.evidence.Words;
+import dev.twinlane.output.Spelling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -88,8 +89,8 @@ public final class Summary {
       lines.add(
           String.format(
               "Changes of emitter after the open: %s, of which %s to the other site.",
-              Words.count(moves.path("count").asLong()),
-              Words.count(moves.path("changed_site").asLong())));
+              Spelling.count(moves.path("count").asLong()),
+              Spelling.count(moves.path("changed_site").asLong())));
     }
     return lines;
   }
@@ -98,7 +99,7 @@ public final class Summary {
     List<String> lines = new ArrayList<>();
     if (report.hasNonNull("stages_us")) {
       JsonNode whole = report.path("traced_us");
-      String count = Words.count(whole.path("count").asLong());
+      String count = Spelling.count(whole.path("count").asLong());
       lines.add(stageRow("Stages of " + count + " orders, in us", Stages.HEADINGS));
       report
           .path("stages_us")

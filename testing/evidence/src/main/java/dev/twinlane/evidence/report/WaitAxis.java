@@ -3,8 +3,8 @@ package dev.twinlane.evidence.report;
 import dev.twinlane.evidence.Latencies;
 import dev.twinlane.evidence.Measurements;
 import dev.twinlane.evidence.Words;
-import dev.twinlane.evidence.markup.Plot;
-import dev.twinlane.evidence.markup.Scale;
+import dev.twinlane.output.markup.Plot;
+import dev.twinlane.output.markup.Scale;
 import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
 

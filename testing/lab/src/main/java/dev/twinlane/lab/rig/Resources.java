@@ -1,27 +1,23 @@
 package dev.twinlane.lab.rig;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.twinlane.admin.setup.SyncTimes;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.io.Disk;
 import dev.twinlane.lab.scenario.Action;
 import dev.twinlane.lab.scenario.Scenario;
 import dev.twinlane.lab.scenario.Workload;
 import dev.twinlane.wire.Settings;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.HdrHistogram.Histogram;
 
 /** What this machine has, and whether that is enough for a run. */
 public final class Resources {
@@ -30,8 +26,6 @@ public final class Resources {
   private static final double LOG_BYTES_PER_TICK = 20;
   private static final double SPARE_DISK_BYTES = 256 << 20;
   private static final double GB = 1 << 30;
-  private static final int SYNC_SAMPLES = 500;
-  private static final long SYNC_BUDGET_NS = 500_000_000;
 
   private Resources() {}
 
@@ -59,24 +53,10 @@ public final class Resources {
     require(out.toString(), "disk", diskBytes, Files.getFileStore(out).getUsableSpace());
   }
 
-  /** Times overwriting one block and syncing it. Call it while no node runs. */
+  /** Call it while no node runs. */
   public static Conditions.IdleSync idleSync(Path directory) throws IOException {
-    Path path = Files.createTempFile(directory, "sync", ".probe");
-    Histogram times = new Histogram(3);
-    try (FileChannel file =
-        FileChannel.open(path, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE)) {
-      ByteBuffer block = Disk.alignedBuffer(Disk.BLOCK_BYTES);
-      file.write(block, 0);
-      file.force(true);
-      long endNs = System.nanoTime() + SYNC_BUDGET_NS;
-      do {
-        long startNs = System.nanoTime();
-        file.write(block.clear().putLong(0, startNs), 0);
-        file.force(false);
-        times.recordValue(System.nanoTime() - startNs);
-      } while (times.getTotalCount() < SYNC_SAMPLES && System.nanoTime() < endNs);
-    }
-    return new Conditions.IdleSync(times.getValueAtPercentile(50), times.getValueAtPercentile(99));
+    SyncTimes times = SyncTimes.measure(directory);
+    return new Conditions.IdleSync(times.p50Ns(), times.p99Ns());
   }
 
   /** Returns a process's memory figures, such as {@code VmRSS}; none unless this is Linux. */

@@ -2,8 +2,8 @@ package dev.twinlane.lab.scenario;
 
 import dev.twinlane.admin.toml.ClusterTable;
 import dev.twinlane.exchange.ExchangeConfig;
-import dev.twinlane.exchange.market.MarketConfig;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.market.MarketConfig;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;

@@ -1,2 +1,0 @@
-/** Builds HTML pages and SVG plots. It knows nothing of trading. */
-package dev.twinlane.evidence.markup;

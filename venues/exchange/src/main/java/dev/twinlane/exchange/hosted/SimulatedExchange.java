@@ -1,0 +1,108 @@
+package dev.twinlane.exchange.hosted;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.twinlane.exchange.Exchange;
+import dev.twinlane.exchange.ExchangeConfig;
+import dev.twinlane.exchange.ExchangeControl;
+import dev.twinlane.exchange.ExchangeControl.Status;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Names;
+import dev.twinlane.market.MarketConfig;
+import dev.twinlane.server.ClusterFiles;
+import dev.twinlane.server.HostedVenue;
+import dev.twinlane.server.Json;
+import dev.twinlane.server.VenueProvider;
+import dev.twinlane.wire.Instrument;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.concurrent.locks.LockSupport;
+
+/** The simulated exchange, as a cluster's nodes and its operator's tools see it. */
+public record SimulatedExchange(ExchangeConfig config) implements HostedVenue {
+  private static final long LOOK_EVERY_NS = 20_000_000;
+  private static final ExchangeControl GET_STATUS = new ExchangeControl.GetStatus(false);
+
+  /** Reads its part of {@code cluster.json}. */
+  public static final class Provider implements VenueProvider {
+    @Override
+    public SimulatedExchange read(JsonNode settings) {
+      JsonNode stored = settings.deepCopy();
+      // The first release wrote neither of these.
+      if (stored.path("market") instanceof ObjectNode market) {
+        market.putIfAbsent("listings", market.arrayNode());
+        if (market.path("options") instanceof ObjectNode options) {
+          options.putIfAbsent("timeZone", options.textNode(""));
+        }
+      }
+      return new SimulatedExchange(
+          Json.read(stored, ClusterFiles.CONFIG_FILE + ", exchange", ExchangeConfig.class));
+    }
+  }
+
+  public static ExchangeControl ask(Client client, ExchangeControl request, Duration timeout)
+      throws IOException {
+    return client.ask(
+        Names.EXCHANGE, ExchangeControl.SERVICE, ExchangeControl.CODEC, request, timeout);
+  }
+
+  @Override
+  public Agent start(Environment environment) {
+    return new Exchange(environment, config);
+  }
+
+  @Override
+  public List<String> symbols() {
+    return config.loadMarket().symbols();
+  }
+
+  @Override
+  public Instrument instrument(String symbol) {
+    return config.market().instrument(symbol);
+  }
+
+  @Override
+  public OptionalDouble peakTicksPerSecond() {
+    return config.market().rates().stream()
+        .mapToDouble(MarketConfig.Rate::ticksPerSecond)
+        .filter(rate -> rate > 0)
+        .max();
+  }
+
+  @Override
+  public boolean canBecome(HostedVenue next) {
+    return next instanceof SimulatedExchange other && config.hasSameMarket(other.config);
+  }
+
+  @Override
+  public int openDay(Client client, Duration timeout) throws IOException {
+    Status status = (Status) ask(client, GET_STATUS, timeout);
+    int day = status.day() == 0 || status.closed() ? status.day() + 1 : status.day();
+    if (((Status) ask(client, new ExchangeControl.Open(day), timeout)).day() < day) {
+      throw new IOException("the exchange did not open day " + day);
+    }
+    return day;
+  }
+
+  @Override
+  public int closeDay(Client client, Duration timeout) throws IOException {
+    int day = ((Status) ask(client, GET_STATUS, timeout)).day();
+    if (day == 0) {
+      throw new BadInputException("the market has not opened yet");
+    }
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    for (Status status = (Status) ask(client, new ExchangeControl.Close(day), timeout);
+        status.day() == day && !status.closed();
+        status = (Status) ask(client, GET_STATUS, timeout)) {
+      if (System.nanoTime() > deadlineNs) {
+        throw new IOException("the exchange has not finished closing day " + day);
+      }
+      LockSupport.parkNanos(LOOK_EVERY_NS);
+    }
+    return day;
+  }
+}

@@ -1,0 +1,2 @@
+/** Runs the simulated exchange as a node of a real cluster. */
+package dev.twinlane.exchange.hosted;

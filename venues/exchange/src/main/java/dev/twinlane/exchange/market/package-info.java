@@ -1,2 +1,0 @@
-/** The ticks that the exchange publishes: generated, or read from a recording. */
-package dev.twinlane.exchange.market;

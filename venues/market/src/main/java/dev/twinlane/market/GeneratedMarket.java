@@ -1,0 +1,174 @@
+package dev.twinlane.market;
+
+import dev.twinlane.api.Prices;
+import dev.twinlane.api.TickKind;
+import dev.twinlane.wire.Ticks;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A market that is a pure function of its configuration and seed. Ticks come in fives: a bid and an
+ * ask for one symbol, the same for a second, and a trade in a third. Quoting both sides together
+ * keeps a quiet symbol's last bid and ask from crossing.
+ */
+final class GeneratedMarket implements Market {
+  private static final int PATTERN_TICKS = 5;
+  private static final int TRADE_PLACE = 4;
+
+  private static final long LOT = 10;
+  private static final int MAX_LOTS = 50;
+
+  /** Each day starts this much further along the walk, so prices gap overnight. */
+  private static final long DAY_NS = 86_400_000_000_000L;
+
+  private final MarketConfig config;
+  private final long seed;
+
+  /** How many symbols there are without those that listings add. */
+  private final int symbolCount;
+
+  private final List<String> names;
+  private final long[] tickSizes;
+
+  private final long reshuffleEveryNs;
+  private final Schedule schedule;
+  private final Zipf zipf;
+  private final PriceWalk walk;
+  private final long symbolKey;
+  private final long sizeKey;
+  private final long shuffleKey;
+  private final long firstStep;
+
+  // The stretch between two reshuffles that was used last.
+  private long shuffleFromNs;
+  private long shuffleUntilNs;
+  private int busiest;
+
+  // The last draw, which an ask shares with the bid before it.
+  private long drawnTick = -1;
+  private long drawnStep;
+  private long roll;
+  private int symbol;
+  private long bid;
+
+  GeneratedMarket(MarketConfig config, long seed) {
+    this.config = config;
+    this.seed = seed;
+    symbolCount = config.symbols();
+    names =
+        Stream.concat(
+                IntStream.range(0, symbolCount).mapToObj(number -> "S" + number),
+                config.addedNames().stream())
+            .toList();
+    tickSizes = new long[names.size()];
+    Arrays.fill(tickSizes, Prices.CENT);
+    config
+        .listings()
+        .forEach(listed -> tickSizes[names.indexOf(listed.name())] = listed.tickSize());
+    long everyNs = config.reshuffleEveryNs();
+    reshuffleEveryNs = everyNs == 0 ? NEVER_NS : Math.min(everyNs, NEVER_NS);
+    schedule = new Schedule(config.rates(), config.bursts());
+    zipf = new Zipf(symbolCount, config.zipf());
+    walk = new PriceWalk(Dice.roll(seed, 0));
+    symbolKey = Dice.roll(seed, 1);
+    sizeKey = Dice.roll(seed, 2);
+    shuffleKey = Dice.roll(seed, 3);
+    firstStep = 0;
+  }
+
+  private GeneratedMarket(GeneratedMarket first, int day) {
+    config = first.config;
+    seed = first.seed;
+    symbolCount = first.symbolCount;
+    names = first.names;
+    tickSizes = first.tickSizes;
+    reshuffleEveryNs = first.reshuffleEveryNs;
+    schedule = first.schedule;
+    zipf = first.zipf;
+    walk = first.walk;
+    symbolKey = Dice.roll(first.symbolKey, day);
+    sizeKey = Dice.roll(first.sizeKey, day);
+    shuffleKey = first.shuffleKey;
+    firstStep = PriceWalk.stepOf((day - 1) * DAY_NS);
+  }
+
+  @Override
+  public Market onDay(int day) {
+    return day == 1 ? this : new GeneratedMarket(this, day);
+  }
+
+  @Override
+  public List<String> symbols() {
+    return names;
+  }
+
+  @Override
+  public int symbolCount() {
+    return names.size();
+  }
+
+  /** A listing leaves the market the same one, so that an exchange's journal goes on. */
+  @Override
+  public long fingerprint(long durationNs) {
+    return config.listings().isEmpty()
+        ? Market.super.fingerprint(durationNs)
+        : new GeneratedMarket(config.withListings(List.of()), seed).fingerprint(durationNs);
+  }
+
+  @Override
+  public long timeNs(long tick) {
+    return schedule.timeNs(tick);
+  }
+
+  @Override
+  public long ticksBefore(long timeNs) {
+    return schedule.ticksBefore(timeNs);
+  }
+
+  @Override
+  public long firstWord(long tick, long tickTimeNs) {
+    int place = (int) (tick % PATTERN_TICKS);
+    int isAsk = place & 1;
+    long step = PriceWalk.stepOf(tickTimeNs);
+    if (tick - isAsk != drawnTick || step != drawnStep) {
+      draw(tick - isAsk, step);
+    }
+    long spread = tickSizes[symbol] * (1 + (symbol & 1));
+    return place == TRADE_PLACE
+        ? Ticks.firstWord(TickKind.TRADE, symbol, bid + spread * (roll & 1))
+        : Ticks.firstWord(isAsk == 0 ? TickKind.BID : TickKind.ASK, symbol, bid + spread * isAsk);
+  }
+
+  @Override
+  public long size(long tick) {
+    return LOT * (1 + Dice.below(Dice.roll(sizeKey, tick), MAX_LOTS));
+  }
+
+  private void draw(long tick, long step) {
+    drawnTick = tick;
+    drawnStep = step;
+    roll = Dice.roll(symbolKey, tick);
+    symbol = symbolOf(zipf.rank(roll), PriceWalk.endOf(step));
+    if (tickSizes.length > symbolCount) {
+      // An added symbol takes an average share of the ticks, and leaves the rest as they were.
+      int other = Dice.below(Dice.roll(roll, 0), tickSizes.length);
+      symbol = other < symbolCount ? symbol : other;
+    }
+    bid = Math.max(1, walk.price(symbol, firstStep + step) / tickSizes[symbol]) * tickSizes[symbol];
+  }
+
+  private int symbolOf(int rank, long timeNs) {
+    if (timeNs < shuffleFromNs || timeNs >= shuffleUntilNs) {
+      long shuffle = timeNs / reshuffleEveryNs;
+      shuffleFromNs = shuffle * reshuffleEveryNs;
+      shuffleUntilNs = shuffleFromNs + reshuffleEveryNs;
+      // A fixed stride of a third to two thirds of the list moves the busy symbols every time.
+      long stride = (symbolCount + 2L) / 3 + Dice.below(shuffleKey, symbolCount / 3);
+      busiest = (int) (shuffle % symbolCount * stride % symbolCount);
+    }
+    int past = busiest + rank - symbolCount;
+    return past + (symbolCount & (past >> 31));
+  }
+}

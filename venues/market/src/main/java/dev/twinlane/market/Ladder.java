@@ -1,0 +1,113 @@
+package dev.twinlane.market;
+
+import dev.twinlane.api.TickKind;
+import java.util.Arrays;
+
+/**
+ * The price levels of one side of one symbol. Only the best is needed at once. Changes to the
+ * others are made in batches, so that their array is fetched into the cache once for many.
+ */
+final class Ladder {
+  private static final int WIDTH = 2;
+  private static final int STRIDE = 16 * WIDTH;
+
+  final int symbol;
+  final TickKind kind;
+  final int number;
+
+  private final int sign;
+
+  /** For each level but the best, its price times the sign, and its size. */
+  private long[] levels = new long[8 * WIDTH];
+
+  private int end;
+
+  /** Changes to {@link #levels}, in the same form, that have yet to be made. */
+  private final long[] deferred = new long[32 * WIDTH];
+
+  private int deferredEnd;
+  private long bestKey;
+  private long bestSize;
+
+  Ladder(int symbol, TickKind kind, int number) {
+    this.symbol = symbol;
+    this.kind = kind;
+    this.number = number;
+    sign = kind == TickKind.BID ? 1 : -1;
+  }
+
+  long bestPrice() {
+    return sign * bestKey;
+  }
+
+  long bestSize() {
+    return bestSize;
+  }
+
+  /** Returns whether there is a level better than {@code price}, or at it if {@code inclusive}. */
+  boolean reaches(long price, boolean inclusive) {
+    return bestSize > 0 && bestKey >= sign * price + (inclusive ? 0 : 1);
+  }
+
+  /** Adds to the size at a price, or takes from it. A level lasts while it has a size. */
+  void change(long price, long size) {
+    long key = sign * price;
+    if (bestSize == 0 || key > bestKey) {
+      if (bestSize != 0) {
+        defer(bestKey, bestSize);
+      }
+      bestKey = key;
+      bestSize = size;
+    } else if (key < bestKey) {
+      defer(key, size);
+    } else if ((bestSize += size) == 0) {
+      catchUp();
+      bestKey = end == 0 ? 0 : levels[end - WIDTH];
+      bestSize = end == 0 ? 0 : levels[end - 1];
+      end = Math.max(0, end - WIDTH);
+    }
+  }
+
+  private void defer(long key, long size) {
+    deferred[deferredEnd++] = key;
+    deferred[deferredEnd++] = size;
+    if (deferredEnd == deferred.length) {
+      catchUp();
+    }
+  }
+
+  private void catchUp() {
+    for (int at = 0; at < deferredEnd; at += WIDTH) {
+      apply(deferred[at], deferred[at + 1]);
+    }
+    deferredEnd = 0;
+  }
+
+  private void apply(long key, long size) {
+    int at = firstFrom(key);
+    if (at == end || levels[at] != key) {
+      if (end == levels.length) {
+        levels = Arrays.copyOf(levels, 2 * end);
+      }
+      System.arraycopy(levels, at, levels, at + WIDTH, end - at);
+      end += WIDTH;
+      levels[at] = key;
+      levels[at + 1] = size;
+    } else if ((levels[at + 1] += size) == 0) {
+      end -= WIDTH;
+      System.arraycopy(levels, at + WIDTH, levels, at, end - at);
+    }
+  }
+
+  /** Returns where the first level that is no worse than {@code key} starts. */
+  private int firstFrom(long key) {
+    int at = end;
+    while (at >= STRIDE && levels[at - STRIDE] >= key) {
+      at -= STRIDE;
+    }
+    while (at > 0 && levels[at - WIDTH] >= key) {
+      at -= WIDTH;
+    }
+    return at;
+  }
+}

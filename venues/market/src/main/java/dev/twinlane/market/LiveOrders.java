@@ -1,0 +1,158 @@
+package dev.twinlane.market;
+
+/**
+ * The orders in a file's books, by ID. With millions of them, each cache line fetched is most of
+ * the cost. But IDs mostly count up and most orders end young, so a new order takes the slot that
+ * its ID's low bits name, in a ring that stays in the cache. Only one that is still there when its
+ * slot is needed again moves on to a hash table.
+ */
+final class LiveOrders {
+  static final int NONE = -1;
+
+  private static final int RING_SLOTS = 1 << 16;
+  private static final int WIDTH = 3;
+  private static final int TERMS = 1;
+  private static final int SIZE = 2;
+  private static final int LADDER_SHIFT = 40;
+
+  private int tableBits = 10;
+
+  /**
+   * The ring's slots, then the table's. Each has the ID, the ladder above the price, and the size,
+   * which is 0 if the slot is free.
+   */
+  private long[] words = new long[WIDTH * slots()];
+
+  private int count;
+  private int countInTable;
+  private long highestInTable = Long.MIN_VALUE;
+
+  int count() {
+    return count;
+  }
+
+  /** Returns an order's slot, which holds until the next change, or {@link #NONE}. */
+  int find(long id) {
+    int slot = ringSlot(id);
+    if (id(slot) == id && size(slot) != 0) {
+      return slot;
+    }
+    if (id > highestInTable) {
+      return NONE;
+    }
+    slot = probe(id);
+    return size(slot) == 0 ? NONE : slot;
+  }
+
+  /** Adds an order, unless its ID is in use. */
+  boolean add(long id, int ladder, long price, long size) {
+    if (find(id) != NONE) {
+      return false;
+    }
+    int slot = ringSlot(id);
+    if (size(slot) != 0) {
+      moveToTable(slot);
+    }
+    words[WIDTH * slot] = id;
+    words[WIDTH * slot + TERMS] = (long) ladder << LADDER_SHIFT | price;
+    words[WIDTH * slot + SIZE] = size;
+    count++;
+    return true;
+  }
+
+  int ladder(int slot) {
+    return (int) (words[WIDTH * slot + TERMS] >>> LADDER_SHIFT);
+  }
+
+  long price(int slot) {
+    return words[WIDTH * slot + TERMS] & ((1L << LADDER_SHIFT) - 1);
+  }
+
+  long size(int slot) {
+    return words[WIDTH * slot + SIZE];
+  }
+
+  /** Takes from an order's size, and removes it at 0. */
+  void reduce(int slot, long size) {
+    words[WIDTH * slot + SIZE] -= size;
+    if (size(slot) == 0) {
+      count--;
+      if (slot >= RING_SLOTS) {
+        countInTable--;
+        closeGap(slot);
+      }
+    }
+  }
+
+  /** Removes the orders of one level. It looks at every slot. */
+  void removeAll(int ladder, long price) {
+    for (int slot = 0; slot < slots(); slot++) {
+      while (size(slot) != 0 && ladder(slot) == ladder && price(slot) == price) {
+        reduce(slot, size(slot));
+      }
+    }
+  }
+
+  private long id(int slot) {
+    return words[WIDTH * slot];
+  }
+
+  private void moveToTable(int slot) {
+    highestInTable = Math.max(highestInTable, id(slot));
+    System.arraycopy(words, WIDTH * slot, words, WIDTH * probe(id(slot)), WIDTH);
+    if (2 * ++countInTable > mask()) {
+      grow();
+    }
+  }
+
+  private int probe(long id) {
+    int slot = home(id);
+    while (size(slot) != 0 && id(slot) != id) {
+      slot = after(slot);
+    }
+    return slot;
+  }
+
+  private void closeGap(int freed) {
+    int gap = freed;
+    for (int slot = after(gap); size(slot) != 0; slot = after(slot)) {
+      if (((slot - home(id(slot))) & mask()) >= ((slot - gap) & mask())) {
+        System.arraycopy(words, WIDTH * slot, words, WIDTH * gap, WIDTH);
+        words[WIDTH * slot + SIZE] = 0;
+        gap = slot;
+      }
+    }
+  }
+
+  private void grow() {
+    long[] old = words;
+    tableBits++;
+    words = new long[WIDTH * slots()];
+    System.arraycopy(old, 0, words, 0, WIDTH * RING_SLOTS);
+    for (int at = WIDTH * RING_SLOTS; at < old.length; at += WIDTH) {
+      if (old[at + SIZE] != 0) {
+        System.arraycopy(old, at, words, WIDTH * probe(old[at]), WIDTH);
+      }
+    }
+  }
+
+  private static int ringSlot(long id) {
+    return (int) id & (RING_SLOTS - 1);
+  }
+
+  private int home(long id) {
+    return RING_SLOTS + (int) ((id * 0x9E37_79B9_7F4A_7C15L) >>> (Long.SIZE - tableBits));
+  }
+
+  private int after(int slot) {
+    return RING_SLOTS + ((slot + 1 - RING_SLOTS) & mask());
+  }
+
+  private int mask() {
+    return (1 << tableBits) - 1;
+  }
+
+  private int slots() {
+    return RING_SLOTS + (1 << tableBits);
+  }
+}

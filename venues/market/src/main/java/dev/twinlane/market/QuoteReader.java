@@ -1,0 +1,315 @@
+package dev.twinlane.market;
+
+import dev.twinlane.api.TickKind;
+import dev.twinlane.io.MalformedException;
+import java.text.Normalizer;
+import java.text.Normalizer.Form;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/** Turns the rows of a file of quotes, trades or both into ticks. */
+final class QuoteReader implements TextFile.Table {
+  private static final int MAX_SYMBOL_CHARS = 64;
+
+  /** After so long without a row, the market counts as closed. */
+  private static final long LAPSE_NS = 3600 * Times.SECOND_NS;
+
+  private static final double NO_NEWS = -1;
+  private static final Pattern NO_NUMBER = Pattern.compile("[0.,]*");
+
+  /** The kinds of row that change an order book without trading. */
+  private static final Set<String> BOOK_ACTIONS =
+      Set.of("a", "c", "m", "r", "f", "n", "add", "cancel", "modify", "clear", "delete", "update");
+
+  /** A trade's side is the buyer's or the seller's, so these mark a level of a book. */
+  private static final Set<String> BOOK_SIDES = Set.of("a", "ask", "asks", "offer", "bid", "bids");
+
+  /** What a row's {@code price} is, by the word in its {@code kind} column. */
+  private enum Meaning {
+    BID,
+    ASK,
+    TRADE,
+    NOTHING
+  }
+
+  private final Layout layout;
+  private final int neededWidth;
+  private final Numbers numbers;
+  private final Times times;
+  private final PriceScale prices;
+  private final boolean oneSideARow;
+  private final TickSink sink;
+  private final Consumer<String> notes;
+  private final Map<String, Top> tops = new HashMap<>();
+  private final Map<String, String> byBareName = new HashMap<>();
+  private Top top;
+  private long timeNs;
+  private boolean hasQuoted;
+
+  QuoteReader(
+      Layout layout,
+      Numbers numbers,
+      List<List<String>> firstRows,
+      FileOptions options,
+      String fileSymbol,
+      TickSink sink,
+      Consumer<String> notes) {
+    this.layout = layout;
+    this.numbers = numbers;
+    this.sink = sink;
+    this.notes = notes;
+    neededWidth = layout.neededWidth();
+    times = new Times(layout, options);
+    prices = new PriceScale(options.priceScale());
+    oneSideARow = hasOneSideARow(firstRows);
+    if (oneSideARow) {
+      notes.accept("The rows give one side each, so zeros for the other side are no news.");
+    }
+    // No cell holds a line break at its start, so the first row will look its symbol up.
+    top = layout.has(Column.SYMBOL) ? new Top("\n", -1) : new Top("", sink.number(fileSymbol));
+    if (!layout.has(Column.SYMBOL)) {
+      notes.accept("No column holds the symbol, so every row is of " + fileSymbol + ".");
+    }
+    noteIfUnsized(Column.BID, Column.BID_SIZE);
+    noteIfUnsized(Column.ASK, Column.ASK_SIZE);
+    noteIfUnsized(Column.PRICE, Column.SIZE);
+  }
+
+  /** Returns whether a symbol more often turns from one side alone to the other than has both. */
+  private boolean hasOneSideARow(List<List<String>> rows) {
+    Map<String, Boolean> lastWasBid = new HashMap<>();
+    int balance = 0;
+    for (List<String> row : rows) {
+      boolean bid = !NO_NUMBER.matcher(cell(row, Column.BID)).matches();
+      boolean ask = !NO_NUMBER.matcher(cell(row, Column.ASK)).matches();
+      boolean zeroed =
+          !cell(row, bid ? Column.ASK : Column.BID).isEmpty()
+              || !cell(row, bid ? Column.ASK_SIZE : Column.BID_SIZE).isEmpty();
+      if (bid && ask) {
+        balance--;
+      } else if ((bid || ask) && zeroed) {
+        balance += Objects.equals(lastWasBid.put(cell(row, Column.SYMBOL), bid), ask) ? 1 : 0;
+      }
+    }
+    return balance > 0;
+  }
+
+  private String cell(List<String> row, Column column) {
+    return layout.has(column) && layout.of(column) < row.size() ? row.get(layout.of(column)) : "";
+  }
+
+  private void noteIfUnsized(Column price, Column size) {
+    if (layout.has(price) && !layout.has(size)) {
+      notes.accept("No column holds the " + size.key() + ", so it counts as unlimited.");
+    }
+  }
+
+  @Override
+  public void accept(Row row) {
+    if (row.size() < neededWidth || !row.isEmptyFrom(layout.width())) {
+      throw new MalformedException(
+          "the row has " + row.size() + " cells, but the table has " + layout.width() + " columns");
+    }
+    long rowNs = times.read(row);
+    if (rowNs < timeNs) {
+      throw new MalformedException(
+          "the time goes backwards. If the clocks were put back here, give "
+              + FileOptions.advice("time-zone", "America/New_York")
+              + " or the like; if the rows are out of order, sort them by time");
+    }
+    if (hasQuoted && rowNs - timeNs > LAPSE_NS) {
+      lapse();
+    }
+    timeNs = rowNs;
+    if (layout.has(Column.SYMBOL)) {
+      findSymbol(row, layout.of(Column.SYMBOL));
+    }
+    if (!sink.wants(top.book.symbol)) {
+      return;
+    }
+    if (isFilled(row, Column.PRICE)) {
+      readPrice(row);
+    } else {
+      checkUnsized(row, Column.PRICE, Column.SIZE);
+    }
+    readQuotes(row);
+  }
+
+  @Override
+  public void finish(Consumer<String> lastNotes) {
+    prices.settle(lastNotes);
+  }
+
+  private void lapse() {
+    notes.accept("After an hour without a row, as at night, no order fills on the earlier quotes.");
+    sink.onQuotesLapsed(timeNs + LAPSE_NS);
+    top.book.lapse();
+    tops.values().forEach(other -> other.book.lapse());
+    hasQuoted = false;
+  }
+
+  private void readQuotes(Row row) {
+    double bidSize = quoteSize(row, Column.BID, Column.BID_SIZE);
+    double askSize = quoteSize(row, Column.ASK, Column.ASK_SIZE);
+    long bid = bidSize > 0 ? price(row, Column.BID) : 0;
+    long ask = askSize > 0 ? price(row, Column.ASK) : 0;
+    boolean hasBid = bidSize != NO_NEWS && !(oneSideARow && bid == 0 && ask > 0);
+    boolean hasAsk = askSize != NO_NEWS && !(oneSideARow && ask == 0 && bid > 0);
+    if (oneSideARow && hasBid && hasAsk && bid == 0 && ask == 0) {
+      // A price with no size says which side has emptied.
+      hasBid = isPriced(row, Column.BID) || !isPriced(row, Column.ASK);
+      hasAsk = isPriced(row, Column.ASK) || !isPriced(row, Column.BID);
+    }
+    hasQuoted |= hasBid || hasAsk;
+    if (hasBid && hasAsk) {
+      top.book.set(timeNs, bid, bidSize, ask, askSize);
+    } else if (hasBid) {
+      top.book.set(timeNs, TickKind.BID, bid, bidSize);
+    } else if (hasAsk) {
+      top.book.set(timeNs, TickKind.ASK, ask, askSize);
+    }
+  }
+
+  /** A size of 0 empties a side, whatever stands for its price. */
+  private double quoteSize(Row row, Column price, Column size) {
+    if (isFilled(row, price)) {
+      return size(row, size);
+    }
+    checkUnsized(row, price, size);
+    return layout.has(price) && isFilled(row, size) ? 0 : NO_NEWS;
+  }
+
+  private boolean isPriced(Row row, Column column) {
+    return !NO_NUMBER.matcher(row.text(layout.of(column))).matches();
+  }
+
+  private void findSymbol(Row row, int cell) {
+    if (!row.holds(cell, top.spelling)) {
+      String symbol = row.text(cell);
+      Top known = tops.get(symbol);
+      top =
+          known != null
+              ? known
+              : tops.computeIfAbsent(
+                  Normalizer.normalize(symbol, Form.NFC), s -> newTop(s, row, cell));
+    }
+  }
+
+  private Top newTop(String symbol, Row row, int cell) {
+    if (!symbol.matches("[^\\p{C}\\uFFFD]{1," + MAX_SYMBOL_CHARS + "}")) {
+      throw row.refusal(cell, "symbol", "it must be 1 to 64 printable characters, saved as UTF-8");
+    }
+    String bare = Normalizer.normalize(symbol, Form.NFKC).replaceFirst("\\.$", "");
+    String alike = byBareName.putIfAbsent(bare.toUpperCase(Locale.ROOT), symbol);
+    if (alike != null) {
+      notes.accept("The symbols " + alike + " and " + symbol + " look alike, but count as two.");
+    }
+    return new Top(symbol, sink.number(symbol));
+  }
+
+  private void readPrice(Row row) {
+    Meaning given = layout.has(Column.KIND) ? meaning(row) : trade(row);
+    if (given == Meaning.NOTHING) {
+      return;
+    }
+    long price = price(row, Column.PRICE);
+    double size = size(row, Column.SIZE);
+    if (given != Meaning.TRADE) {
+      hasQuoted = true;
+      top.book.set(timeNs, given == Meaning.BID ? TickKind.BID : TickKind.ASK, price, size);
+    } else if (size == 0) {
+      notes.accept("Trades of size 0 are left out.");
+    } else if (price == 0) {
+      throw row.refusal(layout.of(Column.PRICE), "price", "a trade needs one of 0.0001 or more");
+    } else {
+      sink.onTick(timeNs, top.book.symbol, TickKind.TRADE, price, size);
+    }
+  }
+
+  private Meaning meaning(Row row) {
+    int cell = layout.of(Column.KIND);
+    String kind = word(row, cell);
+    if (BOOK_ACTIONS.contains(kind)) {
+      // With the best bid and ask in each row, the change itself is not needed.
+      if (!layout.hasQuotes()) {
+        throw row.refusal(cell, "kind", Layout.BOOK_CHANGES);
+      }
+      return Meaning.NOTHING;
+    }
+    return switch (kind) {
+      case "bid", "best_bid" -> Meaning.BID;
+      case "ask", "best_ask", "offer" -> Meaning.ASK;
+      case "t", "trade", "last", "buy", "sell" -> Meaning.TRADE;
+      case "q", "quote" -> Meaning.NOTHING;
+      default ->
+          throw row.refusal(
+              cell,
+              "kind",
+              "it must be trade, quote, bid or ask. If every price is a trade's, ignore that column with "
+                  + Layout.advice(Column.KIND, ""));
+    };
+  }
+
+  /** With no kind, a price is a trade's, unless another column shows that it is not. */
+  private Meaning trade(Row row) {
+    int action = layout.action();
+    if (action != Layout.ABSENT
+        && action < row.size()
+        && BOOK_ACTIONS.contains(word(row, action))) {
+      throw row.refusal(action, "action", "that is no trade, so the column cannot be ignored");
+    }
+    int side = layout.of(Column.SIDE);
+    if (side != Layout.ABSENT && !layout.hasQuotes() && BOOK_SIDES.contains(word(row, side))) {
+      throw row.refusal(
+          side,
+          "side",
+          Layout.BOOK_CHANGES
+              + ". If every row is a trade, ignore that column with "
+              + Layout.advice(Column.SIDE, ""));
+    }
+    return Meaning.TRADE;
+  }
+
+  private static String word(Row row, int cell) {
+    return row.text(cell).toLowerCase(Locale.ROOT);
+  }
+
+  private boolean isFilled(Row row, Column column) {
+    return layout.has(column) && !row.isEmpty(layout.of(column));
+  }
+
+  /** An empty price means no news, unless there is a size beside it. */
+  private void checkUnsized(Row row, Column price, Column size) {
+    if (layout.has(price) && isFilled(row, size) && size(row, size) > 0) {
+      throw row.refusal(layout.of(price), price.key(), "the " + size.key() + " beside it is not");
+    }
+  }
+
+  private long price(Row row, Column column) {
+    int cell = layout.of(column);
+    return prices.apply(numbers.read(row, cell, column.key()), row, cell, column.key());
+  }
+
+  private double size(Row row, Column column) {
+    return layout.has(column)
+        ? numbers.read(row, layout.of(column), column.key())
+        : TickSink.UNLIMITED;
+  }
+
+  /** A symbol as the file spells it, and its last quotes. */
+  private final class Top {
+    final char[] spelling;
+    final TopOfBook book;
+
+    Top(String name, int symbol) {
+      spelling = name.toCharArray();
+      book = new TopOfBook(symbol, sink);
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package dev.twinlane.market;
+
+import dev.twinlane.api.TickKind;
+
+/** Receives the ticks that a reader finds in a file, in order of time. */
+interface TickSink {
+  /** The size of a tick whose file has no column for it. */
+  double UNLIMITED = Double.POSITIVE_INFINITY;
+
+  /** Takes a symbol that the file names for the first time, and returns its number. */
+  int number(String symbol);
+
+  /** Returns whether a symbol's ticks are kept. */
+  default boolean wants(int symbol) {
+    return true;
+  }
+
+  /** Notes that from {@code timeNs} on, nobody stands behind the quotes given so far. */
+  default void onQuotesLapsed(long timeNs) {}
+
+  /**
+   * Takes one tick.
+   *
+   * @param timeNs since 1970, or since midnight if the file has no dates
+   * @param price in 1/10,000
+   * @param size which may be a fraction
+   */
+  void onTick(long timeNs, int symbol, TickKind kind, long price, double size);
+}

@@ -1,0 +1,81 @@
+package dev.twinlane.market;
+
+import dev.twinlane.api.TickKind;
+
+/** One symbol's best bid and ask. It gives a tick for each change that a trader could act on. */
+final class TopOfBook {
+  /** Why trading has stopped. Each cause is lifted separately. */
+  enum Halt {
+    REGULATORY,
+    OPERATIONAL
+  }
+
+  final int symbol;
+  private final TickSink sink;
+  private final Quote bid = new Quote(TickKind.BID);
+  private final Quote ask = new Quote(TickKind.ASK);
+  private int halts;
+
+  TopOfBook(int symbol, TickSink sink) {
+    this.symbol = symbol;
+    this.sink = sink;
+  }
+
+  /** Sets one side. With no price or no size, it is empty. */
+  void set(long timeNs, TickKind kind, long price, double size) {
+    Quote quote = kind == TickKind.BID ? bid : ask;
+    boolean empty = price == 0 || size == 0;
+    quote.price = empty ? 0 : price;
+    quote.size = empty ? 0 : size;
+    show(timeNs, quote);
+  }
+
+  /** Sets both sides. The one that moves away goes first, so they are not crossed in between. */
+  void set(long timeNs, long bidPrice, double bidSize, long askPrice, double askSize) {
+    if (askPrice > ask.price) {
+      set(timeNs, TickKind.ASK, askPrice, askSize);
+      set(timeNs, TickKind.BID, bidPrice, bidSize);
+    } else {
+      set(timeNs, TickKind.BID, bidPrice, bidSize);
+      set(timeNs, TickKind.ASK, askPrice, askSize);
+    }
+  }
+
+  /** Nobody can trade on a halted symbol's quotes, so both sides show as empty until it resumes. */
+  void setHalted(long timeNs, Halt cause, boolean halted) {
+    int bit = 1 << cause.ordinal();
+    halts = halted ? halts | bit : halts & ~bit;
+    show(timeNs, bid);
+    show(timeNs, ask);
+  }
+
+  /** Has the next quote of each side give a tick, even if it is the same as the last. */
+  void lapse() {
+    bid.lapsed = true;
+    ask.lapsed = true;
+  }
+
+  private void show(long timeNs, Quote quote) {
+    long price = halts == 0 ? quote.price : 0;
+    double size = halts == 0 ? quote.size : 0;
+    if (price != quote.shownPrice || size != quote.shownSize || (quote.lapsed && price != 0)) {
+      quote.shownPrice = price;
+      quote.shownSize = size;
+      quote.lapsed = false;
+      sink.onTick(timeNs, symbol, quote.kind, price, size);
+    }
+  }
+
+  private static final class Quote {
+    final TickKind kind;
+    long price;
+    double size;
+    long shownPrice;
+    double shownSize;
+    boolean lapsed;
+
+    Quote(TickKind kind) {
+      this.kind = kind;
+    }
+  }
+}

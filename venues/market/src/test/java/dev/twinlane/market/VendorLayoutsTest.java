@@ -1,0 +1,112 @@
+package dev.twinlane.market;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Files that parse cleanly, but whose cells mean something other than they seem to. */
+class VendorLayoutsTest {
+  private static final String QUOTE_HEADER = "time,bid,bid_size,ask,ask_size\n";
+
+  @TempDir Path directory;
+
+  @Test
+  void changesToABookGiveTheirQuotesAndOnlyTheTrades() throws IOException {
+    String rows =
+        """
+        time,action,side,price,size,bid_px_00,bid_sz_00,ask_px_00,ask_sz_00
+        9:30,A,B,2,1,2,1,3,9
+        9:30,C,B,1,5,2,1,3,9
+        9:30,T,A,3,4,2,1,3,5
+        """;
+    FileOptions noKind = new FileOptions(Map.of("kind", ""), "", "", "", 0, 0, List.of());
+
+    assertThat(ticks(rows))
+        .containsExactly(
+            "0 X ASK 9 30000", "0 X BID 1 20000", "0 X TRADE 4 30000", "0 X ASK 5 30000");
+    assertThatThrownBy(() -> read(rows, noKind)).hasMessageContaining("that is no trade");
+  }
+
+  @Test
+  void aSizeOfZeroEmptiesASideWhateverItsPrice() throws IOException {
+    for (String price : List.of("", "9223372036854775807", "NaN")) {
+      assertThat(ticks(QUOTE_HEADER + "9:30,2,1,3,1\n9:30,2,1," + price + ",0"))
+          .containsExactly("0 X ASK 1 30000", "0 X BID 1 20000", "0 X ASK 0 0");
+    }
+  }
+
+  @Test
+  void rowsOfOneSideEachLeaveTheOtherStanding() throws IOException {
+    String rows = QUOTE_HEADER + "9:30,2,1,0,0\n9:30,0,0,3,1\n9:30,2,4,0,0\n9:30,0,0,3,0";
+
+    assertThat(ticks(rows))
+        .containsExactly("0 X BID 1 20000", "0 X ASK 1 30000", "0 X BID 4 20000", "0 X ASK 0 0");
+    assertThat(read(rows, FileOptions.NONE).notes())
+        .anyMatch(note -> note.contains("one side each"));
+  }
+
+  @Test
+  void theAdvisedScaleKeepsEveryPriceAndAnotherSaysWhatItLoses() throws IOException {
+    String rows = "time,price\n9:30,0.00001\n9:30,0.00000921";
+
+    assertThatThrownBy(() -> ticks(rows)).hasMessageContaining("--price-scale 10000 ");
+    assertThatThrownBy(() -> read(rows, scaled(1)))
+        .hasMessageContainingAll("rounds it to 0", "--price-scale 10000 ");
+    assertThat(read(rows, scaled(10)).notes())
+        .anyMatch(note -> note.contains("rounded, by up to 8.6%") && note.contains("scale 10000 "));
+    assertThat(read(rows, scaled(10_000)).notes()).noneMatch(note -> note.contains("rounded"));
+  }
+
+  @Test
+  void theNumbersOfASymbolThatIsLeftOutAreNotRead() throws IOException {
+    FileOptions only = new FileOptions(Map.of(), "", "", "", 0, 0, List.of("A"));
+
+    assertThat(MarketFileTest.ticks(read("time,sym,price,size\n9:30,A,1,1\n9:30,A-B,-0.1,1", only)))
+        .containsExactly("0 A TRADE 1 10000");
+  }
+
+  @Test
+  void aClockWithoutColonsIsNeverTakenForACount() {
+    FileOptions nanos = new FileOptions(Map.of(), "ns", "", "", 0, 0, List.of());
+
+    assertThatThrownBy(() -> read("time,price\n095959500000000,1", nanos))
+        .hasMessageContaining("--time-format hms");
+  }
+
+  @Test
+  void localTimesRunOnThroughAChangeOfTheClocks() throws IOException {
+    FileOptions newYork = new FileOptions(Map.of(), "", "America/New_York", "", 0, 0, List.of());
+    String rows =
+        "time,price\n2024-11-03 01:59:59,1\n2024-11-03 01:00:00,1\n2024-11-03T06:00:01Z,1\n"
+            + "1730613602,1\n2024-11-03 02:00:00,1";
+    RecordedMarket market = read(rows, newYork);
+
+    assertThat(Instant.EPOCH.plusNanos(market.openTimeNs())).isEqualTo("2024-11-03T05:59:59Z");
+    assertThat(MarketFileTest.ticks(market))
+        .map(tick -> Long.parseLong(tick.substring(0, tick.indexOf(' '))) / Times.SECOND_NS)
+        .containsExactly(0L, 1L, 2L, 3L, 3601L);
+    assertThatThrownBy(() -> ticks(rows)).hasMessageContaining("--time-zone");
+    assertThatThrownBy(() -> read("time,price\n2024-03-10 02:30,1", newYork))
+        .hasMessageContaining("the clocks skipped it");
+  }
+
+  private static FileOptions scaled(double scale) {
+    return new FileOptions(Map.of(), "", "", "", scale, 0, List.of());
+  }
+
+  private List<String> ticks(String content) throws IOException {
+    return MarketFileTest.ticks(read(content, FileOptions.NONE));
+  }
+
+  private RecordedMarket read(String content, FileOptions options) throws IOException {
+    return MarketFile.read(Files.writeString(directory.resolve("X.csv"), content), options);
+  }
+}
