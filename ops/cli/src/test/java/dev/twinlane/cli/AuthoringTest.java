@@ -126,6 +126,8 @@ class AuthoringTest {
       }
     }
     String replay = "replay pairs-hedger-1 --log DIR/expired --out DIR/late";
+    String whole = run(replay.replace("late", "whole")).succeeded();
+    assertThat(rows("whole/hashes.csv")).containsAll(liveHashes("pairs-hedger-1"));
     // A lane may start its second segment before anything is deployed.
     for (List<Path> oldest : segments.values()) {
       for (Path link : oldest) {
@@ -138,8 +140,15 @@ class AuthoringTest {
     run(replay).refused("no snapshot of it here fits");
 
     String summary = run(replay + " --snapshots " + config.workerDirectories(1).get(0)).succeeded();
-    assertThat(summary).contains("its snapshot at position");
-    assertThat(liveHashes("pairs-hedger-1")).containsAnyElementsOf(rows("late/hashes.csv"));
+    String ending = whole.lines().findFirst().orElseThrow();
+    assertThat(summary).startsWith(ending + " It was replayed from its snapshot at position ");
+    long from = Long.parseLong(summary.replaceFirst("(?s).*snapshot at position (\\d+).*", "$1"));
+    // The only snapshot that fits may lie behind the last checkpoint, so there may be no row.
+    assertThat(rows("late/hashes.csv"))
+        .isEqualTo(
+            rows("whole/hashes.csv").stream()
+                .filter(row -> Long.parseLong(row.get(0)) > from)
+                .toList());
   }
 
   /** The lab's replicas ran on this JVM's version. */
