@@ -23,6 +23,17 @@
       </exclusions>
     </dependency>
     <dependency>
+      <groupId>dev.twinlane</groupId>
+      <artifactId>twinlane-lab</artifactId>
+      <version>${project.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>org.agrona</groupId>
+          <artifactId>agrona</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <groupId>io.aeron</groupId>
       <artifactId>aeron-all</artifactId>
       <version>1.47.4</version>
