@@ -33,7 +33,7 @@ asking, so it ends within 1.35 timeouts: 2.03 s at the largest. The simulator al
 | P5 counts only orders that arrive while their sender is cut off (seed 154) | Yes. It took the earliest possible send for the send. | Not quite: it lost orders sent into a silent link. Added: no order may be caused after its sender's successor has fenced. |
 | The short set has 8 s more to resume (`1b9c501`) | In part. On 2 cores, three log members took 4.3 and 5.7 s to answer after a restart, which measures the JVM and the machine. | No: all 14 scenarios had 15 s. Now the 7 s stand, counted from when the last restarted node answers. The other sets count from the fault's end. |
 | Waits count only tick-caused intents (`31ef077`) | Nothing passes or fails on this figure. It now matches the lab's failover wait. | Yes |
-| Seed 76 missed the 7 s with three labs on 8 cores, and passed with two | No. The test is unchanged, but that is a rerun under lighter load and not a fix. | The miss stands, and [Testing](../docs/internals/testing.md#limits) states it. |
+| Seed 76 missed the 7 s with three labs on 8 cores, and passed with two | No. The test is unchanged, but that is a rerun under lighter load and not a fix. | The miss stands, and [the audit's page](../tools/audit/README.md#limits) states it. |
 | `backlog-*` has a shallower backlog (`a997fe9`) | Yes. A deep backlog is stale, so the cut-off side had nothing to send. | Yes. It now measures a stop of 0.03 to 0.06 s. |
 
 The eight short scenarios that were run again pass under the new rules: the four random ones, `kill-exchange`, `wipe-north` and both

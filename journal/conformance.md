@@ -23,7 +23,7 @@ and backlog count were found right.
 ## Fuzzing
 
 Seeded mutation was chosen over a coverage-guided fuzzer: the readers that matter sit behind sessions and checksums, and
-a simulated cluster reaches them with a seed that repeats. [Testing](../docs/internals/testing.md#fuzzing) has the command.
+a simulated cluster reaches them with a seed that repeats. [Testing](../testing/README.md#fuzzing) has the command.
 
 | Reader | Found | Now |
 |---|---|---|

@@ -32,7 +32,7 @@ filter for a worker's ticks was 19% of a log node's profile, and now has no unpr
 ## What is left
 
 With both cures, two runs of the check gave longest stalls of 1.37 and 0.54 ms. I took that for nearly done. Five more runs,
-after snapshots gained their marks of trust, all failed, at 2.1 to 12 ms ([docs/internals/testing.md](../docs/internals/testing.md#hazards)). A step
+after snapshots gained their marks of trust, all failed, at 2.1 to 12 ms ([docs/internals/testing.md](../testing/README.md#hazards)). A step
 counts a collection only if one falls inside it, so the first two were probably lucky. The stalls of 1.4 to 2.2 ms come at
 no particular point of a snapshot, and I did not find their cause or rule out the marks.
 

@@ -4,7 +4,7 @@
 
 The lab's `reboot` is a kill and an emptied scratch directory: the page cache survives, so a missing sync passes. The
 simulator loses unsynced sectors, but runs no real file system. And nothing could judge a cluster that the lab had not
-started. The current figures are in [docs/internals/testing.md](../docs/internals/testing.md#power-loss-on-real-machines).
+started. The current figures are in [docs/internals/testing.md](../testing/README.md#power-loss-on-real-machines).
 
 ## Decisions
 

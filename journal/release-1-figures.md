@@ -186,7 +186,7 @@ to the whole firm: 170 s at 100 MB/s a worker, which needs 40 Gbit/s; or 12 minu
 
 ## Sizing: method
 
-Every figure comes from a [`lab audit`](../docs/internals/lab.md#across-machines) that passed, with each node on a virtual machine of its own (AMD EPYC, 4 GiB a core, JDK 17)
+Every figure comes from a [`lab audit`](../testing/lab/README.md#across-machines) that passed, with each node on a virtual machine of its own (AMD EPYC, 4 GiB a core, JDK 17)
 and the release archive. Log nodes and the exchange had `--cores`, except in the rebuilds.
 
 | | |
@@ -451,7 +451,7 @@ Every node on one virtual machine with 32 AMD EPYC cores of family 26, unless st
 
 #### Beside Aeron Cluster
 
-Three runs each, in turn, on `bec5a22`. The ratios leave out Twinlane's 1 ms of exchange links; [the benchmark](../docs/internals/bench.md) says how the sides differ.
+Three runs each, in turn, on `bec5a22`. The ratios leave out Twinlane's 1 ms of exchange links; [the benchmark](../testing/bench/README.md) says how the sides differ.
 
 | ms | p50 | p99 |
 |---|---|---|

@@ -4,7 +4,7 @@
 
 Half an hour of trading must show flat memory and bounded disk, but a JVM's memory rises while it warms up, and a trimmed log
 is a sawtooth that swells whenever a site is down. A verdict needs rules. They and the figures are in
-[docs/internals/testing.md](../docs/internals/testing.md#the-soak-test).
+[docs/internals/testing.md](../testing/README.md#the-soak-test).
 
 ## Decisions
 

@@ -37,7 +37,10 @@
         <include>LICENSE</include>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
+        <include>CONTRIBUTING.md</include>
         <include>docs/**</include>
+        <include>*/README.md</include>
+        <include>*/*/README.md</include>
         <include>journal/**</include>
         <include>scenarios/**</include>
       </includes>

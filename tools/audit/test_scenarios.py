@@ -20,7 +20,7 @@ class ScenarioTest(unittest.TestCase):
         self.assertEqual(operated(7, {}, 1000), operated(7, {}, 1000))
 
     def test_both_sets_have_every_documented_fault(self) -> None:
-        manual = (TWINLANE.parent / "docs/internals/lab.md").read_text(encoding="utf-8")
+        manual = (TWINLANE.parent / "testing/lab/README.md").read_text(encoding="utf-8")
         table = manual.split("| `do` |")[1].split("\n\n")[0]
         cells = " ".join(line.split("|")[1] for line in table.splitlines()[1:])
         documented = set(re.findall(r"`([a-z-]+)`", cells))

@@ -77,7 +77,7 @@ def main() -> int:
     try:
         mutants = catalog.load()
         if unknown := set(options.names) - {mutant.name for mutant in mutants}:
-            parser.error(f"no mutant is called {min(unknown)}; docs/internals/mutants.md lists them")
+            parser.error(f"no mutant is called {min(unknown)}; tools/mutants/*.toml list them")
         mutants = [m for m in mutants if m.name in options.names or not options.names]
         if options.check:
             print(f"all {len(mutants)} mutants fit the code")

@@ -21,10 +21,9 @@ class EditTest(unittest.TestCase):
             with self.assertRaisesRegex(CatalogError, "times, not once"):
                 Edit("a.B", "x = 0;", "").apply(text)
 
-    def test_every_mutant_changes_the_code_and_is_documented(self) -> None:
-        page = (catalog.ROOT / "docs/internals/mutants.md").read_text(encoding="utf-8")
+    def test_every_mutant_changes_the_code_and_names_its_rule(self) -> None:
         for mutant in catalog.load():
-            self.assertIn(f"`{mutant.name}`", page)
+            self.assertTrue(mutant.rule, mutant.name)
             self.assertTrue(mutant.edits, mutant.name)
             for name, text in mutant.sources().items():
                 self.assertNotEqual(text, catalog.source(name, "main").read_text(encoding="utf-8"))
