@@ -49,8 +49,10 @@ public final class Certificates {
 
   private final X500Name authority;
   private final PrivateKey authorityKey;
+  private final Instant now;
 
-  private Certificates(int clusterId, PrivateKey authorityKey) {
+  private Certificates(int clusterId, PrivateKey authorityKey, Instant now) {
+    this.now = now;
     this.authority = new X500Name("CN=Twinlane cluster " + clusterId);
     this.authorityKey = authorityKey;
   }
@@ -58,8 +60,14 @@ public final class Certificates {
   /** Makes an authority, and a certificate and key for each name. Its own key is not written. */
   public static Certificates generate(Path directory, int clusterId, Collection<String> names)
       throws IOException {
+    return generate(directory, clusterId, names, Instant.now());
+  }
+
+  /** Likewise, with their validity counted from {@code now}. */
+  public static Certificates generate(
+      Path directory, int clusterId, Collection<String> names, Instant now) throws IOException {
     KeyPair keys = newKeys();
-    Certificates issuer = new Certificates(clusterId, keys.getPrivate());
+    Certificates issuer = new Certificates(clusterId, keys.getPrivate(), now);
     issuer.certify(
         issuer.authority, keys.getPublic(), List.of(), certificateFile(directory, AUTHORITY));
     for (String name : names) {
@@ -71,7 +79,7 @@ public final class Certificates {
   /** Opens an authority whose key was saved, or throws {@link BadInputException}. */
   public static Certificates open(Path directory, int clusterId) {
     return new Certificates(
-        clusterId, Identity.readKey(directory, AUTHORITY, read(directory, AUTHORITY)));
+        clusterId, Identity.readKey(directory, AUTHORITY, read(directory, AUTHORITY)), Instant.now());
   }
 
   /** Writes the authority's key, so that {@link #open} can add names later. */
@@ -123,7 +131,6 @@ public final class Certificates {
   private byte[] sign(X500Name subject, PublicKey key, List<String> hosts, ContentSigner signer)
       throws IOException {
     boolean isAuthority = subject.equals(authority);
-    Instant now = Instant.now();
     X509v3CertificateBuilder draft =
         new JcaX509v3CertificateBuilder(
                 authority,

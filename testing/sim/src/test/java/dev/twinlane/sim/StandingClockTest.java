@@ -1,5 +1,9 @@
 package dev.twinlane.sim;
 
+import static dev.twinlane.sim.Script.NORTH_LOG;
+import static dev.twinlane.sim.Script.SOUTH_LOG;
+import static java.util.concurrent.TimeUnit.DAYS;
+import dev.twinlane.io.Names;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.sim.Script.NORTH_WORKER;
 import static dev.twinlane.sim.Script.SOUTH_WORKER;
@@ -11,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A worker's machine is suspended, and its monotonic clock does not count that time. */
+/** Clocks that stand still while a machine is suspended, that jump, or that are wrong at boot. */
 class StandingClockTest {
   private static final long SUSPENDED_MS = 3_000;
 
@@ -49,6 +53,28 @@ class StandingClockTest {
 
     assertThat(script.tap.reports(Report.Type.CANCELLED_UNSENT)).isEmpty();
     assertThat(script.tap.sent).allMatch(seen -> seen.site() == Site.NORTH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-300, 300})
+  void clusterThatBootsWithWrongClocksTradesBeforeAndAfterTheyAreSet(long days) {
+    String[] nodes = {NORTH_LOG, SOUTH_LOG, NORTH_WORKER, SOUTH_WORKER, Names.WITNESS};
+    script.powerOff(200, nodes);
+    for (int i = 0; i < nodes.length; i++) {
+      script.node(nodes[i]).jumpWallClock(DAYS.toMillis(days + i));
+    }
+    script.runMs(200);
+    script.awaitHealth();
+    script.awaitTradingFrom(Site.NORTH);
+    script.runMs(500);
+    int cancelled = script.tap.reports(Report.Type.CANCELLED_UNSENT).size();
+
+    for (int i = 0; i < nodes.length; i++) {
+      script.node(nodes[i]).jumpWallClock(-DAYS.toMillis(days + i));
+    }
+    script.finish();
+
+    assertThat(script.tap.reports(Report.Type.CANCELLED_UNSENT)).hasSize(cancelled);
   }
 
   private void suspend(boolean wallClockStandsToo) {

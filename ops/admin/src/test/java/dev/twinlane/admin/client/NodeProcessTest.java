@@ -1,5 +1,10 @@
 package dev.twinlane.admin.client;
 
+import java.time.Instant;
+import dev.twinlane.host.Certificates;
+import dev.twinlane.server.ClusterFiles;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,13 +80,7 @@ class NodeProcessTest {
 
   @Test
   void aNodeServesAndKeepsItsDirectoryFromASecondProcess() throws Exception {
-    Process first = start(NodeProcess.class, Names.EXCHANGE);
-    assertThat(
-            first
-                .inputReader(StandardCharsets.UTF_8)
-                .lines()
-                .anyMatch(line -> line.contains("listening at")))
-        .isTrue();
+    assertThat(listens(start(NodeProcess.class, Names.EXCHANGE)))        .isTrue();
     Path data = config.node(Names.EXCHANGE).data();
     Files.move(data, data.resolveSibling("taken-away"));
     assertThat(outputOf(start(NodeProcess.class, Names.EXCHANGE), 2))
@@ -102,6 +101,23 @@ class NodeProcessTest {
     }
   }
 
+  /** A process cannot be given another clock, so its certificates are given another date. */
+  @ParameterizedTest
+  @ValueSource(ints = {-20_000, 20_000})
+  void aNodeThatBootsWithAWrongClockSaysSoAndStartsOnceItIsSet(int daysWrong) throws Exception {
+    Path certificates = directory.resolve(ClusterFiles.CERTIFICATES);
+    List<String> names = List.of(Names.EXCHANGE);
+    Certificates.generate(certificates, 7, names, Instant.now().minus(Duration.ofDays(daysWrong)));
+
+    assertThat(outputOf(start(NodeProcess.class, Names.EXCHANGE), 1))
+        .singleElement()
+        .asString()
+        .contains("it is not valid at this machine's time");
+
+    Certificates.generate(certificates, 7, names);
+    assertThat(listens(start(NodeProcess.class, Names.EXCHANGE))).isTrue();
+  }
+
   @Test
   void aFailedDiskStopsTheProcessWithOneLine() throws Exception {
     List<String> lines = outputOf(start(Failing.class, "disk"), 1);
@@ -118,6 +134,12 @@ class NodeProcessTest {
         .anyMatch(
             line -> line.endsWith("STOPPED: java.lang.IllegalStateException: a broken invariant"))
         .anyMatch(line -> line.startsWith("\tat "));
+  }
+
+  private static boolean listens(Process node) {
+    return node.inputReader(StandardCharsets.UTF_8)
+        .lines()
+        .anyMatch(line -> line.contains("listening at"));
   }
 
   private Process start(Class<?> main, String argument) throws IOException {
