@@ -101,8 +101,15 @@ class FleetTest {
     assertThat(outcomes.subList(4, 6))
         .extracting(Outcome::exitCode)
         .containsExactlyInAnyOrder(0, 2);
+
+    String tooLarge = " --param seed=" + "0".repeat(600_000) + "1";
+    for (List<String> homes : List.of(List.of("north", "south"), List.of("south", "north"))) {
+      String named = deploy + "from-" + homes.get(0) + " --home ";
+      cluster.run(named + homes.get(0) + tooLarge).refused("one strategy's may take");
+      run(named + homes.get(1));
+    }
     assertThat(run("fleet").lines().filter(line -> line.startsWith("name = ")))
-        .hasSize(5)
+        .hasSize(7)
         .doesNotHaveDuplicates();
   }
 

@@ -41,7 +41,8 @@ public sealed interface Entry {
               Claim.class,
               LeaseLimit.class,
               ReduceOnly.class,
-              Acknowledge.class));
+              Acknowledge.class,
+ LateStart.class));
 
   /** Moves log time on and fires timers. It also records where both inputs continue. */
   record Clock(long timeNs, long nextFeedSequence, long nextReportSequence) implements Entry {}
@@ -86,9 +87,16 @@ public sealed interface Entry {
    * cannot see each other's deployments, so all claims go to the one lane {@link #LANE}.
    *
    * @param strategy in a command, the lowest number that will do. The leader logs a free one
+   * @param supersedes whether it took the place of a claim for another lane. It is then copied to
+   *     every lane before it is used, so that the earlier one can no longer be
    */
-  record Claim(String name, int strategy, int lane) implements Entry {
+  record Claim(String name, int strategy, int lane, boolean supersedes) implements Entry {
     public static final int LANE = 0;
+
+    /** Makes a wish, or a name's first claim. */
+    public Claim(String name, int strategy, int lane) {
+      this(name, strategy, lane, false);
+    }
   }
 
   /**
@@ -288,4 +296,11 @@ public sealed interface Entry {
    * An operator has seen the first {@code count} intents of a strategy that were cancelled unsent.
    */
   record Acknowledge(int strategy, long count, String operator) implements Entry {}
+
+  /**
+   * A strategy was just deployed into an open market. It only notes prices until it has an emitter,
+   * since what it decided while its replicas were loading would be too old to send. It also waits
+   * for a price in each of its symbols, but not beyond {@code pricesByNs} of log time.
+   */
+  record LateStart(int strategy, long pricesByNs) implements Entry {}
 }

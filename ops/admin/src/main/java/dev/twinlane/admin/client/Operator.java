@@ -190,10 +190,15 @@ public final class Operator implements AutoCloseable {
     }
   }
 
-  /** Reserves names and numbers. Returns each name's claim, which may be an earlier one. */
+  /** Reserves names and numbers. Returns each name's claim, which may be another operator's. */
   public List<Entry.Claim> claim(List<Entry.Claim> wishes, Duration timeout) throws IOException {
     command(Entry.Claim.LANE, List.copyOf(wishes), timeout);
-    return claims(wishes.stream().map(Entry.Claim::name).toList(), timeout);
+    List<Entry.Claim> claims = claims(wishes.stream().map(Entry.Claim::name).toList(), timeout);
+    List<Entry> copies = claims.stream().filter(Entry.Claim::supersedes).<Entry>map(c -> c).toList();
+    for (int lane = Entry.Claim.LANE + 1; lane < config().topology().lanes(); lane++) {
+      command(lane, copies, timeout);
+    }
+    return claims;
   }
 
   /** Returns the claims that there are on some names. */

@@ -41,16 +41,16 @@ final class Newcomers {
   Deployment place(Spec spec) {
     Optional<Site> wished = spec.homeSite();
     Entry.Claim claim = claims.get(spec.name());
+    // A repeat goes where the first attempt may still arrive, unless it wants the other site.
     int lane =
-        claim != null
+        claim != null && suits(claim.lane(), wished)
             ? claim.lane()
             : IntStream.range(0, laneSizes.length)
-                .filter(each -> wished.isEmpty() || serves(each, wished.get(), laneSizes.length))
+                .filter(each -> suits(each, wished))
                 .boxed()
                 .min(Comparator.comparingInt(each -> laneSizes[each]))
                 .orElseThrow();
     Site home = wished.orElse(siteOf(laneSizes.length == 1 ? nextNumber : lane));
-    checkLane(lane, home, laneSizes.length);
     int number = nextNumber++;
     Deployment first = spec.start(number, lane, home, 0, symbols);
     long bytes = first.stateBytes();
@@ -62,17 +62,8 @@ final class Newcomers {
     return first.withWorker(worker);
   }
 
-  /** Refuses a lane that an earlier claim on the name has fixed, if it is the other site's. */
-  static void checkLane(int lane, Site home, int lanes) {
-    if (!serves(lane, home, lanes)) {
-      throw new BadInputException(
-          "the name is reserved by an earlier attempt or deployment whose home is "
-              + home.other().label());
-    }
-  }
-
-  private static boolean serves(int lane, Site home, int lanes) {
-    return lanes == 1 || siteOf(lane) == home;
+  private boolean suits(int lane, Optional<Site> home) {
+    return home.isEmpty() || laneSizes.length == 1 || siteOf(lane) == home.get();
   }
 
   /** Even lanes hold North's strategies, and odd lanes South's. */

@@ -114,9 +114,7 @@ final class Rollout {
     for (Step step : deployments) {
       Entry.Claim claim = claims.get(step.name());
       if (claim != null && claim.lane() != step.next().lane()) {
-        Newcomers.checkLane(
-            claim.lane(), step.next().home(), roster.operator.config().topology().lanes());
-        throw new IOException("another deployment of " + step.name() + " is under way; try again");
+        throw new BadInputException("another deployment of " + step.name() + " is under way");
       }
       numbered.add(
           claim == null

@@ -31,9 +31,9 @@ class NewcomersTest {
   }
 
   @Test
-  void nameThatAnEarlierAttemptClaimedKeepsItsLane() {
-    assertThatThrownBy(() -> place("begun", "south")).hasMessageContaining("whose home is north");
+  void nameThatAnEarlierAttemptClaimedKeepsItsLaneUnlessItWantsTheOtherSite() {
     assertThat(place("begun", "")).startsWith("lane 0, north");
+    assertThat(place("begun", "south")).startsWith("lane 1, south");
   }
 
   private String place(String name, String home) {

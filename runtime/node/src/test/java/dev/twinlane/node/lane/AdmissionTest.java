@@ -70,7 +70,7 @@ class AdmissionTest {
     LaneState restored = new LaneState(log.state.summary().get(), log.listener);
     assertThat(restored.claims.values())
         .containsExactly(new Entry.Claim("a", 5, 0), new Entry.Claim("b", 6, 1));
-    assertThat(new NameClaims(restored).grant(new Entry.Claim("b", 9, 0))).isEmpty();
+    assertThat(new NameClaims(restored).grant(new Entry.Claim("b", 9, 1))).isEmpty();
   }
 
   @Test
@@ -83,5 +83,28 @@ class AdmissionTest {
         .hasMessage("another strategy is named s2");
     assertThatThrownBy(() -> names.grant(new Entry.Claim("*", 0, 1)))
         .hasMessageContaining("1 to 64 letters");
+  }
+
+  @Test
+  void nameThatWasOnlyClaimedCanGoToAnotherLaneUnderANewNumber() {
+    log.commit(new Entry.Claim("a", 5, 0));
+
+    assertThat(new NameClaims(log.state).grant(new Entry.Claim("a", 0, 1)))
+        .contains(new Entry.Claim("a", 6, 1, true));
+  }
+
+  @Test
+  void supersedingClaimAndAnEarlierOnesDeploymentExcludeEachOther() {
+    log.commit(SoloLog.deploy(1));
+    log.commit(new NameClaims(log.state).copy(new Entry.Claim("s2", 9, 0, true)).orElseThrow());
+    NameClaims names = new NameClaims(log.state);
+
+    assertThatThrownBy(() -> names.copy(new Entry.Claim("s1", 8, 0, true)))
+        .hasMessage("another strategy is named s1");
+    assertThatThrownBy(() -> names.take(SoloLog.deploy(2).deployment()))
+        .hasMessage("another strategy is named s2");
+    assertThatThrownBy(() -> names.copy(new Entry.Claim("s2", 7, 1, true)))
+        .hasMessage("another strategy is named s2");
+    assertThat(names.copy(new Entry.Claim("s2", 9, 0, true))).isEmpty();
   }
 }

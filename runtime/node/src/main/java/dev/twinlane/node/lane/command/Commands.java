@@ -52,8 +52,10 @@ public final class Commands {
     for (byte[] bytes : command.entries()) {
       Entry entry = Entry.CODEC.fromBytes(bytes);
       if (entry instanceof Entry.Claim claim) {
-        require(lane == Entry.Claim.LANE, "names are claimed in lane " + Entry.Claim.LANE);
-        names.grant(claim).ifPresent(entries::add);
+        require(
+            claim.supersedes() != (lane == Entry.Claim.LANE),
+            "names are claimed in lane " + Entry.Claim.LANE);
+        (claim.supersedes() ? names.copy(claim) : names.grant(claim)).ifPresent(entries::add);
         continue;
       } else if (entry instanceof Entry.Deploy deploy) {
         Deployment deployment = deploy.deployment();

@@ -27,10 +27,14 @@ public final class NameClaims {
     }
   }
 
-  /** Returns the claim to log, with a free number, or nothing if the name is claimed already. */
+  /**
+   * Returns the claim to log, with a free number, or nothing if the name is claimed for that lane
+   * already.
+   */
   public Optional<Entry.Claim> grant(Entry.Claim wish) {
     Deployment.checkName(wish.name());
-    if (claims.containsKey(wish.name())) {
+    Entry.Claim earlier = claims.get(wish.name());
+    if (earlier != null && earlier.lane() == wish.lane()) {
       return Optional.empty();
     }
     refuseIf(deployed.contains(wish.name()), wish.name());
@@ -38,9 +42,26 @@ public final class NameClaims {
     if (number >= OrderIds.MAX_STRATEGIES) {
       throw new BadInputException("all " + OrderIds.MAX_STRATEGIES + " strategy numbers are taken");
     }
-    Entry.Claim claim = new Entry.Claim(wish.name(), number, wish.lane());
+    Entry.Claim claim = new Entry.Claim(wish.name(), number, wish.lane(), earlier != null);
     claims.put(claim.name(), claim);
     passOver(number);
+    return Optional.of(claim);
+  }
+
+  /**
+   * Returns the copy of a superseding claim for another lane to log, unless that has it. A deployment under an earlier claim may still be on its way here. If it came first, the
+   * copy is refused; if it comes later, {@link #take} refuses it.
+   */
+  public Optional<Entry.Claim> copy(Entry.Claim claim) {
+    Deployment.checkName(claim.name());
+    Entry.Claim known = claims.get(claim.name());
+    if (known != null && known.strategy() == claim.strategy()) {
+      return Optional.empty();
+    }
+    refuseIf(
+        deployed.contains(claim.name()) || (known != null && known.strategy() > claim.strategy()),
+        claim.name());
+    claims.put(claim.name(), claim);
     return Optional.of(claim);
   }
 
