@@ -32,6 +32,12 @@ final class LaneEvents {
   /** Fires the timers that are due. One that is set again waits for the next clock entry. */
   void clock(long clockNs) {
     runner.advanceTime(clockNs);
+    if (runner.isWaiting()) {
+      if (!mayStart(clockNs)) {
+        return;
+      }
+      runner.waitForPrices(0);
+    }
     if (hasChores) {
       doChores();
     }
@@ -49,6 +55,12 @@ final class LaneEvents {
     }
   }
 
+  /** The first grant goes to a replica that is level, and its fence shows that it can send. */
+  private boolean mayStart(long clockNs) {
+    return fields.get(Field.FENCED_EPOCH) != 0
+        && (clockNs >= fields.get(Field.PRICES_BY_NS) || ledger.prices.areAllKnown());
+  }
+
   /** Applies one of the rare entries that are addressed to this replica. */
   void apply(Entry entry) {
     if (entry instanceof Entry.Grant) {
@@ -60,6 +72,8 @@ final class LaneEvents {
     } else if (entry instanceof Entry.FeedGap gap) {
       runner.cursor().causedBy(Order.Cause.COMMAND, runner.timeNs());
       runner.run(Callback.FEED_GAP, gap.to() - gap.from());
+    } else if (entry instanceof Entry.LateStart start) {
+      runner.waitForPrices(start.pricesByNs());
     } else if (entry instanceof Entry.Rules rules) {
       runner.advanceTime(rules.timeNs());
       ledger.adopt(rules.version(), replica.deployment().carried());
@@ -99,7 +113,7 @@ final class LaneEvents {
   /** Tells the strategy of an open or a close only once, though the log may repeat an open. */
   private void tellSession() {
     long open = fields.get(Field.MARKET_OPEN) != 0 ? fields.get(Field.DAY) : 0;
-    while (!runner.isFaulted() && open != fields.get(Field.TOLD_OPEN)) {
+    while (!runner.isFaulted() && !runner.isWaiting() && open != fields.get(Field.TOLD_OPEN)) {
       // One that was faulted through a night hears of the close first.
       boolean closes = fields.get(Field.TOLD_OPEN) != 0;
       runner.run(closes ? Callback.CLOSE : Callback.OPEN, 0L);

@@ -47,7 +47,9 @@ public final class ReplicaFields {
     /** 1 while only hedges and orders that shrink a position pass. */
     REDUCE_ONLY,
     /** How many linked groups were dropped from their table for lack of room. */
-    GROUPS_FORGOTTEN
+    GROUPS_FORGOTTEN,
+    /** While an {@link Entry.LateStart} holds it back, until when it waits for prices. Else 0. */
+    PRICES_BY_NS
   }
 
   static final int LAYOUT = 4;

@@ -44,6 +44,10 @@ public final class Runner {
   private final LaneEvents events;
 
   private boolean faulted;
+
+  /** Whether an {@link Entry.LateStart} still keeps events from the strategy. */
+  private boolean waiting;
+
   private boolean givesHints = true;
 
   private boolean hasTicket;
@@ -64,6 +68,7 @@ public final class Runner {
     joinedAt = position;
     timeNs = ledger.fields.get(ReplicaFields.Field.TIME_NS);
     faulted = !ledger.fields.fault().isEmpty();
+    waiting = ledger.fields.get(ReplicaFields.Field.PRICES_BY_NS) != 0;
   }
 
   /** Has the strategy bind its handles to the memory, and returns what it threw. Writes nothing. */
@@ -142,6 +147,16 @@ public final class Runner {
     return faulted;
   }
 
+  boolean isWaiting() {
+    return waiting;
+  }
+
+  /** Keeps events from the strategy, or with 0 ends that. */
+  void waitForPrices(long byNs) {
+    ledger.fields.set(ReplicaFields.Field.PRICES_BY_NS, byNs);
+    waiting = byNs != 0;
+  }
+
   void clearFault() {
     faulted = false;
     ledger.fields.setFault("");
@@ -157,7 +172,7 @@ public final class Runner {
    * leave no trace, and a strategy that throws here is only not asked again.
    */
   void prefetch(Prefetch hints) {
-    if (givesHints && !faulted) {
+    if (givesHints && !faulted && !waiting) {
       begin();
       try {
         code.prefetch(cursor, hints);
@@ -175,7 +190,7 @@ public final class Runner {
       return false;
     }
     prices.note(tick.symbol, tick.firstTickWord, tick.secondTickWord);
-    if (faulted) {
+    if (faulted || waiting) {
       return false;
     }
     advanceTime(tick.causeTimeNs);
@@ -192,7 +207,7 @@ public final class Runner {
   }
 
   public <T> void run(Callback<T> callback, T argument) {
-    if (faulted) {
+    if (faulted || waiting) {
       return;
     }
     begin();

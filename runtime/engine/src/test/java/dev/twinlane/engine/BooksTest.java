@@ -46,7 +46,7 @@ class BooksTest implements Replayer.Listener {
       TestLog.deployment(
           0,
           new Deployment.Limits(1, Ticks.MAX_SIZE, Long.MAX_VALUE / 4, 64, 64)
-              .with(Guards.DEFAULTS.withNotional(Guards.MOST_NOTIONAL)),
+              .with(Guards.DEFAULTS.withNotional(Guards.MOST_NOTIONAL).withBand(Guards.MOST_BPS)),
           SYMBOL);
   private Replica replica = Replica.start(deployment, 1, new Trader());
   private Replayer replayer = new Replayer(List.of(replica), this);

@@ -65,6 +65,9 @@ class LimitsTest {
   void eachLegIsJudgedByItsOwnSymbolsLastPrice() {
     Function<Context, Receipt> pair =
         c -> c.order(Side.BUY, 0, 1, 100).linkedWith(Side.BUY, 1, 1, 2_000).send();
+    assertThat(denial(pair)).isEqualTo(Denial.NO_MARKET_PRICE);
+    rig.tick(context -> {});
+    price(2_000);
     assertThat(denial(pair)).isEqualTo(Denial.NONE);
     rig.tick(context -> {});
     price(1_000);

@@ -61,9 +61,26 @@ class PricingTest {
   }
 
   @Test
-  void beforeTheFirstTickOnlyABuyThatCannotLoseMoreThanTheBandAllowsPasses() {
+  void noOrderPassesBeforeTheFirstTick() {
     assertThat(denial(c -> c.sell(1, 1, Prices.of(1)))).isEqualTo(Denial.NO_MARKET_PRICE);
-    assertThat(denial(c -> c.buy(1, 51, Prices.of(100)))).isEqualTo(Denial.NO_MARKET_PRICE);
-    assertThat(denial(c -> c.buy(1, 50, Prices.of(100)))).isEqualTo(Denial.NONE);
+    assertThat(denial(c -> c.buy(1, 1, Prices.of(5_000)))).isEqualTo(Denial.NO_MARKET_PRICE);
+    quote(TickKind.BID, 100);
+    assertThat(denial(c -> c.buy(1, 1, Prices.of(5_000)))).isEqualTo(Denial.PRICE_BAND);
+    assertThat(denial(c -> c.buy(1, 1, Prices.of(100)))).isEqualTo(Denial.NONE);
+  }
+
+  @Test
+  void withTheWidestBandALimitBuyNeedsNoPriceAndCountsAtItsOwn() {
+    Rig unbanded =
+        new Rig(
+            Deployment.Limits.DEFAULTS,
+            Guards.DEFAULTS.withNotional(50_000).withBand(Guards.MOST_BPS));
+
+    assertThat(unbanded.<Denial>ask(c -> c.buy(1, 501, Prices.of(100)).denial()))
+        .isEqualTo(Denial.NOTIONAL);
+    assertThat(unbanded.<Denial>ask(c -> c.buy(1, 500, Prices.of(100)).denial()))
+        .isEqualTo(Denial.NONE);
+    assertThat(unbanded.<Denial>ask(c -> c.sell(1, 1, Prices.of(100)).denial()))
+        .isEqualTo(Denial.NO_MARKET_PRICE);
   }
 }

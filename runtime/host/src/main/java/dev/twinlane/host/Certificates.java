@@ -79,7 +79,9 @@ public final class Certificates {
   /** Opens an authority whose key was saved, or throws {@link BadInputException}. */
   public static Certificates open(Path directory, int clusterId) {
     return new Certificates(
-        clusterId, Identity.readKey(directory, AUTHORITY, read(directory, AUTHORITY)), Instant.now());
+        clusterId,
+        Identity.readKey(directory, AUTHORITY, read(directory, AUTHORITY)),
+        Instant.now());
   }
 
   /** Writes the authority's key, so that {@link #open} can add names later. */

@@ -19,6 +19,7 @@ public final class ReplicaEntries {
   private static final int CLOCK_TIME_AT = Entry.CODEC.offsetOf(new Entry.Clock(0, 0, 0), "timeNs");
   private static final int GRANT = Entry.CODEC.tagOf(Entry.Grant.class);
   private static final int CHANGE = Entry.CODEC.tagOf(Entry.Change.class);
+  private static final int LATE_START = Entry.CODEC.tagOf(Entry.LateStart.class);
   private static final boolean[] FOR_ALL = new boolean[1 << Byte.SIZE];
 
   static {
@@ -50,6 +51,8 @@ public final class ReplicaEntries {
       return ((Entry.Grant) Records.entry(buffer, record)).strategy();
     } else if (tag == CHANGE) {
       return ((Entry.Change) Records.entry(buffer, record)).deployment().strategy();
+    } else if (tag == LATE_START) {
+      return ((Entry.LateStart) Records.entry(buffer, record)).strategy();
     }
     return FOR_ALL[tag] ? ALL : NONE;
   }

@@ -14,6 +14,7 @@ import dev.twinlane.market.FileOptions;
 import dev.twinlane.market.MarketFile;
 import dev.twinlane.market.RecordedMarket;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Guards;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -161,7 +162,12 @@ class BacktestTest {
     RecordedMarket market =
         MarketFile.read(Files.writeString(directory.resolve("X.csv"), data), FileOptions.NONE);
     Deployment deployment =
-        LocalLane.deployment("S", Map.of(), new int[] {0}, 0, Deployment.Limits.DEFAULTS);
+        LocalLane.deployment(
+            "S",
+            Map.of(),
+            new int[] {0},
+            0,
+            Deployment.Limits.DEFAULTS.with(Guards.DEFAULTS.withBand(Guards.MOST_BPS)));
     return Backtest.run(market, Replica.start(deployment, 1, strategy), latencyNs, directory);
   }
 }

@@ -1,14 +1,14 @@
 package dev.twinlane.sim;
 
-import static dev.twinlane.sim.Script.NORTH_LOG;
-import static dev.twinlane.sim.Script.SOUTH_LOG;
-import static java.util.concurrent.TimeUnit.DAYS;
-import dev.twinlane.io.Names;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.NORTH_WORKER;
+import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_WORKER;
+import static java.util.concurrent.TimeUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Report;
 import org.junit.jupiter.api.Test;

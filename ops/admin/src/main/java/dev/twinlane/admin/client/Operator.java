@@ -194,7 +194,8 @@ public final class Operator implements AutoCloseable {
   public List<Entry.Claim> claim(List<Entry.Claim> wishes, Duration timeout) throws IOException {
     command(Entry.Claim.LANE, List.copyOf(wishes), timeout);
     List<Entry.Claim> claims = claims(wishes.stream().map(Entry.Claim::name).toList(), timeout);
-    List<Entry> copies = claims.stream().filter(Entry.Claim::supersedes).<Entry>map(c -> c).toList();
+    List<Entry> copies =
+        claims.stream().filter(Entry.Claim::supersedes).<Entry>map(c -> c).toList();
     for (int lane = Entry.Claim.LANE + 1; lane < config().topology().lanes(); lane++) {
       command(lane, copies, timeout);
     }

@@ -3,7 +3,6 @@ package dev.twinlane.admin.fleet;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.placement.Layout;
 import dev.twinlane.admin.placement.Planner;
-import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;

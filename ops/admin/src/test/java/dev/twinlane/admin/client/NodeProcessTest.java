@@ -1,17 +1,14 @@
 package dev.twinlane.admin.client;
 
-import java.time.Instant;
-import dev.twinlane.host.Certificates;
-import dev.twinlane.server.ClusterFiles;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.exchange.ExchangeControl;
+import dev.twinlane.host.Certificates;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Names;
 import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.server.Decorators;
 import dev.twinlane.server.NodeJvm;
 import dev.twinlane.server.NodeProcess;
@@ -20,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -27,6 +25,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes as real processes, started with the real JVM options. */
 @Timeout(120)
@@ -80,7 +80,7 @@ class NodeProcessTest {
 
   @Test
   void aNodeServesAndKeepsItsDirectoryFromASecondProcess() throws Exception {
-    assertThat(listens(start(NodeProcess.class, Names.EXCHANGE)))        .isTrue();
+    assertThat(listens(start(NodeProcess.class, Names.EXCHANGE))).isTrue();
     Path data = config.node(Names.EXCHANGE).data();
     Files.move(data, data.resolveSibling("taken-away"));
     assertThat(outputOf(start(NodeProcess.class, Names.EXCHANGE), 2))

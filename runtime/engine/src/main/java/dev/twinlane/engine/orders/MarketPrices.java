@@ -63,6 +63,16 @@ public final class MarketPrices {
     return quote != 0 ? quote : rows[symbol * WIDTH + TickKind.TRADE.ordinal()];
   }
 
+  /** Returns whether every symbol has had a price. */
+  public boolean areAllKnown() {
+    for (int symbol = 0; symbol < savedLast.length(); symbol++) {
+      if (last(symbol) == 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Forgets all but the last prices. */
   public void forgetQuotes() {
     for (int row = 0; row < rows.length; row += WIDTH) {

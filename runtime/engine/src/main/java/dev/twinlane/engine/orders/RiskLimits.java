@@ -7,6 +7,7 @@ import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.engine.Runner;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Guards;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Ticks;
 
@@ -61,7 +62,7 @@ final class RiskLimits {
     if (!atMarket && (price <= 0 || price > Ticks.MAX_PRICE)) {
       return Denial.PRICE;
     }
-    if (revised && market == 0 && !mayGoUnpriced(side, quantity, price)) {
+    if (revised && market == 0 && !mayGoUnpriced(side)) {
       return Denial.NO_MARKET_PRICE;
     }
     if (!atMarket && outsideBand(symbol, side, price, market)) {
@@ -107,13 +108,11 @@ final class RiskLimits {
   }
 
   /**
-   * With no market price, a sale may be worth any amount. A buy is worth its limit at most, and all
-   * of that may be paid too much. So it may be worth what the band lets the largest order overpay.
+   * With no market price, a sale may be worth any amount. A limit buy is worth its own price at
+   * most, but no band can be checked, so the operator must have given the band up.
    */
-  private boolean mayGoUnpriced(Side side, long quantity, long price) {
-    double mostOverpaid =
-        (double) limits.guards().maxNotional() * Prices.UNIT * limits.guards().priceBandBps() / BPS;
-    return side == Side.BUY && (double) quantity * price <= mostOverpaid;
+  private boolean mayGoUnpriced(Side side) {
+    return side == Side.BUY && limits.guards().priceBandBps() == Guards.MOST_BPS;
   }
 
   /** Returns whether the books could hold the cost of {@code reach} shares on one side. */

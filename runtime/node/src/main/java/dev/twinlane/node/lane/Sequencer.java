@@ -14,6 +14,7 @@ import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Ticks;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class Sequencer {
   private static final long CLOCK_INTERVAL_NS = 5_000_000L;
   private static final long CHECKPOINT_INTERVAL_NS = 500_000_000L;
+  private static final long WAIT_FOR_PRICES_NS = 1_000_000_000L;
 
   private final LaneState state;
   private final WorkerHealth seats;
@@ -83,6 +85,10 @@ final class Sequencer {
       appender.addLeavingOpen(deploys.get(i));
       deployed = true;
       symbols.add(deployment.subscribed());
+      if (isOpen()) {
+        appender.addLeavingOpen(
+            new Entry.LateStart(deployment.strategy(), timeNs + WAIT_FOR_PRICES_NS));
+      }
       haltOfAll.ifPresent(halt -> appender.addLeavingOpen(halt.repeatedFor(deployment.name())));
       reduceAll.ifPresent(order -> appender.addLeavingOpen(order.repeatedFor(deployment.name())));
       if (appender.full() || i == deploys.size() - 1) {
@@ -93,10 +99,14 @@ final class Sequencer {
 
   private void addRulesAndOpen() {
     appender.addLeavingOpen(new Entry.Rules(Entry.Rules.LATEST, timeNs));
-    if (session != null && session.open()) {
-      appender.addLeavingOpen(session);
+    if (isOpen()) {
+      appender.addLeavingOpen(Objects.requireNonNull(session));
     }
     appender.flush();
+  }
+
+  private boolean isOpen() {
+    return session != null && session.open();
   }
 
   /** Logs any other command. */

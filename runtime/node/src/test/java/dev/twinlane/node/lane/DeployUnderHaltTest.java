@@ -46,6 +46,7 @@ class DeployUnderHaltTest {
     assertThat(tags(log.batches.get(log.batches.size() - 1)))
         .containsExactly(
             Entry.CODEC.tagOf(Entry.Deploy.class),
+            Entry.CODEC.tagOf(Entry.LateStart.class),
             Entry.CODEC.tagOf(Halt.class),
             Entry.CODEC.tagOf(Entry.Rules.class),
             Entry.CODEC.tagOf(Entry.Session.class));

@@ -49,8 +49,9 @@ public final class NameClaims {
   }
 
   /**
-   * Returns the copy of a superseding claim for another lane to log, unless that has it. A deployment under an earlier claim may still be on its way here. If it came first, the
-   * copy is refused; if it comes later, {@link #take} refuses it.
+   * Returns the copy of a superseding claim for another lane to log, unless that has it. A
+   * deployment under an earlier claim may still be on its way here. If it came first, the copy is
+   * refused; if it comes later, {@link #take} refuses it.
    */
   public Optional<Entry.Claim> copy(Entry.Claim claim) {
     Deployment.checkName(claim.name());
