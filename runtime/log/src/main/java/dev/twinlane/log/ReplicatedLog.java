@@ -6,7 +6,7 @@ import java.io.IOException;
 import org.agrona.DirectBuffer;
 
 /** One lane's log at one site. Positions count from 1. Its owner polls it. */
-public interface ReplicatedLog extends Agent {
+public interface ReplicatedLog extends Agent, ReplayableLog {
   /** Returns whether recovery has ended, so that committed entries may be read and served. */
   boolean serving();
 
@@ -58,9 +58,6 @@ public interface ReplicatedLog extends Agent {
    */
   long archiveRoomBytes();
 
-  /** Returns the lowest position from which the archive and the log leave no gap. */
-  long oldestPosition();
-
   /** The largest payload that {@link #append} takes. */
   int MAX_PAYLOAD_BYTES = 1 << 20;
 
@@ -72,9 +69,6 @@ public interface ReplicatedLog extends Agent {
 
   /** Opens a reader whose first batch is the one that holds {@code position}. */
   LogReader reader(long position);
-
-  /** Opens a reader that goes back into the archive, as far as {@link #oldestPosition}. */
-  LogReader replayReader(long position);
 
   /**
    * Stores the owner's summary of the committed log, and then lets the entries below {@code

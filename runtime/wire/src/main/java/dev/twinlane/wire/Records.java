@@ -26,6 +26,13 @@ public final class Records {
     return buffer.getInt(record);
   }
 
+  /** Returns whether a record has a body, and lies wholly before {@code end}. */
+  public static boolean fits(DirectBuffer buffer, int record, int end) {
+    return end - record > HEADER_BYTES
+        && length(buffer, record) > HEADER_BYTES
+        && length(buffer, record) <= end - record;
+  }
+
   public static long position(DirectBuffer buffer, int record) {
     return buffer.getLong(record + 4);
   }

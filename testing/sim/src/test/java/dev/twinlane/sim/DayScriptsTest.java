@@ -50,6 +50,8 @@ class DayScriptsTest {
   void ordersOnTheirWayAsADayEndsAreRejected(long seed) {
     Script script = new Script(days(seed, 3));
     script.runMs(700);
+    int sent = script.tap.sent.size();
+    script.runUntil(() -> script.tap.sent.size() > sent);
     script.network.cut(Script.NORTH_WORKER, Names.EXCHANGE);
     script.network.cut(Script.SOUTH_WORKER, Names.EXCHANGE);
     script.runMs(1000);

@@ -76,11 +76,7 @@ class RebuildScriptsTest {
   @Seeds
   void replicaSpoiledInARebuildIsComparedWithATwinThatLostItsLog(long seed) {
     Script script = start(seed);
-    giveWorkersRoom(script, 1);
-    archiveStartOfLog(script, List.of(SOUTH_LOG));
-    // A power cut straight after the trim could undo it.
-    script.runMs(200);
-    loseArchive(script, SOUTH_LOG);
+    loseSouthsArchive(script);
     script.stage.checks.replicas().starve(Site.NORTH, true);
     script.command(new Entry.Rebuild(0));
     script.runMs(500);
@@ -97,8 +93,93 @@ class RebuildScriptsTest {
     assertThat(script.count("spoiled replica cured")).isOne();
   }
 
+  @Seeds
+  void workerThatLostItsStateAndItsArchiveExposesASpoiledTwin(long seed) {
+    Script script = start(seed);
+    loseSouthsArchive(script);
+    script.powerOff(100, SOUTH_WORKER);
+    script.stage.checks.replicas().plant("north.worker1/0", 0, () -> {});
+    giveWorkersRoom(script, 1L << 30);
+
+    script.finish();
+    assertCuredByComparison(script);
+  }
+
+  @Seeds
+  void survivorIsNotTrustedAloneWhileEitherSiteHasTheLog(long seed) {
+    Script script = start(seed);
+    loseSouthsArchive(script);
+    script.powerOff(5000, NORTH_WORKER);
+    script.stage.checks.replicas().plant("south.worker1/0", 0, () -> {});
+    giveWorkersRoom(script, 1L << 30);
+
+    script.finish();
+    assertCuredByComparison(script);
+  }
+
+  @Seeds
+  void spoiledReplicaThatIsBeingMovedIsRebuiltFromTheOtherSitesArchive(long seed) {
+    Script script = start(seed, 2);
+    archiveStartOfLog(script, List.of(NORTH_LOG));
+    script.node(NORTH_LOG).data().setCapacityBytes(1L << 30);
+    loseSouthsArchive(script);
+    script.stage.checks.replicas().plant("south.worker1/0", 0, () -> {});
+    script.runUntil(() -> script.count("divergence detected") > 0);
+    script.command(new Entry.Move(0, 2));
+    giveWorkersRoom(script, 1L << 30);
+
+    script.finish();
+    assertCuredByComparison(script);
+    assertThat(script.count("entry Moved")).isOne();
+  }
+
+  @Seeds
+  void rebuildWaitsForASilentSiteThatMayHaveTheLog(long seed) {
+    Script script = start(seed);
+    loseSouthsArchive(script);
+    script.powerOff(6000, NORTH_LOG);
+    script.stage.checks.replicas().plant("south.worker1/0", 0, () -> {});
+    giveWorkersRoom(script, 1L << 30);
+    script.runMs(3000);
+    script.command(new Entry.Rebuild(0));
+
+    script.finish();
+    assertCuredByComparison(script);
+  }
+
+  @Seeds
+  void siteWithAFullArchiveLeavesTheLogToTheOtherAndTradesOn(long seed) {
+    Script script = start(seed);
+    script.node(NORTH_LOG).archive().setCapacityBytes(256 << 10);
+    script.node(NORTH_LOG).data().setCapacityBytes(768 << 10);
+    script.powerOff(20_000, SOUTH_WORKER);
+    script.stage.checks.replicas().plant("north.worker1/0", 0, () -> {});
+    script.runMs(18_000);
+    script.awaitTradingFrom(Site.NORTH);
+    assertThat(script.lane(NORTH_LOG).retention().unrestorable()).contains(0);
+
+    script.finish();
+    assertCuredByComparison(script);
+  }
+
+  private static void assertCuredByComparison(Script script) {
+    assertThat(script.count("entry TrustAlone")).isZero();
+    assertThat(script.count("spoiled replica cured")).isOne();
+  }
+
+  private static void loseSouthsArchive(Script script) {
+    giveWorkersRoom(script, 1);
+    archiveStartOfLog(script, List.of(SOUTH_LOG));
+    loseArchive(script, SOUTH_LOG);
+  }
+
   private static Script start(long seed) {
+    return start(seed, 1);
+  }
+
+  private static Script start(long seed, int workers) {
     Setting setting = Setting.northTrades(seed);
+    setting.workers = workers;
     setting.snapshotIntervalMs = Integer.MAX_VALUE;
     setting.marketNs = 27 * SECOND_NS;
     return new Script(setting);
@@ -129,6 +210,8 @@ class RebuildScriptsTest {
         script.runMs(10);
       }
     }
+    // A power cut straight after the trim could undo it.
+    script.runMs(200);
   }
 
   private static void loseArchive(Script script, String log) {

@@ -7,6 +7,7 @@ import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.fakes.FakeDisk;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.io.Names;
@@ -145,7 +146,7 @@ class RecoveryScriptsTest {
   @Seeds
   void h6PowerFailsAtEachStepOfTheEmittersSnapshots(long seed) {
     Setting setting = Setting.northTrades(seed);
-    setting.marketNs = 75 * SECOND_NS; // each return home that fails doubles the wait, up to 16 s
+    setting.marketNs = 300 * SECOND_NS; // each return home that fails doubles the wait, up to 16 s
     Script script = new Script(setting);
     FakeNode worker = script.node(NORTH_WORKER);
     for (int calls = 0; calls < 12; calls++) {
@@ -155,6 +156,8 @@ class RecoveryScriptsTest {
       script.runUntil(() -> worker.lives() > lives);
     }
     script.runMs(Math.max(0, 50_000 - script.nowNs() / 1_000_000));
+    script.awaitHealth();
+    script.world.after(2 * SECOND_NS, () -> script.stage.operator.askExchange(new ExchangeControl.Close(1), status -> {}));
     script.finish();
     assertThat(script.count("log trimmed")).as("so each restart needed a snapshot").isPositive();
   }

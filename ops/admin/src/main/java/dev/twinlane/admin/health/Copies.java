@@ -82,6 +82,7 @@ final class Copies {
         view.strategies().stream()
             .filter(strategy -> numbers.contains(strategy.strategy()))
             .map(StrategyStatus::name)
+            .sorted()
             .toList(),
         ", ");
   }

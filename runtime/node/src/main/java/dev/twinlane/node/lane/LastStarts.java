@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.lane.state.LaneState;
@@ -15,11 +16,13 @@ final class LastStarts {
 
   private final Site here;
   private final ReplicatedLog log;
+  private final PeerLog peerLog;
   private final WorkerHealth seats;
 
-  LastStarts(Site here, ReplicatedLog log, WorkerHealth seats) {
+  LastStarts(Site here, ReplicatedLog log, PeerLog peerLog, WorkerHealth seats) {
     this.here = here;
     this.log = log;
+    this.peerLog = peerLog;
     this.seats = seats;
   }
 
@@ -43,17 +46,19 @@ final class LastStarts {
     if (!hosted.needsLog() || (hosted.current().retired() && !sound)) {
       return NONE;
     }
-    long nearStart = start(state, hosted, near);
+    boolean compared = sound && runs(hosted, near.other(), nowNs);
+    long nearStart = start(state, hosted, near, compared);
     return sound && nearStart != NONE
         ? nearStart
-        : Math.min(nearStart, start(state, hosted, near.other()));
+        : Math.min(nearStart, start(state, hosted, near.other(), compared));
   }
 
-  /** A worker with no trusted snapshot that the log reaches falls back on an untrusted one. */
-  private long start(LaneState state, StrategyRecord hosted, Site site) {
+  /** A worker with no trusted snapshot that the log reaches falls back on an untrusted one. Twins that are being compared soon have a newer start. Others may not for days, so their log is left to the other site if that has room. */
+  private long start(LaneState state, StrategyRecord hosted, Site site, boolean compared) {
     long trusted = hosted.restorableFrom(site);
     long start = trusted >= log.oldestPosition() ? trusted : hosted.held(site).newer() + 1;
-    return site == state.gone || start < log.oldestPosition() ? NONE : start;
+    boolean keptThere = !compared && peerLog.takesOver(start);
+    return site == state.gone || start < log.oldestPosition() || keptThere ? NONE : start;
   }
 
   private boolean runs(StrategyRecord hosted, Site site, long nowNs) {

@@ -1,5 +1,7 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.node.lane.peer.PeerLogServer;
+import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;
@@ -55,6 +57,8 @@ public final class LogLane implements Agent {
   private final LaneHooks hooks;
   private final RecordPacking packing;
   private final ReplicatedLog log;
+  private final PeerLog peerLog;
+  private final PeerLogServer peerLogServer;
   private final TrailKeeper trail;
   private final JarStore jars;
   private final DataStore data;
@@ -115,10 +119,13 @@ public final class LogLane implements Agent {
     log = Logs.open(environment, config, site, lane, events);
     hooks.onOpen(log);
     seats = new WorkerHealth(topology);
-    retention = new LogRetention(environment, topology, site, log, seats, artifacts);
+    long bytesPerSecond = Math.max(1, topology.settings().snapshotBytesPerSecond() / topology.lanes());
+    peerLog = new PeerLog(environment, Names.endpoint(peer, lane), log, this::safeFrom, bytesPerSecond);
+    peerLogServer = new PeerLogServer(log, this::safeFrom);
+    retention = new LogRetention(environment, topology, site, log, peerLog, seats, artifacts);
     trimmer = new Trimmer(environment, log, retention);
     opening = new OpeningPreparation(log);
-    controls = new WorkerControls(site, log, retention, this::onWorkerFrame);
+    controls = new WorkerControls(site, log, peerLog, retention, this::onWorkerFrame);
     traffic = new LeaseTraffic(topology.settings(), site, log, seats, controls::send);
     halts =
         new HaltRelay(
@@ -128,7 +135,7 @@ public final class LogLane implements Agent {
             () -> state,
             message -> controls.send(0, message),
             this::propose);
-    streams = new WorkerStreams(site, log, topology.settings().streamFramesPerSecond());
+    streams = new WorkerStreams(site, log, peerLog, topology.settings().streamFramesPerSecond());
     state = new LaneState(new byte[0], events);
 
     Predicate<String> workers =
@@ -136,6 +143,7 @@ public final class LogLane implements Agent {
     Network network = environment.network();
     network.listen(Control.SERVICE, workers, controls);
     network.listen(Streaming.SERVICE, workers, streams);
+    network.listen(PeerLogServer.SERVICE, peer::equals, peerLogServer);
     network.listen(JarClient.SERVICE, workers.or(peer::equals), jars);
     network.listen(DataMessage.SERVICE, workers.or(peer::equals).or(Names::mayOperate), data);
     AdminService.listen(environment, this::onRequest);
@@ -167,6 +175,7 @@ public final class LogLane implements Agent {
       controls.tellTime(state.timeNs);
       traffic.poll(state, nowNs);
       deadlineNs = Math.min(deadlineNs, streams.pump(state, nowNs));
+      peerLogServer.poll();
       retention.measure(state, nowNs);
       trimmer.poll(state, nowNs);
       deadlineNs = Math.min(deadlineNs, trail.poll(log, state.position, nowNs));
@@ -181,6 +190,7 @@ public final class LogLane implements Agent {
     }
     deadlineNs = Math.min(deadlineNs, Math.min(logDeadlineNs, jars.poll(nowNs)));
     deadlineNs = Math.min(deadlineNs, data.poll(nowNs));
+    deadlineNs = Math.min(deadlineNs, peerLog.poll(nowNs));
     artifacts.poll();
     return more ? nowNs : deadlineNs;
   }
@@ -210,6 +220,10 @@ public final class LogLane implements Agent {
     }
     log.setPeerGoneThrough(peerGoneThrough());
     return bytes >= APPLY_SLICE_BYTES;
+  }
+
+  private long safeFrom() {
+    return retention.safeFrom();
   }
 
   private long peerGoneThrough() {

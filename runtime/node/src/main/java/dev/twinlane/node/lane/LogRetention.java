@@ -1,5 +1,7 @@
 package dev.twinlane.node.lane;
 
+import java.util.Optional;
+import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -16,7 +18,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Decides where the log that replicas may still need is kept. It stays on the data disk until it
@@ -27,9 +28,6 @@ import org.agrona.collections.Long2LongHashMap;
  */
 final class LogRetention {
   private static final long LOOK_EVERY_NS = 250_000_000L;
-
-  /** A twin that only restarts is back sooner, and can then still be compared. */
-  private static final long ABSENCE_NS = 2_000_000_000L;
 
   /** While all is well, a trusted snapshot is about one interval old at most. */
   private static final int OVERDUE_INTERVALS = 3;
@@ -44,13 +42,11 @@ final class LogRetention {
   private final NeededArtifacts artifacts;
   private final LogRoom room;
   private final LastStarts lastStarts;
+  private final LoneTrust loneTrust;
   private final long overdueNs;
 
   /** How far the lane had come at past looks, back to the first that is overdue. */
   private final ArrayDeque<Mark> marks = new ArrayDeque<>();
-
-  /** By strategy, since when only one of its replicas has run. */
-  private final Long2LongHashMap aloneSinceNs = new Long2LongHashMap(Long.MIN_VALUE);
 
   private long lookAtNs;
   private long safeFrom;
@@ -72,6 +68,7 @@ final class LogRetention {
       Topology topology,
       Site here,
       ReplicatedLog log,
+      PeerLog peerLog,
       WorkerHealth seats,
       NeededArtifacts artifacts) {
     this.artifacts = artifacts;
@@ -79,8 +76,9 @@ final class LogRetention {
     this.here = here;
     this.log = log;
     this.seats = seats;
+    loneTrust = new LoneTrust(here, this, peerLog);
     room = new LogRoom(log, topology.lanes());
-    lastStarts = new LastStarts(here, log, seats);
+    lastStarts = new LastStarts(here, log, peerLog, seats);
     overdueNs =
         OVERDUE_INTERVALS * topology.settings().snapshotIntervalMs() * 1_000_000L
             + OVERDUE_GRACE_NS;
@@ -141,21 +139,13 @@ final class LogRetention {
       StrategyRecord hosted = strategies.get(i);
       if (hosted.hosting().moving()
           || !hosted.agreement.suspended().isEmpty()
-          || hosted.restorableFrom(here) < safeFrom) {
+          || hosted.restorableFrom(here) < safeFrom
+|| (absent(hosted, here) && hosted.restorableFrom(here.other()) < safeFrom)) {
         output.refresh(hosted);
       }
-      Site running = absent(hosted, here) ? here.other() : here;
-      // It cannot have been rebuilt, so it may be the very replica that went wrong.
-      boolean suspect = hosted.agreement.differs() && hosted.restorableFrom(running) < oldest;
-      if (suspect
-          || absent(hosted, running)
-          || !absent(hosted, running.other())
-          || state.gone == running.other()) {
-        aloneSinceNs.remove(hosted.strategy());
-      } else if (nowNs - aloneSinceNs.computeIfAbsent(hosted.strategy(), s -> nowNs) > ABSENCE_NS
-          && hosted.restorableFrom(running) < safeFrom
-          && !hosted.trustedAlone(running)) {
-        output.propose(new Entry.TrustAlone(hosted.strategy(), running));
+      Optional<Site> alone = loneTrust.judge(state, hosted, nowNs);
+      if (alone.isPresent()) {
+        output.propose(new Entry.TrustAlone(hosted.strategy(), alone.get()));
       }
     }
   }

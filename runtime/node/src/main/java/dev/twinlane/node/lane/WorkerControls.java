@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.Names;
@@ -28,6 +29,7 @@ final class WorkerControls implements LinkHandler {
 
   private final Site site;
   private final ReplicatedLog log;
+  private final PeerLog peerLog;
   private final LogRetention retention;
   private final Proposer proposer;
 
@@ -53,10 +55,11 @@ final class WorkerControls implements LinkHandler {
 
   private record Told(Placement hosting, GrantState right, HaltState hold) {}
 
-  WorkerControls(Site site, ReplicatedLog log, LogRetention retention, Proposer proposer) {
+  WorkerControls(Site site, ReplicatedLog log, PeerLog peerLog, LogRetention retention, Proposer proposer) {
     this.retention = retention;
     this.site = site;
     this.log = log;
+    this.peerLog = peerLog;
     this.proposer = proposer;
   }
 
@@ -147,6 +150,7 @@ final class WorkerControls implements LinkHandler {
 
   private Control standing(LaneState state, StrategyRecord hosted, int worker) {
     Placement hosting = hosted.hosting();
+    long oldest = peerLog.oldestPosition();
     return new Control.Standing(
         hosted.strategy(),
         state.position,
@@ -158,9 +162,10 @@ final class WorkerControls implements LinkHandler {
         hosted.agreement.agreed(),
         hosted.agreement.agreedHash(),
         hosted.held(site, worker),
-        hosted.held(site.other()).trusted() >= Math.max(1, log.oldestPosition() - 1),
+        hosted.held(site.other()).trusted() >= Math.max(1, oldest - 1),
         log.firstPosition(),
-        log.oldestPosition(),
+        oldest,
+ peerLog.known() || state.gone == site.other() ? oldest : 0,
         hosted.snapshotFrom(site, retention.safeFrom()),
         new Control.Part(
             hosting.role(worker),

@@ -82,7 +82,8 @@ public sealed interface Control {
    * @param held what the log knows of this worker's snapshots
    * @param twinHasSnapshot whether the twin holds a trusted one from which the log here runs on
    * @param logStart the lowest position on the log node's data disk
-   * @param archiveStart the lowest position that it can stream, from its archive if need be
+   * @param archiveStart the lowest position that it can stream, from either site's archive
+   * @param lostBelow the same if the other site has said what it has or is gone, and otherwise 0
    * @param snapshotFrom the worker is to hold a snapshot from this position on, or 0
    * @param heldBelow no order from an entry below this position may be sent. It is that of the last
    *     halt or lifting
@@ -101,6 +102,7 @@ public sealed interface Control {
       boolean twinHasSnapshot,
       long logStart,
       long archiveStart,
+      long lostBelow,
       long snapshotFrom,
       Part part,
       long heldBelow,

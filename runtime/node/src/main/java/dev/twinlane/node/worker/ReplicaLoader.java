@@ -88,9 +88,9 @@ final class ReplicaLoader implements Agent {
         Runnable::run);
   }
 
-  /** Notes that not even the archive holds what comes before {@code position}. */
-  void trimmedTo(long position) {
-    archiveStart = Math.max(archiveStart, position);
+  /** Notes how far back the log node can stream. That falls when the other site is heard again. */
+  void logStartsAt(long position) {
+    archiveStart = position;
   }
 
   @Override
@@ -117,7 +117,6 @@ final class ReplicaLoader implements Agent {
       return;
     }
 
-    trimmedTo(slot.standing.archiveStart());
     slot.rebuild = slot.standing.rebuild();
     List<Source> sources = slot.role() == Control.Role.HOST ? hostSources(slot) : moveSources(slot);
     restore(slot, sources.stream().distinct().iterator());
@@ -163,7 +162,7 @@ final class ReplicaLoader implements Agent {
           if (restored.isEmpty() && sources.hasNext()) {
             restore(slot, sources);
           } else if (restored.isEmpty() && source.wanted.minPosition() > slot.deployedAt) {
-            if (source.wanted.trustedOnly() && noTrustedStartIsLeft(slot)) {
+            if (source.wanted.trustedOnly() && noTrustedStartIsLeft(slot, source.wanted)) {
               useUntrusted(slot);
             } else {
               waiting.add(slot);
@@ -174,10 +173,11 @@ final class ReplicaLoader implements Agent {
         });
   }
 
-  /** Asked once the search has failed. A twin that only does not answer is waited for. */
-  private boolean noTrustedStartIsLeft(ReplicaSlot slot) {
+  /** Asked once the search has failed. A twin or a site that only does not answer is waited for. */
+  private boolean noTrustedStartIsLeft(ReplicaSlot slot, Snapshots.Wanted searched) {
     return slot.role() == Control.Role.HOST
         && slot.standing.suspended()
+        && searched.minPosition() < slot.standing.lostBelow()
         && slot.rebuild == slot.standing.rebuild()
         && (!slot.standing.twinHasSnapshot() || snapshots.refused(slot.strategy()));
   }
@@ -224,7 +224,6 @@ final class ReplicaLoader implements Agent {
       background.submit(() -> make(build, materials), Runnable::run);
       return true;
     }
-    trimmedTo(build.slot.standing.archiveStart());
     if (build.restored.map(Snapshots.Restored::position).orElse(build.slot.deployedAt) + 1
         >= archiveStart) {
       return false;

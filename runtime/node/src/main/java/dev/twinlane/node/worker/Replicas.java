@@ -113,6 +113,7 @@ final class Replicas implements Agent {
     slots.add(slot);
     slots.sort(Comparator.comparingInt(ReplicaSlot::strategy));
     byNumber.put(slot.strategy(), slot);
+    loader.logStartsAt(slot.standing.archiveStart());
     loader.load(slot);
     wake(slot);
   }
@@ -120,6 +121,7 @@ final class Replicas implements Agent {
   void update(ReplicaSlot slot, Control.Standing standing) {
     boolean newMove = standing.part().movingSince() != slot.standing.part().movingSince();
     slot.standing = standing;
+    loader.logStartsAt(standing.archiveStart());
     if (!slot.hasReplica()) {
       if (slot.state() == ReplicaSlot.State.ABSENT) {
         loader.load(slot);
@@ -331,7 +333,7 @@ final class Replicas implements Agent {
 
     @Override
     public void onTrimmed(List<Integer> strategies, long logStart) {
-      loader.trimmedTo(logStart);
+      loader.logStartsAt(logStart);
       strategies.forEach(strategy -> reload(slotOf(strategy)));
     }
 

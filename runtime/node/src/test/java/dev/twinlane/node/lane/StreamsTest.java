@@ -90,7 +90,7 @@ class StreamsTest {
 
   private static final class Lane {
     final SoloLog log = new SoloLog();
-    final WorkerStreams streams = new WorkerStreams(Site.NORTH, log, 10_000);
+    final WorkerStreams streams = new WorkerStreams(Site.NORTH, log, log, 10_000);
     final List<Worker> workers = new ArrayList<>();
     final Random random;
     private long nowNs;

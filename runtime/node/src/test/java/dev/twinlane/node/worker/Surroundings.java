@@ -229,6 +229,7 @@ final class Surroundings {
             false,
             1,
             1,
+            1,
             0,
             new Control.Part(role, 1, 0, false, false, false),
             0,

@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.stream;
 
+import dev.twinlane.log.ReplayableLog;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
@@ -24,6 +25,7 @@ public final class WorkerStreams implements LinkHandler {
 
   private final Site site;
   private final ReplicatedLog log;
+  private final ReplayableLog history;
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final List<SharedLogReader> packs = new ArrayList<>();
   private final long frameNs;
@@ -33,10 +35,12 @@ public final class WorkerStreams implements LinkHandler {
 
   private int first;
 
-  public WorkerStreams(Site site, ReplicatedLog log, int framesPerSecond) {
+  /** Workers that are behind read from {@code history}. */
+  public WorkerStreams(Site site, ReplicatedLog log, ReplayableLog history, int framesPerSecond) {
     frameNs = 1_000_000_000 / framesPerSecond;
     this.site = site;
     this.log = log;
+    this.history = history;
     Symbols.warm();
     packs.add(new SharedLogReader(log));
   }
@@ -84,7 +88,7 @@ public final class WorkerStreams implements LinkHandler {
       MalformedException.check(request.from() > 0, "positions count from 1");
       onClose(link);
       if (request.strategies().length > 0) {
-        subscriptions.add(new Subscription(link, request, log));
+        subscriptions.add(new Subscription(link, request, history));
       }
     } else if (message instanceof Streaming.Credit credit) {
       Subscription subscription = find(link);

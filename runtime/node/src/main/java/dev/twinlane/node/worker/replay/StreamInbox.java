@@ -118,9 +118,7 @@ final class StreamInbox implements LinkHandler {
     int last = start;
     for (int record = start; record < end; record += Records.length(buffer, record)) {
       MalformedException.check(
-          end - record > Records.HEADER_BYTES
-              && Records.length(buffer, record) > Records.HEADER_BYTES
-              && Records.length(buffer, record) <= end - record,
+          Records.fits(buffer, record, end),
           "a record does not fit its chunk");
       last = record;
       if (Records.tag(buffer, record) == ReplicaEntries.CLOCK

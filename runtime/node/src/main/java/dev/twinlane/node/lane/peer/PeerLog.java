@@ -1,0 +1,210 @@
+package dev.twinlane.node.lane.peer;
+
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Dialer;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.log.Batch;
+import dev.twinlane.log.LogReader;
+import dev.twinlane.log.ReplayableLog;
+import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This site's log, continued backwards by the other site's. A replica that is rebuilt from it owes
+ * nothing to its twin's state, so the two can be compared although one archive is lost.
+ */
+public final class PeerLog implements ReplayableLog, Agent {
+  private static final long ASK_EVERY_NS = 250_000_000L;
+
+  /** A silent site's readers end after this, since each holds up the replicas that it feeds. */
+  private static final long SILENCE_NS = 2_000_000_000L;
+
+  private final Environment environment;
+  private final ReplayableLog own;
+  private final LongSupplier ownSafeFrom;
+  private final long bytesPerSecond;
+  private final Dialer dialer;
+
+  /** The readers that wait for batches. They are served one at a time, from the first. */
+  private final ArrayDeque<Reader> queue = new ArrayDeque<>();
+
+  private PeerLogMessage.@Nullable Extent extent;
+  private long heardNs;
+  private long askAtNs;
+  private long readAtNs;
+  private boolean reading;
+  private int readers;
+
+  /** {@code ownSafeFrom} gives the lowest position that this site is not about to drop. */
+  public PeerLog(
+      Environment environment,
+      String peerEndpoint,
+      ReplayableLog own,
+      LongSupplier ownSafeFrom,
+      long bytesPerSecond) {
+    this.environment = environment;
+    this.own = own;
+    this.ownSafeFrom = ownSafeFrom;
+    this.bytesPerSecond = bytesPerSecond;
+    dialer = new Dialer(environment, peerEndpoint, PeerLogServer.SERVICE, new Events());
+  }
+
+  /** Returns whether the other site has lately said what it has. */
+  public boolean known() {
+    return extent != null;
+  }
+
+  @Override
+  public long oldestPosition() {
+    long here = own.oldestPosition();
+    return extent == null || extent.last() + 1 < here ? here : Math.min(here, extent.oldest());
+  }
+
+  /** Returns whether the other site is known to have lost a position, or to be about to. */
+  public boolean gaveUp(long position) {
+    return extent != null && position < extent.safeFrom();
+  }
+
+  /**
+   * Returns whether this site may drop a position because the other keeps it. Archives tend to fill
+   * together, and each site could drop it on the other's last word. So only an answer counts whose
+   * question said that this site would not keep it: of two such questions, one gets a no.
+   */
+  public boolean takesOver(long position) {
+    return extent != null
+        && !gaveUp(position)
+        && position < Math.min(extent.askerSafeFrom(), ownSafeFrom.getAsLong());
+  }
+
+  @Override
+  public LogReader replayReader(long position) {
+    return new Reader(position);
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    if (extent != null && nowNs - heardNs > SILENCE_NS) {
+      extent = null;
+    }
+    if (nowNs >= askAtNs) {
+      askAtNs = nowNs + ASK_EVERY_NS;
+      send(new PeerLogMessage.GetExtent(ownSafeFrom.getAsLong()));
+    }
+    long dueNs = Math.min(askAtNs, dialer.poll(nowNs));
+    if (reading || queue.isEmpty() || dialer.link() == null) {
+      return dueNs;
+    } else if (nowNs < readAtNs) {
+      return Math.min(dueNs, readAtNs);
+    }
+    reading = true;
+    send(new PeerLogMessage.Read(queue.element().number, queue.element().position));
+    return dueNs;
+  }
+
+  private void send(PeerLogMessage message) {
+    PeerLogMessage.CODEC.send(dialer.link(), message);
+  }
+
+  private final class Events implements LinkHandler {
+    @Override
+    public void onOpen(Link link) {
+      askAtNs = 0;
+    }
+
+    @Override
+    public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+      PeerLogMessage message = PeerLogMessage.CODEC.decode(buffer, offset, length);
+      if (message instanceof PeerLogMessage.Extent told) {
+        extent = told;
+        heardNs = environment.nowNs();
+      } else if (message instanceof PeerLogMessage.Batches answer && reading) {
+        long position = queue.element().position;
+        for (PeerLogMessage.Copy batch : answer.batches()) {
+          batch.check(position);
+          position = batch.lastPosition() + 1;
+        }
+        reading = false;
+        readAtNs = environment.nowNs() + length * 1_000_000_000L / bytesPerSecond;
+        if (answer.batches().isEmpty()) {
+          // The next extent shows the loss.
+          askAtNs = 0;
+          readAtNs += ASK_EVERY_NS;
+        }
+        queue.remove().take(answer);
+      } else {
+        throw new MalformedException("expected old log, or how far it reaches");
+      }
+    }
+
+    @Override
+    public void onClose(Link link) {
+      reading = false;
+      queue.removeIf(reader -> reader.closed);
+    }
+  }
+
+  private final class Reader implements LogReader {
+    private final int number = readers++;
+    private final ArrayDeque<Batch> fetched = new ArrayDeque<>();
+    private LogReader local;
+    private long position;
+    private boolean queued;
+    private boolean everQueued;
+    private boolean closed;
+
+    Reader(long position) {
+      this.position = position;
+      local = own.replayReader(position);
+    }
+
+    @Override
+    public @Nullable Batch next() {
+      if (closed || queued) {
+        return null;
+      }
+      Batch batch = fetched.isEmpty() ? local.next() : fetched.remove();
+      if (batch != null) {
+        position = batch.lastPosition() + 1;
+      } else if (local.trimmed() && position >= oldestPosition()) {
+        if (!everQueued) {
+          environment.note("reading the log from position " + position + " from the other site");
+        }
+        queued = true;
+        everQueued = true;
+        queue.add(this);
+      }
+      return batch;
+    }
+
+    void take(PeerLogMessage.Batches answer) {
+      queued = false;
+      if (closed) {
+        send(new PeerLogMessage.Close(number));
+      } else if (fetched.addAll(answer.batches())) {
+        local.close();
+        local = own.replayReader(fetched.getLast().lastPosition() + 1);
+      }
+    }
+
+    @Override
+    public boolean trimmed() {
+      return fetched.isEmpty() && local.trimmed() && position < oldestPosition();
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+      local.close();
+      boolean awaitsAnswer = reading && equals(queue.peek());
+      if (everQueued && !awaitsAnswer) {
+        queue.remove(this);
+        send(new PeerLogMessage.Close(number));
+      }
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package dev.twinlane.node.lane.peer;
+
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.log.Batch;
+import dev.twinlane.wire.Records;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** What a {@link PeerLog} and the other site's {@link PeerLogServer} say to each other. */
+sealed interface PeerLogMessage {
+  Codec<PeerLogMessage> CODEC =
+      new Codec<>(
+          PeerLogMessage.class,
+          16,
+          List.of(GetExtent.class, Extent.class, Read.class, Batches.class, Close.class));
+
+  /** Asks for an {@link Extent}, and says from where on the asker keeps the log safely. */
+  record GetExtent(long safeFrom) implements PeerLogMessage {}
+
+  /**
+   * The committed log that a site has.
+   *
+   * @param safeFrom the lowest position that it is not about to drop
+   * @param askerSafeFrom what the question said
+   */
+  record Extent(long oldest, long safeFrom, long last, long askerSafeFrom)
+      implements PeerLogMessage {}
+
+  /** Asks for the next batches of a numbered reader. A link has one such request at a time. */
+  record Read(int reader, long from) implements PeerLogMessage {}
+
+  /** Answers a {@link Read}. It is empty if the log has been lost there too. */
+  record Batches(List<Copy> batches) implements PeerLogMessage {}
+
+  /** The reader will ask no more. */
+  record Close(int reader) implements PeerLogMessage {}
+
+  /** One committed batch. */
+  record Copy(long firstPosition, long lastPosition, byte[] payload) implements Batch {
+    static Copy of(Batch batch) {
+      byte[] payload = new byte[batch.length()];
+      batch.buffer().getBytes(batch.offset(), payload);
+      return new Copy(batch.firstPosition(), batch.lastPosition(), payload);
+    }
+
+    /** Throws {@link MalformedException} unless it holds a position, in whole records. */
+    void check(long position) {
+      MalformedException.check(
+          firstPosition <= position && position <= lastPosition, "a batch is out of place");
+      DirectBuffer records = buffer();
+      for (int record = 0; record < payload.length; record += Records.length(records, record)) {
+        MalformedException.check(
+            Records.fits(records, record, payload.length), "a record does not fit its batch");
+      }
+    }
+
+    @Override
+    public DirectBuffer buffer() {
+      return new UnsafeBuffer(payload);
+    }
+
+    @Override
+    public int offset() {
+      return 0;
+    }
+
+    @Override
+    public int length() {
+      return payload.length;
+    }
+  }
+}
