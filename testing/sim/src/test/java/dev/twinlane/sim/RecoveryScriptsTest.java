@@ -157,7 +157,9 @@ class RecoveryScriptsTest {
     }
     script.runMs(Math.max(0, 50_000 - script.nowNs() / 1_000_000));
     script.awaitHealth();
-    script.world.after(2 * SECOND_NS, () -> script.stage.operator.askExchange(new ExchangeControl.Close(1), status -> {}));
+    script.world.after(
+        2 * SECOND_NS,
+        () -> script.stage.operator.askExchange(new ExchangeControl.Close(1), status -> {}));
     script.finish();
     assertThat(script.count("log trimmed")).as("so each restart needed a snapshot").isPositive();
   }

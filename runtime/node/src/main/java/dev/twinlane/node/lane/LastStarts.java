@@ -1,8 +1,8 @@
 package dev.twinlane.node.lane;
 
-import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import java.util.List;
@@ -53,7 +53,11 @@ final class LastStarts {
         : Math.min(nearStart, start(state, hosted, near.other(), compared));
   }
 
-  /** A worker with no trusted snapshot that the log reaches falls back on an untrusted one. Twins that are being compared soon have a newer start. Others may not for days, so their log is left to the other site if that has room. */
+  /**
+   * A worker with no trusted snapshot that the log reaches falls back on an untrusted one. Twins
+   * that are being compared soon have a newer start. Others may not for days, so their log is left
+   * to the other site if that has room.
+   */
   private long start(LaneState state, StrategyRecord hosted, Site site, boolean compared) {
     long trusted = hosted.restorableFrom(site);
     long start = trusted >= log.oldestPosition() ? trusted : hosted.held(site).newer() + 1;

@@ -1,7 +1,5 @@
 package dev.twinlane.node.lane;
 
-import dev.twinlane.node.lane.peer.PeerLogServer;
-import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;
@@ -26,6 +24,8 @@ import dev.twinlane.node.lane.artifact.NeededArtifacts;
 import dev.twinlane.node.lane.command.CommandNotes;
 import dev.twinlane.node.lane.command.Commands;
 import dev.twinlane.node.lane.feed.RecordPacking;
+import dev.twinlane.node.lane.peer.PeerLog;
+import dev.twinlane.node.lane.peer.PeerLogServer;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.lane.stream.WorkerStreams;
@@ -119,8 +119,10 @@ public final class LogLane implements Agent {
     log = Logs.open(environment, config, site, lane, events);
     hooks.onOpen(log);
     seats = new WorkerHealth(topology);
-    long bytesPerSecond = Math.max(1, topology.settings().snapshotBytesPerSecond() / topology.lanes());
-    peerLog = new PeerLog(environment, Names.endpoint(peer, lane), log, this::safeFrom, bytesPerSecond);
+    long bytesPerSecond =
+        Math.max(1, topology.settings().snapshotBytesPerSecond() / topology.lanes());
+    peerLog =
+        new PeerLog(environment, Names.endpoint(peer, lane), log, this::safeFrom, bytesPerSecond);
     peerLogServer = new PeerLogServer(log, this::safeFrom);
     retention = new LogRetention(environment, topology, site, log, peerLog, seats, artifacts);
     trimmer = new Trimmer(environment, log, retention);

@@ -1,13 +1,12 @@
 package dev.twinlane.node.lane;
 
-import java.util.Optional;
-import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.admin.Retention;
 import dev.twinlane.node.lane.artifact.NeededArtifacts;
+import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Entry;
@@ -18,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Decides where the log that replicas may still need is kept. It stays on the data disk until it
@@ -140,7 +140,7 @@ final class LogRetention {
       if (hosted.hosting().moving()
           || !hosted.agreement.suspended().isEmpty()
           || hosted.restorableFrom(here) < safeFrom
-|| (absent(hosted, here) && hosted.restorableFrom(here.other()) < safeFrom)) {
+          || (absent(hosted, here) && hosted.restorableFrom(here.other()) < safeFrom)) {
         output.refresh(hosted);
       }
       Optional<Site> alone = loneTrust.judge(state, hosted, nowNs);

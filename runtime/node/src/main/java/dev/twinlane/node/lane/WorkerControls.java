@@ -1,11 +1,11 @@
 package dev.twinlane.node.lane;
 
-import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.HaltState;
 import dev.twinlane.node.lane.state.LaneState;
@@ -55,7 +55,8 @@ final class WorkerControls implements LinkHandler {
 
   private record Told(Placement hosting, GrantState right, HaltState hold) {}
 
-  WorkerControls(Site site, ReplicatedLog log, PeerLog peerLog, LogRetention retention, Proposer proposer) {
+  WorkerControls(
+      Site site, ReplicatedLog log, PeerLog peerLog, LogRetention retention, Proposer proposer) {
     this.retention = retention;
     this.site = site;
     this.log = log;
@@ -165,7 +166,7 @@ final class WorkerControls implements LinkHandler {
         hosted.held(site.other()).trusted() >= Math.max(1, oldest - 1),
         log.firstPosition(),
         oldest,
- peerLog.known() || state.gone == site.other() ? oldest : 0,
+        peerLog.known() || state.gone == site.other() ? oldest : 0,
         hosted.snapshotFrom(site, retention.safeFrom()),
         new Control.Part(
             hosting.role(worker),

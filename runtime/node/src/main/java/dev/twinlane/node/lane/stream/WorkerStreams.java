@@ -1,10 +1,10 @@
 package dev.twinlane.node.lane.stream;
 
-import dev.twinlane.log.ReplayableLog;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.ReplayableLog;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.link.Streaming;

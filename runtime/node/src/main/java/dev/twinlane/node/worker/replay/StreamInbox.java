@@ -118,8 +118,7 @@ final class StreamInbox implements LinkHandler {
     int last = start;
     for (int record = start; record < end; record += Records.length(buffer, record)) {
       MalformedException.check(
-          Records.fits(buffer, record, end),
-          "a record does not fit its chunk");
+          Records.fits(buffer, record, end), "a record does not fit its chunk");
       last = record;
       if (Records.tag(buffer, record) == ReplicaEntries.CLOCK
           && Records.bodyLength(buffer, record) > Long.BYTES) {
