@@ -29,7 +29,7 @@ class RestoreTest {
           lot = setup.data("lots").byteAt(1);
         }
         public void onQuote(Context context, Tick quote) {
-          if (secret.get() == 0) {
+          if (secret.get() == 0 && quote.symbol() == 0) {
             secret.set(42);
             context.buy(0, 1, 1);
             context.setTimer(0, context.timeNs());
