@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BacklogReader {
   private final Backlog backlog;
-  private final Replayer replayer;
-  private final ReplayCursor cursor;
-  private final Runner runner;
+  private final Replayer.Listener listener;
+  private Replayer replayer;
+  private ReplayCursor cursor;
+  private Runner runner;
 
   /** The blocks from here to the one being read have been read, but not yet given back. */
   private @Nullable Block oldest;
@@ -34,6 +35,12 @@ public final class BacklogReader {
 
   public BacklogReader(Replica replica, Backlog backlog, Replayer.Listener listener) {
     this.backlog = backlog;
+    this.listener = listener;
+    follow(replica);
+  }
+
+  /** Applies the rest to a replica that has the symbols of the last, and goes on from it. */
+  public void follow(Replica replica) {
     replayer = new Replayer(List.of(replica), listener);
     cursor = replayer.cursor();
     cursor.cause = Order.Cause.TICK;

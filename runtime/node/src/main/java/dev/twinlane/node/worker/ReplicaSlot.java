@@ -41,7 +41,7 @@ final class ReplicaSlot {
   private State state = State.ABSENT;
   private @Nullable Replica replica;
 
-  /** Its replay, while it is {@link State#REPLAYING}. */
+  /** Its replay, which is held unless it is {@link State#REPLAYING}. */
   private @Nullable ReplayTask task;
 
   CostMeter cost = new CostMeter();
@@ -148,9 +148,18 @@ final class ReplicaSlot {
     }
   }
 
+  /** Stops the replica for a change or a rehearsal. It must be still. */
+  void holdReplay() {
+    Objects.requireNonNull(task).hold();
+    state = State.STOPPED;
+  }
+
   /** Has the replica replayed from where it stands. */
   void start(Replay replay, ReplayTask.Owner owner) {
-    task = replay.start(replica(), cost, served, owner);
+    if (task == null || !task.resume(replica())) {
+      stop(replay);
+      task = replay.start(replica(), cost, served, owner);
+    }
     state = State.REPLAYING;
   }
 

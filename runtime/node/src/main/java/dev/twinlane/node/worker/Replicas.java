@@ -77,7 +77,7 @@ final class Replicas implements Agent {
     replay = new Replay(environment, seat.logEndpoint(topology), settings, hooks, events);
     hashes = new HashPublisher(seat.site(), means.proposer());
     faultTraces = new FaultTraces(environment, background);
-    reviser = new Reviser(environment, artifacts, background, replay, this::onReturned);
+    reviser = new Reviser(environment, artifacts, background, this::onReturned);
   }
 
   /** Returns the slots, by strategy number. */

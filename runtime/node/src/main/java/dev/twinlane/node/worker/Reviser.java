@@ -20,13 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes and rehearses changes. The replica stops replaying and is lent to a background thread, so
- * it alone waits. It then catches up like one that was just loaded.
+ * it alone waits. It then works off its backlog.
  */
 final class Reviser {
   private final Environment environment;
   private final ArtifactCache library;
   private final Background background;
-  private final Replay replay;
   private final BiConsumer<ReplicaSlot, Replica> returned;
 
   /** Each returns true once it is done with. */
@@ -37,12 +36,10 @@ final class Reviser {
       Environment environment,
       ArtifactCache library,
       Background background,
-      Replay replay,
       BiConsumer<ReplicaSlot, Replica> returned) {
     this.environment = environment;
     this.library = library;
     this.background = background;
-    this.replay = replay;
     this.returned = returned;
   }
 
@@ -93,7 +90,7 @@ final class Reviser {
     if (change == null) {
       return true;
     }
-    slot.stop(replay);
+    slot.holdReplay();
     Artifacts materials = library.find(change.deployment());
     if (materials != null) {
       lend(
@@ -133,7 +130,7 @@ final class Reviser {
           returned.accept(slot, replica);
           answer.accept(new AdminMessage.Rehearsed(outcome));
         };
-    slot.stop(replay);
+    slot.holdReplay();
     lend(
         slot,
         () -> replica.rehearse(action, next, materials),

@@ -1,5 +1,7 @@
 package dev.twinlane.node.worker.replay;
 
+import java.util.Arrays;
+import dev.twinlane.wire.Deployment;
 import dev.twinlane.engine.Backlog;
 import dev.twinlane.engine.BacklogReader;
 import dev.twinlane.engine.Replica;
@@ -22,10 +24,12 @@ public final class ReplayTask {
     /** The scheduler holds it, and will give it a turn. */
     WAITING,
     IN_TURN,
+    /** Its replica is being changed. Its backlog goes on filling. */
+    HELD,
     ENDED
   }
 
-  final Replica replica;
+  Replica replica;
   final Backlog backlog;
   final BacklogReader reader;
   final CostMeter cost;
@@ -61,6 +65,30 @@ public final class ReplayTask {
     reader = new BacklogReader(replica, backlog, events);
     position = replica.position();
     entryNs = cost.entryNs();
+    queueUp();
+  }
+
+  /**
+   * Gives it no turns until {@link #resume}. It stays in its group, since each change of members
+   * makes the stream start over, and hundreds of those would starve the others.
+   */
+  public void hold() {
+    state = State.HELD;
+  }
+
+  /** Goes on with the replica that a change has made, and returns false if its backlog cannot. */
+  public boolean resume(Replica next) {
+    Deployment before = replica.deployment();
+    if (group == null
+        || !Arrays.equals(before.symbols(), next.deployment().symbols())
+        || !Arrays.equals(before.subscribed(), next.deployment().subscribed())) {
+      return false;
+    }
+    replica = next;
+    reader.follow(next);
+    position = next.position();
+    queueUp();
+    return true;
   }
 
   /** Returns what the last turn produced. */
@@ -107,6 +135,10 @@ public final class ReplayTask {
 
   boolean isIdle() {
     return state == State.IDLE;
+  }
+
+  boolean isHeld() {
+    return state == State.HELD;
   }
 
   boolean isWaiting() {
@@ -160,12 +192,21 @@ public final class ReplayTask {
     entryNs = cost.entryNs();
     overloaded = cost.overloaded();
     level |= overloaded;
-    state = queued() == 0 ? State.IDLE : State.WAITING;
-    if (state == State.WAITING) {
-      replay.scheduler.add(this);
-    }
+    queueUp();
     owner.onTurnEnded(this, nowNs);
     events.clear();
+  }
+
+  /** A replica that has stopped at a change would ignore the entries that it is to see later. */
+  private void queueUp() {
+    if (replica.stoppedBy().isPresent()) {
+      state = State.HELD;
+    } else if (queued() == 0) {
+      state = State.IDLE;
+    } else {
+      state = State.WAITING;
+      replay.scheduler.add(this);
+    }
   }
 
   /** Its backlog is dropped. No turn may be under way. */

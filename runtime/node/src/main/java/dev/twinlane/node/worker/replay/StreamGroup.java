@@ -53,6 +53,17 @@ final class StreamGroup implements StreamInbox.Reader {
     return queued > budgetEntries / 2;
   }
 
+  /** Lets go of the members that are held, once their backlogs take much of the budget. */
+  void shedHeld() {
+    long held = 0;
+    for (int i = 0; queued > budgetEntries / 4 && i < tasks.size(); i++) {
+      held += tasks.get(i).isHeld() ? tasks.get(i).queued() : 0;
+    }
+    if (held > budgetEntries / 4) {
+      remove(tasks.stream().filter(ReplayTask::isHeld).toList());
+    }
+  }
+
   void onApplied(int entries) {
     queued -= entries;
   }

@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 
 /**
  * Decides which stream feeds each task, so that none holds up another's. Those that are up to date
- * share the main group. One that was just loaded or changed, or whose backlog fills its group's
+ * share the main group. One that was just loaded or long stood still, or whose backlog fills its group's
  * budget, reads the log elsewhere until it is level again.
  */
 final class StreamGroups {
@@ -53,6 +53,7 @@ final class StreamGroups {
   Stream<ReplayTask> pacemakers() {
     return groups.stream()
         .flatMap(group -> group.tasks().stream())
+        .filter(task -> !task.isHeld())
         .filter(task -> !task.overloaded() && (task.serving() || main().equals(task.group)));
   }
 
@@ -83,6 +84,7 @@ final class StreamGroups {
         if (i != MAIN && isNearMain(groups.get(i))) {
           rejoin(groups.get(i), nowNs);
         }
+        groups.get(i).shedHeld();
         if (groups.get(i).isHalfFull()) {
           evict(groups.get(i), i == MAIN ? 1 : PATIENCE_OF_OTHERS, nowNs);
         }
