@@ -53,13 +53,17 @@ final class ChangeFaults {
               strategy,
               Action.PAUSE,
               later(durationNs, () -> steer(strategy, Action.RESUME, done)));
-      case 1 -> steer(strategy, Action.CANCEL_ORDERS, done);
+      case 1 -> steer(strategy, Action.CANCEL_ORDERS, () -> acknowledge(strategy, done));
       case 2 ->
           upgrade(
               strategy,
               dice.pick(List.of("tick", "timer", "upgrade")),
               later(durationNs, () -> upgrade(strategy, "", done)));
-      case 3 -> upgrade(strategy, "", done);
+      case 3 ->
+          upgrade(
+              strategy,
+              "",
+              jars % 2 == 0 ? done : later(durationNs, () -> rollBack(strategy, done)));
       case 4 -> attach(strategy, done);
       case 5 -> revise(strategy, dice.oneIn(4) ? Draft::retire : this::resize, done);
       case 6 -> revise(strategy, this::resubscribe, done);
@@ -129,6 +133,20 @@ final class ChangeFaults {
           draft.parameters.put(Juggler.HASTY, "true");
         };
     change(strategy, Action.REVISE, edit, new Operator.Files(List.of(jar), List.of()), done);
+  }
+
+  /** Uploads nothing, since the log nodes must have kept the former jar and data. */
+  private void rollBack(int strategy, Runnable done) {
+    stage.events.count("rollback");
+    revise(
+        strategy,
+        draft -> draft.restore(stage.checks.facts().changes().formerCode(strategy)),
+        done);
+  }
+
+  private void acknowledge(int strategy, Runnable done) {
+    Entry seen = new Entry.Acknowledge(strategy, 1, "nemesis");
+    stage.operator.command(latest(strategy).lane(), seen, done);
   }
 
   private void attach(int strategy, Runnable done) {

@@ -36,6 +36,10 @@ final class Operator implements Agent {
   private final Map<String, AdminMessage> statuses = new TreeMap<>();
   private final List<AdminLine<?>> lines = new ArrayList<>();
   private final AdminLine<ExchangeControl> exchange;
+
+  /** The lane of each strategy that it has begun to deploy. */
+  private final Map<Integer, Integer> deployments = new TreeMap<>();
+
   private int archivesLost;
   private Runnable wake = () -> {};
   private ExchangeControl.@Nullable Status exchangeStatus;
@@ -62,7 +66,13 @@ final class Operator implements Agent {
     static final Files NONE = new Files(List.of(), List.of());
   }
 
+  /** Returns how many strategies it has begun to deploy in a lane. */
+  long deployedIn(int lane) {
+    return deployments.values().stream().filter(each -> each == lane).count();
+  }
+
   void deploy(Deployment deployment, byte[] jar, Runnable done) {
+    deployments.put(deployment.strategy(), deployment.lane());
     submit(
         deployment.lane(), new Entry.Deploy(deployment), new Files(List.of(jar), List.of()), done);
   }

@@ -52,7 +52,7 @@ final class Progress {
   private boolean healthy(AdminMessage status) {
     if (status instanceof AdminMessage.LaneStatus lane) {
       int number = lane.member().lane();
-      long hosted = stage.plan.deployments().stream().filter(d -> d.lane() == number).count();
+      long hosted = stage.operator.deployedIn(number);
       return lane.strategies().size() == hosted
           && lane.member().waiting().isEmpty()
           && lane.strategies().stream()

@@ -2,6 +2,8 @@ package dev.twinlane.sim;
 
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Link;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Settings;
 import java.io.PrintStream;
 import java.util.Map;
@@ -18,6 +20,10 @@ final class Trial {
   private final World world;
   private final Events events;
   private final Dice dice;
+
+  /** Apart from {@link #dice}, so that a seed with no late deployment plays as it always did. */
+  private final Dice lateness;
+
   private Runnable afterEachLook = () -> {};
   private int undeployed;
 
@@ -33,6 +39,7 @@ final class Trial {
     SplittableRandom random = new SplittableRandom(seed);
     world = new World(random.nextLong());
     dice = new Dice(random);
+    lateness = new Dice(new SplittableRandom(~seed));
     events = new Events(world, trace);
   }
 
@@ -55,12 +62,16 @@ final class Trial {
     Progress progress = new Progress(stage);
     Nemesis nemesis = new Nemesis(stage);
     undeployed = plan.deployments().size();
-    plan.deployments().forEach(d -> stage.operator.deploy(d, Strategies.jar(), () -> undeployed--));
+    int early = undeployed > 1 && lateness.oneIn(4) ? undeployed - 1 : undeployed;
+    plan.deployments().subList(0, early).forEach(first -> deploy(stage, first));
     if (!dice.oneIn(5)) {
       await(stage, "start", progress::trading);
     }
     stage.operator.openMarket();
     nemesis.start();
+    for (Deployment late : plan.deployments().subList(early, plan.deployments().size())) {
+      world.after(lateness.random().nextLong(plan.faultsNs()), () -> claimAndDeploy(stage, late));
+    }
     world.runFor(plan.faultsNs());
     await(stage, "calm", () -> stage.calm() && undeployed == 0 ? "" : "a command is unanswered");
     stage.operator.statuses().clear();
@@ -73,6 +84,16 @@ final class Trial {
           .forEach(i -> stage.checks.lane(i).readBack(world));
     }
     return stage.checks.digest();
+  }
+
+  private void claimAndDeploy(Stage stage, Deployment late) {
+    events.count("deployment among the faults");
+    Entry claim = new Entry.Claim(late.name(), late.strategy(), late.lane());
+    stage.operator.command(Entry.Claim.LANE, claim, () -> deploy(stage, late));
+  }
+
+  private void deploy(Stage stage, Deployment deployment) {
+    stage.operator.deploy(deployment, Strategies.jar(), () -> undeployed--);
   }
 
   private boolean archivesAreWhole(Plan plan) {

@@ -12,6 +12,7 @@ import dev.twinlane.node.link.DataMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -49,6 +50,38 @@ class ChangeScriptsTest {
     assertThat(script.count("change REVISE")).isEqualTo(5);
     assertThat(script.count("grant")).isEqualTo(ALL);
     assertThat(script.count("cancelled")).isZero();
+  }
+
+  @Seeds
+  void changeThatKeepsTheSymbolsRestartsNoStream(long seed) {
+    Script script = new Script(Setting.northTrades(seed));
+    int before = script.tap.subscriptions;
+
+    script.command(script.change(draft -> draft.parameters.put("seed", "1")));
+    script.command(script.change(draft -> draft.stateBytes += 4096));
+    script.runMs(500);
+    assertThat(script.tap.subscriptions).isEqualTo(before);
+
+    script.command(script.change(draft -> draft.unsubscribe(1)));
+    script.finish();
+    assertThat(script.tap.subscriptions).isGreaterThan(before);
+  }
+
+  @Seeds
+  void strategyDeployedWhileItsWorkersAreAwayCancelsNothing(long seed) {
+    Setting setting = new Setting(seed);
+    setting.leftOut = 1;
+    Script script = new Script(setting);
+    Deployment late = script.stage.plan.deployments().get(ALL - 1);
+
+    script.powerOff(1500, Script.NORTH_WORKER, Script.SOUTH_WORKER);
+    script.stage.operator.deploy(late, Strategies.jar(), () -> {});
+    script.finish();
+
+    assertThat(script.tap.sent).anyMatch(seen -> seen.order().strategy == late.strategy());
+    assertThat(script.tap.reports(Report.Type.CANCELLED_UNSENT))
+        .isNotEmpty()
+        .noneMatch(heard -> heard.report().order.strategy == late.strategy());
   }
 
   @Seeds

@@ -54,7 +54,9 @@ final class Script {
     tap = new Tap(world, stage.checks);
     world.observe(tap);
     progress = new Progress(stage);
-    stage.plan.deployments().forEach(d -> stage.operator.deploy(d, Strategies.jar(), () -> {}));
+    stage.plan.deployments().stream()
+        .limit(stage.plan.deployments().size() - setting.leftOut)
+        .forEach(d -> stage.operator.deploy(d, Strategies.jar(), () -> {}));
     await(progress::trading);
     await(this::ledFromHome);
     stage.operator.openMarket();

@@ -30,6 +30,10 @@ final class Setting {
   int workers = 1;
 
   long marketNs = 8 * SECOND_NS;
+
+  /** How many of the last strategies the script deploys itself, if at all. */
+  int leftOut;
+
   long ticksPerSecond = 300;
   int days = 1;
   long nightNs;

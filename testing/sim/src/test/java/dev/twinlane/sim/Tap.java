@@ -8,6 +8,7 @@ import dev.twinlane.io.Codec;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.link.Control;
+import dev.twinlane.node.link.Streaming;
 import dev.twinlane.sim.check.Checks;
 import dev.twinlane.sim.check.OrderCheck;
 import dev.twinlane.wire.Order;
@@ -72,6 +73,10 @@ final class Tap implements Observer {
   final List<Seen> sent = new ArrayList<>();
   final List<Seen> arrived = new ArrayList<>();
   final List<Heard> reports = new ArrayList<>();
+
+  /** How often a worker has asked for a stream of the log. */
+  int subscriptions;
+
   private final List<Predicate<Frame>> traps = new ArrayList<>();
   private final World world;
   private final Checks checks;
@@ -156,6 +161,9 @@ final class Tap implements Observer {
     } else if (!malformedExpected && frame.arriving && frame.carriesReport()) {
       reports.add(
           new Heard(world.nowNs(), frame.route.to(), frame.report(), Report.legs(frame.length)));
+    } else if (!frame.arriving
+        && frame.is(Streaming.SERVICE, Streaming.CODEC.tagOf(Streaming.Subscribe.class))) {
+      subscriptions++;
     }
     if (!traps.isEmpty()) {
       traps.removeIf(trap -> trap.test(frame));

@@ -7,7 +7,6 @@ import dev.twinlane.io.Background;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.node.worker.replay.Replay;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.ArrayList;

@@ -9,6 +9,7 @@ import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Each change is logged once, and every replica obeys it from exactly its position. */
@@ -27,6 +28,12 @@ public final class ChangeCheck {
 
   public Deployment latest(int strategy) {
     return at(strategy, Long.MAX_VALUE).deployment;
+  }
+
+  /** Returns what a strategy ran before its last change. */
+  public Deployment.Code formerCode(int strategy) {
+    long last = Objects.requireNonNull(histories.get(strategy)).lastKey();
+    return at(strategy, last - 1).deployment.code();
   }
 
   public long count(int strategy) {

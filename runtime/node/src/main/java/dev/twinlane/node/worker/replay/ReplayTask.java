@@ -1,11 +1,11 @@
 package dev.twinlane.node.worker.replay;
 
-import java.util.Arrays;
-import dev.twinlane.wire.Deployment;
 import dev.twinlane.engine.Backlog;
 import dev.twinlane.engine.BacklogReader;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.io.JobPool.Priority;
+import dev.twinlane.wire.Deployment;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,8 +6,8 @@ import java.util.stream.Stream;
 
 /**
  * Decides which stream feeds each task, so that none holds up another's. Those that are up to date
- * share the main group. One that was just loaded or long stood still, or whose backlog fills its group's
- * budget, reads the log elsewhere until it is level again.
+ * share the main group. One that was just loaded or long stood still, or whose backlog fills its
+ * group's budget, reads the log elsewhere until it is level again.
  */
 final class StreamGroups {
   /** Each costs the log node another pass over the log. Further tasks share the last. */
