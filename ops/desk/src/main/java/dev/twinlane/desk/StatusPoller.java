@@ -27,7 +27,7 @@ public final class StatusPoller implements AutoCloseable {
   private final List<Consumer<View>> watchers = new CopyOnWriteArrayList<>();
   private final Thread thread = new Thread(this::watch, "status");
   private volatile @Nullable View latest;
-  private volatile @Nullable View lastLed;
+  private volatile @Nullable View firstUnled;
 
   StatusPoller(Operator operator) {
     this.operator = operator;
@@ -48,25 +48,28 @@ public final class StatusPoller implements AutoCloseable {
 
   /**
    * Returns a view that was asked for after this call began. Lanes change leaders with no fault,
-   * and both members may answer in between, so it looks again if a lane has only just lost its
-   * leader.
+   * and both members may answer in between, so it looks again until a lane has been seen without
+   * one for as long as a change can take.
    */
   public View fresh() {
-    long startNs = System.nanoTime();
-    View view = since(startNs);
-    while (!isLed(view) && wasLedAt(startNs) && System.nanoTime() - startNs < LEADER_CHANGE_NS) {
+    View view = since(System.nanoTime());
+    while (mayBeChangingLeader(view)) {
       view = since(System.nanoTime());
     }
     return view;
   }
 
-  private boolean isLed(View view) {
-    return view.survey().isLed(operator.config().topology().lanes());
+  private boolean mayBeChangingLeader(View view) {
+    View first = firstUnled;
+    long changeNs = LEADER_CHANGE_NS + operator.config().topology().settings().failureTimeoutNs();
+    return isUnled(view) && (first == null || view.askedNs() - first.askedNs() < changeNs);
   }
 
-  private boolean wasLedAt(long timeNs) {
-    View led = lastLed;
-    return led != null && timeNs - led.askedNs() < STALE_NS;
+  /** Returns whether a lane has a log node that answers, but no leader. */
+  private boolean isUnled(View view) {
+    Survey survey = view.survey();
+    return survey.lanes().values().stream()
+        .anyMatch(lane -> !survey.hasLeader(lane.member().lane()));
   }
 
   View view(boolean fresh) {
@@ -95,10 +98,11 @@ public final class StatusPoller implements AutoCloseable {
     View view = new View(timeMs, askedNs, survey, Health.of(operator.config().topology(), survey));
     watchers.forEach(watcher -> watcher.accept(view));
     latest = view;
-    if (isLed(view)) {
-      lastLed = view;
+    if (!isUnled(view)) {
+      firstUnled = null;
+    } else if (firstUnled == null) {
+      firstUnled = view;
     }
-
     return view;
   }
 
