@@ -1,6 +1,7 @@
 package dev.twinlane.lab.hazards;
 
 import static dev.twinlane.lab.hazards.Played.column;
+import static dev.twinlane.lab.hazards.Played.last;
 import static dev.twinlane.lab.hazards.Played.where;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,12 +37,16 @@ class ThreeDaysTest {
     long secondOpenNs = sessions.get(2).timeNs();
     assertThat(deathNs).isLessThan(secondOpenNs);
     assertThat(run.faultNs("kill", "end")).isGreaterThan(secondOpenNs);
-    List<Row> takeovers =
-        run.rows(
-            "exchange.csv",
-            row -> row.is("event", "fence") && row.is("site", "south") && row.timeNs() > deathNs);
-    assertThat(column(takeovers, "strategy"))
-        .containsAll(column(where(accepted, row -> row.is("site", "north")), "strategy"));
+    // Rights also move with no fault, so only the last fence tells who emitted at the death.
+    List<Row> fences = run.rows("exchange.csv", row -> row.is("event", "fence"));
+    for (String strategy : all) {
+      List<Row> own = where(fences, row -> row.is("strategy", strategy));
+      if (last(own, row -> row.timeNs() < deathNs).is("site", "north")) {
+        assertThat(own)
+            .as("South's takeover of " + strategy)
+            .anyMatch(row -> row.is("site", "south") && row.timeNs() > deathNs);
+      }
+    }
 
     assertThat(
             run.rows(
