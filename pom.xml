@@ -164,6 +164,7 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <twinlane.root>${maven.multiModuleProjectDirectory}</twinlane.root>
+            <twinlane.crowded>true</twinlane.crowded>
             <jqwik.database />
             <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
           </systemPropertyVariables>

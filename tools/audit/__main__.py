@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import argparse
 import fnmatch
-import os
 import re
 import shutil
 import sys
@@ -18,7 +17,6 @@ from .scenario import Scenario
 from .sweep import swept, untimed
 from .systematic import systematic
 
-CORES_PER_LAB = 16
 PEAK_TICKS_PER_SECOND = 40_000
 SHORT_TICKS_PER_SECOND = 10_000
 SWEEP_TICKS_PER_SECOND = 5_000
@@ -60,7 +58,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--only", metavar="GLOB", default="*", help="just the scenarios with such names")
     add("--shard", type=lambda text: _pair("/", text), metavar="I/N", default=(1, 1),
         help="every Nth scenario from the Ith, to share a set between machines")  # fmt: skip
-    add("--jobs", type=_positive, help=f"labs at a time (default: one for {CORES_PER_LAB} cores)")
+    add("--jobs", type=_positive, help="labs at a time, which divide the cores (default: 8 each)")
     remote = commands.add_parser("across", help="operate a cluster on other machines")
     remote.add_argument("seed", type=_positive)
     remote.add_argument("--out", type=Path, required=True, help="for the scenario and the evidence")
@@ -114,12 +112,6 @@ def _across(seed: int, out: Path, cluster: Path | None) -> int:
     return 1 if failures else 0
 
 
-def _cores() -> int:
-    if hasattr(os, "sched_getaffinity"):
-        return len(os.sched_getaffinity(0))
-    return os.cpu_count() or 1
-
-
 def main() -> int:
     parser = _parser()
     options = parser.parse_args()
@@ -132,8 +124,7 @@ def main() -> int:
                 parser.error(
                     "no scenario: give --short, --systematic, --sweep, --seeds or --operated"
                 )
-            jobs = options.jobs or max(1, _cores() // CORES_PER_LAB)
-            results = runner.run_all(scenarios, options.out, jobs)
+            results = runner.run_all(scenarios, options.out, options.jobs)
             print(runner.summary(results))
         elif options.command == "check":
             results = [runner.judge(path) for path in options.paths]

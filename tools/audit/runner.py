@@ -14,6 +14,7 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from statistics import median
 
+from .. import shares
 from . import checker, inquiry, operators, record, watcher
 from .operators import TWINLANE
 from .scenario import Scenario
@@ -57,11 +58,11 @@ def prepare(scenarios: Sequence[Scenario], out: Path) -> None:
         operators.build_probe(out)
 
 
-def run_all(scenarios: Sequence[Scenario], out: Path, jobs: int) -> list[Result]:
+def run_all(scenarios: Sequence[Scenario], out: Path, jobs: int | None) -> list[Result]:
     """Keeps only the failed runs' directories, and a line for each run in results.jsonl."""
     prepare(scenarios, out)
     results = []
-    pool = ThreadPoolExecutor(jobs)
+    pool = shares.pool(jobs)
     try:
         with open(out / RESULTS, "w", encoding="utf-8") as file:
             for done in as_completed([pool.submit(_run, scenario, out) for scenario in scenarios]):

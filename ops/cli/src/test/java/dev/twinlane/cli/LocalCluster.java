@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.admin.setup.Setup;
 import dev.twinlane.io.Names;
 import dev.twinlane.server.ClusterFiles;
+import dev.twinlane.lab.rig.Ports;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -22,6 +24,9 @@ import java.util.stream.Stream;
 /** Real processes on this machine, each started from its own directory as on a host of its own. */
 final class LocalCluster implements AutoCloseable {
   static final String JAR = "ROOT/sdk/examples/target/twinlane-examples.jar";
+
+  /** Held until this JVM ends, so that no other test takes a port while its node is down. */
+  private static final Ports CLAIMED = new Ports();
 
   private static final int PORTS = 30;
   private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -95,6 +100,8 @@ final class LocalCluster implements AutoCloseable {
   }
 
   void start(String node, ProcessBuilder process) throws IOException {
+    // The optimizing compilers of a whole cluster would starve this test and those beside it.
+    process.environment().put("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1");
     process
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(output(node).toFile()));
@@ -129,20 +136,11 @@ final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Returns the first of a run of free ports, below those that the kernel hands out itself. */
   private static int freePorts() {
-    return new Random()
-        .ints(100, 10_000, 30_000)
-        .filter(first -> IntStream.range(first, first + PORTS).allMatch(LocalCluster::isFree))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException taken) {
-      return false;
+    try {
+      return CLAIMED.takeRun(PORTS);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -42,6 +42,17 @@ public final class Ports implements AutoCloseable {
     }
   }
 
+  /** Returns the first of so many consecutive ports, which must fit in a block. */
+  public int takeRun(int count) throws IOException {
+    int first = take();
+    for (int last = first; last < first + count - 1; ) {
+      int port = take();
+      first = port == last + 1 ? first : port;
+      last = port;
+    }
+    return first;
+  }
+
   @Override
   public void close() {
     CloseHelper.quietCloseAll(claims);

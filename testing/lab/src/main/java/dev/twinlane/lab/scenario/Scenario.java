@@ -29,8 +29,12 @@ public record Scenario(
     List<StrategyGroup> strategies,
     List<PlannedFault> faults) {
 
-  /** With fewer cores the nodes queue for them, so timeouts must be longer and nothing may spin. */
-  public static final boolean CORES_TO_SPARE = Runtime.getRuntime().availableProcessors() >= 16;
+  /**
+   * With fewer cores the nodes queue for them, so timeouts must be longer and nothing may spin.
+   * Tests set the property, since several of them share the machine.
+   */
+  public static final boolean CORES_TO_SPARE =
+      Runtime.getRuntime().availableProcessors() >= 16 && !Boolean.getBoolean("twinlane.crowded");
 
   private static final double HEAVY_TICKS_PER_SECOND = 100_000;
 
