@@ -4,21 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.setup.Setup;
 import dev.twinlane.io.Names;
-import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.lab.rig.Ports;
+import dev.twinlane.server.ClusterFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Random;
 import java.util.spi.ToolProvider;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Real processes on this machine, each started from its own directory as on a host of its own. */
