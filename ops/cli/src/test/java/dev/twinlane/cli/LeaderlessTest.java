@@ -1,0 +1,42 @@
+package dev.twinlane.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.desk.Desk;
+import dev.twinlane.desk.View;
+import dev.twinlane.host.Console;
+import dev.twinlane.io.Names;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class LeaderlessTest {
+  @Test
+  void aSingleCommandWaitsOutAChangeOfLeaderButNotAnOutage(@TempDir Path directory)
+      throws Exception {
+    try (LocalCluster cluster = new LocalCluster(directory);
+        Console console = new Console(System.out)) {
+      cluster.configure(LocalCluster.toml(directory)).succeeded();
+      cluster.start("node --print-command", "north.log");
+      try (Desk desk = new Desk(directory, Names.OPERATOR, console)) {
+        while (desk.operator().survey(Duration.ofSeconds(30)).lanes().isEmpty()) {
+          Thread.sleep(100);
+        }
+        List<View> looks = new ArrayList<>();
+        desk.views().onView(looks::add);
+
+        desk.views().fresh();
+        assertThat(looks).hasSizeGreaterThan(1);
+
+        looks.clear();
+        desk.views().fresh();
+        assertThat(looks).hasSize(1);
+      }
+    }
+  }
+}
