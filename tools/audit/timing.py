@@ -62,7 +62,7 @@ def one_site_in_a_split(record: Record) -> Iterator[str]:
         sites = {o["site"] for o in orders if start < seconds(o["time_ns"]) < end}
         if len(sites) == len(SITES):
             yield f"both sites traded in the split that began at {phase.start:.2f} s"
-        expected = end - start > ORDER_GAP_S and _is_calm(before) and _due(record, start, end)
+        expected = end - start > ORDER_GAP_S and _is_calm(before) and due(record, start, end)
         if not sites and expected:
             yield f"neither site traded in the split that began at {phase.start:.2f} s"
 
@@ -136,10 +136,10 @@ def _idle(record: Record, start: float, end: float) -> list[str]:
         cause = seconds(order["cause_time_ns"])
         if start <= cause and seconds(order["time_ns"]) <= min(end, cause + FRESH_S):
             active.add(order["strategy"])
-    return sorted(_due(record, start, end) - active)
+    return sorted(due(record, start, end) - active)
 
 
-def _due(record: Record, start: float, end: float) -> set[str]:
+def due(record: Record, start: float, end: float) -> set[str]:
     """The strategies that nothing an operator did, and no night, can have kept from trading."""
     for close, reopen in days.nights(record):
         before, after = close - start, end - reopen

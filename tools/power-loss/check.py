@@ -16,6 +16,10 @@ from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+
+from tools.audit import record, timing
+
 SECOND_NS = 10**9
 # A status row is stamped before it is answered, and the machines' clocks differ a little.
 CLOCK_MARGIN_NS = SECOND_NS // 2
@@ -59,18 +63,22 @@ def commits(directory: Path) -> dict[int, list[tuple[int, int]]]:
     return reports
 
 
-def order_times(directory: Path) -> list[list[int]]:
+def order_times(directory: Path) -> dict[str, list[int]]:
     """Returns, for each strategy, when the exchange accepted its orders."""
     times: dict[str, list[int]] = defaultdict(list)
     for row in rows(directory / "exchange.csv"):
         if row["event"] == "order" and row["result"] == "accepted":
             times[row["strategy"]].append(int(row["time_ns"]))
-    return list(times.values())
+    return times
 
 
 def judge(
-    start: Start, reports: dict[int, list[tuple[int, int]]], orders: list[list[int]]
+    start: Start,
+    reports: dict[int, list[tuple[int, int]]],
+    orders: dict[str, list[int]],
+    due: set[str],
 ) -> tuple[bool, str]:
+    """Only the strategies that are due must trade: no operator has stopped or retired those."""
     held = bool(reports) and bool(orders)
     words = []
     for lane, seen in sorted(reports.items()):
@@ -79,11 +87,14 @@ def judge(
         held &= recovered is not None and recovered >= saved
         kept = "never recovered" if recovered is None else f"back with {recovered:,}"
         words.append(f"lane {lane} had committed {saved:,}, {kept}")
-    firsts = [times[bisect_left(times, start.time_ns) :][:1] for times in orders]
-    if orders and all(firsts):
+    later = [orders.get(strategy, []) for strategy in due]
+    firsts = [times[bisect_left(times, start.time_ns) :][:1] for times in later]
+    if not due:
+        words.append("every strategy was stopped by an operator")
+    elif all(firsts):
         wait_ns = max(first for (first,) in firsts) - start.time_ns
         held &= wait_ns <= RESUME_WITHIN_NS
-        words.append(f"all traded within {wait_ns / SECOND_NS:.1f} s")
+        words.append(f"all {len(due)} that were due traded within {wait_ns / SECOND_NS:.1f} s")
     else:
         held = False
         words.append("trading never resumed")
@@ -99,10 +110,14 @@ def main(arguments: list[str]) -> int:
         open_ns = int((directory / "open-ns.txt").read_text(encoding="utf-8"))
         starts = [start for output in outputs for start in restarts(output, open_ns)]
         reports, orders = commits(directory), order_times(directory)
+        run = record.read(directory, 0)
     except (OSError, KeyError, ValueError, TypeError) as error:
         print(f"{directory}: not the evidence of an audit: {error!r}", file=sys.stderr)
         return 2
-    findings = [judge(start, reports, orders) for start in sorted(starts, key=lambda s: s.time_ns)]
+    findings = []
+    for start in sorted(starts, key=lambda s: s.time_ns):
+        span = (start.time_ns / SECOND_NS, (start.time_ns + RESUME_WITHIN_NS) / SECOND_NS)
+        findings.append(judge(start, reports, orders, timing.due(run, *span)))
     findings = findings or [(False, "no member started again after the open")]
     for held, text in findings:
         print("ok    " if held else "FAILED", text)
