@@ -6,6 +6,8 @@ import dev.twinlane.desk.Desk;
 import dev.twinlane.desk.View;
 import dev.twinlane.host.Console;
 import dev.twinlane.io.Names;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +22,7 @@ class LeaderlessTest {
   void aSingleCommandWaitsOutAChangeOfLeaderButNotAnOutage(@TempDir Path directory)
       throws Exception {
     try (LocalCluster cluster = new LocalCluster(directory);
-        Console console = new Console(System.out)) {
+        Console console = new Console(new PrintStream(OutputStream.nullOutputStream()))) {
       cluster.configure(LocalCluster.toml(directory)).succeeded();
       cluster.start("node --print-command", "north.log");
       try (Desk desk = new Desk(directory, Names.OPERATOR, console)) {
