@@ -16,7 +16,7 @@ lawful order seconds late.
 The chosen rule starts the clock at the later of the order's cause and its epoch's fence, since no
 order can leave before either. It counts only faults on the sender, the way from it to the exchange,
 and the exchange. A pause counts only if it began after that moment: a stopped process decides
-nothing. `PlantedBreachTest` has a case for each fault that must not excuse an order, and
+nothing. `TimeBreachTest` has a case for each fault that must not excuse an order, and
 `SoundEvidenceTest` one for each that must.
 
 The 100 ms allowed for scheduling is a judgement, not a measurement. It has to cover a whole cluster

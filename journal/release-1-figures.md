@@ -62,7 +62,7 @@ taskset -c 5 twinlane backtest --jar target/dip.jar --data day.itch
 
 ## Changing a running strategy: under load
 
-`tools/speed/changes-under-load LAB_DIR`, started beside `lab run` or `lab up`, upgrades one strategy to code that throws and
+`tools/speed/changes-under-load LAB_DIR` (in release 0.1.0 only), started beside `lab run` or `lab up`, upgrades one strategy to code that throws and
 another to code that loops, fixes both, and attaches 1.5 GB to a third. Its header gives the options.
 
 With 400 strategies at 2,000,000 ticks a second for 100 s, in one run on a 32-core AMD EPYC virtual machine:
@@ -92,7 +92,7 @@ With 4,000 strategies of up to 41 symbols, on 4 workers a site and 2 lanes, on a
 | `GET /api/board`, 470 kB | median 41 ms |
 | Sorting or filtering in Chromium | 16 to 43 ms |
 
-To measure the effect on latency, run a scenario with and without this beside it. It asks both desks for what a page asks for.
+To measure the effect on latency, run a scenario with and without this tool of release 0.1.0 beside it. It asks both desks for what a page asks for.
 
 ```sh
 python3 -m tools.viewers runs/watched --pages 2 &

@@ -44,12 +44,7 @@ class ChangingTest {
   @BeforeEach
   void startCluster() throws Exception {
     cluster = new LocalCluster(directory);
-    cluster
-        .configure(
-            LocalCluster.toml(directory) + "market = '" + Outcome.ROOT + "/scenarios/demo.toml'")
-        .succeeded();
-    cluster.startAll(NODE);
-    cluster.awaitStatus("no strategy is deployed");
+    cluster.startOnDemoMarket();
   }
 
   @AfterEach

@@ -25,10 +25,7 @@ class HaltingTest {
   @Test
   void aRunawayIsResetAndAHaltWithNoMajorityOutlastsARestart() throws Exception {
     try (LocalCluster cluster = new LocalCluster(directory)) {
-      String market = "market = '" + Outcome.ROOT + "/scenarios/demo.toml'";
-      cluster.configure(LocalCluster.toml(directory) + market).succeeded();
-      cluster.startAll(NODE);
-      cluster.awaitStatus("no strategy is deployed");
+      cluster.startOnDemoMarket();
       String deploy =
           "deploy --jar "
               + LocalCluster.JAR

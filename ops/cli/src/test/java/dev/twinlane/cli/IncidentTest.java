@@ -43,12 +43,7 @@ class IncidentTest {
   @Test
   void anUnhedgedPairIsFoundAndClosedAndNothingMoreIsSold() throws Exception {
     try (LocalCluster cluster = new LocalCluster(directory)) {
-      cluster
-          .configure(
-              LocalCluster.toml(directory) + "market = '" + Outcome.ROOT + "/scenarios/demo.toml'")
-          .succeeded();
-      cluster.startAll("node --print-command");
-      cluster.awaitStatus("no strategy is deployed");
+      cluster.startOnDemoMarket();
       String deploy = "deploy --class Pair --symbols 1,0" + cluster.jar("pair", "Pair", PAIR);
       cluster.run(deploy + " --home north --name one").succeeded();
       cluster.run(deploy + " --home south --name two").succeeded();

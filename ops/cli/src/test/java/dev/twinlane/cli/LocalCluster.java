@@ -62,6 +62,13 @@ final class LocalCluster implements AutoCloseable {
     return run("cluster configure DIR/cluster.toml");
   }
 
+  /** Makes a cluster that plays the demo's market, starts its nodes, and waits until they serve. */
+  void startOnDemoMarket() throws IOException, InterruptedException {
+    configure(toml(directory) + "market = '" + Outcome.ROOT + "/scenarios/demo.toml'").succeeded();
+    startAll("node --print-command");
+    awaitStatus("no strategy is deployed");
+  }
+
   Outcome run(String line) {
     return Outcome.of(line + " --cluster DIR", directory);
   }

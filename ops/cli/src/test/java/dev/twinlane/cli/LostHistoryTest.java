@@ -22,12 +22,7 @@ class LostHistoryTest {
   @Test
   void noListingOfAHaltedLanePassesForWhole() throws Exception {
     try (LocalCluster cluster = new LocalCluster(directory)) {
-      cluster
-          .configure(
-              LocalCluster.toml(directory) + "market = '" + Outcome.ROOT + "/scenarios/demo.toml'")
-          .succeeded();
-      cluster.startAll(NODE);
-      cluster.awaitStatus("no strategy is deployed");
+      cluster.startOnDemoMarket();
       cluster
           .run(
               "deploy --jar "

@@ -93,10 +93,7 @@ class RestoreTest {
 
   private static LocalCluster start(Path directory) throws Exception {
     LocalCluster cluster = new LocalCluster(directory);
-    String market = "market = '" + Outcome.ROOT + "/scenarios/demo.toml'";
-    cluster.configure(LocalCluster.toml(directory) + market).succeeded();
-    cluster.startAll("node --print-command");
-    cluster.awaitStatus("no strategy is deployed");
+    cluster.startOnDemoMarket();
     return cluster;
   }
 

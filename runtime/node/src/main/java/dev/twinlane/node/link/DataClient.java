@@ -1,6 +1,5 @@
 package dev.twinlane.node.link;
 
-import dev.twinlane.io.Agent;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
@@ -9,8 +8,7 @@ import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
 
 /** Pulls data sets from a log node into an intake, and asks again until it has them. */
-public final class DataClient implements Agent, LinkHandler {
-  private static final long ASK_INTERVAL_NS = 500_000_000L;
+public final class DataClient implements ArtifactClient, LinkHandler {
   private static final long AFTER_FAILURE_NS = 5_000_000_000L;
 
   private final Environment environment;
@@ -26,17 +24,19 @@ public final class DataClient implements Agent, LinkHandler {
     this.intake = intake;
   }
 
+  @Override
   public void want(String hash) {
     if (!wanted.contains(hash)) {
       wanted.add(hash);
     }
   }
 
-  /** Stops asking for a data set, which has come one way or another. */
+  @Override
   public void forget(String hash) {
     wanted.remove(hash);
   }
 
+  @Override
   public boolean wantsAny() {
     return !wanted.isEmpty();
   }

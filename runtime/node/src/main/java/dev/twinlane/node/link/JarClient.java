@@ -1,7 +1,6 @@
 package dev.twinlane.node.link;
 
 import dev.twinlane.engine.sandbox.StrategyCode;
-import dev.twinlane.io.Agent;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
@@ -15,12 +14,10 @@ import java.util.function.BiConsumer;
 import org.agrona.DirectBuffer;
 
 /** Fetches jars by hash from a log node, and asks again until it is told to forget them. */
-public final class JarClient implements Agent, LinkHandler {
+public final class JarClient implements ArtifactClient, LinkHandler {
   public static final String SERVICE = "jars";
   public static final Codec<Message> CODEC =
       new Codec<>(Message.class, 16, List.of(Get.class, Jar.class));
-
-  private static final long ASK_INTERVAL_NS = 500_000_000L;
 
   /** What crosses the link. */
   public sealed interface Message {}
@@ -41,16 +38,19 @@ public final class JarClient implements Agent, LinkHandler {
     this.arrived = arrived;
   }
 
+  @Override
   public void want(String hash) {
     if (wanted.add(hash)) {
       askAtNs = 0;
     }
   }
 
+  @Override
   public void forget(String hash) {
     wanted.remove(hash);
   }
 
+  @Override
   public boolean wantsAny() {
     return !wanted.isEmpty();
   }

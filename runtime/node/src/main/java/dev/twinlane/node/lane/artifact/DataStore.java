@@ -1,7 +1,6 @@
 package dev.twinlane.node.lane.artifact;
 
 import dev.twinlane.engine.artifact.ArtifactFinder;
-import dev.twinlane.io.Agent;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
@@ -10,6 +9,7 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Names;
+import dev.twinlane.node.link.ArtifactClient;
 import dev.twinlane.node.link.DataClient;
 import dev.twinlane.node.link.DataIntake;
 import dev.twinlane.node.link.DataMessage;
@@ -24,7 +24,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Keeps data sets by hash, serves them, and gets any that it lacks from the other site. */
-public final class DataStore extends FileStore implements Agent, LinkHandler {
+public final class DataStore extends FileStore implements LinkHandler {
   private static final String DRAFT = "incoming-data";
 
   /** A log that shares the disk never has to wait for more than this to be flushed. */
@@ -50,23 +50,8 @@ public final class DataStore extends FileStore implements Agent, LinkHandler {
   }
 
   @Override
-  void fetch(String hash) {
-    peer.want(hash);
-  }
-
-  @Override
-  void forget(String hash) {
-    peer.forget(hash);
-  }
-
-  @Override
-  boolean awaitsAny() {
-    return peer.wantsAny();
-  }
-
-  @Override
-  public long poll(long nowNs) {
-    return peer.poll(nowNs);
+  ArtifactClient peer() {
+    return peer;
   }
 
   @Override

@@ -1,13 +1,15 @@
 package dev.twinlane.node.lane.artifact;
 
+import dev.twinlane.io.Agent;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
+import dev.twinlane.node.link.ArtifactClient;
 import java.util.HashSet;
 import java.util.Set;
 
 /** Files of one kind that entries name by hash. Those that it lacks come from the other site. */
-abstract class FileStore implements ArtifactSweeper.Shelf {
+abstract class FileStore implements Agent, ArtifactSweeper.Shelf {
   static final int MAX_READS = 64;
 
   final Disk disk;
@@ -24,13 +26,13 @@ abstract class FileStore implements ArtifactSweeper.Shelf {
     this.sweeper = sweeper;
   }
 
-  /** Asks the other site for a file. */
-  abstract void fetch(String hash);
+  /** Returns the client of the other site's store. */
+  abstract ArtifactClient peer();
 
-  /** Stops asking for a file. */
-  abstract void forget(String hash);
-
-  abstract boolean awaitsAny();
+  @Override
+  public final long poll(long nowNs) {
+    return peer().poll(nowNs);
+  }
 
   public final boolean has(String hash) {
     return stored.contains(hash);
@@ -39,7 +41,7 @@ abstract class FileStore implements ArtifactSweeper.Shelf {
   public final void need(String hash) {
     sweeper.onNamed(hash);
     if (!has(hash)) {
-      fetch(hash);
+      peer().want(hash);
     }
   }
 

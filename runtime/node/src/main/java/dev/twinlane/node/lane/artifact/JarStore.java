@@ -2,7 +2,6 @@ package dev.twinlane.node.lane.artifact;
 
 import dev.twinlane.engine.artifact.ArtifactFinder;
 import dev.twinlane.engine.sandbox.StrategyCode;
-import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
@@ -10,6 +9,7 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.SmallFiles;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.link.ArtifactClient;
 import dev.twinlane.node.link.JarClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /** Keeps jars by hash, serves them, and gets any that it lacks from the other site. */
-public final class JarStore extends FileStore implements Agent, LinkHandler {
+public final class JarStore extends FileStore implements LinkHandler {
   private static final String PREFIX = ArtifactFinder.JAR_PREFIX;
 
   private final JarClient peer;
@@ -46,18 +46,8 @@ public final class JarStore extends FileStore implements Agent, LinkHandler {
   }
 
   @Override
-  void fetch(String hash) {
-    peer.want(hash);
-  }
-
-  @Override
-  void forget(String hash) {
-    peer.forget(hash);
-  }
-
-  @Override
-  boolean awaitsAny() {
-    return peer.wantsAny();
+  ArtifactClient peer() {
+    return peer;
   }
 
   /** Stores a jar, and then tells why it could not, or empty. A full archive stops no node. */
@@ -85,11 +75,6 @@ public final class JarStore extends FileStore implements Agent, LinkHandler {
   }
 
   private record Written(String hash, String refusal) {}
-
-  @Override
-  public long poll(long nowNs) {
-    return peer.poll(nowNs);
-  }
 
   @Override
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {

@@ -32,14 +32,14 @@ public final class NeededArtifacts {
     if (!missing.isEmpty()) {
       for (String hash : missing.stream().filter(this::has).toList()) {
         missing.remove(hash);
-        stores.forEach(store -> store.forget(hash));
+        stores.forEach(store -> store.peer().forget(hash));
       }
     }
   }
 
   /** Returns the strategies that could not start from what is stored here. */
   public List<Integer> lacking(LaneState state) {
-    if (stores.stream().noneMatch(FileStore::awaitsAny)) {
+    if (stores.stream().noneMatch(store -> store.peer().wantsAny())) {
       return List.of();
     }
     return state.strategies().stream()

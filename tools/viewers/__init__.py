@@ -1,1 +1,0 @@
-"""Keeps dashboards' polling open against a cluster, to measure what that costs it."""
