@@ -27,6 +27,8 @@ PRICE_PER_DAY = 10**8
 PROBE_NOTIONAL = 10**14
 # A new strategy trades within this time, if a site and a majority are there for it.
 START_LIMIT_S = 3.0
+# A desk's view is at most this old.
+STALE_S = 2.0
 
 
 @dataclass(frozen=True)
@@ -182,6 +184,20 @@ def stopped_means_stopped(record: Record) -> Iterator[str]:
     for intent, state in saved(record):
         if state.paused or state.retired:
             yield f"{intent['strategy']} saved {intent['order_id']} while paused or retired"
+
+
+def stopped_is_never_shown_trading(record: Record) -> Iterator[str]:
+    """Between a confirmed pause or retirement and any `resume`, no desk shows it as trading."""
+    for stop in (c for c in record.commands if c.words[0] in ("pause", "retire") and c.code == 0):
+        name = stop.words[1]
+        resumes = (c for c in record.commands if list(c.words[:2]) == ["resume", name])
+        # An unconfirmed command may be logged at any later time.
+        starts = (c.start for c in resumes if c.code == 1 or c.end > stop.start)
+        until = min(starts, default=math.inf) - STALE_S
+        for look in (k for k in record.looks if stop.end + STALE_S < k.time < until):
+            calm = not any(f.start < look.time + 1 and stop.end < f.over + 7 for f in record.faults)
+            if calm and name in look.trading and not record.starved(stop.end, look.time):
+                yield f"{look.desk} showed {name} as trading at {look.time:.1f} s, though stopped"
 
 
 def probes_show_each_change(record: Record) -> Iterator[str]:

@@ -4,26 +4,31 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterator
 
-from . import availability, changes, days, halts, limits, reductions, safety, sweep, timing, trail
+from . import availability, changes, days, fates, halts, limits, reductions
+from . import safety, sweep, timing, trail
 from .faults import SITES
 from .operators import READS
 from .record import Record
 
 CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
-    "P1": (safety.nothing_lost,),
+    "P1": (safety.nothing_lost, fates.cancellations_are_reported),
     "P2": (safety.nothing_twice,),
     "P3": (safety.in_log_order,),
-    "P4": (safety.same_hashes,),
+    "P4": (safety.same_hashes, safety.hashes_are_the_replays),
     "P5": (
         safety.one_emitter,
+        safety.epochs_were_granted,
         timing.stops_in_time,
         timing.silent_once_succeeded,
         timing.one_site_in_a_split,
     ),
-    "P6": (safety.recovers_first, safety.one_leader),
+    "P6": (safety.recovers_first, safety.one_leader, safety.commits_last),
     "P7": (timing.nothing_stale,),
     "P8": (safety.fills_count_once,),
     "P9": (availability.healthy_way_is_used, availability.outages_are_told),
+    "linked": (fates.legs_share_one_fate,),
+    "late start": (fates.latecomers_wait_for_an_emitter,),
+    "states": (changes.stopped_is_never_shown_trading,),
     "sweep": (sweep.waits_are_short,),
     "commands": (changes.one_history, changes.answers_are_true, changes.deploys_are_true),
     "changes": (changes.probes_show_each_change,),

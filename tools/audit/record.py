@@ -25,6 +25,7 @@ _CHANGE = re.compile(r"(\S+): change (\d+) \((\w+)\) by (\S+)(?: via \S+)? at po
 _HOLD = re.compile(
     r"/(\d+) note: halt of (\S+) (lifted )?at position (\d+) by ([^\s:]+)(?:: (\S+))?\n"
 )
+_UNSENT = re.compile(r"cancelled unsent: order (\w+)")
 _REDUCTION = re.compile(
     r"/(\d+) note: reduce-only of (\S+) (begins|ends) at position (\d+) by (\S+)"
 )
@@ -121,6 +122,12 @@ class Record:
     looks: list[Look] = field(default_factory=list)
     reductions: set[Reduction] = field(default_factory=set)
     health: list[Row] = field(default_factory=list)
+    # From the fresh replay: the site of each epoch, the hash at each checkpoint, each lane's end.
+    grants: dict[tuple[str, str], str] = field(default_factory=dict)
+    replayed: dict[tuple[str, str], str] = field(default_factory=dict)
+    ends: dict[str, int] = field(default_factory=dict)
+    # The orders that workers printed as cancelled unsent, or None if some output is missing.
+    reported: set[str] | None = None
 
     def orders(self) -> list[Row]:
         return [row for row in self.exchange if row["event"] == "order"]
@@ -223,6 +230,10 @@ def read(directory: Path, grace: float) -> Record:
             for lane, scope, verb, at, by in _REDUCTION.findall(printed)
         },
         rows("health"),
+        {(row["strategy"], row["epoch"]): row["site"] for row in rows("grants")},
+        {(row["strategy"], row["position"]): row["hash"] for row in rows("replay-hashes")},
+        {row["lane"]: int(row["end_position"]) for row in rows("lanes")},
+        set(_UNSENT.findall(printed)) if printed and "lines were dropped" not in printed else None,
     )
 
 

@@ -32,7 +32,7 @@ def nothing_lost(record: Record) -> Iterator[str]:
         elif (
             due == "cancelled-unsent"
             and not intent["max_age_ns"]
-            and not _cut_short(record, intent)
+            and not cut_short(record, intent)
         ):
             yield f"{order_id} never expires, but was cancelled unsent"
     for order in record.orders():
@@ -43,7 +43,7 @@ def nothing_lost(record: Record) -> Iterator[str]:
             yield f"{order['order_id']} was sent with other terms than the log's"
 
 
-def _cut_short(record: Record, intent: Row) -> bool:
+def cut_short(record: Record, intent: Row) -> bool:
     """Whether a halt or its day's end came before any later order of its strategy."""
     strategy, place = intent["strategy"], (int(intent["position"]), int(intent["ordinal"]))
     end = days.end(record, intent)
@@ -100,6 +100,28 @@ def same_hashes(record: Record) -> Iterator[str]:
     compared = {strategy for (strategy, _), both in sites.items() if len(both) == len(SITES)}
     for strategy in sorted(record.workers.keys() - compared):
         yield f"the twins of {strategy} were never compared"
+
+
+def hashes_are_the_replays(record: Record) -> Iterator[str]:
+    """Twins that went wrong together agree with each other, but not with a fresh replay."""
+    for row in record.hashes:
+        if record.replayed.get((row["strategy"], row["position"]), row["hash"]) != row["hash"]:
+            yield f"{row['strategy']} differs from the replay at position {row['position']}"
+
+
+def epochs_were_granted(record: Record) -> Iterator[str]:
+    for row in record.exchange if record.grants else ():
+        if record.grants.get((row["strategy"], row["epoch"])) != row["site"]:
+            yield f"the log did not grant {row['site']} epoch {row['epoch']} of {row['strategy']}"
+
+
+def commits_last(record: Record) -> Iterator[str]:
+    """The log that is left reaches every commit position that a member reported while trading."""
+    for row in record.status:
+        if row["role"] and seconds(row["time_ns"]) < record.duration - 1:
+            end = record.ends.get(row["endpoint"].partition("/")[2], math.inf)
+            if int(row.get("commit_position", 0)) > end:
+                yield f"{row['endpoint']} committed {row['commit_position']}; the log ends at {end}"
 
 
 def one_emitter(record: Record) -> Iterator[str]:
