@@ -211,6 +211,7 @@ class DashboardTest extends DashboardRig {
     assertThat(cluster.run("cancelled --unacknowledged --limit 10000").out()).doesNotContain(order);
     assertThat(cluster.run("cancelled --limit 10000").out()).contains(order);
     assertThat(cluster.run("acknowledge --all").succeeded()).contains("Acknowledged");
+    assertThat(page.locator("#cancelled tbody tr:has-text('maker-10')")).hasCount(0);
   }
 
   private void declaresTheSiteGone() {

@@ -160,7 +160,7 @@ class ReplicationTest {
 
     cluster.network.heal(Cluster.NORTH, Cluster.WITNESS);
     cluster.await(() -> cluster.leads(NORTH, 0));
-    assertThat(cluster.log(NORTH).commitPosition()).isGreaterThanOrEqualTo(saved);
+    assertThat(cluster.log(NORTH).commitPosition()).isGreaterThan(saved);
     cluster.awaitProgress();
     cluster.checkHistory();
   }

@@ -40,6 +40,7 @@ final class Setting {
   long journalKeptNs = ExchangeConfig.ENDLESS;
   long reportDelayNs;
   long feedKeptNs = ExchangeConfig.DEFAULT_FEED_KEPT_NS;
+  int logMemoryBytes = 256 << 10;
   long witnessQuotaBytes = 64 << 20;
   long archiveRetentionMs = Settings.DEFAULTS.archiveRetentionMs();
   int snapshotIntervalMs = 700;
@@ -63,7 +64,7 @@ final class Setting {
         new Settings(
             100,
             32 << 10,
-            256 << 10,
+            logMemoryBytes,
             witnessQuotaBytes,
             archiveRetentionMs,
             Settings.WHOLE_DISK,

@@ -14,7 +14,14 @@ import org.junit.jupiter.api.Test;
 
 /** Within 2 s the status says whether a strategy can trade, and names the part that is slow. */
 class SicknessStatusTest {
-  private final Script script = new Script(Setting.northTrades(2));
+  private final Script script = new Script(setting());
+
+  /** A worker's stream window is a 32nd of the log's memory, and must cover the slow link. */
+  private static Setting setting() {
+    Setting setting = Setting.northTrades(2);
+    setting.logMemoryBytes = 4 << 20;
+    return setting;
+  }
 
   @Test
   void healthyClusterBlamesNothing() {
@@ -44,7 +51,7 @@ class SicknessStatusTest {
   @Test
   void loneWorkerTradesWhileItsOrdersComeInTime() {
     script.powerOff(5000, SOUTH_WORKER);
-    slow(NORTH_LOG, NORTH_WORKER, 130);
+    slow(NORTH_LOG, NORTH_WORKER, 200);
     assertThat(strategy().emission().obstacle()).isEmpty();
     assertThat(script.tap.sentSince(script.nowNs() - 500 * MILLISECOND_NS)).isNotEmpty();
   }
