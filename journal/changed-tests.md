@@ -162,7 +162,7 @@ A model's review of each diff, by one that wrote none of these changes except th
 | The lab's `slow` keeps a worker's replay on the lane's thread | Yes. The pool's threads were not slowed, so the standby of `h3` did not lag. | Yes. The test is unchanged. A slowed worker no longer exercises the pool. |
 | `SicknessStatusTest` slows a lone worker's link by 130 ms, not 200 | In part. Its stream window of 16 KB cannot carry 200 ms. | **Looser.** A wider window would have kept the case. On real processes with default settings that case passes: no intent expired, and the longest wait was 236 ms. |
 
-These changes were made by their reviewer, and nobody else has checked them.
+These changes were made by their reviewer, and were checked [later](#a-second-reading).
 
 | Change | Why |
 |---|---|
@@ -179,10 +179,37 @@ Two later changes, model-labelled like the rest:
 ## A deployment in the second segment
 
 `aStrategyWhoseDeploymentHasExpiredIsReplayedFromASnapshot` left out a lane's first segment, and expected a replay to be refused. Once it was not, most likely because the deployment
-lay in the second. It now removes the oldest segments until the replay fails, and then asserts what it did before. Nobody else has reviewed this.
+lay in the second. It now removes the oldest segments until the replay fails, and then asserts what it did before.
 
 ## The lagging standby, by replica
 
 `h3StandbySecondsBehindWhenTheEmittersSiteDies` failed in CI, and showed a real fault, which is [mended](bugs-hazards.md). Its assertion was also out of date: it forbade any emitter
 while the worker's slowest replica was 2 s behind, though replicas now catch up one by one. It now requires each emitting replica to have reached what the log had committed 2 s earlier.
 The scenario and the limit are unchanged.
+
+## A second reading
+
+A model that wrote none of these changes read each against its history.
+
+| Change | Old test wrong? | New one as strict? |
+|---|---|---|
+| `h6PowerFails...` has a market of 75 s, not 30 | Yes. Twelve failed returns home now take longer than 30 s, by design. | Yes. The cuts are the same, and each wait for health keeps its bound. |
+| `h14Survivor...` isolates North, and accepted an equal commit position | The set-up was, since the witness now relays. The comparison was not. | **No. Restored:** the position must again be greater, and is. |
+| `Script` levels the sites' links, and waits for the home leader | Yes. Scripts name the leader, which now follows the links. | Yes for what they assert. Uneven links are left to the seeds, which still draw them. |
+| `SicknessStatusTest` slowed a link by 130 ms, not 200 | Only its 16 KB window was. | **No. Restored:** 200 ms, with a window of 128 KB. |
+| `AuthoringTest` removes segments until the replay fails | Yes | Yes. But it also needed a checkpoint behind the snapshot, and failed on a busy machine. It now compares with the whole replay, which a third reader found stricter. |
+| `DashboardTest` cancels its own intents | Yes. A failover no longer cancels any. | **Not quite. Restored:** `acknowledge --all` must again take the strategy's intents off the page. |
+| `DashboardTest` expects `SiteLost`, signs in by a form, and lets a viewer have plain buttons | Yes. The product changed. | Yes. A viewer's actions must still be refused. |
+| The engine's `ReplayTest` allows a replica 10,000 bytes, not 5,500 | Yes. It now holds quotes and linked groups. | Looser, and unrecorded until now. It takes 9,200, so the margin is 9%. |
+| The checker's `ReplayTest` expects nine verdicts | Yes. P9 is new. | Yes |
+| `LostHistoryTest` restores the archives too | Yes | Yes. No assertion changed. |
+| Samples for P1 to P8 are not judged for P9; a slow probe works once in 4 ms; resuming counts from a restarted exchange's answer | Yes, for the reasons above | Yes, by reading |
+| P9 allows a failover the `report_delay` | Yes. A fence waits its turn behind late reports. | Looser only in scenarios that set one |
+| P9 excuses a starved machine | Yes on 2 cores, where it measured the machine | **Looser, and left so.** A cluster that stalls is idle and gets no excuse, but one that burns its own cores does. An untold outage is excused by any one starved process, not only by one on each way. Only a run on a quiet machine judges P9 fully. |
+| `h3Standby...` judges each emitting replica | Yes. Replicas catch up one by one. | Yes. The bound is still 2 s, and some replica must now be seen to emit. |
+| `PricingTest`, `LimitsTest`: an unpriced buy is denied | Yes. The rule was. | Stricter |
+| `BooksTest` and `BacktestTest` have the widest band | Yes. They buy before the first tick, and are not about the band. | Yes. No assertion changed. |
+| `NewcomersTest`, `AdmissionTest`: a name that was only claimed may change its lane | Yes. The rule changed. | Yes, with new cases that a deployed name still cannot. |
+| `DeployUnderHaltTest` expects `LateStart` | Yes | Yes, still exact |
+
+The mutants' test no longer requires a row for each in a page, since that table is gone. Its reviewer made that change.

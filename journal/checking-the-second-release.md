@@ -93,3 +93,19 @@ the first release took 11 s.
 
 The sweep and the runs on separate machines were not repeated on it. One way to break P4 [remains open](retention.md#a-spoiled-replica-that-was-trusted-alone), and no
 seed of these reached it.
+
+## Promises that the audit did not check
+
+A model that wrote none of the runtime compared the design's, the README's and the manual's promises with the audit. Seven had no independent check, and now have one with a planted breach.
+
+| Promise | What could have passed |
+|---|---|
+| A cancelled intent is *reported* | A cancellation that only the log knew of |
+| Linked legs share one fate | A second leg sent without its first |
+| An epoch is a grant in the log | A site that used the other's grant, if the other never did |
+| Replicas equal a replay | Twins that went wrong together. Only the lab compared them. |
+| Nothing committed is lost | A lost tail that held no order |
+| A late strategy waits for its emitter | Intents that expire while it loads |
+| A stopped strategy is not shown as trading | A desk that said so after a confirmed `pause` |
+
+The [audit's page](../tools/audit/README.md#what-is-promised-and-how-it-is-checked) lists what is left to other layers.

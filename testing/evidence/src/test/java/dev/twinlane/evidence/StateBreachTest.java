@@ -1,6 +1,5 @@
 package dev.twinlane.evidence;
 
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.Stream;
