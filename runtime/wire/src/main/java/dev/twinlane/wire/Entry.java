@@ -42,7 +42,7 @@ public sealed interface Entry {
               LeaseLimit.class,
               ReduceOnly.class,
               Acknowledge.class,
-              LateStart.class));
+              LateStart.class, Abandon.class));
 
   /** Moves log time on and fires timers. It also records where both inputs continue. */
   record Clock(long timeNs, long nextFeedSequence, long nextReportSequence) implements Entry {}
@@ -248,6 +248,9 @@ public sealed interface Entry {
    * replica at {@code site} count as agreed until it holds a trusted snapshot from here on.
    */
   record TrustAlone(int strategy, Site site) implements Entry {}
+
+  /** A retired strategy runs nowhere, and the log that could rebuild it is gone from both sites. */
+  record Abandon(int strategy) implements Entry {}
 
   /** An operator suspends a strategy until both replicas are rebuilt and agree. */
   record Rebuild(int strategy) implements Entry {}

@@ -64,13 +64,24 @@ class LastStartScriptsTest {
     finish(script);
   }
 
+  @Test
+  void siteThatCouldStoreNothingMoreLearnsThatItsLogMayGo() {
+    Script script = onSmallDisks(1, 60);
+    script.node(SOUTH_LOG).data().setCapacityBytes(2 * DISK_BYTES);
+    fillArchives(script);
+    script.powerOff(2 * OUTAGE_MS, NORTH_WORKER, SOUTH_WORKER);
+    script.runMs(2 * OUTAGE_MS);
+
+    finish(script);
+  }
+
   @Seeds
   void retiringAStrategyThatNobodyRunsLetsTheOthersTrade(long seed) {
     Script script = onSmallDisks(seed, 45);
     script.command(new Entry.Move(0, 2));
     script.runUntil(() -> script.count("entry Moved") == 1);
     fillArchives(script);
-    script.powerOff(10 * OUTAGE_MS, "north.worker2", "south.worker2");
+    script.powerOff(OUTAGE_MS + 15_000, "north.worker2", "south.worker2");
     script.runMs(OUTAGE_MS + 5000);
     assertThat(irreplaceable(script))
         .isNotEmpty()
@@ -82,6 +93,13 @@ class LastStartScriptsTest {
     long retiredNs = script.nowNs();
     script.runUntil(() -> !script.tap.sentSince(retiredNs).isEmpty());
     assertThat(irreplaceable(script)).isEmpty();
+
+    script.runUntil(() -> script.count("entry Abandon") > 0 && script.node("north.worker2").up());
+    script.runMs(3000);
+    assertThat(script.worker("north.worker2").loading()).isZero();
+    assertThat(script.health().alerts())
+        .extracting(Alert::name)
+        .doesNotContain(AlertKind.LOG_HELD, AlertKind.SITE_CANNOT_BE_LOST);
   }
 
   private static Script onSmallDisks(long seed, long marketSeconds) {

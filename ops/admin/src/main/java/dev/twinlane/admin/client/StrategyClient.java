@@ -234,6 +234,12 @@ public final class StrategyClient {
               ? change(now, Entry.Change.Action.REVISE, retired, who)
               : changeFurther(stopFlat(now, who), Entry.Change.Action.REVISE, retired, who);
     }
+    if (workersInReach().isEmpty()) {
+      throw new IOException(
+          now.deployment().name()
+              + " is retired, but its orders stay open until one of its workers runs; if none will,"
+              + " cancel them at the venue");
+    }
     return await(now, books -> books.openOrders() == 0);
   }
 

@@ -1,10 +1,11 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
-import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -13,6 +14,9 @@ import java.util.List;
  */
 final class LastStarts {
   private static final long NONE = Long.MAX_VALUE;
+
+  /** Whose log is meant. */
+  private enum Keeper { THIS_SITE, EITHER_SITE }
 
   private final Site here;
   private final ReplicatedLog log;
@@ -26,43 +30,75 @@ final class LastStarts {
     this.seats = seats;
   }
 
-  /** Returns the lowest position that must stay. Entries yet to be applied may need any. */
+  /** Returns the lowest position that must stay here. */
   long lowest(LaneState state, long nowNs) {
+    long lowest = lowest(state, Keeper.THIS_SITE, nowNs);
+    // A full disk stores no entries, so this site would never read of the snapshots that free it.
+    return log.dataRoomBytes() > 0 ? lowest : Math.max(lowest, peerLog.neededPast(state.position));
+  }
+
+  /** Returns the lowest position that must stay at one site or the other. */
+  long lowestAnywhere(LaneState state, long nowNs) {
+    return peerLog.known() ? lowest(state, Keeper.EITHER_SITE, nowNs) : 1;
+  }
+
+  /** Returns the lowest position that must stay here for one strategy. */
+  long of(LaneState state, StrategyRecord hosted, long nowNs) {
+    return of(state, hosted, Keeper.THIS_SITE, nowNs);
+  }
+
+  /** Returns whether a retired strategy runs nowhere, and no snapshot of it can be continued. */
+  boolean beyondRecall(LaneState state, StrategyRecord hosted, long nowNs) {
+    if (!hosted.current().retired() || !hosted.needsLog()) {
+      return false;
+    }
+    return (peerLog.known() || state.gone == here.other())
+        && Arrays.stream(Site.values())
+            .allMatch(
+                site ->
+                    !runs(hosted, site, nowNs)
+                        && start(state, hosted, site, peerLog.oldestPosition()) == NONE);
+  }
+
+  /** Entries that are yet to be applied may need any later position. */
+  private long lowest(LaneState state, Keeper keeper, long nowNs) {
     long lowest = state.position + 1;
     List<StrategyRecord> strategies = state.strategies();
     for (int i = 0; i < strategies.size(); i++) {
-      lowest = Math.min(lowest, of(state, strategies.get(i), nowNs));
+      lowest = Math.min(lowest, of(state, strategies.get(i), keeper, nowNs));
     }
     return lowest;
   }
 
   /**
-   * Returns the lowest position that must stay for one strategy. While it trades, the start of the
-   * nearest replica that runs is enough. Otherwise nobody knows which worker will bring it back.
+   * While a strategy trades, the start of the nearest replica that runs is enough. Otherwise nobody
+   * knows which worker will bring it back.
+   *
+   * <p>Twins that are being compared soon have a newer start. Others may not for days, so their log
+   * is left to the other site if that has room.
    */
-  long of(LaneState state, StrategyRecord hosted, long nowNs) {
+  private long of(LaneState state, StrategyRecord hosted, Keeper keeper, long nowNs) {
     Site near = state.gone != here && runs(hosted, here, nowNs) ? here : here.other();
     boolean sound = runs(hosted, near, nowNs) && hosted.agreement.suspended().isEmpty();
     if (!hosted.needsLog() || (hosted.current().retired() && !sound)) {
       return NONE;
     }
-    boolean compared = sound && runs(hosted, near.other(), nowNs);
-    long nearStart = start(state, hosted, near, compared);
-    return sound && nearStart != NONE
-        ? nearStart
-        : Math.min(nearStart, start(state, hosted, near.other(), compared));
+    boolean alone = keeper == Keeper.THIS_SITE;
+    long oldest = alone ? log.oldestPosition() : peerLog.oldestPosition();
+    long nearStart = start(state, hosted, near, oldest);
+    long farStart = start(state, hosted, near.other(), oldest);
+    if (alone && !(sound && runs(hosted, near.other(), nowNs))) {
+      nearStart = peerLog.takesOver(nearStart) ? NONE : nearStart;
+      farStart = peerLog.takesOver(farStart) ? NONE : farStart;
+    }
+    return sound && nearStart != NONE ? nearStart : Math.min(nearStart, farStart);
   }
 
-  /**
-   * A worker with no trusted snapshot that the log reaches falls back on an untrusted one. Twins
-   * that are being compared soon have a newer start. Others may not for days, so their log is left
-   * to the other site if that has room.
-   */
-  private long start(LaneState state, StrategyRecord hosted, Site site, boolean compared) {
+  /** A worker with no trusted snapshot that the log reaches falls back on an untrusted one. */
+  private static long start(LaneState state, StrategyRecord hosted, Site site, long oldest) {
     long trusted = hosted.restorableFrom(site);
-    long start = trusted >= log.oldestPosition() ? trusted : hosted.held(site).newer() + 1;
-    boolean keptThere = !compared && peerLog.takesOver(start);
-    return site == state.gone || start < log.oldestPosition() || keptThere ? NONE : start;
+    long start = trusted >= oldest ? trusted : hosted.held(site).newer() + 1;
+    return site == state.gone || start < oldest ? NONE : start;
   }
 
   private boolean runs(StrategyRecord hosted, Site site, long nowNs) {

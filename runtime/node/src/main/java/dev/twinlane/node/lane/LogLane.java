@@ -119,11 +119,9 @@ public final class LogLane implements Agent {
     log = Logs.open(environment, config, site, lane, events);
     hooks.onOpen(log);
     seats = new WorkerHealth(topology);
-    long bytesPerSecond =
-        Math.max(1, topology.settings().snapshotBytesPerSecond() / topology.lanes());
-    peerLog =
-        new PeerLog(environment, Names.endpoint(peer, lane), log, this::safeFrom, bytesPerSecond);
-    peerLogServer = new PeerLogServer(log, this::safeFrom);
+    long bytesPerSecond = Math.max(1, topology.settings().snapshotBytesPerSecond() / topology.lanes());
+    peerLog = new PeerLog(environment, Names.endpoint(peer, lane), log, this::safeFrom, bytesPerSecond);
+    peerLogServer = new PeerLogServer(log, this::safeFrom, this::neededAnywhere);
     retention = new LogRetention(environment, topology, site, log, peerLog, seats, artifacts);
     trimmer = new Trimmer(environment, log, retention);
     opening = new OpeningPreparation(log);
@@ -226,6 +224,10 @@ public final class LogLane implements Agent {
 
   private long safeFrom() {
     return retention.safeFrom();
+  }
+
+  private long neededAnywhere() {
+    return retention.neededAnywhere();
   }
 
   private long peerGoneThrough() {
@@ -422,7 +424,7 @@ public final class LogLane implements Agent {
     }
 
     @Override
-    public void propose(Entry.TrustAlone order) {
+    public void propose(Entry order) {
       LogLane.this.propose(order);
     }
 

@@ -52,13 +52,14 @@ final class LogRetention {
   private long safeFrom;
   private long measureAtNs;
   private long irreplaceableFrom = 1;
+  private long neededAnywhere = 1;
 
   /** What a look leads to. */
   interface Output {
     /** Tells workers which hosts are absent and where the log starts, which no entry announces. */
     void refresh(StrategyRecord hosted);
 
-    void propose(Entry.TrustAlone order);
+    void propose(Entry order);
   }
 
   private record Mark(long atNs, long position) {}
@@ -113,6 +114,11 @@ final class LogRetention {
     return irreplaceableFrom;
   }
 
+  /** Returns the position from which one site or the other must keep the log. */
+  long neededAnywhere() {
+    return neededAnywhere;
+  }
+
   /** Returns how far the lane had come so long ago that snapshots should have passed it, or 0. */
   private long overduePosition(long nowNs) {
     Mark oldest = marks.peek();
@@ -122,6 +128,14 @@ final class LogRetention {
   /** Returns whether a strategy's host at a site runs no replica that could emit. */
   boolean absent(StrategyRecord hosted, Site site) {
     return !seats.at(site, hosted.worker()).able(hosted.strategy(), environment.nowNs());
+  }
+
+  /** Returns whether a worker would try for ever to load a strategy that was abandoned. */
+  boolean loadsInVain(StrategyRecord hosted, int worker) {
+    WorkerHealth.Seat seat = seats.at(here, worker);
+    return hosted.agreement.isAbandoned()
+        && seat.heardNs() != 0
+        && !seat.latest().ready(hosted.strategy());
   }
 
   /** Looks at a state that is up to date. */
@@ -146,6 +160,8 @@ final class LogRetention {
       Optional<Site> alone = loneTrust.judge(state, hosted, nowNs);
       if (alone.isPresent()) {
         output.propose(new Entry.TrustAlone(hosted.strategy(), alone.get()));
+      } else if (lastStarts.beyondRecall(state, hosted, nowNs)) {
+        output.propose(new Entry.Abandon(hosted.strategy()));
       }
     }
   }
@@ -156,6 +172,7 @@ final class LogRetention {
     if (nowNs >= measureAtNs) {
       measureAtNs = nowNs + LOOK_EVERY_NS;
       irreplaceableFrom = lastStarts.lowest(state, nowNs);
+      neededAnywhere = lastStarts.lowestAnywhere(state, nowNs);
     }
   }
 

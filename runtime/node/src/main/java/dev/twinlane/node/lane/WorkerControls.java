@@ -169,7 +169,7 @@ final class WorkerControls implements LinkHandler {
         peerLog.known() || state.gone == site.other() ? oldest : 0,
         hosted.snapshotFrom(site, retention.safeFrom()),
         new Control.Part(
-            hosting.role(worker),
+            retention.loadsInVain(hosted, worker) ? Control.Role.NONE : hosting.role(worker),
             hosting.worker(),
             hosting.since(),
             hosted.heldForMove(site, hosting.worker()),

@@ -81,6 +81,11 @@ public final class PeerLog implements ReplayableLog, Agent {
         && position < Math.min(extent.askerSafeFrom(), ownSafeFrom.getAsLong());
   }
 
+  /** Returns from where on the log is needed, if the other site is past a position, or else 1. */
+  public long neededPast(long position) {
+    return extent != null && extent.last() > position ? extent.neededFrom() : 1;
+  }
+
   @Override
   public LogReader replayReader(long position) {
     return new Reader(position);

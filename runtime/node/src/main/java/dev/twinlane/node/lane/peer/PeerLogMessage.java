@@ -24,8 +24,9 @@ sealed interface PeerLogMessage {
    *
    * @param safeFrom the lowest position that it is not about to drop
    * @param askerSafeFrom what the question said
+   * @param neededFrom the lowest position that it knows either site to need for a rebuild
    */
-  record Extent(long oldest, long safeFrom, long last, long askerSafeFrom)
+  record Extent(long oldest, long safeFrom, long last, long askerSafeFrom, long neededFrom)
       implements PeerLogMessage {}
 
   /** Asks for the next batches of a numbered reader. A link has one such request at a time. */

@@ -22,6 +22,7 @@ public final class PeerLogServer implements LinkHandler {
 
   private final ReplicatedLog log;
   private final LongSupplier safeFrom;
+  private final LongSupplier neededFrom;
 
   /** They stay open between requests, since each reads the archive ahead. */
   private final Int2ObjectHashMap<Cursor> cursors = new Int2ObjectHashMap<>();
@@ -39,8 +40,9 @@ public final class PeerLogServer implements LinkHandler {
     }
   }
 
-  /** {@code safeFrom} gives the lowest position that this site is not about to drop. */
-  public PeerLogServer(ReplicatedLog log, LongSupplier safeFrom) {
+  /** The suppliers give the fields of {@link PeerLogMessage.Extent} that have their names. */
+  public PeerLogServer(ReplicatedLog log, LongSupplier safeFrom, LongSupplier neededFrom) {
+    this.neededFrom = neededFrom;
     this.log = log;
     this.safeFrom = safeFrom;
   }
@@ -82,7 +84,7 @@ public final class PeerLogServer implements LinkHandler {
         PeerLogMessage.CODEC.send(
             link,
             new PeerLogMessage.Extent(
-                log.oldestPosition(), safeFrom.getAsLong(), log.commitPosition(), get.safeFrom()));
+                log.oldestPosition(), safeFrom.getAsLong(), log.commitPosition(), get.safeFrom(), neededFrom.getAsLong()));
       }
     } else if (message instanceof PeerLogMessage.Read read) {
       MalformedException.check(read.from() > 0, "positions count from 1");

@@ -20,6 +20,7 @@ public record Agreement(
   private static final int MAX_WAITING = 8;
   private static final String HOPELESS =
       "its replicas differ even when rebuilt: it is not deterministic";
+  private static final String ABANDONED = "it was retired, and the log to rebuild it is gone";
 
   /** One replica's hash at one checkpoint. */
   public record Published(Site site, long checkpoint, long hash) {}
@@ -33,9 +34,17 @@ public record Agreement(
     return suspended.startsWith("its replicas differ");
   }
 
-  /** Returns whether a rebuild has failed to make the replicas agree. */
+  /** Returns whether a rebuild has failed to make the replicas agree, or none is possible. */
   boolean hopeless() {
-    return suspended.equals(HOPELESS);
+    return suspended.equals(HOPELESS) || isAbandoned();
+  }
+
+  public boolean isAbandoned() {
+    return suspended.equals(ABANDONED);
+  }
+
+  Agreement abandoned() {
+    return rebuilding(rebuild, ABANDONED);
   }
 
   /** Returns whether the hashes were equal at one of the last three checkpoints. */

@@ -311,6 +311,8 @@ public final class LaneState {
           });
     } else if (entry instanceof Entry.TrustAlone order) {
       change(order.strategy(), hosted -> hosted.trustAlone(order.site(), position));
+    } else if (entry instanceof Entry.Abandon order) {
+      change(order.strategy(), hosted -> hosted.agreement = hosted.agreement.abandoned());
     } else if (entry instanceof Entry.Move move) {
       change(move.strategy(), hosted -> hosted.move(move.worker(), position));
     } else if (entry instanceof Entry.Moved moved) {

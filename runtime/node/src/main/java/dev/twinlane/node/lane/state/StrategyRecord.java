@@ -257,7 +257,7 @@ public final class StrategyRecord {
     return hosting.moving() ? Math.min(restorableFrom(site), arriving) : restorableFrom(site);
   }
 
-  /** Returns false for one that was retired because no rebuild makes its replicas agree. */
+  /** Returns false for one that was retired, and whose replicas no rebuild makes agree. */
   public boolean needsLog() {
     return !(current().retired() && agreement.hopeless());
   }
