@@ -9,6 +9,7 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Settings;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,13 @@ final class Granter {
   private final Settings settings;
   private final GrantEvents events;
   private final Int2ObjectHashMap<Recalled> recalls = new Int2ObjectHashMap<>();
-  private long decidedThrough;
+
+  /**
+   * By strategy, the position of its last recall or grant. Decisions rest on committed state, so
+   * the next waits for that. Other strategies need not: a lost site's leases end one by one.
+   */
+  private final Long2LongHashMap decidedAt = new Long2LongHashMap(0);
+
   private long decideAtNs;
 
   /** A recall of {@code epoch}, after which its holder may send until {@code endNs} at most. */
@@ -53,19 +60,17 @@ final class Granter {
   }
 
   long poll(long nowNs) {
-    // Decisions rest on committed state, so the last ones must be part of it.
-    if (state.position < decidedThrough || !appender.hasRoom() || appender.resting()) {
+    if (!appender.hasRoom() || appender.resting()) {
       return Long.MAX_VALUE;
     }
     if (nowNs >= decideAtNs) {
       decideAtNs = nowNs + settings.renewalNs() / 2;
-      long before = appender.lastPosition();
       List<StrategyRecord> strategies = state.strategies();
       for (int i = 0; i < strategies.size(); i++) {
-        decide(strategies.get(i), nowNs);
-      }
-      if (appender.lastPosition() > before) {
-        decidedThrough = appender.lastPosition();
+        StrategyRecord hosted = strategies.get(i);
+        if (state.position >= decidedAt.get(hosted.strategy())) {
+          decide(hosted, nowNs);
+        }
       }
     }
     return decideAtNs;
@@ -82,7 +87,7 @@ final class Granter {
     decideAtNs = Math.min(decideAtNs, endNs);
     Why why = right.recalled() ? Why.NONE : choice.whyMove(hosted, nowNs);
     if (why != Why.NONE) {
-      appender.add(new Entry.Recall(hosted.strategy(), right.epoch()));
+      log(hosted, new Entry.Recall(hosted.strategy(), right.epoch()));
       recalls.put(hosted.strategy(), new Recalled(right.epoch(), endNs, right.site().other()));
       events.onRecall(hosted, why, nowNs);
     }
@@ -116,9 +121,14 @@ final class Granter {
     Site site =
         suspended ? null : choice.successor(hosted, toward, leases.commitWaitNs(nowNs), nowNs);
     if (site != null) {
-      appender.add(new Entry.Grant(hosted.strategy(), site, choice.holderAt(hosted, site)));
+      log(hosted, new Entry.Grant(hosted.strategy(), site, choice.holderAt(hosted, site)));
       recalls.remove(hosted.strategy());
       events.onGrant(hosted, site, choice.whyChosen(hosted, site), nowNs);
     }
+  }
+
+  private void log(StrategyRecord hosted, Entry decision) {
+    appender.add(decision);
+    decidedAt.put(hosted.strategy(), appender.lastPosition());
   }
 }

@@ -54,6 +54,27 @@ class GranterTest {
   }
 
   @Test
+  void grantWaitsForNoCommitOfAnotherStrategy() {
+    lagsMs.remove(Site.NORTH);
+    runMs(LEASE_MS - 1);
+    log.commit(SoloLog.deploy(1));
+    long beforeGrants = log.appender.lastPosition();
+    for (int ms = 0; ms < LEASE_MS / 2; ms++) {
+      nowNs += MS;
+      Renewal renewal = Renewals.of(Site.SOUTH, 1, 2, 0);
+      if (ms > 0) {
+        renewal.addReady(1, 0);
+      }
+      Renewals.deliver(renewal, seats, nowNs);
+      granter.poll(nowNs);
+    }
+    assertThat(log.state.position).isEqualTo(beforeGrants);
+
+    log.commit();
+    assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH, new Entry.Grant(1, Site.SOUTH, 2));
+  }
+
+  @Test
   void newLeaderWaitsAWholeLeaseOfItsOwn() {
     lagsMs.remove(Site.NORTH);
     runMs(LEASE_MS - 1);
