@@ -27,8 +27,7 @@ Only the third was built. The first stays as its last resort, since no disk is e
 3. If the archive is about to drop it for lack of room, or has lost it, and one replica has run alone for 2 s, a log node logs
    `TrustAlone`. That replica's hashes count until it holds one new trusted snapshot, and then comparisons are needed again.
 
-A strategy with no running replica for as long as both the disk and the archive last cannot start again. `LogHeld` gives the time left
-from three snapshot intervals on.
+`LogHeld` gives the time left from three snapshot intervals on.
 
 On real processes, with 64 MB data disks, 1 MB segments, 2 s snapshots and 60,000 ticks/s, a worker was killed for 60 s. The data disk
 stayed between 35% and 40% full while the archive grew by 100 MB. `drain 1` then took 9 s without the dead worker, and the status was READY.
@@ -72,12 +71,36 @@ With that first version a log node on a 768 kB disk stopped for lack of space at
 My wrong guess was that the last room was too small for a summary and a ballot. A larger one changed nothing.
 `healthyStrategyKeepsItsLogWhileNoDiskHasRoom` fails without the rule. No earlier script had taken away the room of the archives, the log disks and the workers together.
 
-What remains:
+## Never dropping a strategy's last start
 
-- A strategy that is suspended, or has no replica at all, keeps its log against a full archive only until its snapshot is three intervals and 5 s old.
-  After that it can still be lost, as `LogHeld` warns.
-- Log that had already gone to a roomy archive still expires early if that archive then fills. Snapshots are asked for at that moment, but nothing waits for them.
-- While the ticks pause, other entries still use the reserve. Once it is gone the lane stands until an operator frees or grows the data disks.
+That rule left three holes, all of them known and written down as limits:
+
+- A strategy that was suspended, or had no replica, kept its log against a full archive only for three snapshot intervals and 5 s.
+- The rule governed what left the data disk. Log that had gone to a roomy archive still expired when that archive filled later.
+- While ticks paused, clocks, checkpoints, hashes and lease confirmations went on using the reserve. Once it was gone, the entries that free the log no longer fitted.
+
+The tests had missed the first two because the only script with dead workers and full archives ended within the three intervals. `LastStartScriptsTest` has a script for each, and all failed first.
+
+| Option | Verdict |
+|---|---|
+| Drop the log of a stuck strategy, so that the others trade on | It was the old rule. The system then destroys state to save time, and cannot know which matters more. |
+| Keep only the stuck strategy's own entries | Needs a second, filtered store, and a strategy on busy symbols keeps most of the log anyway. |
+| **One position that nothing may pass, and ticks pause** | Chosen. `LastStarts` gives it, and trimming, expiry and dropping all obey it. The operator decides, by `retire`. |
+
+The price is that one strategy can stop its lane, after the data disk and the archive have both filled, with `LogHeld` counting down all that time.
+
+Keeping the log made three more things necessary.
+
+| Problem | Fix |
+|---|---|
+| A pause of two simulated minutes used up a small disk's reserve, and the lane never resumed. | With half of the reserve gone the leader logs no routine. It logs a checkpoint only when a snapshot waits for agreement and both replicas run. Spacing checkpoints ever further apart would be simpler, but the recovery would then take as long as the pause. |
+| The site with the smaller disk filled completely. It could then not store the entries that said that its log might go. | A site that is low and behind takes the other site's word for the lowest position needed. |
+| On real processes, a strategy that was retired with both workers dead lost its log as intended, and then kept `LogHeld` and `SiteCannotBeLost` raised. | The lane logs `Abandon` for it, and its workers stop trying to load it. |
+
+On real processes, with 32 MB data disks, 24 MB archives and 200,000 ticks/s, both workers were killed for 35 s. The data disks stood at 94% and 88% from the tenth second on,
+and `LogIrreplaceable` named both strategies. One was retired. The other traded again when the workers returned, with no more room given.
+
+What remains: if the full site stays behind until the witness is at its quota, nothing commits, not even `retire`. The way out is more room, or `site-gone`.
 
 ## Moving without the dead worker
 

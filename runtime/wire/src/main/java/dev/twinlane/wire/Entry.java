@@ -42,7 +42,8 @@ public sealed interface Entry {
               LeaseLimit.class,
               ReduceOnly.class,
               Acknowledge.class,
-              LateStart.class, Abandon.class));
+              LateStart.class,
+              Abandon.class));
 
   /** Moves log time on and fires timers. It also records where both inputs continue. */
   record Clock(long timeNs, long nextFeedSequence, long nextReportSequence) implements Entry {}

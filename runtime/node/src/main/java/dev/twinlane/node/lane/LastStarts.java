@@ -1,8 +1,8 @@
 package dev.twinlane.node.lane;
 
-import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import java.util.Arrays;
@@ -16,7 +16,10 @@ final class LastStarts {
   private static final long NONE = Long.MAX_VALUE;
 
   /** Whose log is meant. */
-  private enum Keeper { THIS_SITE, EITHER_SITE }
+  private enum Keeper {
+    THIS_SITE,
+    EITHER_SITE
+  }
 
   private final Site here;
   private final ReplicatedLog log;

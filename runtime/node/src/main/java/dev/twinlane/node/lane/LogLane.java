@@ -119,8 +119,10 @@ public final class LogLane implements Agent {
     log = Logs.open(environment, config, site, lane, events);
     hooks.onOpen(log);
     seats = new WorkerHealth(topology);
-    long bytesPerSecond = Math.max(1, topology.settings().snapshotBytesPerSecond() / topology.lanes());
-    peerLog = new PeerLog(environment, Names.endpoint(peer, lane), log, this::safeFrom, bytesPerSecond);
+    long bytesPerSecond =
+        Math.max(1, topology.settings().snapshotBytesPerSecond() / topology.lanes());
+    peerLog =
+        new PeerLog(environment, Names.endpoint(peer, lane), log, this::safeFrom, bytesPerSecond);
     peerLogServer = new PeerLogServer(log, this::safeFrom, this::neededAnywhere);
     retention = new LogRetention(environment, topology, site, log, peerLog, seats, artifacts);
     trimmer = new Trimmer(environment, log, retention);

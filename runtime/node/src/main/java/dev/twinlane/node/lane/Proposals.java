@@ -31,7 +31,8 @@ final class Proposals {
     MalformedException.check(
         entry instanceof Entry.Release
             || entry instanceof Entry.Halt
-            || ((entry instanceof Entry.TrustAlone || entry instanceof Entry.Abandon) && worker == 0)
+            || ((entry instanceof Entry.TrustAlone || entry instanceof Entry.Abandon)
+                && worker == 0)
             || (entry instanceof Entry.Hashes hashes && hashes.site() == site)
             || (entry instanceof Entry.SnapshotsHeld held
                 && held.site() == site

@@ -84,7 +84,11 @@ public final class PeerLogServer implements LinkHandler {
         PeerLogMessage.CODEC.send(
             link,
             new PeerLogMessage.Extent(
-                log.oldestPosition(), safeFrom.getAsLong(), log.commitPosition(), get.safeFrom(), neededFrom.getAsLong()));
+                log.oldestPosition(),
+                safeFrom.getAsLong(),
+                log.commitPosition(),
+                get.safeFrom(),
+                neededFrom.getAsLong()));
       }
     } else if (message instanceof PeerLogMessage.Read read) {
       MalformedException.check(read.from() > 0, "positions count from 1");
