@@ -12,13 +12,14 @@ import java.util.stream.Collectors;
 
 /** How the JVM of a node is started. */
 public final class NodeJvm {
-  /** A small nursery keeps the simulated exchange's pauses to a millisecond or two. */
-  private static final List<String> EXCHANGE_COLLECTOR =
+  /** Code that is busy while a node starts or loads a strategy, and that no order waits for. */
+  private static final List<String> STARTING_CODE =
       List.of(
-          "-XX:+UseSerialGC",
-          "-Xmn16m",
-          "-XX:MaxTenuringThreshold=1",
-          "-XX:PretenureSizeThreshold=128k");
+          "com/fasterxml/", "com/sun/crypto/provider/PB", "dev/twinlane/engine/sandbox/DeterminismCheck",
+          "dev/twinlane/engine/sandbox/Program", "java/lang/ClassLoader", "java/lang/invoke/", "java/math/", "java/net/UR",
+          "java/security/", "java/util/jar/", "java/util/regex/", "java/util/stream/", "java/util/zip/Zip",
+          "jdk/internal/jimage/", "jdk/internal/loader/", "jdk/internal/module/", "jdk/internal/org/",
+          "org/objectweb/", "sun/net/www/", "sun/security/ec/", "sun/security/util/", "sun/security/x509/", "sun/util/");
 
   private NodeJvm() {}
 
@@ -60,10 +61,7 @@ public final class NodeJvm {
       options.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms32m", "-Xmx512m"));
       return options;
     }
-    // Growing metaspace would take a collection.
-    options.add("-XX:MetaspaceSize=256m");
-    long startMb = usualMb(topology, node);
-    options.addAll(node.equals(Names.EXCHANGE) ? EXCHANGE_COLLECTOR : collector(startMb));
+    options.addAll(collector(topology, node));
     // Compiled code would throw a strategy's commonest exceptions with no stack trace.
     options.add("-XX:-OmitStackTraceInFastThrow");
     // The first touch of a page can take milliseconds in a virtual machine.
@@ -73,16 +71,10 @@ public final class NodeJvm {
       // their speed.
       options.add("-XX:ObjectAlignmentInBytes=64");
     }
-    // Code compiled for the branches seen so far is thrown away at the open or in a failover, just
-    // when it is needed. Compiling early lets the quiet traffic before an open do the warming.
-    options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
-    options.add("-XX:CompileThresholdScaling=0.25");
-    // A busy compiler drops the methods that have not run lately, which is all that was warmed.
-    options.add("-XX:TieredCompileTaskTimeout=600000");
-    options.addAll(List.of("-XX:Tier3DelayOn=100000", "-XX:Tier4LoadFeedback=100000"));
+    options.addAll(compiler());
     // A periodic safepoint would make strategies wait for a snapshot thread's page faults.
     options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:GuaranteedSafepointInterval=0"));
-    options.addAll(List.of("-Xms" + startMb + "m", "-Xmx" + heapMb(topology, node) + "m"));
+    
     options.add("-XX:MaxDirectMemorySize=" + directMb(topology, node) + "m");
     options.add("-Dtwinlane.offHeap=true");
     // The JVM's counters are a mapped file, and a write to one can stall behind a busy disk.
@@ -91,28 +83,43 @@ public final class NodeJvm {
   }
 
   /**
-   * Both collectors work beside the node's threads, and stop them for about 0.2 ms. ZGC maps its
-   * heap three times on Java 17, so it serves only where Shenandoah is left out. The heap passes
-   * its usual size only if it must, as new pages are slow.
+   * Little lives on the heap, so one thread empties the nursery in a millisecond or two. A large
+   * one would save up what the start left for one long pause. Growing the heap or metaspace would
+   * take a full collection. A concurrent collector takes cores that a busy machine cannot spare.
    */
-  private static List<String> collector(long usualMb) {
-    List<String> options =
-        new ArrayList<>(List.of("-XX:ConcGCThreads=1", "-XX:ParallelGCThreads=1"));
+  private static List<String> collector(Topology topology, String node) {
+    return List.of(
+        "-XX:+UseSerialGC",
+        "-Xmn" + nurseryMb(node) + "m",
+        "-Xms" + usualMb(topology, node) + "m",
+        "-Xmx" + heapMb(topology, node) + "m",
+        "-XX:MetaspaceSize=256m",
+        "-XX:MaxTenuringThreshold=1",
+        // The log's chunks live for good, so they skip the nursery.
+        "-XX:PretenureSizeThreshold=128k");
+  }
 
-    if (System.getProperty("java.vendor", "").startsWith("Oracle")) {
-      options.addAll(List.of("-XX:+UseZGC", "-XX:-ZUncommit", "-XX:-ZProactive"));
-      options.add("-XX:SoftMaxHeapSize=" + usualMb + "m");
-    } else {
-      options.addAll(List.of("-XX:+UseShenandoahGC", "-XX:+UnlockExperimentalVMOptions"));
-      options.addAll(List.of("-XX:-ShenandoahUncommit", "-XX:-ShenandoahPacing"));
-      // A cycle follows about 60 MB of garbage, however much is live.
-      options.addAll(
-          List.of("-XX:ShenandoahGCHeuristics=compact", "-XX:ShenandoahAllocationThreshold=7"));
-      options.add("-XX:ShenandoahGuaranteedGCInterval=0");
-      // The log's chunks would waste half of a smaller region.
-      options.add("-XX:ShenandoahRegionSize=2m");
-    }
+  private static List<String> compiler() {
+    List<String> options = new ArrayList<>();
+    // Code compiled for the branches seen so far is thrown away at the open or in a failover, just
+    // when it is needed. Compiling early lets the quiet traffic before an open do the warming.
+    options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+    options.add("-XX:CompileThresholdScaling=0.25");
+    // A busy compiler drops the methods that have not run lately, which is all that was warmed.
+    options.add("-XX:TieredCompileTaskTimeout=600000");
+    options.addAll(List.of("-XX:Tier3DelayOn=100000", "-XX:Tier4LoadFeedback=100000"));
+    // With no branch left out, the usual inlining keeps the compiler busy well into the open.
+    options.addAll(
+        List.of("-XX:MaxInlineLevel=6", "-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=150"));
+    // The optimising compiler gives up at once on these, and the quick one serves them.
+    options.add("-XX:CompileCommand=quiet");
+    STARTING_CODE.forEach(
+        prefix -> options.add("-XX:CompileCommand=MaxNodeLimit," + prefix + "*.*,1"));
     return options;
+  }
+
+  private static int nurseryMb(String node) {
+    return Names.isLogNode(node) ? 32 : 16;
   }
 
   /** Returns the most that a node's heap may take. */
@@ -120,7 +127,7 @@ public final class NodeJvm {
     return usualMb(topology, node) + (node.equals(Names.EXCHANGE) ? 2048 : 640);
   }
 
-  /** Returns what a node usually keeps on the heap, with room for its garbage. */
+  /** Returns what a node usually keeps on the heap for good, and its nursery. */
   private static long usualMb(Topology topology, String node) {
     int lanes =
         node.equals(Names.WITNESS)
@@ -129,7 +136,7 @@ public final class NodeJvm {
     boolean cachesLog = Names.workerOf(node) == 0 && !node.equals(Names.EXCHANGE);
     long laneMb = topology.settings().logMemoryBytes() >> 20;
     long cacheMb = node.equals(Names.WITNESS) ? Math.min(laneMb, 16) : laneMb;
-    return 160 + (cachesLog ? lanes * (cacheMb + cacheMb / 4) : 0);
+    return 96 + nurseryMb(node) + (cachesLog ? lanes * (cacheMb + cacheMb / 4) : 0);
   }
 
   private static long directMb(Topology topology, String node) {
