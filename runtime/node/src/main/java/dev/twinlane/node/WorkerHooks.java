@@ -1,5 +1,7 @@
 package dev.twinlane.node;
 
+import java.lang.management.ThreadMXBean;
+
 import com.sun.management.OperatingSystemMXBean;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Replica;
@@ -15,6 +17,9 @@ import java.util.function.Function;
 
 /** How a worker's host supplies code and watches replicas. */
 public interface WorkerHooks {
+  /** Looking it up takes microseconds, and makes garbage. */
+  ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   /** Turns a jar into a maker of strategies by class name. Called on a background thread. */
   default Function<String, Strategy> load(byte[] jar) {
     return new StrategyCode(jar)::create;
@@ -32,7 +37,7 @@ public interface WorkerHooks {
 
   /** Returns the processor time that the calling thread has used. */
   default long cpuNs() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    return THREADS.getCurrentThreadCpuTime();
   }
 
   /**
