@@ -40,10 +40,7 @@ final class TickColumn {
       lowest = Math.min(lowest, values[i]);
       highest = Math.max(highest, values[i]);
     }
-    long step = Math.max(1, highest - lowest);
-    for (int i = 0; i < count && step > 1; i++) {
-      step = greatestCommonDivisor(values[i] - lowest, step);
-    }
+    long step = divideByCommonStep(lowest, highest - lowest);
     int width = Long.SIZE - Long.numberOfLeadingZeros((highest - lowest) / step);
     out.putSigned(lowest).put(step).put(width);
     MutableDirectBuffer buffer = out.buffer();
@@ -51,13 +48,48 @@ final class TickColumn {
     long pending = 0;
     int pendingBits = 0;
     for (int i = 0; i < count; i++) {
-      pending |= (step == 1 ? values[i] - lowest : (values[i] - lowest) / step) << pendingBits;
+      pending |= values[i] << pendingBits;
       pendingBits += width;
-      buffer.putLong(at, pending);
-      at += pendingBits / Byte.SIZE;
-      pending >>>= pendingBits & -Byte.SIZE;
-      pendingBits %= Byte.SIZE;
+      if (pendingBits >= Long.SIZE) {
+        buffer.putLong(at, pending);
+        at += Long.BYTES;
+        pendingBits -= Long.SIZE;
+        pending = values[i] >>> (width - pendingBits);
+      }
     }
+    buffer.putLong(at, pending);
+  }
+
+  /**
+   * Turns each value into its number of steps above the lowest, and returns the step. Division is
+   * slow, so it tries multiplying by the step's inverse, which is exact for a multiple of the step.
+   */
+  private long divideByCommonStep(long lowest, long range) {
+    long step = Math.max(1, range);
+    long inverse = inverseOfOddPart(step);
+    for (int i = 0; i < count && step > 1; i++) {
+      long above = values[i] - lowest;
+      long steps = (above >>> Long.numberOfTrailingZeros(step)) * inverse;
+      if (steps < 0 || Math.multiplyHigh(steps, step) != 0 || steps * step != above) {
+        step = greatestCommonDivisor(above, step);
+        inverse = inverseOfOddPart(step);
+      }
+    }
+    int shift = Long.numberOfTrailingZeros(step);
+    for (int i = 0; i < count; i++) {
+      values[i] = ((values[i] - lowest) >>> shift) * inverse;
+    }
+    return step;
+  }
+
+  /** Returns it modulo 2^64. Each of Newton's rounds doubles the bits that are right, from 3. */
+  private static long inverseOfOddPart(long positive) {
+    long odd = positive >>> Long.numberOfTrailingZeros(positive);
+    long inverse = odd;
+    for (int round = 0; round < 5; round++) {
+      inverse *= 2 - odd * inverse;
+    }
+    return inverse;
   }
 
   /** Reads so many values, and returns their sum. */
