@@ -213,3 +213,8 @@ A model that wrote none of these changes read each against its history.
 | `DeployUnderHaltTest` expects `LateStart` | Yes | Yes, still exact |
 
 The mutants' test no longer requires a row for each in a page, since that table is gone. Its reviewer made that change.
+
+## The lagging standby's first fence
+
+The check that no fence precedes the reading of the grant also took the worker's slowest replica for all of them, and failed on slower machines.
+The first fence must now follow the last sample in which all replicas were short of the grant, and one fence must follow the last in which any was.

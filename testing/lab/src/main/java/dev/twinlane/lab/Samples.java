@@ -39,7 +39,8 @@ final class Samples implements Closeable {
           "snapshots_pending",
           "longest_stall_ns",
           "longest_step_ns",
-          "emitting_position");
+          "emitting_position",
+"furthest_position");
 
   private final Path directory;
   private final Reading.Source readings;
@@ -106,7 +107,8 @@ final class Samples implements Closeable {
               w.snapshots().pending(),
               w.snapshots().longestStallNs(),
               w.longestStepNs(),
-              emitters.getCount() == 0 ? "" : emitters.getMin());
+              emitters.getCount() == 0 ? "" : emitters.getMin(),
+w.replicas().stream().mapToLong(AdminMessage.ReplicaStatus::position).max().orElse(0));
       printStatus(timeNs, row.getKey(), Collections.nCopies(MEMBER_COLUMNS.size(), ""), values);
     }
     status.flush();

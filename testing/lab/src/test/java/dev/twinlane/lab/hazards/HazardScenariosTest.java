@@ -35,11 +35,16 @@ class HazardScenariosTest {
     assertThat(lagNs).isGreaterThan(2 * SECOND_NS);
 
     Row fence = fromSlow.get(0);
-    Row stillBehind = last(samples, row -> row.number("position") < fence.number("epoch"));
+    // Each replica catches up by itself. The worker's position is that of its slowest.
+    Row allBehind = last(samples, row -> row.number("furthest_position") < fence.number("epoch"));
+    Row oneBehind = last(samples, row -> row.number("position") < fence.number("epoch"));
     run.sayMs("from the death to its first fence", fence.timeNs() - deathNs);
     assertThat(fence.text("event")).isEqualTo("fence");
-    assertThat(fence.timeNs()).isGreaterThan(stillBehind.timeNs());
-    // Each replica catches up by itself, so the worker's lag is only that of its slowest.
+    assertThat(fence.timeNs()).isGreaterThan(allBehind.timeNs());
+    assertThat(column(where(fromSlow, row -> row.timeNs() <= oneBehind.timeNs()), "strategy"))
+        .as("strategies that had sent a fence while one had yet to read its grant")
+        .isNotEqualTo(slow);
+    
     List<Row> log = run.rows("status.csv", row -> row.is("endpoint", "south.log/0"));
     assertThat(where(samples, row -> row.number("emitting") > 0))
         .isNotEmpty()
