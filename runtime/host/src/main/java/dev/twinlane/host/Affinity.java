@@ -16,6 +16,10 @@ public final class Affinity {
   private static final int THIS_THREAD = 0;
   private static final int NO_SUCH_THREAD = 3;
   private static final int SCHED_BATCH = 3;
+  private static final int PRIO_PROCESS = 0;
+
+  /** Such a thread gets a tenth of a core that an ordinary one wants. */
+  private static final int YIELDING_NICE = 10;
 
   static {
     Native.register(Platform.C_LIBRARY_NAME);
@@ -39,6 +43,11 @@ public final class Affinity {
    */
   static boolean wakeThisThreadGently() {
     return sched_setscheduler(THIS_THREAD, SCHED_BATCH, new int[] {0}) == 0;
+  }
+
+  /** Has the calling thread, for good, give way to all ordinary ones. */
+  static boolean giveWayOnThisThread() {
+    return wakeThisThreadGently() && setpriority(PRIO_PROCESS, THIS_THREAD, YIELDING_NICE) == 0;
   }
 
   /** Confines every thread that this process has now, and so all that they start. */
@@ -65,4 +74,6 @@ public final class Affinity {
       throws LastErrorException;
 
   private static native int sched_setscheduler(int thread, int policy, int[] priority);
+
+  private static native int setpriority(int kind, int thread, int nice);
 }

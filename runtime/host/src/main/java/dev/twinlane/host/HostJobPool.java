@@ -18,18 +18,18 @@ final class HostJobPool implements JobPool {
   private static final int OFFERS_WORTH_A_THREAD = 3;
 
   private final Host host;
-  private final PoolThreads threads;
 
   // By priority.
+  private final List<PoolThreads> threads;
   private final List<Queue<Job>> submitted = queues();
   private final List<Queue<Job>> offered = queues();
 
   private final Queue<Job> finished = new ManyToOneConcurrentArrayQueue<>(MAX_JOBS);
 
-  HostJobPool(Host host, PoolThreads threads) {
+  HostJobPool(Host host, List<PoolThreads> threads) {
     this.host = host;
     this.threads = threads;
-    threads.join(this);
+    threads.stream().distinct().forEach(some -> some.join(this));
   }
 
   private static List<Queue<Job>> queues() {
@@ -41,7 +41,7 @@ final class HostJobPool implements JobPool {
   @Override
   public void submit(Job job, Priority priority) {
     add(submitted.get(priority.ordinal()), job);
-    threads.wakeOne();
+    threads.get(priority.ordinal()).wakeOne();
   }
 
   @Override
@@ -59,8 +59,8 @@ final class HostJobPool implements JobPool {
   }
 
   @Override
-  public void recruit() {
-    threads.wakeOne();
+  public void recruit(Priority priority) {
+    threads.get(priority.ordinal()).wakeOne();
   }
 
   @Override
@@ -83,7 +83,7 @@ final class HostJobPool implements JobPool {
   }
 
   void close() {
-    threads.leave(this);
+    threads.forEach(some -> some.leave(this));
   }
 
   /** Returns whether a job of some priority waits. For the pool's threads. */
@@ -99,7 +99,7 @@ final class HostJobPool implements JobPool {
       return false;
     }
     if (offered.get(priority).size() >= OFFERS_WORTH_A_THREAD) {
-      threads.wakeOne();
+      threads.get(priority).wakeOne();
     }
     try {
       job.run();

@@ -1,6 +1,7 @@
 package dev.twinlane.host;
 
-import dev.twinlane.io.JobPool;
+import dev.twinlane.io.JobPool.Priority;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -10,12 +11,13 @@ import org.jspecify.annotations.Nullable;
  * The threads that compute for all agents of a process. They sleep while there is nothing to do.
  */
 final class PoolThreads {
-  private static final int PRIORITIES = JobPool.Priority.values().length;
 
   /** With one, a single long job would hold up all the others. */
   private static final int FEWEST = 2;
 
-  private static @Nullable PoolThreads ofProcess;
+  private static @Nullable List<PoolThreads> ofProcess;
+
+  private final Priority[] priorities;
 
   private final Thread[] threads;
 
@@ -24,20 +26,29 @@ final class PoolThreads {
 
   private volatile HostJobPool[] agents = {};
 
-  private PoolThreads(int count) {
+  private PoolThreads(String name, Runnable prepare, Priority... priorities) {
+    this.priorities = priorities;
+    // The agents compute too, so one core is left to them.
+    int count = Math.min(Long.SIZE, Math.max(FEWEST, OwnCores.shared() - 1));
     threads = new Thread[count];
     for (int i = 0; i < count; i++) {
       long bit = 1L << i;
-      threads[i] = new Thread(() -> work(bit), "pool " + i);
+      threads[i] = new Thread(() -> work(prepare, bit), name + " " + i);
       threads[i].setDaemon(true);
     }
   }
 
-  /** Starts them on first use. The agents compute too, so one core is left to them. */
-  static synchronized PoolThreads ofProcess() {
+  /**
+   * Returns the threads for each priority, and starts them on first use. Those for work that no
+   * order waits for give way to the rest of the machine, such as a sync or a compiler.
+   */
+  static synchronized List<PoolThreads> ofProcess() {
     if (ofProcess == null) {
-      ofProcess = new PoolThreads(Math.min(Long.SIZE, Math.max(FEWEST, OwnCores.shared() - 1)));
-      Stream.of(ofProcess.threads).forEach(Thread::start);
+      PoolThreads urgent = new PoolThreads("pool", () -> {}, Priority.HIGH);
+      PoolThreads rest =
+          new PoolThreads("low pool", Affinity::giveWayOnThisThread, Priority.NORMAL, Priority.LOW);
+      Stream.of(urgent.threads, rest.threads).flatMap(Stream::of).forEach(Thread::start);
+      ofProcess = List.of(urgent, rest, rest);
     }
     return ofProcess;
   }
@@ -60,8 +71,9 @@ final class PoolThreads {
     }
   }
 
-  private void work(long bit) {
+  private void work(Runnable prepare, long bit) {
     OwnCores.leave();
+    prepare.run();
     for (int turn = 0; true; turn = (turn + 1) & Short.MAX_VALUE) {
       if (!runOne(turn)) {
         sleep(bit);
@@ -72,9 +84,9 @@ final class PoolThreads {
   /** Within a priority, the agents take turns to be asked first. */
   private boolean runOne(int turn) {
     HostJobPool[] all = agents;
-    for (int priority = 0; priority < PRIORITIES; priority++) {
+    for (Priority priority : priorities) {
       for (int i = 0; i < all.length; i++) {
-        if (all[(turn + i) % all.length].runOne(priority)) {
+        if (all[(turn + i) % all.length].runOne(priority.ordinal())) {
           return true;
         }
       }
@@ -98,8 +110,8 @@ final class PoolThreads {
 
   private boolean hasJob() {
     for (HostJobPool agent : agents) {
-      for (int priority = 0; priority < PRIORITIES; priority++) {
-        if (agent.hasJob(priority)) {
+      for (Priority priority : priorities) {
+        if (agent.hasJob(priority.ordinal())) {
           return true;
         }
       }

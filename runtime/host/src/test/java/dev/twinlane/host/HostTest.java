@@ -67,7 +67,7 @@ class HostTest extends TwoPeers {
           pool.submit(this, priority);
         } else {
           pool.offer(this, priority);
-          pool.recruit();
+          pool.recruit(priority);
           if (pool.takeBack() instanceof Repeated taken) {
             taken.run();
             taken.done();

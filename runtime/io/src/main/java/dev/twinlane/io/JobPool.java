@@ -24,7 +24,7 @@ public interface JobPool {
   void offer(Job job, Priority priority);
 
   /** Wakes a thread for the jobs on offer. It wakes another if it finds several. */
-  void recruit();
+  void recruit(Priority priority);
 
   /** Returns an offered job that no thread has taken. The agent then runs and finishes it. */
   @Nullable Job takeBack();

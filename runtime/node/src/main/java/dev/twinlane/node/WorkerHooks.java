@@ -1,7 +1,5 @@
 package dev.twinlane.node;
 
-import java.lang.management.ThreadMXBean;
-
 import com.sun.management.OperatingSystemMXBean;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Replica;
@@ -12,6 +10,7 @@ import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 

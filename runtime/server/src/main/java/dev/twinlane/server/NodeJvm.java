@@ -15,11 +15,29 @@ public final class NodeJvm {
   /** Code that is busy while a node starts or loads a strategy, and that no order waits for. */
   private static final List<String> STARTING_CODE =
       List.of(
-          "com/fasterxml/", "com/sun/crypto/provider/PB", "dev/twinlane/engine/sandbox/DeterminismCheck",
-          "dev/twinlane/engine/sandbox/Program", "java/lang/ClassLoader", "java/lang/invoke/", "java/math/", "java/net/UR",
-          "java/security/", "java/util/jar/", "java/util/regex/", "java/util/stream/", "java/util/zip/Zip",
-          "jdk/internal/jimage/", "jdk/internal/loader/", "jdk/internal/module/", "jdk/internal/org/",
-          "org/objectweb/", "sun/net/www/", "sun/security/ec/", "sun/security/util/", "sun/security/x509/", "sun/util/");
+          "com/fasterxml/",
+          "com/sun/crypto/provider/PB",
+          "dev/twinlane/engine/sandbox/DeterminismCheck",
+          "dev/twinlane/engine/sandbox/Program",
+          "java/lang/ClassLoader",
+          "java/lang/invoke/",
+          "java/math/",
+          "java/net/UR",
+          "java/security/",
+          "java/util/jar/",
+          "java/util/regex/",
+          "java/util/stream/",
+          "java/util/zip/Zip",
+          "jdk/internal/jimage/",
+          "jdk/internal/loader/",
+          "jdk/internal/module/",
+          "jdk/internal/org/",
+          "org/objectweb/",
+          "sun/net/www/",
+          "sun/security/ec/",
+          "sun/security/util/",
+          "sun/security/x509/",
+          "sun/util/");
 
   private NodeJvm() {}
 
@@ -74,7 +92,7 @@ public final class NodeJvm {
     options.addAll(compiler());
     // A periodic safepoint would make strategies wait for a snapshot thread's page faults.
     options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:GuaranteedSafepointInterval=0"));
-    
+
     options.add("-XX:MaxDirectMemorySize=" + directMb(topology, node) + "m");
     options.add("-Dtwinlane.offHeap=true");
     // The JVM's counters are a mapped file, and a write to one can stall behind a busy disk.

@@ -48,7 +48,7 @@ final class FakeJobPool implements JobPool {
   @Override
   public void submit(Job job, Priority priority) {
     submitted.get(priority.ordinal()).add(job);
-    recruit();
+    recruit(priority);
   }
 
   @Override
@@ -57,7 +57,7 @@ final class FakeJobPool implements JobPool {
   }
 
   @Override
-  public void recruit() {
+  public void recruit(Priority priority) {
     if (idleThreads > 0) {
       idleThreads--;
       world.after(world.vary(USUAL_STEP_NS), takeJob);

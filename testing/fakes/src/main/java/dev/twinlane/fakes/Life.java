@@ -179,7 +179,7 @@ final class Life implements Environment, Network {
     wakeAt(world.nowNs());
     backgrounds.forEach(FakeBackground::advance);
     if (pool != null) {
-      pool.recruit();
+      pool.recruit(JobPool.Priority.HIGH);
     }
   }
 

@@ -40,7 +40,7 @@ final class Samples implements Closeable {
           "longest_stall_ns",
           "longest_step_ns",
           "emitting_position",
-"furthest_position");
+          "furthest_position");
 
   private final Path directory;
   private final Reading.Source readings;
@@ -108,7 +108,10 @@ final class Samples implements Closeable {
               w.snapshots().longestStallNs(),
               w.longestStepNs(),
               emitters.getCount() == 0 ? "" : emitters.getMin(),
-w.replicas().stream().mapToLong(AdminMessage.ReplicaStatus::position).max().orElse(0));
+              w.replicas().stream()
+                  .mapToLong(AdminMessage.ReplicaStatus::position)
+                  .max()
+                  .orElse(0));
       printStatus(timeNs, row.getKey(), Collections.nCopies(MEMBER_COLUMNS.size(), ""), values);
     }
     status.flush();

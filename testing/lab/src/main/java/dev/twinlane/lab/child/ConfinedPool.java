@@ -33,9 +33,9 @@ final class ConfinedPool implements JobPool {
   }
 
   @Override
-  public void recruit() {
+  public void recruit(Priority priority) {
     if (!slow.getAsBoolean()) {
-      real.recruit();
+      real.recruit(priority);
     }
   }
 

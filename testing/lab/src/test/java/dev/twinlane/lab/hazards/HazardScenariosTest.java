@@ -44,7 +44,7 @@ class HazardScenariosTest {
     assertThat(column(where(fromSlow, row -> row.timeNs() <= oneBehind.timeNs()), "strategy"))
         .as("strategies that had sent a fence while one had yet to read its grant")
         .isNotEqualTo(slow);
-    
+
     List<Row> log = run.rows("status.csv", row -> row.is("endpoint", "south.log/0"));
     assertThat(where(samples, row -> row.number("emitting") > 0))
         .isNotEmpty()

@@ -40,15 +40,6 @@ final class Scheduler {
 
   private static final long LONGEST_POOL_TURN_NS = 50_000_000;
 
-  /**
-   * Threads that stall for longer have no cores to run on, and more of them would starve the rest.
-   */
-  private static final long CROWDED_STALL_NS = 4_000_000;
-
-  // The agent then works alone. Standbys do so for longer, which leaves the cores to emitters.
-  private static final long EMITTERS_BACK_OFF_NS = 500_000_000;
-  private static final long STANDBYS_BACK_OFF_NS = 4_000_000_000L;
-
   private static final Priority[] PRIORITIES = Priority.values();
 
   private final Replay replay;
@@ -68,7 +59,6 @@ final class Scheduler {
    */
   private long poolTurnNs = TurnBatch.LONGEST_NS;
 
-  private long crowdedNs;
   private boolean runningOwn;
 
   Scheduler(Replay replay) {
@@ -120,16 +110,13 @@ final class Scheduler {
     long handoverNs =
         stallNs + (priority == Priority.HIGH ? EMITTER_HANDOVER_NS : STANDBY_HANDOVER_NS);
     long longTurnNs = priority == Priority.HIGH ? stallNs + LONG_TURN_NS : handoverNs;
-    long backOffNs = priority == Priority.HIGH ? EMITTERS_BACK_OFF_NS : STANDBYS_BACK_OFF_NS;
-    boolean shares = crowdedNs == 0 || replay.nowNs - crowdedNs > backOffNs;
     long offeredNs = 0;
     TurnBatch open = null;
     for (ReplayTask task = tasks.poll(); task != null; task = tasks.poll()) {
       if (!task.isWaiting()) {
         continue;
       }
-      if (task.cost.hasLongCallbacks()
-          || (shares && (task.predictedNs() > longTurnNs || task.overloaded()))) {
+      if (task.cost.hasLongCallbacks() || task.predictedNs() > longTurnNs || task.overloaded()) {
         TurnBatch alone = batch();
         alone.add(task, poolTurnNs);
         pool.submit(alone.lasting(poolTurnNs), priority);
@@ -146,8 +133,8 @@ final class Scheduler {
     if (open != null) {
       pool.offer(open.lasting(BATCH_LIMIT_NS), priority);
     }
-    if (shares && offeredNs > handoverNs) {
-      pool.recruit();
+    if (offeredNs > handoverNs) {
+      pool.recruit(priority);
     }
   }
 
@@ -158,7 +145,6 @@ final class Scheduler {
   private void onEnded(TurnBatch batch) {
     if (!runningOwn) {
       stallNs += Math.max(0, batch.stalledNs() - stallNs) / 4;
-      crowdedNs = stallNs > CROWDED_STALL_NS ? replay.nowNs : crowdedNs;
       long restedNs = replay.environment.nowNs() - batch.endedNs();
       poolTurnNs = Math.min(LONGEST_POOL_TURN_NS, Math.max(TurnBatch.LONGEST_NS, restedNs));
     }
