@@ -53,7 +53,7 @@ def wait_for(what: str, test: Callable[[], bool], patience_s: float = 150) -> fl
 
 def free_ports(count: int) -> int:
     """Returns the first of a run of free ports, below those that the kernel hands out itself."""
-    for first in random.sample(range(26_100, 30_000), 100):
+    for first in random.sample(range(15_000, 15_900), 100):
         if all(is_free(port) for port in range(first, first + count)):
             return first
     raise Failure("no free ports")

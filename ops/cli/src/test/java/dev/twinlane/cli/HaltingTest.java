@@ -72,7 +72,7 @@ class HaltingTest {
       }
       cluster.await("show maker", ": drill");
       cluster.await("show maker", " 0 open");
-      assertThat(cluster.run(deploy + "late").exitCode()).isZero();
+      cluster.run(deploy + "late").succeeded();
       cluster.awaitStatus("halted   maker, wild, late");
       assertThat(cluster.run("lift maker").succeeded()).contains("maker");
       cluster.awaitStatus("halted   wild, late");

@@ -7,12 +7,15 @@ import dev.twinlane.io.Names;
 import dev.twinlane.lab.rig.Ports;
 import dev.twinlane.server.ClusterFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
@@ -29,6 +32,7 @@ final class LocalCluster implements AutoCloseable {
 
   private final Path directory;
   private final Map<String, Process> nodes = new HashMap<>();
+  private final Map<String, Long> printedBefore = new HashMap<>();
 
   LocalCluster(Path directory) {
     this.directory = directory;
@@ -77,14 +81,44 @@ final class LocalCluster implements AutoCloseable {
     await("status", text);
   }
 
+  /** Also waits for every node that was started: a majority can give an answer before the rest. */
   void await(String line, String text) throws InterruptedException {
     long startNs = System.nanoTime();
+    while (nodes.keySet().stream().anyMatch(this::isStarting)) {
+      assertThat(System.nanoTime() - startNs).as(this::lastWords).isLessThan(PATIENCE.toNanos());
+      Thread.sleep(100);
+    }
+    startNs = System.nanoTime();
     Outcome outcome = run(line);
     while (!outcome.out().contains(text) && System.nanoTime() - startNs < PATIENCE.toNanos()) {
       Thread.sleep(300);
       outcome = run(line);
     }
-    assertThat(outcome.out()).as(outcome.err()).contains(text);
+    assertThat(outcome.out()).as("%s%s", outcome.err(), lastWords()).contains(text);
+  }
+
+  private boolean isStarting(String node) {
+    return nodes.get(node).isAlive() && !printed(node).contains("listening at");
+  }
+
+  private String lastWords() {
+    StringBuilder words = new StringBuilder();
+    for (String node : nodes.keySet()) {
+      List<String> lines = printed(node).lines().toList();
+      words.append("\n").append(node).append(nodes.get(node).isAlive() ? ":\n" : " has ended:\n");
+      words.append(String.join("\n", lines.subList(Math.max(0, lines.size() - 15), lines.size())));
+    }
+    return words.toString();
+  }
+
+  /** Returns what a node has printed since its last start. */
+  private String printed(String node) {
+    try (InputStream in = Files.newInputStream(output(node))) {
+      in.skipNBytes(printedBefore.get(node));
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void startAll(String printer) throws IOException {
@@ -102,12 +136,13 @@ final class LocalCluster implements AutoCloseable {
     start(node, new ProcessBuilder("sh", script.toString()));
   }
 
-  void start(String node, ProcessBuilder process) throws IOException {
+  private void start(String node, ProcessBuilder process) throws IOException {
     // The optimizing compilers of a whole cluster would starve this test and those beside it.
     process.environment().put("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1");
     process
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(output(node).toFile()));
+    printedBefore.put(node, output(node).toFile().length());
     nodes.put(node, process.start());
   }
 
