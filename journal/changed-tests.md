@@ -210,6 +210,8 @@ A model that wrote none of these changes read each against its history.
 | `PricingTest`, `LimitsTest`: an unpriced buy is denied | Yes. The rule was. | Stricter |
 | `BooksTest` and `BacktestTest` have the widest band | Yes. They buy before the first tick, and are not about the band. | Yes. No assertion changed. |
 | `NewcomersTest`, `AdmissionTest`: a name that was only claimed may change its lane | Yes. The rule changed. | Yes, with new cases that a deployed name still cannot. |
+| `ordersOnTheirWayAsADayEnds...` cuts just after a send; `archiveStartOfLog` waits 200 ms | Yes. Each depended on its seed to set up its hazard. | Yes. No assertion changed. |
+| `h6PowerFails...` closes the market itself after its twelve cuts | Yes. Twelve waits of up to 16 s can outlast any fixed 75 s. | Yes |
 | `DeployUnderHaltTest` expects `LateStart` | Yes | Yes, still exact |
 
 The mutants' test no longer requires a row for each in a page, since that table is gone. Its reviewer made that change.
