@@ -220,3 +220,15 @@ The mutants' test no longer requires a row for each in a page, since that table 
 
 The check that no fence precedes the reading of the grant also took the worker's slowest replica for all of them, and failed on slower machines.
 The first fence must now follow the last sample in which all replicas were short of the grant, and one fence must follow the last in which any was.
+
+## Races found by looping
+
+[Their causes](steady-ci.md#what-each-failure-was) are told elsewhere.
+
+| Change | As strict? |
+|---|---|
+| Test clusters and the audit's labs count on 8 cores, not on the whole machine | Assertions and limits are the same. On 16 cores or more, light runs now use the quick compiler, and a scenario that names no timeout gets 500 ms, not 40, as on smaller machines. |
+| `LocalCluster.await` first waits until each started node listens | Yes. `FleetTest` and `MaintenanceTest` still give commands to starting nodes. |
+| `ThreeDaysTest` expects a takeover of the strategies whose last fence before the death was North's | Yes |
+| `AuthoringTest` compares the live hashes up to the end of its copy of the log | Yes. Its neighbour compares all of them, on the cluster's own files. |
+| `tools/power-loss/check.py` expects no orders from a strategy that an operator stopped | Yes. It uses the audit's rule, and now also fails a strategy that never traded. |
