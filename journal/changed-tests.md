@@ -212,6 +212,7 @@ A model that wrote none of these changes read each against its history.
 | `NewcomersTest`, `AdmissionTest`: a name that was only claimed may change its lane | Yes. The rule changed. | Yes, with new cases that a deployed name still cannot. |
 | `ordersOnTheirWayAsADayEnds...` cuts just after a send; `archiveStartOfLog` waits 200 ms | Yes. Each depended on its seed to set up its hazard. | Yes. No assertion changed. |
 | `h6PowerFails...` closes the market itself after its twelve cuts | Yes. Twelve waits of up to 16 s can outlast any fixed 75 s. | Yes |
+| `h3Standby...` judges the first fence by the furthest replica | Yes, for the same reason | Nearly. A replica between the furthest and the slowest could fence early unseen here. `EmitterTest` has that rule. |
 | `DeployUnderHaltTest` expects `LateStart` | Yes | Yes, still exact |
 
 The mutants' test no longer requires a row for each in a page, since that table is gone. Its reviewer made that change.
@@ -232,3 +233,6 @@ The first fence must now follow the last sample in which all replicas were short
 | `ThreeDaysTest` expects a takeover of the strategies whose last fence before the death was North's | Yes |
 | `AuthoringTest` compares the live hashes up to the end of its copy of the log | Yes. Its neighbour compares all of them, on the cluster's own files. |
 | `tools/power-loss/check.py` expects no orders from a strategy that an operator stopped | Yes. It uses the audit's rule, and now also fails a strategy that never traded. |
+
+The second reader checked the first four against their diffs, and agrees. The first is looser in one way: on real processes, CI's tests no longer meet the default 40 ms
+timeout unless a scenario names it. The simulator and the full audit still do.
