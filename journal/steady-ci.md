@@ -42,6 +42,7 @@ lab on 2 slow cores, the last answered after this many seconds, in alternating r
 | Test | Cause | Cure |
 |---|---|---|
 | `IncidentTest` | A fault of the product. Only a desk that had seen a leader waited out a handover, so a command with no desk called its answer incomplete in a healthy cluster. | Any caller looks again until the lane has had no leader for a failure timeout and 0.5 s. Test: `LeaderlessTest`. |
+| `AccessTest`, on 2 cores | A fault of the product. A desk that refused a request before its body came closed the connection unannounced, and the client's next request broke. | The desk answers at once, and then discards the body. Test: `aConnectionServesOnAfterARefusalThatCameBeforeTheBody`. |
 | `HaltingTest`, on 2 cores | Most likely it deployed when a majority answered, before South's log node listened. The test had not kept the error. Most command tests had that race. | A wait now also covers every node that was started. |
 | `ThreeDaysTest` | It expected a takeover for strategies that were already in the south at North's death. | It asks for those that North emitted then. |
 | `AuthoringTest` | Its copy of the log had North's last segment, which ended before South's last hash. | It compares up to the copy's end. |

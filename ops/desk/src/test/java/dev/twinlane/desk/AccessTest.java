@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Scanner;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,6 +78,20 @@ class AccessTest {
     }
     assertThat(send(null, "GET", "/nothing", "").statusCode()).isEqualTo(401);
     assertThat(actions()).isEmpty();
+  }
+
+  @Test
+  void aConnectionServesOnAfterARefusalThatCameBeforeTheBody() throws Exception {
+    URI url = URI.create(desk.config().url());
+    try (Socket socket = new Socket(url.getHost(), url.getPort())) {
+      Scanner answers = new Scanner(socket.getInputStream(), StandardCharsets.UTF_8);
+      for (int i = 0; i < 20; i++) {
+        String head = "POST /api/halt HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\n\r\n";
+        socket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
+        assertThat(answers.findWithinHorizon("wrong or missing", 0)).isNotNull();
+        socket.getOutputStream().write("{}".getBytes(StandardCharsets.UTF_8));
+      }
+    }
   }
 
   @Test

@@ -265,7 +265,10 @@ public final class Dispatcher extends Handler.Abstract {
       if (answer.length() > SMALL_BYTES) {
         undelivered.add(connection);
       }
-      response.write(true, ByteBuffer.wrap(answer.bytes()), done);
+      // A refusal can precede the request's body. The server would then close the connection
+      // unannounced, and the client, still writing or on its next request, would see a broken pipe.
+      Callback drain = Callback.from(() -> Content.Source.consumeAll(request, done), done::failed);
+      response.write(true, ByteBuffer.wrap(answer.bytes()), drain);
     }
 
     private void describe(Response answer) {
