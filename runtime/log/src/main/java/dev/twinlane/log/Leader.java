@@ -57,6 +57,15 @@ final class Leader {
     return termStart - 1;
   }
 
+  /**
+   * Returns whether the witness may have given up entries that the other site is not known to hold,
+   * as it does while that site is declared gone.
+   */
+  boolean holdsOnlyCopy() {
+    return toOther.matched() < store.floor()
+        && (other.last < store.floor() || other.lastTerm < store.termAt(store.commit()));
+  }
+
   boolean established() {
     return store.commit() >= inherited();
   }

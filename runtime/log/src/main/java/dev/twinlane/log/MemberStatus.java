@@ -12,6 +12,7 @@ import java.util.stream.Stream;
  * @param role {@code recovering}, {@code follower}, {@code candidate} or {@code leader}
  * @param waiting why the member is not serving, or empty
  * @param troubles what needs attention now, such as the witness nearing its quota
+ * @param holdsOnlyCopy whether it leads, and may hold committed entries that no other member has
  * @param syncP50Ns the median time of a write and its sync, since the process started
  * @param delays what it has lately measured of its disk, links, inputs and process
  */
@@ -25,6 +26,7 @@ public record MemberStatus(
     long storedBytes,
     String waiting,
     List<Trouble> troubles,
+    boolean holdsOnlyCopy,
     long syncP50Ns,
     long syncP99Ns,
     Growth growth,
@@ -75,6 +77,7 @@ public record MemberStatus(
         store.bytes(),
         member.recovery.waitingFor(),
         List.copyOf(troubles),
+        member.leader != null && member.leader.holdsOnlyCopy(),
         store.writer.syncNs(50),
         store.writer.syncNs(99),
         new Growth(
@@ -99,6 +102,7 @@ public record MemberStatus(
         storedBytes,
         waiting,
         all,
+        holdsOnlyCopy,
         syncP50Ns,
         syncP99Ns,
         growth,

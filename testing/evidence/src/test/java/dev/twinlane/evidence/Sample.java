@@ -128,6 +128,7 @@ final class Sample {
             0,
             "",
             List.of(),
+            false,
             200_000,
             900_000,
             new MemberStatus.Growth(0, 0, 0),

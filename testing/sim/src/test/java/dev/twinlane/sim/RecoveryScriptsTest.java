@@ -7,6 +7,7 @@ import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.admin.health.SiteLoss;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.fakes.FakeDisk;
 import dev.twinlane.fakes.FakeNode;
@@ -141,6 +142,38 @@ class RecoveryScriptsTest {
           .filteredOn(note -> note.startsWith("rebuilding"))
           .containsExactly("rebuilding juggler-0");
     }
+  }
+
+  @Seeds
+  void siteCannotBeLostUntilOneThatWasGoneHasItsLogAgain(long seed) {
+    Setting setting = Setting.northTrades(seed);
+    setting.marketNs = 12 * SECOND_NS;
+    Script script = new Script(setting);
+    script.node(SOUTH_LOG).pause();
+    script.runMs(500);
+    script.command(new Entry.SiteGone(Site.SOUTH));
+    // A suspended strategy needs no standby, so only the log can stand in the way.
+    script.stage.checks.replicas().starve(Site.NORTH, true);
+    script.stage.plan.deployments().forEach(d -> script.command(new Entry.Rebuild(d.strategy())));
+    script.network.cut(NORTH_LOG, SOUTH_LOG);
+    script.network.cut(SOUTH_LOG, NORTH_LOG);
+    script.runMs(2000);
+    script.node(SOUTH_LOG).resume();
+    script.runMs(1000);
+    script.health();
+
+    assertThat(
+            SiteLoss.obstacles(
+                script.stage.plan.topology(), Site.NORTH, script.stage.operator.survey()))
+        .contains("south.log/0 may lack log that the witness no longer has");
+    script.network.healAll();
+    script.stage.checks.replicas().starve(Site.NORTH, false);
+    script.finish();
+    script.health();
+    assertThat(
+            SiteLoss.obstacles(
+                script.stage.plan.topology(), Site.NORTH, script.stage.operator.survey()))
+        .isEmpty();
   }
 
   @Seeds

@@ -53,6 +53,11 @@ public record Cover(Topology topology, String node, Survey survey) {
       LaneStatus view = view(lane, obstacles);
       if (view != null && other != null) {
         checkCopies(other, lane, obstacles);
+        if (Names.isLogNode(node) && holdsOnlyCopy(lane)) {
+          obstacles.add(
+              topology.logNodes().endpoint(other, lane)
+                  + " may lack log that the witness no longer has");
+        }
         view.strategies().forEach(strategy -> checkRuns(other, lane, strategy, obstacles));
         for (StrategyStatus strategy : strategies(view)) {
           String twin = Names.worker(other, strategy.worker());
@@ -160,6 +165,11 @@ public record Cover(Topology topology, String node, Survey survey) {
         : status.replicas().stream().noneMatch(r -> r.strategy() == strategy.strategy())) {
       obstacles.add(strategy.name() + " is not ready on " + twin);
     }
+  }
+
+  private boolean holdsOnlyCopy(int lane) {
+    LaneStatus own = survey.lanes().get(Names.endpoint(node, lane));
+    return own != null && own.member().holdsOnlyCopy();
   }
 
   /** A site must hold all that it needs to start the node's strategies, suspended ones too. */

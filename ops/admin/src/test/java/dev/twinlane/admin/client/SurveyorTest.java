@@ -41,6 +41,19 @@ class SurveyorTest extends ScriptedNodes {
     return new WitnessStatus(
         List.of(
             new MemberStatus(
-                0, "follower", 1, 1, 9, 9, 0, "", List.of(troubles), 0, 0, growth, List.of())));
+                0,
+                "follower",
+                1,
+                1,
+                9,
+                9,
+                0,
+                "",
+                List.of(troubles),
+                false,
+                0,
+                0,
+                growth,
+                List.of())));
   }
 }

@@ -207,6 +207,7 @@ class AlertsTest {
         0,
         waiting,
         List.of(troubles),
+        false,
         0,
         0,
         new MemberStatus.Growth(0, 0, 0),

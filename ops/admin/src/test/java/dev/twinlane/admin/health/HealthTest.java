@@ -266,6 +266,7 @@ class HealthTest {
         0,
         waiting,
         troubles,
+        false,
         0,
         0,
         new MemberStatus.Growth(6L << 30, 1 << 20, 10 << 20),
