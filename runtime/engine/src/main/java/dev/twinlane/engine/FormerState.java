@@ -13,6 +13,7 @@ import java.util.Map;
 /** The state that a replica had before a change: it is copied by name, and shown read-only. */
 final class FormerState implements OldState {
   private final Map<String, NamedState> byName = new LinkedHashMap<>();
+  private boolean read;
 
   FormerState(List<NamedState> state) {
     state.forEach(piece -> byName.put(piece.name(), piece));
@@ -25,6 +26,11 @@ final class FormerState implements OldState {
 
   private static List<Map.Entry<String, StateShape>> layout(Collection<NamedState> state) {
     return state.stream().map(piece -> Map.entry(piece.name(), piece.shape())).toList();
+  }
+
+  /** Returns whether the new code has asked for any of its values. */
+  boolean wasRead() {
+    return read;
   }
 
   /** Says in one line what becomes of each piece. */
@@ -97,6 +103,7 @@ final class FormerState implements OldState {
 
   @Override
   public LongArray words(String name, StateShape.Kind kind) {
+    read = true;
     if (shape(name).kind() != kind) {
       throw new IllegalArgumentException(
           "the old state " + name + " is of type " + shape(name).kind() + ", not " + kind);

@@ -13,7 +13,7 @@ import java.util.Optional;
 
 /**
  * One attempt to put a replica under another deployment. Until {@link #keep}, the old replica is
- * unharmed. If the same code lays its state out as before, the two share the memory and nothing is
+ * unharmed. If the code lays its state out as before, the two share the memory and nothing is
  * copied; otherwise the new one gets a memory of its own.
  */
 final class Revision {
@@ -44,7 +44,7 @@ final class Revision {
     upgrade = !next.hasSameCode(old.deployment());
     former = new FormerState(started ? old.state() : List.of());
     try {
-      if (!started || upgrade || !tryInPlace()) {
+      if (!started || !tryInPlace()) {
         tryOnCopy();
       }
     } catch (BadInputException unusable) {
@@ -55,7 +55,10 @@ final class Revision {
     made.subscription().parameterUse.stopWatching();
   }
 
-  /** Returns false, having changed nothing, if the state would not lie where it does. */
+  /**
+   * Returns false, having changed nothing, if the state would not lie where it does, or if an
+   * upgrade needs the old state beside the new.
+   */
   private boolean tryInPlace() {
     if (next.stateBytes() != old.deployment().stateBytes()
         || next.symbols().length != old.deployment().symbols().length
@@ -70,6 +73,12 @@ final class Revision {
     }
     memory.begin();
     bug = bug.or(() -> settleIn(0));
+    if (upgrade && (bug.isPresent() || former.wasRead())) {
+      // On a copy, onUpgrade has a larger budget, and its writes do not change the old state.
+      memory.rollBack();
+      step = "declare";
+      return false;
+    }
     return true;
   }
 

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 
 class ChangeTest implements Replayer.Listener {
@@ -96,6 +97,22 @@ class ChangeTest implements Replayer.Listener {
     @Override
     public void onTimer(Context context, int timer) {
       throw new IllegalStateException("timer");
+    }
+  }
+
+  /** The first's layout. It adds to its count from the old one, or else by itself. */
+  private class Alike extends First {
+    private final boolean reads;
+
+    Alike(boolean reads) {
+      this.reads = reads;
+    }
+
+    @Override
+    public void onUpgrade(Context context, OldState old) {
+      long before = ticks.get();
+      ticks.set(10);
+      ticks.add(reads ? old.cell("ticks").get() : before);
     }
   }
 
@@ -197,6 +214,26 @@ class ChangeTest implements Replayer.Listener {
     assertThat(dump()).contains("ticks=26");
     assertThat(Replica.deploymentIn(memory).parameters()).containsEntry("divisor", "4");
     assertThat(TestLog.resumeCopy(replica, new First()).hash()).isEqualTo(replica.hash());
+  }
+
+  @Test
+  void anUpgradeCopiesOnlyIfItReadsTheOldStateAndGivesTheSameHashEitherWay() {
+    tick(70, 11);
+    Replica twin = TestLog.resumeCopy(replica, new First());
+    Memory memory = replica.memory();
+    Memory twins = twin.memory();
+    Deployment next = deployment.with(draft -> draft.className = "Alike");
+    DirectBuffer change = log.entry(new Entry.Change(Action.REVISE, next, 1, "kim"));
+    replayer.apply(change, 0);
+    new Replayer(List.of(twin), this).apply(change, 0);
+
+    replica = replica.revise(new Artifacts(() -> new Alike(false), data));
+    twin = twin.revise(new Artifacts(() -> new Alike(true), data));
+
+    assertThat(replica.memory()).isSameAs(memory);
+    assertThat(twin.memory()).isNotSameAs(twins);
+    assertThat(dump()).contains("ticks=11");
+    assertThat(twin.hash()).isEqualTo(replica.hash());
   }
 
   @Test
