@@ -212,7 +212,7 @@ A model that wrote none of these changes read each against its history.
 | `NewcomersTest`, `AdmissionTest`: a name that was only claimed may change its lane | Yes. The rule changed. | Yes, with new cases that a deployed name still cannot. |
 | `ordersOnTheirWayAsADayEnds...` cuts just after a send; `archiveStartOfLog` waits 200 ms | Yes. Each depended on its seed to set up its hazard. | Yes. No assertion changed. |
 | `h6PowerFails...` closes the market itself after its twelve cuts | Yes. Twelve waits of up to 16 s can outlast any fixed 75 s. | Yes |
-| `h3Standby...` judges the first fence by the furthest replica | Yes, for the same reason | Nearly. A replica between the furthest and the slowest could fence early unseen here. `EmitterTest` has that rule. |
+| `h3Standby...` judges the first fence by the furthest replica | Yes, for the same reason | **Not quite.** A replica between the furthest and the slowest could fence early unseen. `EmitterTest` now asserts that rule exactly. |
 | `DeployUnderHaltTest` expects `LateStart` | Yes | Yes, still exact |
 
 The mutants' test no longer requires a row for each in a page, since that table is gone. Its reviewer made that change.

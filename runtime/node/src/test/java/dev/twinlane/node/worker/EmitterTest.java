@@ -51,7 +51,9 @@ class EmitterTest {
   @Test
   void holderThatIsBehindWaitsUntilItHasReadFenced() {
     long epoch = rig.grantAheadOfTheStream(300);
+    assertThat(rig.fences).as("fences before it has read its grant").isEmpty();
     long intent = fresh();
+    assertThat(rig.fences).containsExactly(epoch);
     rig.lastTaken(epoch, 0);
     assertThat(rig.sent).as("sent before it has caught up").isEmpty();
     rig.fenced(epoch);

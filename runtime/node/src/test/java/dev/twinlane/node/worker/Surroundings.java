@@ -60,6 +60,9 @@ final class Surroundings {
   /** The orders that reached the exchange, by ID. */
   final List<Long> sent = new ArrayList<>();
 
+  /** The fences that reached the exchange, by epoch. */
+  final List<Long> fences = new ArrayList<>();
+
   /** The cancellations that the worker proposed, by ID. */
   final List<Long> cancelled = new ArrayList<>();
 
@@ -120,13 +123,15 @@ final class Surroundings {
     return epoch;
   }
 
-  /** Grants the right to the worker, whose stream brings the grant so long after the news. */
+  /**
+   * Grants the right to the worker, and waits. The stream brings the grant only with its next
+   * record.
+   */
   long grantAheadOfTheStream(long lagMs) {
     holder = applicant;
     epoch = log.add(new Entry.Grant(0, Site.NORTH, holder));
     logNode.call(agent -> sendStanding());
     runMs(lagMs);
-    publish();
     return epoch;
   }
 
@@ -263,8 +268,12 @@ final class Surroundings {
           if (Codec.tag(buffer, offset) == Submission.TAG) {
             submission.read(buffer, offset, length);
             sent.add(submission.order.id);
-          } else if (VenueMessage.CODEC.decode(buffer, offset, length)
-              instanceof VenueMessage.Ping ping) {
+            return;
+          }
+          VenueMessage message = VenueMessage.CODEC.decode(buffer, offset, length);
+          if (message instanceof VenueMessage.Fence fence) {
+            fences.add(fence.epoch());
+          } else if (message instanceof VenueMessage.Ping ping) {
             VenueMessage.CODEC.send(
                 link,
                 new VenueMessage.Echo(ping.sentNs(), world.nowNs() + exchangeAheadNs, dayEndedNs));
