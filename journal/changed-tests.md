@@ -231,7 +231,7 @@ The first fence must now follow the last sample in which all replicas were short
 | Test clusters and the audit's labs count on 8 cores, not on the whole machine | Assertions and limits are the same. On 16 cores or more, light runs now use the quick compiler, and a scenario that names no timeout gets 500 ms, not 40, as on smaller machines. |
 | `LocalCluster.await` first waits until each started node listens | Yes. `FleetTest` and `MaintenanceTest` still give commands to starting nodes. |
 | `ThreeDaysTest` expects a takeover of the strategies whose last fence before the death was North's | Yes |
-| `AuthoringTest` compares the live hashes up to the end of its copy of the log | Yes. Its neighbour compares all of them, on the cluster's own files. |
+| `AuthoringTest` leaves out the last live hash, and compares a copy of the log only up to its end | It loses one idle checkpoint after the close, which the files need not show as committed. |
 | `tools/power-loss/check.py` expects no orders from a strategy that an operator stopped | Yes. It uses the audit's rule, and now also fails a strategy that never traded. |
 
 The second reader checked the first four against their diffs, and agrees. The first is looser in one way: on real processes, CI's tests no longer meet the default 40 ms

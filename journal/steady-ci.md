@@ -45,5 +45,5 @@ lab on 2 slow cores, the last answered after this many seconds, in alternating r
 | `AccessTest`, on 2 cores | A fault of the product. A desk that refused a request before its body came closed the connection unannounced, and the client's next request broke. | The desk answers at once, and then discards the body. Test: `aConnectionServesOnAfterARefusalThatCameBeforeTheBody`. |
 | `HaltingTest`, on 2 cores | Most likely it deployed when a majority answered, before South's log node listened. The test had not kept the error. Most command tests had that race. | A wait now also covers every node that was started. |
 | `ThreeDaysTest` | It expected a takeover for strategies that were already in the south at North's death. | It asks for those that North emitted then. |
-| `AuthoringTest` | Its copy of the log had North's last segment, which ended before South's last hash. | It compares up to the copy's end. |
+| `AuthoringTest` | The lab stopped the nodes just after a checkpoint. Its replicas had hashed it, but no later batch showed in the files that it was committed. I first blamed the test's copy of one site's segment. | It leaves out the last checkpoint, and compares a copy only up to its end. |
 | `PlacementTest` | Most likely a late worker's port, drawn from 10000 to 30000, was taken by an outgoing connection. That machine numbers those from 16384. | Test clusters claim their ports as the lab does, and the scripts each have a range below 16000. |

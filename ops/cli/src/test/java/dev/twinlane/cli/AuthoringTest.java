@@ -229,14 +229,21 @@ class AuthoringTest {
     return Outcome.of(line, directory);
   }
 
+  /**
+   * Leaves out the last checkpoint, which follows the close. Only a later batch shows in the files
+   * that it was committed, and the lab may have stopped the nodes before one came.
+   */
   private static List<List<String>> liveHashes(String name) throws IOException {
     List<List<String>> hashes =
         rows("run/hashes.csv").stream()
             .filter(row -> row.get(0).equals(name))
             .map(row -> row.subList(2, 4))
             .toList();
-    assertThat(hashes).hasSizeGreaterThan(5);
-    return hashes;
+    long last = hashes.stream().mapToLong(row -> Long.parseLong(row.get(0))).max().orElseThrow();
+    List<List<String>> stored =
+        hashes.stream().filter(row -> Long.parseLong(row.get(0)) < last).toList();
+    assertThat(stored).hasSizeGreaterThan(5);
+    return stored;
   }
 
   private static List<List<String>> rows(String file) throws IOException {
