@@ -6,7 +6,8 @@ package dev.twinlane.log.timing;
  * <p>A handover stalls the lane too, so the leader first adds up its <em>regret</em>: how much
  * later it has delivered than the other site would have, times how long that has lasted. It moves
  * once the regret exceeds what a move costs. So a large difference moves the lane within tens of
- * milliseconds, a small one within a second, and one short stall not at all.
+ * milliseconds, a small one within a second, and one short stall not at all. If the other site has
+ * lately had stalls of its own, a move would only trade one noise for another, so it costs more.
  *
  * <p>A lane goes back to its preferred site once that has been no worse for a while. The while
  * grows with every recent visit of the lane here, and so does the regret that sends it back sooner.
@@ -20,6 +21,9 @@ public final class LeaderChoice {
   /** With this much in the leader's favour, the other site counts as worse. */
   private static final double OTHER_WORSE_REGRET = 50;
 
+  /** A site that is this much later is down or starting, which says nothing of its noise. */
+  private static final long OUTAGE_NS = 1_000_000_000L;
+
   private static final double FORGETTING_NS = 4e9;
   private static final long MARGIN_NS = 2_000_000;
   private static final int STABLE_TIMEOUTS = 10;
@@ -31,6 +35,10 @@ public final class LeaderChoice {
   private final long timeoutNs;
   private final boolean home;
   private double regret;
+
+  /** What the other site would lately have run up against this one. It outlasts terms. */
+  private double otherRegret;
+
   private long weighedNs;
   private long laterForNs;
   private long otherWorseNs;
@@ -80,6 +88,11 @@ public final class LeaderChoice {
     long soonerNs = Math.max(0, otherNs - ownNs - marginNs / 2);
     regret -= regret * spanNs / FORGETTING_NS;
     regret += (laterNs - soonerNs) / MILLISECOND_NS * spanNs / MILLISECOND_NS;
+    otherRegret -= otherRegret * Math.min(1, spanNs / FORGETTING_NS);
+    if (soonerNs < OUTAGE_NS) {
+      double added = soonerNs / MILLISECOND_NS * spanNs / MILLISECOND_NS;
+      otherRegret = Math.min(otherRegret + added, 2 * LEAST_REGRET);
+    }
     if (regret < -OTHER_WORSE_REGRET) {
       onOtherWorse(nowNs);
       regret = 0;
@@ -102,7 +115,8 @@ public final class LeaderChoice {
 
   /** Returns whether staying has cost more than a handover that takes so long would. */
   public boolean otherIsFaster(long handoverNs) {
-    double price = (LEAST_REGRET + square(handoverNs)) * (1 << Math.max(0, visits));
+    double price =
+        (LEAST_REGRET + 3 * otherRegret + square(handoverNs)) * (1 << Math.max(0, visits));
     gaveUp = ledNs >= keepUntilNs && regret > price;
     return gaveUp;
   }

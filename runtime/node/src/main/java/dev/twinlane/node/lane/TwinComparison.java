@@ -19,6 +19,9 @@ final class TwinComparison {
   /** How long a moment of delay counts towards what is usual for a replica. */
   private static final double USUAL_MEMORY_NS = 4e8;
 
+  /** How long it counts towards what a replica's machine is known to do now and then. */
+  private static final double NOISE_MEMORY_NS = 5e9;
+
   /** A home whose process has had trouble must be free of it for this long. */
   private static final long REST_NS = 2_000_000_000L;
 
@@ -50,7 +53,13 @@ final class TwinComparison {
     /** What it has lately cost in its worst moments. On a noisy machine, it will again. */
     double usualCostNs;
 
-    /** How often it has lately turned slower. */
+    /** The same over a longer time, of the moments in which its twin was quicker. */
+    double noiseNs;
+
+    /** Whether it is slower now than even its twin has been in those moments. */
+    boolean inSpell;
+
+    /** How often it has lately turned so slow. */
     double spells;
 
     /** When it was last outdone or erratic, or unable while its twin was able. */
@@ -128,18 +137,23 @@ final class TwinComparison {
       long stepNs,
       long nowNs) {
     side.usualCostNs *= 1 - Math.min(1, stepNs / USUAL_MEMORY_NS);
+    side.noiseNs *= 1 - stepNs / NOISE_MEMORY_NS;
     side.spells *= 1 - stepNs / SPELL_MEMORY_NS;
     boolean able = own.able(strategy, nowNs);
     boolean twinAble = twin.able(strategy, nowNs);
     if (able && twinAble) {
       // A twin that stalled a moment ago is likely to stall again, however quick it is now.
       long expectedNs = Math.max((long) other.usualCostNs, other.troubleCostNs / 2);
-      compare(
-          side, own.costNs(strategy), Math.max(twin.recentCostNs(strategy), expectedNs), stepNs);
+      long twinCostNs = Math.max(twin.recentCostNs(strategy), expectedNs);
+      compare(side, own.costNs(strategy), twinCostNs, (long) other.noiseNs, stepNs);
       side.usualCostNs =
           Math.max(
               side.usualCostNs, (double) Math.min(own.costNs(strategy), settings.readyLagNs() / 2));
+      if (excessNs(own.costNs(strategy), twin.recentCostNs(strategy)) > 0) {
+        side.noiseNs = Math.max(side.noiseNs, side.usualCostNs);
+      }
     } else {
+      side.inSpell = false;
       side.slower = false;
       side.regret = 0;
     }
@@ -156,17 +170,24 @@ final class TwinComparison {
 
   /**
    * A move delays the orders of a span of {@code moveNs} by about that much. Excess beyond it
-   * counts no faster, so that twins which wake from one stall a moment apart do not move.
+   * counts no faster, so that twins which wake from one stall a moment apart do not move. Nor does
+   * a spell that is no longer and no worse than those of the twin.
    */
-  private void compare(Side side, long costNs, long twinCostNs, long stepNs) {
-    long marginNs = Math.max(settings.failureTimeoutNs() / 11, twinCostNs / 3);
-    long excessNs = costNs - twinCostNs - marginNs;
-    double moveNs = Math.max(settings.failureTimeoutNs() / 2, 2 * twinCostNs);
+  private void compare(Side side, long costNs, long twinCostNs, long twinNoiseNs, long stepNs) {
+    long excessNs = excessNs(costNs, twinCostNs);
+    double moveNs =
+        Math.max(Math.max(settings.failureTimeoutNs() / 2, 2 * twinCostNs), twinNoiseNs);
     double rate = excessNs / moveNs;
     double added = (rate > 0 ? Math.max(LEAST_RATE, Math.min(1, rate)) : rate) * stepNs / moveNs;
     side.regret = Math.max(0, Math.min(1, side.regret + added));
-    side.spells += excessNs > 0 && !side.slower ? 1 : 0;
     side.slower = excessNs > 0;
+    boolean inSpell = excessNs(costNs, Math.max(twinCostNs, twinNoiseNs)) > 0;
+    side.spells += inSpell && !side.inSpell ? 1 : 0;
+    side.inSpell = inSpell;
+  }
+
+  private long excessNs(long costNs, long twinCostNs) {
+    return costNs - twinCostNs - Math.max(settings.failureTimeoutNs() / 11, twinCostNs / 3);
   }
 
   private Side side(Site site) {

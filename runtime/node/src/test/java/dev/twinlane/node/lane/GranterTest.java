@@ -169,10 +169,32 @@ class GranterTest {
     assertThat(recalls()).as("recalls before home has rested").isOne();
   }
 
-  private void stall() {
+  @Test
+  void stallsThatAreNoWorseThanTheTwinsMoveNothing() {
+    for (int round = 0; round < 5; round++) {
+      stall(Site.SOUTH, 60);
+      runMs(700);
+      IntStream.range(0, 8).forEach(again -> stall());
+    }
+    assertThat(recalls()).isZero();
+  }
+
+  @Test
+  void lastingSlownessMovesTheRightToANoisyTwin() {
+    stall(Site.SOUTH, 60);
+    runMs(700);
     lagsMs.put(Site.NORTH, 30L);
+    assertThat(msUntilMove()).isLessThan(1000);
+  }
+
+  private void stall() {
+    stall(Site.NORTH, 30);
+  }
+
+  private void stall(Site site, long lagMs) {
+    lagsMs.put(site, lagMs);
     runMs(30);
-    lagsMs.put(Site.NORTH, 0L);
+    lagsMs.put(site, 0L);
     runMs(300);
   }
 
