@@ -66,6 +66,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [The price band's reference, and what counts as a runaway](risk-limits.md)
 - [Reduce-only, and finding a pair's lone leg](exposure.md)
 - [Changing a strategy at one position](changing-strategies.md)
+- [Deploying and changing 400 strategies while the market runs](changing-a-fleet-at-the-peak.md)
 - [A strategy moves by running twice for a while](moving-strategies.md)
 - [The audit trail is written as the log commits](audit-trail.md)
 - [Starting again from a copy](backup.md)

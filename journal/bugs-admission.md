@@ -26,7 +26,11 @@ other, so no check inside a lane can make names unique. No test had run two depl
 
 Deploying and then looking for a twin in the other lane was rejected, since the loser may have traded by then. Deriving the lane from
 the name was rejected, since the lane follows from the home site. So names and numbers are claimed in lane 0, whose leader picks the number. It
-costs a deployment two more commits. A claim is made last, after all checks, because it fixes the name's lane for good.
+costs a deployment two more commits. A claim is made last, after all checks.
+
+At first a claim fixed its name's lane for good, so a deployment that its lane refused could never go to the other site. A test even expected that. A claim cannot simply be dropped,
+since its deployment may still be on the way to another lane. So a claim for another lane supersedes it under a new number, and is copied to every lane before it is used. Each lane's log
+then decides which came first, the old deployment or the copy, and refuses the other.
 
 ## Settings (A9)
 
@@ -37,7 +41,8 @@ had happened to use one that is not copied. The test now goes through the change
 
 Exit code 2 meant "the user's mistake", and the unit never restarted it. But a name server or a clock that is late is nobody's mistake. Both now
 exit with 1. Sorting causes into two kinds was the error, so the unit now restarts after any exit. `configure` writes each node's
-`RequiresMountsFor`, which the guide had left to the reader. No test has systemd start a node, and the wrong clock has no test.
+`RequiresMountsFor`, which the guide had left to the reader. No test has systemd start a node. `NodeProcessTest` starts one whose certificates are 55 years off either way, and
+`StandingClockTest` boots a simulated cluster with every clock wrong by 300 days, and then sets them. Neither showed a new fault.
 
 ## `deploy` on a starting cluster
 
