@@ -1,5 +1,7 @@
 package dev.twinlane.admin.client;
 
+import java.util.Map;
+import java.util.HashMap;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.HostedVenue;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The market's symbols, by name and by number. */
 public final class SymbolNames {
   private final List<String> listed;
+  private final Map<String, Integer> numbers = new HashMap<>();
   private final int count;
   private final @Nullable HostedVenue venue;
 
@@ -20,6 +23,9 @@ public final class SymbolNames {
     venue = config == null ? null : HostedVenue.of(config).orElse(null);
     listed = venue == null ? List.of() : venue.symbols();
     count = venue == null ? Ticks.MAX_SYMBOLS : listed.size();
+    for (int number = 0; number < listed.size(); number++) {
+      numbers.putIfAbsent(listed.get(number), number);
+    }
   }
 
   /** Symbols go by their numbers if the market's file is only on the exchange's host. */
@@ -38,7 +44,7 @@ public final class SymbolNames {
 
   public int number(String option, String given) {
     String symbol = given.strip();
-    int number = listed.indexOf(symbol);
+    int number = numbers.getOrDefault(symbol, -1);
     if (number < 0 && symbol.matches("\\d{1,9}")) {
       number = Integer.parseInt(symbol);
     }
