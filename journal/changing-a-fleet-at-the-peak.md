@@ -29,7 +29,6 @@ load's mix, with 40 symbols and 8 MB each. Times include the command's own start
 | And a changed replica keeps its stream | 9.0 s, 0 | 6.9 s, 0 | 57 strategies cancelled some; standbys 9 s behind | not reached |
 | And upgrades in place | 8.9 s, 0 | 5.6 s, 0 | 12.3 s, 7,583 | 2.4 s, 0 |
 | And fewer compilations, and standbys that give way | 9.3 s, 0 | 6.1 s, 0 | 9.9 s, 0 | 2.1 s, 0 |
-LASTROW
 
 **Streams.** A replica left its worker's stream for a dry run or a change, opened another, and joined again. Each change of members makes a stream start over and drop what is on its way.
 Now the replica is held where it is, and its backlog fills. It leaves only if its symbols change, or the held backlogs take a quarter of the budget, as during a long copy.

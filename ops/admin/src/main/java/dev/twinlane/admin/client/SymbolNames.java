@@ -1,14 +1,14 @@
 package dev.twinlane.admin.client;
 
-import java.util.Map;
-import java.util.HashMap;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.HostedVenue;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Ticks;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
