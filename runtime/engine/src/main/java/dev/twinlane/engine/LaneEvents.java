@@ -37,6 +37,9 @@ final class LaneEvents {
         return;
       }
       runner.waitForPrices(0);
+      runner.cursor().causedBy(Order.Cause.COMMAND, clockNs);
+      tellSession();
+      runner.cursor().causedBy(Order.Cause.TIMER, clockNs);
     }
     if (hasChores) {
       doChores();

@@ -32,12 +32,14 @@ class LateStartTest {
     assertThat(rig.heard).isEmpty();
     assertThat(rig.intents).isEmpty();
 
+    rig.onOpen = context -> context.sell(1, 1, 100);
     fence();
     rig.clock(PRICES_BY_NS - 1);
-    rig.tick(context -> context.buy(1, 1, 100));
 
     assertThat(rig.heard).containsExactly("open true");
-    assertThat(rig.intents).hasSize(1);
+    assertThat(rig.intents)
+        .singleElement()
+        .matches(o -> o.cause == Order.Cause.COMMAND && o.causeTimeNs == PRICES_BY_NS - 1);
   }
 
   @Test

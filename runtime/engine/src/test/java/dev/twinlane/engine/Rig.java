@@ -36,6 +36,7 @@ final class Rig implements Replayer.Listener {
   int standingChanges;
   LongArray state;
   Consumer<Context> afterEvent = context -> {};
+  Consumer<Context> onOpen = context -> {};
   BiConsumer<Context, Integer> onTimer = (context, timer) -> {};
 
   private Consumer<Context> onTick = context -> {};
@@ -156,6 +157,7 @@ final class Rig implements Replayer.Listener {
     @Override
     public void onOpen(Context context) {
       heard.add("open " + context.isMarketOpen());
+      onOpen.accept(context);
     }
 
     @Override
