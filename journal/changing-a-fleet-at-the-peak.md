@@ -15,7 +15,7 @@ deployment. Its replicas loaded one after another, and then decided on ticks tha
 | **The replica waits for its own first `Fenced`** | It is in the log, so both replicas start at one position. It also proves that an emitter can send. |
 
 Only the last was built. `Entry.LateStart` follows a deployment if the market is open, so no older log has one. A strategy that is deployed before
-the open still sees every tick, and can be compared with a backtest. While it waits, a replica notes prices, which
+the open still sees every tick, and can be compared with a backtest. The price is that one which is still loading at the open can let its first intents expire. While it waits, a replica notes prices, which
 [closed a hole in the price band](bugs-books.md#orders-before-the-first-tick).
 
 ## What the peak showed
@@ -29,6 +29,7 @@ load's mix, with 40 symbols and 8 MB each. Times include the command's own start
 | And a changed replica keeps its stream | 9.0 s, 0 | 6.9 s, 0 | 57 strategies cancelled some; standbys 9 s behind | not reached |
 | And upgrades in place | 8.9 s, 0 | 5.6 s, 0 | 12.3 s, 7,583 | 2.4 s, 0 |
 | And fewer compilations, and standbys that give way | 9.3 s, 0 | 6.1 s, 0 | 9.9 s, 0 | 2.1 s, 0 |
+| And symbols in a map | 6.4 s, 0 | 3.6 s, 0 | 7.0 s, 0 | 1.7 s, 0 |
 
 **Streams.** A replica left its worker's stream for a dry run or a change, opened another, and joined again. Each change of members makes a stream start over and drop what is on its way.
 Now the replica is held where it is, and its backlog fills. It leaves only if its symbols change, or the held backlogs take a quarter of the budget, as during a long copy.
