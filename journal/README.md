@@ -16,6 +16,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [The disk holds most of what is above the floor](disk-tail.md)
 - [Shortening the sync](sync-designs.md)
 - [Keeping the log for a replica that is not there](retention.md)
+- [Rebuilding from the other site's archive](other-archive.md)
 - [Several log nodes a site](several-log-nodes.md)
 - [One thread for an agent and its sockets](links.md)
 

@@ -155,13 +155,7 @@ South's log node took its own worker for absent and logged `TrustAlone` for Nort
 Keeping the old replica through a rebuild (4b27f507) ends this sequence. With that commit alone on 25aad62d the seed takes the same course up to the rebuild,
 the twins are compared, and it holds. `replicaSpoiledInARebuildIsComparedWithATwinThatLostItsLog` fails on 25aad62d with the same message. The earlier rebuild scripts dropped the log at both sites, never at one.
 
-**The kind is not fixed.** If one site has lost the log behind every trusted snapshot and its worker restarts with no later snapshot, nothing is left there to compare.
-The twin is trusted alone after 2 s, and a divergence in it is copied, although the twin's site still has the whole log.
-Seed 1707160 (on dbb8d5d3) came to this through a full archive, and holds now that a running strategy's log is kept. A lost archive still leads there:
-on cb769d8b, a script that wipes South's archive, restarts South's worker and spoils North breaks P4 with all three seeds. That script is not among the tests.
-Withholding `TrustAlone` would leave the strategy with one replica for good. The sound fix is to read the missing log from the other site's archive, which is not built.
-
-Keeping the old replica has a price too. Seeds 1702963, 1705509 and 1706902 hold just before 4b27f507, and on 988d41f6 they end with a strategy suspended.
-South's log no longer reached a trusted start. In the first two South kept a spoiled replica, and in the third it had none and did not trust North alone.
-All three hold on cb769d8b, but the rules that stalled them are unchanged, so a lost archive may still cause such a stall.
-Seed 2040070 on cb769d8b ends that way: a strategy that was being moved stays suspended, with replicas that differ even when rebuilt. It is not mended.
+That left the kind open. If one site had lost the log behind every trusted snapshot and its worker restarted, nothing was left there to compare.
+Seed 1707160 (on dbb8d5d3) came to this through a full archive. Keeping the old replica had a price too: seeds 1702963, 1705509 and 1706902
+(on 988d41f6) and 2040070 (on cb769d8b) ended with a strategy suspended, mostly because South kept a spoiled replica that it could not rebuild.
+[Reading the other site's archive](other-archive.md) ends both.

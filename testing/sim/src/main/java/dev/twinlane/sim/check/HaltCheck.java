@@ -22,6 +22,16 @@ import java.util.stream.Stream;
 public final class HaltCheck {
   private static final long NEVER = Long.MAX_VALUE;
 
+  private static final List<String> DISK_HARMS =
+      List.of(
+          "fault: wiped disk",
+          "fault: old disk",
+          "fault: flipped bits",
+          "fault: read errors",
+          "fault: site declared gone",
+          "fault: worker that never returns",
+          "lost with the status's leave");
+
   private final Plan plan;
   private final Events events;
   private final IntToLongFunction leaseNs;
@@ -122,8 +132,8 @@ public final class HaltCheck {
 
   /** Until the log holds a halt, it is only as safe as the disks that do. */
   private long disksHarmed() {
-    return Stream.of("wiped disk", "old disk", "flipped bits", "site declared gone")
-        .mapToLong(fault -> events.counts().getOrDefault("fault: " + fault, 0L))
+    return DISK_HARMS.stream()
+        .mapToLong(harm -> events.counts().getOrDefault(harm, 0L))
         .sum();
   }
 }
