@@ -11,4 +11,13 @@ public interface LogReader {
   boolean trimmed();
 
   void close();
+
+  /** The committed log as far back as it is kept, archive included. */
+  interface Source {
+    /** Returns the lowest position from which no entry is missing. */
+    long oldestPosition();
+
+    /** Opens a reader that goes back at least as far as {@link #oldestPosition}. */
+    LogReader replayReader(long position);
+  }
 }

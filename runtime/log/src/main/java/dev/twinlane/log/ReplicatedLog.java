@@ -1,12 +1,14 @@
 package dev.twinlane.log;
 
+import java.util.List;
+import dev.twinlane.log.store.Span;
 import dev.twinlane.io.Agent;
 import dev.twinlane.log.frame.Packing;
 import java.io.IOException;
 import org.agrona.DirectBuffer;
 
 /** One lane's log at one site. Positions count from 1. Its owner polls it. */
-public interface ReplicatedLog extends Agent, ReplayableLog {
+public interface ReplicatedLog extends Agent, LogReader.Source {
   /** Returns whether recovery has ended, so that committed entries may be read and served. */
   boolean serving();
 
@@ -57,6 +59,14 @@ public interface ReplicatedLog extends Agent, ReplayableLog {
    * the archive takes nothing and what waits for it crowds the data disk.
    */
   long archiveRoomBytes();
+
+  /**
+   * Returns what the archive holds before its last gap, oldest first. A data disk that is lost
+   * leaves such a gap, which the other site can fill. {@link #replayReader} reads these too.
+   */
+  default List<Span> spansBeforeGap() {
+    return List.of();
+  }
 
   /** The largest payload that {@link #append} takes. */
   int MAX_PAYLOAD_BYTES = 1 << 20;

@@ -1,5 +1,6 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.store.Span;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.frame.Packing;
@@ -107,6 +108,11 @@ final class SiteLog implements ReplicatedLog {
   @Override
   public long oldestPosition() {
     return archived.oldestPosition();
+  }
+
+  @Override
+  public List<Span> spansBeforeGap() {
+    return archived.spansBeforeGap();
   }
 
   @Override

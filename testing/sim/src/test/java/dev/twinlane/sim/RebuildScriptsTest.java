@@ -162,6 +162,34 @@ class RebuildScriptsTest {
     assertCuredByComparison(script);
   }
 
+  @Seeds
+  void logThatTheSitesHoldInPiecesRebuildsBothReplicas(long seed) {
+    Script script = start(seed);
+    giveWorkersRoom(script, 1);
+    loseDataDiskAfterPeerTrims(script, SOUTH_LOG, NORTH_LOG);
+    loseDataDiskAfterPeerTrims(script, NORTH_LOG, SOUTH_LOG);
+    assertThat(List.of(NORTH_LOG, SOUTH_LOG))
+        .allMatch(log -> script.lane(log).retention().unrestorable().contains(0));
+    script.powerOff(100, NORTH_WORKER);
+    script.powerOff(4000, SOUTH_WORKER);
+    script.stage.checks.replicas().plant("north.worker1/0", 0, () -> {});
+    giveWorkersRoom(script, 1L << 30);
+
+    script.finish();
+    assertCuredByComparison(script);
+  }
+
+  /** The node begins again where its peer's live log does, which leaves a gap after its archive. */
+  private static void loseDataDiskAfterPeerTrims(Script script, String log, String peer) {
+    script.node(peer).data().setCapacityBytes(768 << 10);
+    awaitTrim(script, peer, script.lane(log).member().firstPosition() + 100);
+    script.runMs(1000);
+    script.node(peer).data().setCapacityBytes(1L << 30);
+    script.powerOff(100, log);
+    script.node(log).data().wipe();
+    script.runMs(1500);
+  }
+
   private static void assertCuredByComparison(Script script) {
     assertThat(script.count("entry TrustAlone")).isZero();
     assertThat(script.count("spoiled replica cured")).isOne();
@@ -203,15 +231,17 @@ class RebuildScriptsTest {
     for (String log : logs) {
       script.node(log).data().setCapacityBytes(768 << 10);
     }
-    for (String log : logs) {
-      long endNs = script.nowNs() + Script.PATIENCE_NS;
-      while (script.lane(log).member().firstPosition() < 100) {
-        assertThat(script.nowNs()).isLessThan(endNs);
-        script.runMs(10);
-      }
-    }
+    logs.forEach(log -> awaitTrim(script, log, 100));
     // A power cut straight after the trim could undo it.
     script.runMs(200);
+  }
+
+  private static void awaitTrim(Script script, String log, long position) {
+    long endNs = script.nowNs() + Script.PATIENCE_NS;
+    while (script.lane(log).member().firstPosition() < position) {
+      assertThat(script.nowNs()).isLessThan(endNs);
+      script.runMs(10);
+    }
   }
 
   private static void loseArchive(Script script, String log) {

@@ -80,6 +80,10 @@ public final class Archive {
     return keeper == null ? 0 : keeper.roomBytes();
   }
 
+  List<Span> spansBeforeGap(long unreadable) {
+    return keeper == null ? List.of() : keeper.spansBeforeGap(unreadable);
+  }
+
   public Optional<Trouble> trouble(long nowNs) {
     return keeper == null ? Optional.empty() : keeper.trouble(nowNs);
   }

@@ -1,5 +1,8 @@
 package dev.twinlane.log.store;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
@@ -39,6 +42,11 @@ final class ArchiveKeeper {
   private final ArrayDeque<Item> waiting = new ArrayDeque<>();
   private ArchiveIndex index = new ArchiveIndex();
   private Disk.Space space = new Disk.Space(0, 0);
+
+  /** What was archived before {@link #unbrokenFrom}, with a gap after each. */
+  private final List<Span> earlier = new ArrayList<>();
+
+  private long lostThrough;
   private long waitingBytes;
   private long unbrokenFrom = 1;
   private long unbrokenThrough;
@@ -69,7 +77,10 @@ final class ArchiveKeeper {
 
   /** Learns of a segment as it leaves the log. */
   void expect(ArchivedSegment segment) {
-    unbrokenFrom = segment.first() > unbrokenThrough + 1 ? segment.first() : unbrokenFrom;
+    if (segment.first() > unbrokenThrough + 1) {
+      earlier.add(new Span(unbrokenFrom, unbrokenThrough));
+      unbrokenFrom = segment.first();
+    }
     unbrokenThrough = Math.max(unbrokenThrough, segment.last());
   }
 
@@ -82,6 +93,16 @@ final class ArchiveKeeper {
   long oldestPosition() {
     long first = store.first();
     return unbrokenThrough + 1 >= first ? Math.min(unbrokenFrom, first) : first;
+  }
+
+  /** Returns what is archived after {@code unreadable} and before the last gap, oldest first. */
+  List<Span> spansBeforeGap(long unreadable) {
+    long from = Math.max(lostThrough, unreadable) + 1;
+    long end = oldestPosition();
+    return Stream.concat(earlier.stream(), Stream.of(new Span(unbrokenFrom, unbrokenThrough)))
+        .map(span -> new Span(Math.max(from, span.first()), span.last()))
+        .filter(span -> span.first() <= span.last() && span.first() < end)
+        .toList();
   }
 
   long roomBytes() {
@@ -256,6 +277,8 @@ final class ArchiveKeeper {
   }
 
   private void lose(long through) {
+    lostThrough = Math.max(lostThrough, through);
+    earlier.removeIf(span -> span.last() <= through);
     unbrokenFrom = Math.max(unbrokenFrom, through + 1);
   }
 

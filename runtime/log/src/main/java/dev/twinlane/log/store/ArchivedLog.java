@@ -31,6 +31,15 @@ public final class ArchivedLog {
     return Math.max(store.archive.oldestPosition(), unreadable + 1);
   }
 
+  /** Returns what can be read before the last gap, oldest first. */
+  public List<Span> spansBeforeGap() {
+    return store.archive.spansBeforeGap(unreadable);
+  }
+
+  private boolean holds(long position) {
+    return position >= oldestPosition() || spansBeforeGap().stream().anyMatch(span -> span.holds(position));
+  }
+
   /** Opens a reader that turns to the archive whenever the live log no longer has its place. */
   public LogReader reader(long position) {
     return new Reader(position);
@@ -70,7 +79,7 @@ public final class ArchivedLog {
       Batch batch = live.next();
       if (batch == null
           && live.trimmed()
-          && position >= oldestPosition()
+          && holds(position)
           && store.archive.nowNs() >= retryAtNs) {
         loading = true;
         int bytes = TRANSFERS_A_LOAD * store.limits.transferBytes;
@@ -92,7 +101,7 @@ public final class ArchivedLog {
 
     @Override
     public boolean trimmed() {
-      return !loading && loaded.isEmpty() && live.trimmed() && position < oldestPosition();
+      return !loading && loaded.isEmpty() && live.trimmed() && !holds(position);
     }
 
     @Override

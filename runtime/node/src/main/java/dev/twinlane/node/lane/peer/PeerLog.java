@@ -1,5 +1,10 @@
 package dev.twinlane.node.lane.peer;
 
+import dev.twinlane.log.ReplicatedLog;
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.List;
+import dev.twinlane.log.store.Span;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
@@ -8,7 +13,6 @@ import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.log.Batch;
 import dev.twinlane.log.LogReader;
-import dev.twinlane.log.ReplayableLog;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
@@ -18,14 +22,14 @@ import org.jspecify.annotations.Nullable;
  * This site's log, continued backwards by the other site's. A replica that is rebuilt from it owes
  * nothing to its twin's state, so the two can be compared although one archive is lost.
  */
-public final class PeerLog implements ReplayableLog, Agent {
+public final class PeerLog implements LogReader.Source, Agent {
   private static final long ASK_EVERY_NS = 250_000_000L;
 
   /** A silent site's readers end after this, since each holds up the replicas that it feeds. */
   private static final long SILENCE_NS = 2_000_000_000L;
 
   private final Environment environment;
-  private final ReplayableLog own;
+  private final ReplicatedLog own;
   private final LongSupplier ownSafeFrom;
   private final long bytesPerSecond;
   private final Dialer dialer;
@@ -34,6 +38,10 @@ public final class PeerLog implements ReplayableLog, Agent {
   private final ArrayDeque<Reader> queue = new ArrayDeque<>();
 
   private PeerLogMessage.@Nullable Extent extent;
+
+  /** What the other site has, and what this one has before a gap. The latest end comes first. */
+  private List<Span> spans = List.of();
+
   private long heardNs;
   private long askAtNs;
   private long readAtNs;
@@ -44,7 +52,7 @@ public final class PeerLog implements ReplayableLog, Agent {
   public PeerLog(
       Environment environment,
       String peerEndpoint,
-      ReplayableLog own,
+      ReplicatedLog own,
       LongSupplier ownSafeFrom,
       long bytesPerSecond) {
     this.environment = environment;
@@ -61,13 +69,25 @@ public final class PeerLog implements ReplayableLog, Agent {
 
   @Override
   public long oldestPosition() {
-    long here = own.oldestPosition();
-    return extent == null || extent.last() + 1 < here ? here : Math.min(here, extent.oldest());
+    long oldest = own.oldestPosition();
+    for (int i = 0; i < spans.size(); i++) {
+      Span span = spans.get(i);
+      oldest = span.holds(oldest - 1) ? span.first() : oldest;
+    }
+    return oldest;
   }
 
-  /** Returns whether the other site is known to have lost a position, or to be about to. */
+  /**
+   * Returns whether the other site is known to have lost a position, or to be about to. Log that
+   * the two sites hold in pieces counts as kept while neither is short of room.
+   */
   public boolean gaveUp(long position) {
-    return extent != null && position < extent.safeFrom();
+    if (extent == null || position >= extent.safeFrom()) {
+      return false;
+    }
+    return position < oldestPosition()
+        || extent.safeFrom() > extent.oldest()
+        || ownSafeFrom.getAsLong() > own.oldestPosition();
   }
 
   /**
@@ -77,7 +97,7 @@ public final class PeerLog implements ReplayableLog, Agent {
    */
   public boolean takesOver(long position) {
     return extent != null
-        && !gaveUp(position)
+        && position >= extent.safeFrom()
         && position < Math.min(extent.askerSafeFrom(), ownSafeFrom.getAsLong());
   }
 
@@ -95,6 +115,7 @@ public final class PeerLog implements ReplayableLog, Agent {
   public long poll(long nowNs) {
     if (extent != null && nowNs - heardNs > SILENCE_NS) {
       extent = null;
+      spans = List.of();
     }
     if (nowNs >= askAtNs) {
       askAtNs = nowNs + ASK_EVERY_NS;
@@ -126,6 +147,11 @@ public final class PeerLog implements ReplayableLog, Agent {
       PeerLogMessage message = PeerLogMessage.CODEC.decode(buffer, offset, length);
       if (message instanceof PeerLogMessage.Extent told) {
         extent = told;
+        spans =
+            Stream.of(List.of(new Span(told.oldest(), told.last())), told.earlier(), own.spansBeforeGap())
+                .flatMap(List::stream)
+                .sorted(Comparator.comparingLong(Span::last).reversed())
+                .toList();
         heardNs = environment.nowNs();
       } else if (message instanceof PeerLogMessage.Batches answer && reading) {
         long position = queue.element().position;

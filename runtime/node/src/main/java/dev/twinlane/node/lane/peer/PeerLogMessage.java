@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.peer;
 
+import dev.twinlane.log.store.Span;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.log.Batch;
@@ -22,11 +23,12 @@ sealed interface PeerLogMessage {
   /**
    * The committed log that a site has.
    *
+   * @param earlier what it has before a gap
    * @param safeFrom the lowest position that it is not about to drop
    * @param askerSafeFrom what the question said
    * @param neededFrom the lowest position that it knows either site to need for a rebuild
    */
-  record Extent(long oldest, long safeFrom, long last, long askerSafeFrom, long neededFrom)
+  record Extent(List<Span> earlier, long oldest, long safeFrom, long last, long askerSafeFrom, long neededFrom)
       implements PeerLogMessage {}
 
   /** Asks for the next batches of a numbered reader. A link has one such request at a time. */

@@ -4,7 +4,6 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;
 import dev.twinlane.log.LogReader;
-import dev.twinlane.log.ReplayableLog;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.link.Streaming;
@@ -34,7 +33,7 @@ final class Subscription {
   long turnNs;
 
   private final Streaming.Subscribe request;
-  private final ReplayableLog log;
+  private final LogReader.Source log;
   private final Symbols symbols = new Symbols();
   private final IntHashSet strategies = new IntHashSet();
   private final MutableDirectBuffer chunk = new ExpandableArrayBuffer();
@@ -49,7 +48,7 @@ final class Subscription {
   private boolean emits;
   private boolean ended;
 
-  Subscription(Link link, Streaming.Subscribe request, ReplayableLog log) {
+  Subscription(Link link, Streaming.Subscribe request, LogReader.Source log) {
     this.link = link;
     this.request = request;
     this.log = log;

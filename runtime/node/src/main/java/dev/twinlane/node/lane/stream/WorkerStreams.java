@@ -4,7 +4,7 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
-import dev.twinlane.log.ReplayableLog;
+import dev.twinlane.log.LogReader;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.link.Streaming;
@@ -25,7 +25,7 @@ public final class WorkerStreams implements LinkHandler {
 
   private final Site site;
   private final ReplicatedLog log;
-  private final ReplayableLog history;
+  private final LogReader.Source history;
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final List<SharedLogReader> packs = new ArrayList<>();
   private final long frameNs;
@@ -36,7 +36,7 @@ public final class WorkerStreams implements LinkHandler {
   private int first;
 
   /** Workers that are behind read from {@code history}. */
-  public WorkerStreams(Site site, ReplicatedLog log, ReplayableLog history, int framesPerSecond) {
+  public WorkerStreams(Site site, ReplicatedLog log, LogReader.Source history, int framesPerSecond) {
     frameNs = 1_000_000_000 / framesPerSecond;
     this.site = site;
     this.log = log;
