@@ -51,12 +51,15 @@ About 65,000 new seeds on d803a0b7 and 8ba22d47 gave two failures.
 - **3052093 (8ba22d47): the check was wrong.** A halt had reached one worker only, and a read error then destroyed that file. The check excused
   flipped bits and wipes, but had never been told of read errors or lost machines.
 
+A further 8,400 seeds ran with an uncommitted mix: longer trials, small disks, and mostly wipes, rebuilds and divergences. None broke a safety check, but three ended stuck.
+
+In one, each site lost its data disk in turn. A wiped member begins again where its peer's live log does, which leaves a gap after its own archive, and all before a gap counted as lost.
+I first took the log for really gone. In fact North's archive reached position 3119, and South's log went on from there. Each site now tells the other of its pieces too,
+and a reader changes between them. With that patch alone the seed takes the same course, and holds.
+
 ## What remains
 
-A further 8,400 seeds ran with an uncommitted mix: longer trials, small disks, and mostly wipes, rebuilds and divergences. None broke a safety check, and three ended stuck. All three lost two log disks within about a second.
-
-- In two, one disk had damage in an older segment that the slow read after a start had not reached, and then the other was wiped. The guarantees name this case.
-- In the third, South was wiped and began again at North's first live segment, 10 positions after a strategy's only snapshot. North's data disk was wiped 31 ms after South had recovered, before the segment
-  between had reached its archive, and the strategy could not start again. A recovering member does not fetch what its peer has trimmed. It counts as caught up while the log that its replicas need has one copy, and the status says so.
-
-A replica that diverges while its twin is absent is still trusted once both archives are full or lost. The alternative is to stop trading.
+- In the other two stuck seeds, one disk had damage in an older segment that the slow read after a start had not reached, and the other was wiped within a second. The guarantees name this case as outside the model.
+- A site does not copy back what it has lost. Until its workers hold newer trusted snapshots that log has one copy, as the status says, and losing the other archive too loses it.
+  A site that is short of room also does not protect a piece that is of use only with the other's.
+- A replica that diverges while its twin is absent is still trusted once both archives are full or lost. The alternative is to stop trading.

@@ -1,10 +1,10 @@
 package dev.twinlane.log;
 
-import java.util.List;
-import dev.twinlane.log.store.Span;
 import dev.twinlane.io.Agent;
 import dev.twinlane.log.frame.Packing;
+import dev.twinlane.log.store.Span;
 import java.io.IOException;
+import java.util.List;
 import org.agrona.DirectBuffer;
 
 /** One lane's log at one site. Positions count from 1. Its owner polls it. */

@@ -1,6 +1,5 @@
 package dev.twinlane.log;
 
-import dev.twinlane.log.store.Span;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.frame.Packing;
@@ -9,6 +8,7 @@ import dev.twinlane.log.store.ArchivedLog;
 import dev.twinlane.log.store.BatchCursor;
 import dev.twinlane.log.store.BatchView;
 import dev.twinlane.log.store.LogStore;
+import dev.twinlane.log.store.Span;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;

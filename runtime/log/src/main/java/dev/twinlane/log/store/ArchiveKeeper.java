@@ -1,8 +1,5 @@
 package dev.twinlane.log.store;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.List;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
@@ -12,8 +9,11 @@ import dev.twinlane.log.store.ArchiveIndex.Item;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

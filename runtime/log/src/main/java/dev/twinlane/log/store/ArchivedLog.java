@@ -37,7 +37,8 @@ public final class ArchivedLog {
   }
 
   private boolean holds(long position) {
-    return position >= oldestPosition() || spansBeforeGap().stream().anyMatch(span -> span.holds(position));
+    return position >= oldestPosition()
+        || spansBeforeGap().stream().anyMatch(span -> span.holds(position));
   }
 
   /** Opens a reader that turns to the archive whenever the live log no longer has its place. */

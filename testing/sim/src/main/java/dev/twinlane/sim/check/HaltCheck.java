@@ -132,8 +132,6 @@ public final class HaltCheck {
 
   /** Until the log holds a halt, it is only as safe as the disks that do. */
   private long disksHarmed() {
-    return DISK_HARMS.stream()
-        .mapToLong(harm -> events.counts().getOrDefault(harm, 0L))
-        .sum();
+    return DISK_HARMS.stream().mapToLong(harm -> events.counts().getOrDefault(harm, 0L)).sum();
   }
 }

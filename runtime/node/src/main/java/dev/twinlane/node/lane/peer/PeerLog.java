@@ -1,10 +1,5 @@
 package dev.twinlane.node.lane.peer;
 
-import dev.twinlane.log.ReplicatedLog;
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.List;
-import dev.twinlane.log.store.Span;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
@@ -13,8 +8,13 @@ import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.log.Batch;
 import dev.twinlane.log.LogReader;
+import dev.twinlane.log.ReplicatedLog;
+import dev.twinlane.log.store.Span;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -148,7 +148,10 @@ public final class PeerLog implements LogReader.Source, Agent {
       if (message instanceof PeerLogMessage.Extent told) {
         extent = told;
         spans =
-            Stream.of(List.of(new Span(told.oldest(), told.last())), told.earlier(), own.spansBeforeGap())
+            Stream.of(
+                    List.of(new Span(told.oldest(), told.last())),
+                    told.earlier(),
+                    own.spansBeforeGap())
                 .flatMap(List::stream)
                 .sorted(Comparator.comparingLong(Span::last).reversed())
                 .toList();

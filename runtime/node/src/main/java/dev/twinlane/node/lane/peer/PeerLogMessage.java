@@ -1,9 +1,9 @@
 package dev.twinlane.node.lane.peer;
 
-import dev.twinlane.log.store.Span;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.log.Batch;
+import dev.twinlane.log.store.Span;
 import dev.twinlane.wire.Records;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -28,7 +28,13 @@ sealed interface PeerLogMessage {
    * @param askerSafeFrom what the question said
    * @param neededFrom the lowest position that it knows either site to need for a rebuild
    */
-  record Extent(List<Span> earlier, long oldest, long safeFrom, long last, long askerSafeFrom, long neededFrom)
+  record Extent(
+      List<Span> earlier,
+      long oldest,
+      long safeFrom,
+      long last,
+      long askerSafeFrom,
+      long neededFrom)
       implements PeerLogMessage {}
 
   /** Asks for the next batches of a numbered reader. A link has one such request at a time. */

@@ -83,7 +83,8 @@ public final class PeerLogServer implements LinkHandler {
       if (log.serving()) {
         PeerLogMessage.CODEC.send(
             link,
-            new PeerLogMessage.Extent(log.spansBeforeGap(), 
+            new PeerLogMessage.Extent(
+                log.spansBeforeGap(),
                 log.oldestPosition(),
                 safeFrom.getAsLong(),
                 log.commitPosition(),

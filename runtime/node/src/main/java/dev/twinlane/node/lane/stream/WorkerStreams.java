@@ -36,7 +36,8 @@ public final class WorkerStreams implements LinkHandler {
   private int first;
 
   /** Workers that are behind read from {@code history}. */
-  public WorkerStreams(Site site, ReplicatedLog log, LogReader.Source history, int framesPerSecond) {
+  public WorkerStreams(
+      Site site, ReplicatedLog log, LogReader.Source history, int framesPerSecond) {
     frameNs = 1_000_000_000 / framesPerSecond;
     this.site = site;
     this.log = log;
