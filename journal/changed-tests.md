@@ -213,6 +213,9 @@ A model that wrote none of these changes read each against its history.
 | `ordersOnTheirWayAsADayEnds...` cuts just after a send; `archiveStartOfLog` waits 200 ms | Yes. Each depended on its seed to set up its hazard. | Yes. No assertion changed. |
 | `h6PowerFails...` closes the market itself after its twelve cuts | Yes. Twelve waits of up to 16 s can outlast any fixed 75 s. | Yes |
 | `h3Standby...` judges the first fence by the furthest replica | Yes, for the same reason | **Not quite.** A replica between the furthest and the slowest could fence early unseen. `EmitterTest` now asserts that rule exactly. |
+| The simulator lets a halt that is only latched go after read errors or a lost machine | Yes. Those destroy its file as a wipe does, and the manual promises no more. | Looser: as before, harm to any disk excuses it, not only to the last that held it. A logged halt has no excuse. |
+| `AuthoringTest` leaves out the last checkpoint | Yes. The files need not show it as committed. | One hash fewer, after the close |
+| `LateStartTest` orders from `onOpen`; `retiringAStrategyThatNobodyRuns...` brings the workers back sooner | No | Stricter: the first checks the order's cause, and the second what the workers then do. |
 | `DeployUnderHaltTest` expects `LateStart` | Yes | Yes, still exact |
 
 The mutants' test no longer requires a row for each in a page, since that table is gone. Its reviewer made that change.

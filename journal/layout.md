@@ -48,10 +48,11 @@ misleads. `stream_rate` was also set in the runs with 64 workers a site, and `sp
 
 ## The manual
 
-`docs/` had 48,400 words by `wc -w`. About 15,500 of them describe the test rigs, and were moved beside the rigs' code, not cut. About 8,000 were cut: a table that repeated the mutants' files,
+`docs/` had 48,400 words by `wc -w`. It now has under 25,000. About 15,000 words describe the test rigs and the examples, and were moved beside their code, not cut. About 8,500 were cut: a table that repeated the mutants' files,
 past runs, tables that restated the runbook or `--help`, and messages that explain themselves.
 
 ## Repeated code
 
 A search for runs of six equal lines found 13 pairs, and 449 more that had only the same shape. The 13 and the file names of the longest 150 were gone through. Nearly all are option declarations, field lists and
 constructors. Two held logic, and are now written once: the artifact stores' delegation to their clients, and the start of a cluster in five tests. A search by name found no dead method.
+`LogLane` still both runs a lane and answers the operator, in 460 lines. Its requests touch a dozen of its parts, so a split would only have passed them all on.
