@@ -1,5 +1,7 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.node.lane.state.SlicedPass;
+
 import dev.twinlane.io.Site;
 import dev.twinlane.node.lane.GrantEvents.Why;
 import dev.twinlane.node.lane.state.GrantState;
@@ -34,6 +36,9 @@ final class Granter {
    */
   private final Long2LongHashMap decidedAt = new Long2LongHashMap(0);
 
+  private final SlicedPass pass;
+
+  /** When every strategy must be looked at, as a lease may end or a right is free. */
   private long decideAtNs;
 
   /** A recall of {@code epoch}, after which its holder may send until {@code endNs} at most. */
@@ -52,6 +57,7 @@ final class Granter {
     this.appender = appender;
     this.settings = settings;
     this.events = events;
+pass = new SlicedPass(settings.renewalNs() / 2);
   }
 
   /** Makes the next poll look at every strategy. */
@@ -63,20 +69,27 @@ final class Granter {
     if (!appender.hasRoom() || appender.resting()) {
       return Long.MAX_VALUE;
     }
+    List<StrategyRecord> strategies = state.strategies();
+    int count = pass.advance(strategies.size(), nowNs);
     if (nowNs >= decideAtNs) {
-      decideAtNs = nowNs + settings.renewalNs() / 2;
-      List<StrategyRecord> strategies = state.strategies();
-      for (int i = 0; i < strategies.size(); i++) {
-        StrategyRecord hosted = strategies.get(i);
-        if (state.position >= decidedAt.get(hosted.strategy())) {
-          decide(hosted, nowNs);
-        }
-      }
+      decideAtNs = Long.MAX_VALUE;
+      count = strategies.size();
     }
-    return decideAtNs;
+    for (int i = 0; i < count; i++) {
+      decide(pass.get(strategies, i), nowNs);
+    }
+    return Math.min(decideAtNs, pass.deadlineNs());
+  }
+
+  private void lookAgainSoon(long nowNs) {
+    decideAtNs = Math.min(decideAtNs, nowNs + settings.renewalNs() / 2);
   }
 
   private void decide(StrategyRecord hosted, long nowNs) {
+    if (state.position < decidedAt.get(hosted.strategy())) {
+      lookAgainSoon(nowNs);
+      return;
+    }
     GrantState right = hosted.right;
     long endNs = right.holder() == 0 ? 0 : endNs(hosted);
     if (nowNs >= endNs) {
@@ -115,7 +128,10 @@ final class Granter {
 
   private void decideUnheld(StrategyRecord hosted, long nowNs) {
     boolean suspended = !state.suspension(hosted).isEmpty();
-    events.onFree(hosted, suspended, choice.lastHeardNs(hosted, nowNs), nowNs);
+    if (!suspended) {
+ lookAgainSoon(nowNs);
+}
+ events.onFree(hosted, suspended, choice.lastHeardNs(hosted, nowNs), nowNs);
     Recalled recall = recallOf(hosted);
     Site toward = recall == null ? null : recall.toward;
     Site site =

@@ -1,5 +1,7 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.node.lane.state.SlicedPass;
+
 import dev.twinlane.io.Site;
 import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
@@ -16,11 +18,12 @@ final class TwinComparisons {
   private final WorkerHealth seats;
   private final Settings settings;
   private final Int2ObjectHashMap<TwinComparison> byStrategy = new Int2ObjectHashMap<>();
-  private long updatedNs;
+  private final SlicedPass pass;
 
   TwinComparisons(WorkerHealth seats, Settings settings) {
     this.seats = seats;
     this.settings = settings;
+pass = new SlicedPass(settings.renewalNs() / 2);
   }
 
   TwinComparison of(int strategy) {
@@ -34,15 +37,12 @@ final class TwinComparisons {
 
   /** Renewals wake the lane often enough, so this needs no deadline. */
   void poll(LaneState state, long nowNs) {
-    if (nowNs - updatedNs < settings.renewalNs() / 2) {
-      return;
-    }
-    // After a pause of this node, what the workers last said did not hold for all that time.
-    long stepNs = Math.min(nowNs - updatedNs, settings.renewalNs());
-    updatedNs = nowNs;
     List<StrategyRecord> strategies = state.strategies();
-    for (int i = 0; i < strategies.size(); i++) {
-      StrategyRecord hosted = strategies.get(i);
+    int count = pass.advance(strategies.size(), nowNs);
+    // What the workers last said held for one renewal at most.
+    long stepNs = Math.min(pass.passNs(), settings.renewalNs());
+    for (int i = 0; i < count; i++) {
+      StrategyRecord hosted = pass.get(strategies, i);
       TwinComparison comparison = of(hosted.strategy());
       int worker = hosted.worker();
       comparison.update(seats.at(Site.NORTH, worker), seats.at(Site.SOUTH, worker), stepNs, nowNs);
