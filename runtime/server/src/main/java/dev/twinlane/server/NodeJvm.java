@@ -114,7 +114,10 @@ public final class NodeJvm {
         "-XX:MetaspaceSize=256m",
         "-XX:MaxTenuringThreshold=1",
         // The log's chunks live for good, so they skip the nursery.
-        "-XX:PretenureSizeThreshold=128k");
+        "-XX:PretenureSizeThreshold=128k",
+        // An object that fits a thread's allocation buffer would go there whatever its size.
+        "-XX:TLABSize=64k",
+        "-XX:-ResizeTLAB");
   }
 
   private static List<String> compiler() {
@@ -137,7 +140,7 @@ public final class NodeJvm {
   }
 
   private static int nurseryMb(String node) {
-    return Names.isLogNode(node) ? 32 : 16;
+    return Names.isLogNode(node) ? 128 : 16;
   }
 
   /** Returns the most that a node's heap may take. */
