@@ -12,15 +12,20 @@ final class Timers {
 
   private final Region words;
 
+  /** No timer is due before this. It spares most clock entries a read from main memory. */
+  private long quietUntilNs = Long.MIN_VALUE;
+
   Timers(Region words) {
     this.words = words;
   }
 
   Region words() {
+ quietUntilNs = Long.MIN_VALUE; // the caller may write them
     return words;
   }
 
   void set(int timer, long atNs) {
+ quietUntilNs = Math.min(quietUntilNs, atNs);
     words.set(ARMED, words.get(ARMED) | bit(timer));
     words.set(DEADLINES + timer, atNs);
   }
@@ -34,9 +39,13 @@ final class Timers {
     words.set(ARMED, words.get(ARMED) & ~bit(timer));
   }
 
-  /** Returns a bit for each timer that is set for {@code nowNs} or earlier. */
+  /** Returns a bit for each timer that is set for {@code nowNs} or earlier. No callback may be running. */
   long due(long nowNs) {
-    long due = 0;
+    if (nowNs < quietUntilNs) {
+ return 0;
+ }
+ quietUntilNs = nextNs();
+ long due = 0;
     for (long rest = words.get(ARMED); rest != 0; rest &= rest - 1) {
       if (words.get(DEADLINES + Long.numberOfTrailingZeros(rest)) <= nowNs) {
         due |= Long.lowestOneBit(rest);
