@@ -89,7 +89,7 @@ public final class NodeJvm {
       // their speed.
       options.add("-XX:ObjectAlignmentInBytes=64");
     }
-    options.addAll(compiler());
+    options.addAll(compiler(node));
     // A periodic safepoint would make strategies wait for a snapshot thread's page faults.
     options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:GuaranteedSafepointInterval=0"));
 
@@ -101,8 +101,9 @@ public final class NodeJvm {
   }
 
   /**
-   * Little lives on the heap, so one thread empties the nursery in a millisecond or two. A large
-   * one would save up what the start left for one long pause. Growing the heap or metaspace would
+   * Little lives on the heap, so one thread empties the nursery in a millisecond or two. A log
+   * node makes the most garbage, and every order of its site waits for its pauses, so its nursery is
+   * larger. Growing the heap or metaspace would
    * take a full collection. A concurrent collector takes cores that a busy machine cannot spare.
    */
   private static List<String> collector(Topology topology, String node) {
@@ -120,7 +121,7 @@ public final class NodeJvm {
         "-XX:-ResizeTLAB");
   }
 
-  private static List<String> compiler() {
+  private static List<String> compiler(String node) {
     List<String> options = new ArrayList<>();
     // Code compiled for the branches seen so far is thrown away at the open or in a failover, just
     // when it is needed. Compiling early lets the quiet traffic before an open do the warming.
@@ -130,8 +131,10 @@ public final class NodeJvm {
     options.add("-XX:TieredCompileTaskTimeout=600000");
     options.addAll(List.of("-XX:Tier3DelayOn=100000", "-XX:Tier4LoadFeedback=100000"));
     // With no branch left out, the usual inlining keeps the compiler busy well into the open.
-    options.addAll(
-        List.of("-XX:MaxInlineLevel=6", "-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=150"));
+    // The simulated exchange is left out, so that it serves every release at the same speed.
+    if (!node.equals(Names.EXCHANGE)) {
+      options.addAll(List.of("-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=150"));
+    }
     // The optimising compiler gives up at once on these, and the quick one serves them.
     options.add("-XX:CompileCommand=quiet");
     STARTING_CODE.forEach(
