@@ -20,12 +20,12 @@ final class Timers {
   }
 
   Region words() {
- quietUntilNs = Long.MIN_VALUE; // the caller may write them
+    quietUntilNs = Long.MIN_VALUE; // the caller may write them
     return words;
   }
 
   void set(int timer, long atNs) {
- quietUntilNs = Math.min(quietUntilNs, atNs);
+    quietUntilNs = Math.min(quietUntilNs, atNs);
     words.set(ARMED, words.get(ARMED) | bit(timer));
     words.set(DEADLINES + timer, atNs);
   }
@@ -39,13 +39,16 @@ final class Timers {
     words.set(ARMED, words.get(ARMED) & ~bit(timer));
   }
 
-  /** Returns a bit for each timer that is set for {@code nowNs} or earlier. No callback may be running. */
+  /**
+   * Returns a bit for each timer that is set for {@code nowNs} or earlier. No callback may be
+   * running.
+   */
   long due(long nowNs) {
     if (nowNs < quietUntilNs) {
- return 0;
- }
- quietUntilNs = nextNs();
- long due = 0;
+      return 0;
+    }
+    quietUntilNs = nextNs();
+    long due = 0;
     for (long rest = words.get(ARMED); rest != 0; rest &= rest - 1) {
       if (words.get(DEADLINES + Long.numberOfTrailingZeros(rest)) <= nowNs) {
         due |= Long.lowestOneBit(rest);

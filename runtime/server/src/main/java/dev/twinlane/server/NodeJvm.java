@@ -101,10 +101,10 @@ public final class NodeJvm {
   }
 
   /**
-   * Little lives on the heap, so one thread empties the nursery in a millisecond or two. A log
-   * node makes the most garbage, and every order of its site waits for its pauses, so its nursery is
-   * larger. Growing the heap or metaspace would
-   * take a full collection. A concurrent collector takes cores that a busy machine cannot spare.
+   * Little lives on the heap, so one thread empties the nursery in a millisecond or two. A log node
+   * makes the most garbage, and every order of its site waits for its pauses, so its nursery is
+   * larger. Growing the heap or metaspace would take a full collection. A concurrent collector
+   * takes cores that a busy machine cannot spare.
    */
   private static List<String> collector(Topology topology, String node) {
     return List.of(

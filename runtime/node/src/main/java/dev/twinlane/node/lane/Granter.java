@@ -1,11 +1,10 @@
 package dev.twinlane.node.lane;
 
-import dev.twinlane.node.lane.state.SlicedPass;
-
 import dev.twinlane.io.Site;
 import dev.twinlane.node.lane.GrantEvents.Why;
 import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.SlicedPass;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Settings;
@@ -57,7 +56,7 @@ final class Granter {
     this.appender = appender;
     this.settings = settings;
     this.events = events;
-pass = new SlicedPass(settings.renewalNs() / 2);
+    pass = new SlicedPass(settings.renewalNs() / 2);
   }
 
   /** Makes the next poll look at every strategy. */
@@ -129,9 +128,9 @@ pass = new SlicedPass(settings.renewalNs() / 2);
   private void decideUnheld(StrategyRecord hosted, long nowNs) {
     boolean suspended = !state.suspension(hosted).isEmpty();
     if (!suspended) {
- lookAgainSoon(nowNs);
-}
- events.onFree(hosted, suspended, choice.lastHeardNs(hosted, nowNs), nowNs);
+      lookAgainSoon(nowNs);
+    }
+    events.onFree(hosted, suspended, choice.lastHeardNs(hosted, nowNs), nowNs);
     Recalled recall = recallOf(hosted);
     Site toward = recall == null ? null : recall.toward;
     Site site =

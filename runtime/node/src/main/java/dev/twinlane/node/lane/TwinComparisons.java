@@ -1,10 +1,9 @@
 package dev.twinlane.node.lane;
 
-import dev.twinlane.node.lane.state.SlicedPass;
-
 import dev.twinlane.io.Site;
 import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.SlicedPass;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Settings;
 import java.util.List;
@@ -23,7 +22,7 @@ final class TwinComparisons {
   TwinComparisons(WorkerHealth seats, Settings settings) {
     this.seats = seats;
     this.settings = settings;
-pass = new SlicedPass(settings.renewalNs() / 2);
+    pass = new SlicedPass(settings.renewalNs() / 2);
   }
 
   TwinComparison of(int strategy) {

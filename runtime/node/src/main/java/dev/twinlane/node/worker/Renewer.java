@@ -9,7 +9,10 @@ import org.agrona.ExpandableArrayBuffer;
 
 /** Asks for a worker's lease, and reports with it how soon each strategy's orders would arrive. */
 final class Renewer {
-  /** Strategies within this and a quarter of the quickest are reported as one, which keeps a renewal small. */
+  /**
+   * Strategies within this and a quarter of the quickest are reported as one, which keeps a renewal
+   * small.
+   */
   private static final long ALIKE_NS = 2_000_000;
 
   private final Emitter.Means means;
@@ -53,7 +56,8 @@ final class Renewer {
       ReplicaSlot slot = slots.get(i);
       if (slot.ready()) {
         long delayNs = slot.delayMeter().read(arrivalNs, clockGapNs, nowNs);
-        renewal.addReady(slot.strategy(), delayNs - leastNs <= ALIKE_NS + leastNs / 4 ? leastNs : delayNs);
+        renewal.addReady(
+            slot.strategy(), delayNs - leastNs <= ALIKE_NS + leastNs / 4 ? leastNs : delayNs);
       }
     }
   }

@@ -174,7 +174,11 @@ final class ReplicaSlot {
     if (task != null) {
       task.setEmits(right.named());
     }
-    return right.emit();
+    boolean done = right.emit();
+    if (task != null && !busy()) {
+      task.setSends(right.emitting());
+    }
+    return done;
   }
 
   int strategy() {

@@ -14,7 +14,7 @@ public final class SlicedPass {
 
   private final long periodNs;
   private long takenNs;
-  
+
   private long passNs;
   private int from;
   private int count;

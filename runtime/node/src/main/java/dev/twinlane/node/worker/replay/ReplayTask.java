@@ -45,6 +45,7 @@ public final class ReplayTask {
   private State state = State.IDLE;
   private boolean level;
   private boolean emits;
+  private boolean sends;
 
   // The reader's figures as of the last turn's start or end, for the agent.
   private int taken;
@@ -120,6 +121,14 @@ public final class ReplayTask {
     this.emits = emits;
   }
 
+  /**
+   * Says whether its intents can be sent yet. Until then a turn does not end at each, which would
+   * slow the catching up.
+   */
+  public void setSends(boolean sends) {
+    this.sends = sends;
+  }
+
   /** Returns a position up to which its backlog has been given the log. */
   public long givenThrough() {
     return Math.max(backlog.givenThrough(), group == null ? 0 : group.position());
@@ -169,7 +178,7 @@ public final class ReplayTask {
   }
 
   void beginTurn(long longTurnNs) {
-    events.stopsAtIntent = emits && longTurnNs == TurnBatch.LONGEST_NS;
+    events.stopsAtIntent = sends && longTurnNs == TurnBatch.LONGEST_NS;
     state = State.IN_TURN;
     // While it has plenty, its backlog may go on filling the block that it has begun.
     if (taken * entryNs < longTurnNs) {

@@ -12,7 +12,13 @@ class SlicedPassTest {
   private static final long PERIOD_NS = 4_000_000;
 
   @ParameterizedTest
-  @CsvSource({"5, 100, 1, 5", "200, 100, 2, 32", "2000, 100, 8, 32", "200, 4000, 1, 200", "2000, 4000, 8, 256"})
+  @CsvSource({
+    "5, 100, 1, 5",
+    "200, 100, 2, 32",
+    "2000, 100, 8, 32",
+    "200, 4000, 1, 200",
+    "2000, 4000, 8, 256"
+  })
   void everyStrategyHasItsTurnInOrderAndNoStepIsLong(
       int strategies, long pollUs, int periods, int longestStep) {
     List<Integer> all = IntStream.range(0, strategies).boxed().toList();
