@@ -7,6 +7,7 @@ Exit code 0 if every check holds, 1 if one does not, 2 if the files cannot be ju
 """
 
 import csv
+import math
 import re
 import sys
 from bisect import bisect_left
@@ -23,7 +24,7 @@ from tools.audit import record, timing
 SECOND_NS = 10**9
 # A status row is stamped before it is answered, and the machines' clocks differ a little.
 CLOCK_MARGIN_NS = SECOND_NS // 2
-RESUME_WITHIN_NS = 20 * SECOND_NS
+RESUME_WITHIN_S = 20
 STARTED = re.compile(r"(\S+)Z (north\.log/0|south\.log/0|witness) note: listening at ")
 RECOVERED = re.compile(r"\S+ \S+ note: lane (\d+): recovered, up to position (\d+) ")
 
@@ -72,13 +73,22 @@ def order_times(directory: Path) -> dict[str, list[int]]:
     return times
 
 
+def outage_s(start_ns: int, times: list[int], due: list[bool]) -> float:
+    """Returns how long a strategy was due to trade and did not, or infinity if it is still so."""
+    later = times[bisect_left(times, start_ns) :]
+    if not later and all(due[-2:]):
+        return math.inf
+    start, end = start_ns / SECOND_NS, later[0] / SECOND_NS if later else len(due)
+    return sum(max(0, min(end, s + 1) - max(start, s)) for s in range(len(due)) if due[s])
+
+
 def judge(
     start: Start,
     reports: dict[int, list[tuple[int, int]]],
     orders: dict[str, list[int]],
-    due: set[str],
+    due: list[set[str]],
 ) -> tuple[bool, str]:
-    """Only the strategies that are due must trade: no operator has stopped or retired those."""
+    """`due` has, for each second, the strategies that no operator and no night kept from trading."""
     held = bool(reports) and bool(orders)
     words = []
     for lane, seen in sorted(reports.items()):
@@ -87,17 +97,13 @@ def judge(
         held &= recovered is not None and recovered >= saved
         kept = "never recovered" if recovered is None else f"back with {recovered:,}"
         words.append(f"lane {lane} had committed {saved:,}, {kept}")
-    later = [orders.get(strategy, []) for strategy in due]
-    firsts = [times[bisect_left(times, start.time_ns) :][:1] for times in later]
-    if not due:
-        words.append("every strategy was stopped by an operator")
-    elif all(firsts):
-        wait_ns = max(first for (first,) in firsts) - start.time_ns
-        held &= wait_ns <= RESUME_WITHIN_NS
-        words.append(f"all {len(due)} that were due traded within {wait_ns / SECOND_NS:.1f} s")
-    else:
-        held = False
-        words.append("trading never resumed")
+    outages = (
+        outage_s(start.time_ns, orders.get(name, []), [name in second for second in due])
+        for name in set().union(*due)
+    )
+    wait_s = max(outages, default=math.inf)
+    held &= wait_s <= RESUME_WITHIN_S
+    words.append(f"all traded within {wait_s:.1f} s" if wait_s < math.inf else "not all resumed")
     return held, f"{start.time_ns / SECOND_NS:6.1f} s {start.node}: {'; '.join(words)}"
 
 
@@ -114,10 +120,8 @@ def main(arguments: list[str]) -> int:
     except (OSError, KeyError, ValueError, TypeError) as error:
         print(f"{directory}: not the evidence of an audit: {error!r}", file=sys.stderr)
         return 2
-    findings = []
-    for start in sorted(starts, key=lambda s: s.time_ns):
-        span = (start.time_ns / SECOND_NS, (start.time_ns + RESUME_WITHIN_NS) / SECOND_NS)
-        findings.append(judge(start, reports, orders, timing.due(run, *span)))
+    due = [timing.due(run, second, second + 1) for second in range(int(run.duration))]
+    findings = [judge(s, reports, orders, due) for s in sorted(starts, key=lambda s: s.time_ns)]
     findings = findings or [(False, "no member started again after the open")]
     for held, text in findings:
         print("ok    " if held else "FAILED", text)
