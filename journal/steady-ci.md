@@ -44,6 +44,7 @@ lab on 2 slow cores, the last answered after this many seconds, in alternating r
 | `IncidentTest` | A fault of the product. Only a desk that had seen a leader waited out a handover, so a command with no desk called its answer incomplete in a healthy cluster. | Any caller looks again until the lane has had no leader for a failure timeout and 0.5 s. Test: `LeaderlessTest`. |
 | `AccessTest`, on 2 cores | A fault of the product. A desk that refused a request before its body came closed the connection unannounced, and the client's next request broke. | The desk answers at once, and then discards the body. Test: `aConnectionServesOnAfterARefusalThatCameBeforeTheBody`. |
 | `HaltingTest`, on 2 cores | Most likely it deployed when a majority answered, before South's log node listened. The test had not kept the error. Most command tests had that race. | A wait now also covers every node that was started. |
+| `MaintenanceTest` | It allowed no alert at one instant, just after a log node's return. A worker's renewal had taken 1.3 s, which `PartSlow` reported. That is a speed, and two other tests asserted it too. | They judge the first status without `PartSlow`, which must come within their usual 60 s. |
 | `ThreeDaysTest` | It expected a takeover for strategies that were already in the south at North's death. | It asks for those that North emitted then. |
 | `AuthoringTest` | The lab stopped the nodes just after a checkpoint. Its replicas had hashed it, but no later batch showed in the files that it was committed. I first blamed the test's copy of one site's segment. | It leaves out the last checkpoint, and compares a copy only up to its end. |
 | `PlacementTest` | Most likely a late worker's port, drawn from 10000 to 30000, was taken by an outgoing connection. That machine numbers those from 16384. | Test clusters claim their ports as the lab does, and the scripts each have a range below 16000. |

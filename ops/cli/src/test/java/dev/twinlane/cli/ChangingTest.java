@@ -127,7 +127,7 @@ class ChangingTest {
     assertThat(run("retire looper --keep-positions"))
         .contains("no open orders", " 3, cost", "-300, cost -3750.00");
     cluster.run("set looper --param lot=1").refused("it is retired");
-    assertThat(run("status"))
+    assertThat(cluster.statusWithNoSlowPart().succeeded())
         .contains("retired  looper")
         .doesNotContainPattern("ALERT +(?! |IntentsCancelledUnsent)");
     assertThat(cluster.output("south.log")).content().doesNotContain("replicas differed");

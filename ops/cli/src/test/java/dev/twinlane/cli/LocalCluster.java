@@ -97,6 +97,17 @@ final class LocalCluster implements AutoCloseable {
     assertThat(outcome.out()).as("%s%s", outcome.err(), lastWords()).contains(text);
   }
 
+  /** Returns the first status that calls no part slow, which any may be for a moment. */
+  Outcome statusWithNoSlowPart() throws InterruptedException {
+    long startNs = System.nanoTime();
+    Outcome status = run("status");
+    while (status.out().contains("PartSlow") && System.nanoTime() - startNs < PATIENCE.toNanos()) {
+      Thread.sleep(300);
+      status = run("status");
+    }
+    return status;
+  }
+
   private boolean isStarting(String node) {
     return nodes.get(node).isAlive() && !printed(node).contains("listening at");
   }

@@ -66,9 +66,9 @@ class MaintenanceTest {
     replaceSouthLog();
     cluster.run("maintenance begin exchange").refused("nothing can stand in");
 
+    assertThat(cluster.statusWithNoSlowPart().succeeded()).doesNotContain("ALERT");
     try (Operator operator = new Operator(directory)) {
       Health health = Health.of(operator.config().topology(), operator.survey(PATIENCE));
-      assertThat(health.alerts()).isEmpty();
       assertThat(health.strategies()).hasSize(2).allMatch(s -> s.cancelledUnsent() == 0);
       SimulatedExchange.ask(operator::ask, new ExchangeControl.WriteCsv(List.of()), PATIENCE);
       List<String> rows =

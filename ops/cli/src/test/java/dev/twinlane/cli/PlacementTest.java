@@ -68,7 +68,7 @@ class PlacementTest {
           .containsPattern("2 +0 +0 MB.*retired");
       cluster.stop("north.worker2");
       cluster.stop("south.worker2");
-      assertThat(cluster.run("status").succeeded())
+      assertThat(cluster.statusWithNoSlowPart().succeeded())
           .contains("retired  worker 2")
           .doesNotContain("ALERT", "cancelled unsent");
       assertThat(snapshots("north.worker2/0")).isEmpty();
