@@ -51,6 +51,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Blocking against spinning](own-cores.md)
 - [Warm code and warm memory at the open](warm-code.md)
 - [Pauses of the JVM, and the 1 ms limit on a snapshot's stall](jvm-pauses.md)
+- [The compiler took the cores that orders needed](compiler-load.md)
 - [Two lanes in one cache line](false-sharing.md)
 - [Ten times the strategies](headroom.md)
 - [Bottlenecks on many machines](many-machines.md)

@@ -41,6 +41,8 @@ the collections means ending that, or making them rare with a large nursery, whi
 
 # Second round: a concurrent collector
 
+This collector was [taken out again](compiler-load.md#the-concurrent-collector-lost). The other cures of this round stay.
+
 ## The garbage cannot go
 
 An allocation profile of a worker under `big-snapshots` (with 256 MB states) showed 350 kB/s. A third is `SSLEngineResult` and a promise for each TLS

@@ -83,8 +83,6 @@ turns to that thread. A worker's reported lag had also left out every replica th
 
 ## What is left
 
-
-- The final code has no medians for `uneven.toml`, `headroom.toml`, the random mixes or a site's loss.
 - Each stream apart is a pass over the log on the log node's lane thread, and a lane has at most ten streams.
 - The first long callback of a strategy that was quick still runs on the lane's thread.
 
@@ -104,4 +102,11 @@ Short turns were shared out from 0.5 ms of work for emitters and 1 ms for standb
 
 The later thresholds won each pair. The host was kinder to them in each pair too, so the evidence is weak, and they do not end the collapse.
 They were taken out again: with them `h6PowerFailsAtEachStepOfTheEmittersSnapshots` saw no orders after the cluster mended, with one seed, and I have not found why.
-They are in the commit "Share turns out only under a large backlog", and are the first thing to take up. One of these runs also reached term 102: under noise, lanes change leaders far too often.
+They are in the commit "Share turns out only under a large backlog". One of these runs also reached term 102: under noise, lanes change leaders far too often.
+
+My guess was wrong. [The compiler and the collector](compiler-load.md) had taken those cores, and the moves were a symptom. The back-off is gone too.
+
+## Catching up one intent at a time
+
+An emitter's turn ends at each intent, so that the intent can be sent at once. A holder that was still catching up did the same, though it could send nothing yet.
+In a scripted run whose worker took 30 ms a round, that made one strategy's takeover 0.9 s later than its neighbours'. A turn now ends at an intent only once the emitter is live.
