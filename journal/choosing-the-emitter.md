@@ -70,3 +70,43 @@ for a p99 of 46 ms instead of 45. These last rules have not been run on separate
   200 ms of silence any twin will now do. A scripted test had objected to the first rule, and was wrongly adjusted. It is restored.
 - On real machines, hiccups of 100 ms still cost 30 to 60 ms of p99. The likely cause was a return to the stalling side whenever its
   twin was briefly slower. A side's recent trouble now counts against it for 2 s.
+
+## Do the moves feed an overload? (E7)
+
+On a slower host the reference load moved 176 to 496 emitters in its opening, with a p99 of 270 ms against 6 to 19 ms on `451312d`. The guess was that the moves
+caused this: a standby made emitter while behind, or a handover in the peak. To test it, one build had switches that turned off every move for speed, of emitters and of lanes,
+and made a silent holder keep its right for 500 ms.
+
+A quarter of the reference load (100 strategies, one worker a site, 8 s of calm and 16 s of the peak) ran on six virtual machines of 8 cores, the variants in turn. Each figure is one run's p99 in ms.
+
+| | 500,000 ticks/s | 1,200,000 ticks/s | CPU seconds |
+|---|---|---|---|
+| `451312d` | 6.4, 7.4, 8.5, 9.0 | 12, 16, 18, 26 | 264 to 324 |
+| `ff1425f3` | 12, 15, 16, 21, 45 | 87, 160, never sent | 432 to 575 |
+| The same, and emitters stay | 13, 21, 23, 39 | 50, 204, 434 | 416 to 507 |
+| The same, and lanes stay too | 9, 19, 20, never sent | 59, 329, 427, never sent | 415 to 537 |
+| With the JVM's options that compile less, 14 runs a load | 7.8 to 11.4 | 11.5 to 21.6 | 215 to 279 |
+| `451312d` beside those, 4 runs a load | 6.4 to 9.0 | 8.6 to 21.9 | 246 to 333 |
+
+So the guess was wrong. Staying was no better, and the cause was a fixed cost in CPU, which went with the compilers' work. With that gone, no emitter moved in the measured window of any of the 28 runs.
+
+The moves bought nothing either, and most had one reason: "keeps falling behind its twin for a moment". With equal noise at both sites, four spells against none come about by chance, and the twin's
+worst was remembered for only 0.4 s. A lane's regret was likewise a random walk that was cut off below, so it had to reach the price sooner or later.
+Now each side's stalls count against moving to it for about 5 s. A spell counts only if it is worse than the twin's, and a lasting excess still moves the right within a second.
+
+Simulated, 16 seeds of 8 s with 4 strategies. Every log node and worker pauses about every 150 ms, for 8 to 25 ms.
+
+| | Moves | Terms | p99, mean |
+|---|---|---|---|
+| Before | 116 | 66 | 27.4 ms |
+| No move for speed at all | 50 | 11 | 27.2 |
+| Any delay of the twin is its noise | 68 | 11 | 27.4 |
+| **Only a delay that the other side did not share** | 79 | 11 | 27.4 |
+
+The third row lost the sweep six cases, 502 of 512. A slow log delays both twins, and a site that was still starting looked very late, so the healthy side was taken for noisy.
+The last row holds 508. In the 28 runs above, half of them with these rules, recalls for erratic delay fell from 49 lines of the timeline to 10, and handovers for speed from 5 to none. The recalls were all outside the measured window.
+
+With pauses of 10 to 150 ms the count hardly changed, from 162 to 152 moves and at 121 terms, since those follow a silence. These rules have not been run on separate machines.
+
+Four cases of the sweep still miss, all with a slow log process: rising to 12, 25 and 60 ms, and 12 ms intermittently. Their p99 is 18.3 to 19.8 ms against 16.6. Halving the emitter's margin
+made two of them worse. Cutting the leader's margin to a flat 2 ms brought one to 16.9, and none within the bound. Neither was kept.

@@ -36,3 +36,27 @@ failover cost more than about 2 ms over the pause itself. I have no count of fal
 **On real processes** there is one run, on a busy machine: 4 strategies, 1,000,000 ticks a second, North killed. The longest wait
 was 59.5 ms in the lane that lost its leader, and 63.3 ms in the lane that lost its emitters. At the reference load the
 machines that I measured on were overloaded before the fault.
+
+## Where the time goes at the peak
+
+`site-loss.toml` waited about 106 ms at the reference load, against 43 to 63 in the simulator. I took one shortened run apart by its fences and stages.
+
+The four surviving workers fenced 43, 55, 55 and 62 ms after the fault's recorded time, although their twins had fallen silent together. Workers renew at different moments, so their leases end
+up to 10 ms apart. After the first grants the leader decided nothing more until those were committed, and with a site down a commit takes 11 ms. The simulator's timed trials have one worker a site, and could not show this.
+Now only a strategy's own last decision holds it up. No rule of commit or takeover changed: each grant still waits for its holder's lease.
+
+| Shortened `site-loss.toml`, 32 cores, one run each | Before | After |
+|---|---|---|
+| From the first fence to the last | 21 ms | 5 ms |
+| Longest wait in the lane that lost its emitters | about 85 | about 65 |
+| Longest wait in the whole run | not reported | 88 |
+
+The second run also has the JVM's newer options. With 100 strategies, two workers a site and 300,000 ticks/s, ten runs on one virtual machine of 8 cores waited 59.4 to 66.7 ms, where `451312d` waited 90 and 94.
+On a slower one, seven runs waited 73 to 119 ms, and `451312d` let intents expire. So the aim of 60 ms is not met.
+
+What is left, as far as I traced it:
+
+- In the lane that lost its leader, the first ticks were sequenced 45 to 48 ms after the last one that committed. That is the detection and the vote. The commit, the backlog and replay add about 17 ms.
+- The first grant came about as late, though the earliest lease should have ended 30 to 40 ms after the death. I did not find out why.
+- On a loaded machine leases had grown, and a new leader waits out the logged limit. In two such runs the grant came 137 to 145 ms after the holder was last heard.
+- In neither run at the peak did a closed socket shorten the detection. A lease has to run out in any case.

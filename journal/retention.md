@@ -79,7 +79,7 @@ That rule left three holes, all of them known and written down as limits:
 - The rule governed what left the data disk. Log that had gone to a roomy archive still expired when that archive filled later.
 - While ticks paused, clocks, checkpoints, hashes and lease confirmations went on using the reserve. Once it was gone, the entries that free the log no longer fitted.
 
-The tests had missed the first two because the only script with dead workers and full archives ended within the three intervals. `LastStartScriptsTest` has a script for each, and all failed first.
+The tests had missed the first two because the only script with dead workers and full archives ended within the three intervals. `LastStartScriptsTest` has a script for each. A mutant showed that the second one proved too little at first: an archive that was cut down only once lost nothing that was needed. It now shrinks by steps.
 
 | Option | Verdict |
 |---|---|
@@ -98,9 +98,9 @@ Keeping the log made three more things necessary.
 | On real processes, a strategy that was retired with both workers dead lost its log as intended, and then kept `LogHeld` and `SiteCannotBeLost` raised. | The lane logs `Abandon` for it, and its workers stop trying to load it. |
 
 On real processes, with 32 MB data disks, 24 MB archives and 200,000 ticks/s, both workers were killed for 35 s. The data disks stood at 94% and 88% from the tenth second on,
-and `LogIrreplaceable` named both strategies. One was retired. The other traded again when the workers returned, with no more room given.
+and `LogIrreplaceable` named both strategies. One was retired. The other traded again when the workers returned, with no more room given. In a second run, with `Abandon`, neither alert stayed.
 
-What remains: if the full site stays behind until the witness is at its quota, nothing commits, not even `retire`. The way out is more room, or `site-gone`.
+What remains: if the full site stays behind until the witness is at its quota, nothing commits, not even `retire`. The way out is more room, or `site-gone`. `positions` says INCOMPLETE for good once a strategy is abandoned, and names it.
 
 ## Moving without the dead worker
 

@@ -42,8 +42,13 @@ class LastStartScriptsTest {
     assertThat(script.lane(SOUTH_LOG))
         .matches(
             lane -> lane.retention().holders().get(0).position() < lane.member().firstPosition());
-    fillArchives(script);
-    script.runMs(OUTAGE_MS - 3000);
+    // They shrink by steps, since nothing expires unless the audit trail has a little room.
+    for (int second = 0; second < OUTAGE_MS / 1000 - 3; second++) {
+      LOGS.stream()
+          .map(log -> script.node(log).archive())
+          .forEach(archive -> archive.setCapacityBytes(archive.usedBytes() * 11 / 10));
+      script.runMs(1000);
+    }
     script.powerOff(100, NORTH_LOG, SOUTH_LOG);
 
     finish(script);
