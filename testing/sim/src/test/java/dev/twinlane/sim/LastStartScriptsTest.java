@@ -56,7 +56,11 @@ class LastStartScriptsTest {
 
   @Test
   void laneWhoseTicksPauseForMinutesGoesOnWhenItsWorkersReturn() {
-    Script script = onSmallDisks(1, 150);
+    Setting setting = setting(1, 150);
+    // A worker that has two snapshots could write the next over one of them.
+    setting.snapshotIntervalMs = Integer.MAX_VALUE;
+    Script script = new Script(setting);
+    shrinkDisks(script);
     fillArchives(script);
     List<String> workers = List.of(NORTH_WORKER, SOUTH_WORKER);
     workers.stream()
@@ -65,6 +69,7 @@ class LastStartScriptsTest {
     script.runMs(120_000);
     assertThat(irreplaceable(script)).isNotEmpty();
     workers.forEach(worker -> script.node(worker).data().setCapacityBytes(1L << 30));
+    script.powerOff(100, NORTH_WORKER, SOUTH_WORKER);
 
     finish(script);
   }
@@ -107,14 +112,22 @@ class LastStartScriptsTest {
         .doesNotContain(AlertKind.LOG_HELD, AlertKind.SITE_CANNOT_BE_LOST);
   }
 
-  private static Script onSmallDisks(long seed, long marketSeconds) {
+  private static Setting setting(long seed, long marketSeconds) {
     Setting setting = Setting.northTrades(seed);
     setting.workers = 2;
     setting.marketNs = marketSeconds * SECOND_NS;
-    Script script = new Script(setting);
+    return setting;
+  }
+
+  private static Script onSmallDisks(long seed, long marketSeconds) {
+    Script script = new Script(setting(seed, marketSeconds));
     script.runUntil(() -> script.count("log trimmed") > 0);
-    LOGS.forEach(log -> script.node(log).data().setCapacityBytes(DISK_BYTES));
+    shrinkDisks(script);
     return script;
+  }
+
+  private static void shrinkDisks(Script script) {
+    LOGS.forEach(log -> script.node(log).data().setCapacityBytes(DISK_BYTES));
   }
 
   private static void fillArchives(Script script) {

@@ -6,6 +6,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Settings;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** All that a lane's leader does beyond replication, for one term. */
 final class Leadership {
   private static final int HASHES_TAG = Entry.CODEC.tagOf(Entry.Hashes.class);
+  private static final int HELD_TAG = Entry.CODEC.tagOf(Entry.SnapshotsHeld.class);
   private static final int HALT_TAG = Entry.CODEC.tagOf(Entry.Halt.class);
 
   private final LaneState state;
@@ -70,9 +72,19 @@ final class Leadership {
       if (!due.hashes().isEmpty() && appender.hasRoom()) {
         appender.add(due);
       }
-    } else if (appender.hasRoom()) {
+    } else if (appender.hasRoom() && !wastesReserve(buffer, offset, length)) {
       appender.add(buffer, offset, length);
     }
+  }
+
+  /** A worker whose log node is full never learns that its snapshots are logged, and repeats. */
+  private boolean wastesReserve(DirectBuffer buffer, int offset, int length) {
+    if (appender.roomForTicks() > 0 || Codec.tag(buffer, offset) != HELD_TAG) {
+      return false;
+    }
+    var held = (Entry.SnapshotsHeld) Entry.CODEC.decode(buffer, offset, length);
+    StrategyRecord hosted = state.find(held.strategy());
+    return hosted != null && held.equals(hosted.held(held.site(), held.worker()));
   }
 
   Leases leases() {
