@@ -100,6 +100,8 @@ Keeping the log made three more things necessary.
 On real processes, with 32 MB data disks, 24 MB archives and 200,000 ticks/s, both workers were killed for 35 s. The data disks stood at 94% and 88% from the tenth second on,
 and `LogIrreplaceable` named both strategies. One was retired. The other traded again when the workers returned, with no more room given. In a second run, with `Abandon`, neither alert stayed.
 
+Returning workers cancel hundreds of expired intents at once, and in one seed those used up the reserve before the snapshots were logged. So reports and cancellations wait too.
+
 What remains: a site whose data disk is completely full feeds its replicas nothing more. They still count as running, so no later snapshot is agreed, and the site cannot free its log.
 Nothing is lost and the alerts stand, but ticks stay paused until that site is given room. `siteThatCouldStoreNothingMoreLearnsThatItsLogMayGo` ends so with 2 or 3 of 14 seeds, though not with the one that it plays.
 Those seeds also showed such a site's workers repeating `SnapshotsHeld` until the leader's reserve was gone, so a leader that is low now drops repeats. Pausing ticks before the other site is full would end the stall,

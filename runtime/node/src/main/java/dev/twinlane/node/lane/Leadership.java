@@ -8,6 +8,7 @@ import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Settings;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,9 +78,14 @@ final class Leadership {
     }
   }
 
-  /** A worker whose log node is full never learns that its snapshots are logged, and repeats. */
+  /**
+   * Cancellations can wait, and are proposed again once leases are. A worker whose log node is full
+   * never learns that its snapshots are logged, and repeats them.
+   */
   private boolean wastesReserve(DirectBuffer buffer, int offset, int length) {
-    if (appender.roomForTicks() > 0 || Codec.tag(buffer, offset) != HELD_TAG) {
+    if (Codec.tag(buffer, offset) == Report.TAG) {
+      return appender.resting();
+    } else if (appender.roomForTicks() > 0 || Codec.tag(buffer, offset) != HELD_TAG) {
       return false;
     }
     var held = (Entry.SnapshotsHeld) Entry.CODEC.decode(buffer, offset, length);

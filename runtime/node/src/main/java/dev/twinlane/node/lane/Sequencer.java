@@ -128,7 +128,7 @@ final class Sequencer {
     }
     if (started && !halted) {
       feed.allow(appender.roomForTicks());
-      reports.allow(Long.MAX_VALUE);
+      reports.allow(appender.resting() ? 0 : Long.MAX_VALUE);
     }
     if (timeNs >= clockNs + CLOCK_INTERVAL_NS && !appender.resting()) {
       clockNs = timeNs;
