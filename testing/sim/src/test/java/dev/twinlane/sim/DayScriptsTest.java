@@ -55,6 +55,9 @@ class DayScriptsTest {
     script.network.cut(Script.NORTH_WORKER, Names.EXCHANGE);
     script.network.cut(Script.SOUTH_WORKER, Names.EXCHANGE);
     script.runMs(1000);
+    // The right may have moved meanwhile, and South's fence would have them refused as stale.
+    script.network.heal(Script.NORTH_WORKER, Names.EXCHANGE);
+    script.runMs(5);
     script.network.healAll();
     script.finish();
     assertThat(script.count("order rejected as its day ended")).isPositive();
