@@ -216,6 +216,9 @@ A model that wrote none of these changes read each against its history.
 | The simulator lets a halt that is only latched go after read errors or a lost machine | Yes. Those destroy its file as a wipe does, and the manual promises no more. | Looser: as before, harm to any disk excuses it, not only to the last that held it. A logged halt has no excuse. |
 | `AuthoringTest` leaves out the last checkpoint | Yes. The files need not show it as committed. | One hash fewer, after the close |
 | `LateStartTest` orders from `onOpen`; `retiringAStrategyThatNobodyRuns...` brings the workers back sooner | No | Stricter: the first checks the order's cause, and the second what the workers then do. |
+| `ordersOnTheirWayAsADayEnds...` heals North's link first; `archiveThatFillsLater...` shrinks it by steps | Yes. One relied on which link delivered first, and a mutant passed the other. | Yes; the second is stricter. |
+| `laneWhoseTicksPauseForMinutes...` has no snapshot due, and restarts the workers | In part. Workers could write over an old snapshot. | **Looser.** Run without the restart, it fails: ticks stay paused 30 s after the workers have room, since a failed snapshot waits a whole interval. The runbook now says to restart them. |
+| Three tests that allow no alert first wait for `PartSlow` to clear | Yes. It reports a speed. | Looser for a passing `PartSlow`, and for any alert that clears with it |
 | `DeployUnderHaltTest` expects `LateStart` | Yes | Yes, still exact |
 
 The mutants' test no longer requires a row for each in a page, since that table is gone. Its reviewer made that change.
