@@ -53,3 +53,21 @@ and untouched, were audited again and passed.
 
 The cuts found no fault in the nodes. A status request that gives up during a starting node's TLS handshake raises an alarm
 there (`TLS failed: failure when writing TLS control frames`), 37 times in the two clusters. It is harmless.
+
+## Two rounds with operators at work
+
+Each was one run of `tools.audit across` on five machines of 8 cores, with cached writes and a timeout of 300 ms. The power was cut for about 5 s at North,
+South, the witness, the exchange, and then all three members. There was no `unsynced` control.
+
+| | Seed 1, on `30f595fe` | Seed 2, on `93b8de56` |
+|---|---|---|
+| P1 to P8 | held | held |
+| P9 | held | **broken** |
+| Restarts of a member that had all that was committed | 6 of 6 | 6 of 6 |
+| Saved intents; expired unsent | 184,362; 10,782 | 183,263; 4,956 |
+
+In the second, North and the witness lost touch for about 1.9 s while South was down, so nothing could commit, and 907 intents breached P9. Nobody had planned that
+fault. Both answered the audit throughout, both lanes stopped together, and the status showed `LinkDown`. That points at the network between the two machines, but it is not
+proven. The run was not repeated.
+
+`check.py` used to fail such a round, because it waited for retired strategies. It now counts only the seconds in which a strategy was due.
