@@ -159,8 +159,8 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED</argLine>
-          <!-- A test class may start a whole cluster, so it gets eight cores where there are as many. -->
-          <forkCount>0.125C</forkCount>
+          <!-- A test class may start a whole cluster, so it gets five cores where there are as many. -->
+          <forkCount>0.1875C</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <twinlane.root>${maven.multiModuleProjectDirectory}</twinlane.root>

@@ -23,8 +23,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Scanner;
+import java.util.concurrent.Future;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,8 +99,14 @@ class AccessTest {
 
   @Test
   void aViewerMayReadEveryRouteAndTakeNoAction() throws Exception {
+    // All are asked at once, since some wait long for the cluster that is not there.
+    Map<Route, Future<HttpResponse<String>>> answers = new LinkedHashMap<>();
     for (Route route : desk.routes()) {
-      int status = send(vic, route.method(), path(route), "{}").statusCode();
+      HttpRequest request = request(vic, route.method(), path(route), "{}").build();
+      answers.put(route, client.sendAsync(request, HttpResponse.BodyHandlers.ofString()));
+    }
+    for (Route route : answers.keySet()) {
+      int status = answers.get(route).get().statusCode();
 
       if (route.method().equals(Route.GET)) {
         assertThat(status).as(route.path()).isNotIn(401, 403, 500);
