@@ -243,3 +243,5 @@ The first fence must now follow the last sample in which all replicas were short
 
 The second reader checked the first four against their diffs, and agrees. The first is looser in one way: on real processes, CI's tests no longer meet the default 40 ms
 timeout unless a scenario names it. The simulator and the full audit still do.
+
+The split of `HazardScenariosTest` into four classes changed no line of a test, and `AccessTest` asks its routes at once with the same assertions. The second reader checked both.

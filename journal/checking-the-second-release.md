@@ -109,3 +109,16 @@ A model that wrote none of the runtime compared the design's, the README's and t
 | A stopped strategy is not shown as trading | A desk that said so after a confirmed `pause` |
 
 The [audit's page](../tools/audit/README.md#what-is-promised-and-how-it-is-checked) lists what is left to other layers.
+
+## The final audit
+
+It ran on `9b007af0`, after which no product code changed, on four virtual machines of 8 cores. Time allowed 107 scenarios, about a quarter of the set that was drawn:
+84 systematic, 4 maintained, 8 random and 11 operated, the last two kinds from new seeds. No scenario of the sweep or of the rebuilt set was among them.
+
+**106 passed,** and the runs had 984,743 intents, 2,525 takeovers and 417 confirmed commands in all. 48 had a starved process at some time, so P9 was judged less strictly there.
+
+**`operated-9017` failed** the audit's checks of P7 and of the halt, on one order. The lab's own checker passed it. The order was caused 34 ms before South was isolated for 6 s, and arrived 115 ms
+after the link healed, where the audit allows 100 ms. The exchange refused it for its epoch, and it was cancelled unsent, so it never traded. Another order from just before the isolation arrived
+58 ms sooner. Most likely the link held both and a starved machine delivered them late, but the records show only arrivals. The limit was not changed, and the run was not repeated.
+
+An earlier 30 scenarios on `75336ff1` all passed. None of the seven new checks found a breach in either campaign.
