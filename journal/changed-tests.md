@@ -234,7 +234,7 @@ The first fence must now follow the last sample in which all replicas were short
 
 | Change | As strict? |
 |---|---|
-| Test clusters and the audit's labs count on 8 cores, not on the whole machine | Assertions and limits are the same. On 16 cores or more, light runs now use the quick compiler, and a scenario that names no timeout gets 500 ms, not 40, as on smaller machines. |
+| Test clusters and the audit's labs count on a few cores, not on the whole machine | Assertions and limits are the same. On 16 cores or more, light runs now use the quick compiler, and a scenario that names no timeout gets 500 ms, not 40, as on smaller machines. |
 | `LocalCluster.await` first waits until each started node listens | Yes. `FleetTest` and `MaintenanceTest` still give commands to starting nodes. |
 | `ThreeDaysTest` expects a takeover of the strategies whose last fence before the death was North's | Yes |
 | `AuthoringTest` leaves out the last live hash, and compares a copy of the log only up to its end | It loses one idle checkpoint after the close, which the files need not show as committed. |

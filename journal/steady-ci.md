@@ -48,3 +48,15 @@ lab on 2 slow cores, the last answered after this many seconds, in alternating r
 | `ThreeDaysTest` | It expected a takeover for strategies that were already in the south at North's death. | It asks for those that North emitted then. |
 | `AuthoringTest` | The lab stopped the nodes just after a checkpoint. Its replicas had hashed it, but no later batch showed in the files that it was committed. I first blamed the test's copy of one site's segment. | It leaves out the last checkpoint, and compares a copy only up to its end. |
 | `PlacementTest` | Most likely a late worker's port, drawn from 10000 to 30000, was taken by an outgoing connection. That machine numbers those from 16384. | Test clusters claim their ports as the lab does, and the scripts each have a range below 16000. |
+
+## Time
+
+With only those changes, a whole run on 32 cores had not finished Maven's 24th module of 27 after 9 minutes, and was stopped. Most cores stood idle for the first five.
+The audit now runs beside those modules, six test classes run at once, and the four hazard scenarios are classes of their own. One run in a fresh clone then passed in
+about 15 minutes, of which `mvn verify` took 11. On 2 cores `mvn verify` passed in 28 minutes, on `fdb498f6`.
+
+## Open
+
+The audit allows 100 ms for a held order to arrive after a pause or a cut ends, and a starved machine can exceed that. It did so once in `pause-at-send-south`, before labs had cores
+of their own. It did so again in `operated-9017`, which CI does not run: the order came 115 ms after the link healed, while every process waited for a core, and was refused for its epoch.
+The allowance is unchanged.
