@@ -122,3 +122,5 @@ after the link healed, where the audit allows 100 ms. The exchange refused it fo
 58 ms sooner. Most likely the link held both and a starved machine delivered them late, but the records show only arrivals. The limit was not changed, and the run was not repeated.
 
 An earlier 30 scenarios on `75336ff1` all passed. None of the seven new checks found a breach in either campaign.
+
+Of 50,000 new seeds of the simulator on the same commit, one failed: 3132871 made no progress to trading. It is not mended.

@@ -110,3 +110,17 @@ My guess was wrong. [The compiler and the collector](compiler-load.md) had taken
 
 An emitter's turn ends at each intent, so that the intent can be sent at once. A holder that was still catching up did the same, though it could send nothing yet.
 In a scripted run whose worker took 30 ms a round, that made one strategy's takeover 0.9 s later than its neighbours'. A turn now ends at an intent only once the emitter is live.
+
+## Counting all the work on offer
+
+A lane calls for help by the work that it has just offered. A saturated lane with 500 cheap strategies offers one batch a round, so it seldom does. I tried counting all batches still on offer.
+It did not save `headroom.toml`. In turn on the slower machine, with 8 s of the peak:
+
+| p99, ms | The newest work | All work on offer |
+|---|---|---|
+| `uneven.toml` | 39, 63, 18 | 22, 84, 23 |
+| Three random mixes | 189, 59, 6.8 | 62, 83, 5.5 |
+| CPU seconds that the host withheld | 41, 10, 1 | 10, 20, 2 |
+
+Whichever side the host treated better won, in five pairs of six, so it was not kept. It deserves another trial on workers with cores of their own.
+In one of these runs of the kept design, a mix let one intent expire beside a healthy way, which breaks P9. Its evidence was not kept.
