@@ -39,7 +39,7 @@ A model that had not seen the code was given the README, and followed a tick, a 
 | Classes had been renamed, but their fields were still the `brake`, `chronicle`, `homecoming`, `halter` and `crewAble`. | Renaming the fields |
 | The steps for a new limit were wrong. `RiskLimits` never sees a `Deployment`, and `toBytes` would have left the new component out of the hashed bytes without a word. | Rewriting the step |
 
-One remains: "standing" is both the log's view of a strategy (`Control.Standing`) and a replica's own epoch and fault (`onStanding`).
+The last was "standing", which meant both the log's view of a strategy (`Control.Standing`) and a replica's own epoch and fault. The second is now its condition (`onCondition`).
 
 ## Settings
 

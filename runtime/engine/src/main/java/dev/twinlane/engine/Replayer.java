@@ -30,7 +30,7 @@ public final class Replayer {
     default void onOutcome(Replica replica, Order order, Report.Type outcome) {}
 
     /** A replica's epoch, fenced epoch, fault or contradiction changed, or a change stopped it. */
-    default void onStanding(Replica replica) {}
+    default void onCondition(Replica replica) {}
 
     /** Every replica whose position is now exactly {@code position} is at a checkpoint. */
     default void onCheckpoint(long position) {}

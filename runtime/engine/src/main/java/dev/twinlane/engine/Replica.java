@@ -209,7 +209,7 @@ public final class Replica implements Stateful {
 
   /**
    * Returns the change that the replica has stopped just short of, as it needs new materials. The
-   * listener has heard {@code onStanding}. The replica sees no more entries until {@link #revise}.
+   * listener has heard {@code onCondition}. The replica sees no more entries until {@link #revise}.
    */
   public Optional<Entry.Change> stoppedBy() {
     return Optional.ofNullable(stoppedBy);
@@ -241,7 +241,7 @@ public final class Replica implements Stateful {
         stoppedBy = change;
         ReplayCursor cursor = runner.cursor();
         runner.standAt(cursor.position - 1);
-        cursor.listener.onStanding(this);
+        cursor.listener.onCondition(this);
       }
     }
   }

@@ -258,7 +258,7 @@ public final class Runner {
     faulted = true;
     faultCause = bug;
     ledger.fields.setFault(callback + " at position " + cursor.position + " " + describe(bug));
-    cursor.listener.onStanding(replica);
+    cursor.listener.onCondition(replica);
   }
 
   /**

@@ -144,7 +144,7 @@ final class Rig implements Replayer.Listener {
   }
 
   @Override
-  public void onStanding(Replica source) {
+  public void onCondition(Replica source) {
     standingChanges++;
   }
 

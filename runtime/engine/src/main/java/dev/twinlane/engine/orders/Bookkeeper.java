@@ -35,7 +35,7 @@ public final class Bookkeeper {
 
   public void grant() {
     fields.set(ReplicaFields.Field.EPOCH, runner.cursor().position);
-    listener().onStanding(replica);
+    listener().onCondition(replica);
   }
 
   public void report(Report report) {
@@ -60,7 +60,7 @@ public final class Bookkeeper {
 
   private void fenced(long epoch) {
     if (fields.raise(ReplicaFields.Field.FENCED_EPOCH, epoch)) {
-      listener().onStanding(replica);
+      listener().onCondition(replica);
     }
   }
 
@@ -186,7 +186,7 @@ public final class Bookkeeper {
     if (fields.contradiction().isEmpty()) {
       fields.setContradiction(
           "the " + report.type + " report at position " + runner.cursor().position + " " + how);
-      listener().onStanding(replica);
+      listener().onCondition(replica);
     }
   }
 

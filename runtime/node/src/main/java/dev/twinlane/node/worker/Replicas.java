@@ -216,7 +216,7 @@ final class Replicas implements Agent {
 
   private void replay(ReplicaSlot slot, Replica replica) {
     slot.start(replay, (task, nowNs) -> onTurnEnded(slot, task, nowNs));
-    onStanding(slot, replica);
+    onCondition(slot, replica);
   }
 
   /** This is the way from replay to the emitter: a slot that is woken emits after the batch. */
@@ -229,8 +229,8 @@ final class Replicas implements Agent {
     for (int i = 0; i < turn.cancelledUnsent().size(); i++) {
       noteCancelled(slot, turn.cancelledUnsent().get(i));
     }
-    if (turn.standingChanged()) {
-      onStanding(slot, slot.replica());
+    if (turn.conditionChanged()) {
+      onCondition(slot, slot.replica());
     }
     if (turn.atCheckpoint()) {
       onCheckpoint(slot, slot.replica(), nowNs);
@@ -246,7 +246,7 @@ final class Replicas implements Agent {
     environment.note("cancelled unsent: order " + id + " of " + slot.deployment.name() + warning);
   }
 
-  private void onStanding(ReplicaSlot slot, Replica replica) {
+  private void onCondition(ReplicaSlot slot, Replica replica) {
     String problem = WorkerReport.problem(replica);
     if (!problem.equals(slot.problem) && !problem.isEmpty()) {
       environment.alarm(replica.deployment().name() + ": " + problem);

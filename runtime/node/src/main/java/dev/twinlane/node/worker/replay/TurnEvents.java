@@ -14,7 +14,7 @@ public final class TurnEvents implements Replayer.Listener {
   private final ReplayTask task;
   private final List<Order> cancelledUnsent = new ArrayList<>(0);
   private boolean outboxChanged;
-  private boolean standingChanged;
+  private boolean conditionChanged;
   private boolean atCheckpoint;
 
   /** Whether the agent is waiting to send what this turn decides. */
@@ -29,9 +29,9 @@ public final class TurnEvents implements Replayer.Listener {
     return outboxChanged;
   }
 
-  /** See {@link Replayer.Listener#onStanding}. */
-  public boolean standingChanged() {
-    return standingChanged;
+  /** See {@link Replayer.Listener#onCondition}. */
+  public boolean conditionChanged() {
+    return conditionChanged;
   }
 
   /** Returns whether the replica now stands at a checkpoint. */
@@ -45,7 +45,7 @@ public final class TurnEvents implements Replayer.Listener {
 
   void clear() {
     outboxChanged = false;
-    standingChanged = false;
+    conditionChanged = false;
     atCheckpoint = false;
     if (!cancelledUnsent.isEmpty()) {
       cancelledUnsent.clear();
@@ -72,8 +72,8 @@ public final class TurnEvents implements Replayer.Listener {
   }
 
   @Override
-  public void onStanding(Replica replica) {
-    standingChanged = true;
+  public void onCondition(Replica replica) {
+    conditionChanged = true;
     task.reader.interrupt();
   }
 
