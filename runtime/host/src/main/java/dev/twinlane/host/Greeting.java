@@ -13,7 +13,7 @@ import org.agrona.DirectBuffer;
  */
 sealed interface Greeting {
   /** The version of all that travels on links. */
-  int WIRE_VERSION = 2;
+  int WIRE_VERSION = 3;
 
   /** The longest frame that is taken from a peer before it is admitted. */
   int MAX_BYTES = 4096;

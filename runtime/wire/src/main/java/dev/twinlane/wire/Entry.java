@@ -63,7 +63,7 @@ public sealed interface Entry {
    */
   record Rules(int version, long timeNs) implements Entry {
     /** The version that this release logs. */
-    public static final int LATEST = 1;
+    public static final int LATEST = 2;
   }
 
   /** The feed could not supply its items from {@code from} up to but excluding {@code to}. */
