@@ -90,7 +90,12 @@ public final class ReplicaFields {
 
   /** Returns whether version 1 of the {@link Entry.Rules}, or a later one, is in force. */
   public boolean followsRevisedRules() {
-    return get(Field.RULES) >= 1;
+    return followsRules(1);
+  }
+
+  /** Returns whether this version of the {@link Entry.Rules}, or a later one, is in force. */
+  public boolean followsRules(int version) {
+    return get(Field.RULES) >= version;
   }
 
   /** Raises a field to {@code value}, and returns whether it was lower. */
