@@ -23,7 +23,9 @@ public record Trouble(Kind kind, String peer, String text) {
     DISK_FULL,
     ARCHIVE_FILLING,
     /** The archive fails, or has lately lost segments for lack of room. */
-    ARCHIVE_FULL
+    ARCHIVE_FULL,
+    /** It has not yet read all of its log back from the disk, so that is no checked copy. */
+    LOG_UNREAD
   }
 
   public static Trouble of(Kind kind, String text) {

@@ -138,7 +138,7 @@ final class NodeAlerts {
         case DISK_FULL -> add(AlertKind.DISK_FULL, node, trouble.text());
         case ARCHIVE_FILLING -> add(AlertKind.ARCHIVE_FILLING, node, trouble.text());
         case ARCHIVE_FULL -> add(AlertKind.ARCHIVE_FULL, node, trouble.text());
-        case UNVOUCHED -> {}
+        case UNVOUCHED, LOG_UNREAD -> {}
       }
     }
   }
