@@ -56,6 +56,10 @@ public record MemberStatus(
         .problem()
         .ifPresent(text -> troubles.add(Trouble.of(Trouble.Kind.LOG_DAMAGED, text)));
     member
+        .repair
+        .unread()
+        .ifPresent(text -> troubles.add(Trouble.of(Trouble.Kind.LOG_UNREAD, text)));
+    member
         .exitCheck
         .problem()
         .ifPresent(text -> troubles.add(Trouble.of(Trouble.Kind.ARCHIVE_DAMAGED, text)));

@@ -31,6 +31,7 @@ public final class Peer implements LinkHandler {
   long last;
   long diskNs;
   long life;
+  PeerMessage.Lineage generations = PeerMessage.Lineage.NONE;
   final DelayWindow roundTrips = new DelayWindow();
 
   private final Member member;
@@ -234,6 +235,7 @@ public final class Peer implements LinkHandler {
     heardNs = member.environment.nowNs();
     longestSilenceNs = member.limits.timeoutNs / 2;
     beatAtNs = 0;
+    member.generations.tell(this);
   }
 
   @Override
@@ -248,6 +250,7 @@ public final class Peer implements LinkHandler {
   @Override
   public void onClose(Link link) {
     onBeat(0, 0, 0, 0);
+    generations = PeerMessage.Lineage.NONE;
     roundTrip.reset();
     member.forget(this);
   }

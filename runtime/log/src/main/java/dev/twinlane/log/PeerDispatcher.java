@@ -84,6 +84,9 @@ final class PeerDispatcher {
       member.supplierOf(peer).onMend(mend);
     } else if (message instanceof PeerMessage.Summary summary && peer.site != null) {
       member.puller.onSummary(summary);
+    } else if (message instanceof PeerMessage.Lineage lineage) {
+      peer.generations = lineage;
+      member.generations.onNews(lineage);
     } else if (message instanceof PeerMessage.Piece piece) {
       pieces
           .computeIfAbsent(peer, any -> new Pieces.Receiver())

@@ -9,13 +9,20 @@ import java.util.List;
 /** The rare messages between members. The frequent ones are in {@link Frames}. */
 public sealed interface PeerMessage {
   /** The version of all that members say to each other. */
-  int VERSION = 1;
+  int VERSION = 2;
 
   Codec<PeerMessage> CODEC =
       new Codec<>(
           PeerMessage.class,
           Frames.FIRST_CONTROL,
-          List.of(Hello.class, Confirm.class, Pull.class, Mend.class, Summary.class, Piece.class));
+          List.of(
+              Hello.class,
+              Confirm.class,
+              Pull.class,
+              Mend.class,
+              Summary.class,
+              Piece.class,
+              Lineage.class));
 
   /** Opens a session. The incarnation is drawn anew in each life of the sender. */
   record Hello(int version, int clusterId, int lane, long incarnation) implements PeerMessage {}
@@ -43,6 +50,15 @@ public sealed interface PeerMessage {
               && baseTerm <= BatchView.MAX_TERM,
           "a summary's positions are impossible");
     }
+  }
+
+  /**
+   * The {@link Generations} that the sender knows. It comes before a link's first heartbeat.
+   *
+   * @param durable whether the sender's disk has them too
+   */
+  record Lineage(Generations.Counts counts, boolean durable) implements PeerMessage {
+    static final Lineage NONE = new Lineage(Generations.Counts.NONE, false);
   }
 
   /** Part of an encoded message of {@code total} bytes. See {@link Pieces}. */

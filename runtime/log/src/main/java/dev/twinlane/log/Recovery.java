@@ -3,6 +3,7 @@ package dev.twinlane.log;
 import dev.twinlane.log.store.LogStore;
 import dev.twinlane.log.store.SyncCounter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -10,13 +11,17 @@ import java.util.stream.Stream;
  * The restart rule. An old disk looks like a good one, so unless the sync counter proves its disk
  * current, a member hears both others and gets the best of their logs before it takes part.
  *
+ * <p>The counter speaks only for one machine, so one peer must also confirm that the member has not
+ * run elsewhere since: see {@link Generations}.
+ *
  * <p>A {@link Session} is the probe, and any heartbeat on it is an answer.
  */
 final class Recovery {
   private final Member member;
   private final LogStore store;
   private final Answer[] answers = {new Answer(), new Answer()};
-  private final boolean provedOld;
+  private final DiskVerdict verdict;
+  private boolean generationTaken;
   private Phase phase = Phase.CATCHING_UP;
 
   Recovery(Member member) throws IOException {
@@ -25,17 +30,25 @@ final class Recovery {
     Ballot ballot = member.ballot;
     SyncCounter counter = store.writer.counter;
     Optional<SyncCounter.Reading> reading = counter.read();
-    provedOld =
+    this.verdict = new DiskVerdict(store);
+    boolean provedOld =
         reading
             .filter(r -> ballot.serial() < r.ballot() || !store.matches(r.position(), r.term()))
             .isPresent();
-    raiseAlarms();
+    raiseAlarms(provedOld);
+    if (provedOld
+        || ballot.damaged()
+        || member.generations.damaged()
+        || member.summaries.wasDamaged()
+        || store.found.lostItsEnd
+        || member.repair.foundDamage()) {
+      verdict.condemnNow();
+    }
     counter.ballotSynced(ballot.serial());
     counter.logSynced(store.last(), store.lastTerm());
-    if (reading.isPresent() && !provedOld && member.repair.problem().isEmpty()) {
+    if (reading.isPresent() && !verdict.unsound()) {
       counter.enable();
-      phase = Phase.ENDED;
-      member.note("the disk is current, up to position " + store.last());
+      phase = Phase.CONFIRMING;
     } else {
       counter.remove();
     }
@@ -45,7 +58,10 @@ final class Recovery {
     }
   }
 
-  private void raiseAlarms() {
+  private void raiseAlarms(boolean provedOld) {
+    if (member.generations.damaged()) {
+      member.alarm("the record of recoveries is damaged; taking it from the other members");
+    }
     if (member.ballot.damaged()) {
       member.alarm("the record of term and vote is damaged; taking them from the other members");
     }
@@ -66,6 +82,11 @@ final class Recovery {
     return phase == Phase.ENDED;
   }
 
+  /** Returns whether the disk has given any reason to read all of it before it is used. */
+  boolean doubtsDisk() {
+    return !ended() && (verdict.unsound() || store.found.endsEarly);
+  }
+
   /**
    * Any one answer from each peer will do, so the lowest counts: a busy peer's log cannot run away,
    * and one that lost an unsynced tail is not waited for.
@@ -82,18 +103,23 @@ final class Recovery {
   }
 
   void poll() {
-    member.puller.poll(phase == Phase.CATCHING_UP && behind() && !member.lacksSummary());
-    if (phase == Phase.CATCHING_UP) {
-      boolean sound = member.repair.sound();
-      if (answers[0].given && answers[1].given && !behind() && sound) {
-        settle();
-      }
+    if (member.generations.superseded()) {
+      onSuperseded();
+    }
+    if (phase == Phase.CONFIRMING && (answers[0].given || answers[1].given)) {
+      trustCounter();
+    } else if (phase == Phase.CATCHING_UP) {
+      catchUp();
     } else if (phase == Phase.SYNCING
         && member.ballot.durable()
+        && member.generations.durable()
         && store.durable() == store.last()) {
       phase = Phase.COUNTING;
       store.writer.submit(
-          store.writer.counter::enable,
+          () -> {
+            verdict.erase();
+            store.writer.counter.enable();
+          },
           () -> {
             phase = Phase.ENDED;
             member.note(
@@ -102,9 +128,60 @@ final class Recovery {
     }
   }
 
+  private void trustCounter() {
+    phase = Phase.ENDED;
+    member.note("the disk is current, up to position " + store.last());
+  }
+
+  private void onSuperseded() {
+    String news = "the disk is old, empty or damaged: this member has since run on another";
+    if (phase == Phase.CONFIRMING) {
+      store.writer.submit(store.writer.counter::remove, () -> {});
+      phase = Phase.CATCHING_UP;
+    } else if (phase != Phase.CATCHING_UP) {
+      // Only after a vouch can one peer know what the other does not. The next start recovers.
+      try {
+        store.writer.counter.invalidate();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      throw new IllegalStateException("lane " + member.lane + ": " + news);
+    }
+    if (!verdict.unsound()) {
+      member.alarm(news);
+    }
+    verdict.condemn();
+    generationTaken = false;
+  }
+
+  private void catchUp() {
+    member.puller.poll(behind() && !member.lacksSummary());
+    if (member.repair.foundDamage()) {
+      verdict.condemn();
+    }
+    if (answers[0].given && answers[1].given) {
+      takeGeneration();
+      for (int i = 0; i < answers.length; i++) {
+        answers[i].noted |= member.generations.notedBy(member.peers[i]);
+      }
+      if (answers[0].noted && answers[1].noted && !behind() && member.repair.sound()) {
+        settle();
+      }
+    }
+  }
+
+  private void takeGeneration() {
+    if (!generationTaken) {
+      generationTaken = true;
+      member.generations.advance();
+      Stream.of(answers).forEach(answer -> answer.noted = false);
+    }
+  }
+
   /** An earlier life may have voted in the highest term heard. */
   private void settle() {
     member.puller.poll(false);
+    takeGeneration();
     member.ballot.spend();
     phase = Phase.SYNCING;
   }
@@ -118,19 +195,28 @@ final class Recovery {
   String vouchRefusal() {
     if (phase != Phase.CATCHING_UP) {
       return "";
-    } else if (provedOld) {
-      return "the disk is not current: it lacks what this member had synced";
+    } else if (verdict.unsound() || member.generations.superseded()) {
+      return "the disk is not current: it was found old, empty or damaged, so both other members must answer";
     } else if (behind()) {
       return "another member has a better log, which this one must get first";
     }
-    return member.repair.problem().orElse("");
+    return member
+        .repair
+        .problem()
+        .or(() -> member.repair.unread().filter(any -> member.repair.suspect()))
+        .orElse("");
   }
 
   /** Returns whether it waits for a silent peer, and would take an operator's word instead. */
   boolean couldBeVouchedFor() {
     return phase == Phase.CATCHING_UP
-        && Stream.of(answers).anyMatch(answer -> !answer.given)
+        && (awaitsSilent(0) || awaitsSilent(1))
         && vouchRefusal().isEmpty();
+  }
+
+  private boolean awaitsSilent(int index) {
+    Answer answer = answers[index];
+    return !answer.given || (generationTaken && !answer.noted && !member.peers[index].inTouch());
   }
 
   /** Stops waiting for answers. Call only if there is no {@link #vouchRefusal}. */
@@ -138,19 +224,23 @@ final class Recovery {
     if (phase == Phase.CATCHING_UP) {
       member.note("an operator vouched for the disk");
       settle();
+    } else if (phase == Phase.CONFIRMING) {
+      trustCounter();
     }
   }
 
   /** Says what recovery waits for, or returns an empty string once it has ended. */
   String waitingFor() {
-    if (phase != Phase.CATCHING_UP) {
+    if (phase == Phase.CONFIRMING) {
+      return "waiting to hear from " + member.peers[0].node + " or " + member.peers[1].node;
+    } else if (phase != Phase.CATCHING_UP) {
       return ended() ? "" : "syncing the recovered log";
     }
     for (int i = 0; i < answers.length; i++) {
-      if (!answers[i].given) {
+      if (awaitsSilent(i)) {
         return "waiting to hear from "
             + member.peers[i].node
-            + (provedOld
+            + (verdict.unsound()
                 ? ", since this disk is old, empty or damaged"
                 : "; if that is gone for good and this disk is current, vouch for it");
       }
@@ -170,6 +260,8 @@ final class Recovery {
   }
 
   private enum Phase {
+    /** The counter fits the disk, and no peer has been heard yet. */
+    CONFIRMING,
     CATCHING_UP,
     SYNCING,
     COUNTING,
@@ -178,6 +270,7 @@ final class Recovery {
 
   private static final class Answer {
     boolean given;
+    boolean noted;
     long lastTerm;
     long last;
   }

@@ -16,13 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a peer's copy over committed batches that cannot be read. After each start it also reads
- * the older segments once, at a gentle pace, so that damage is found while a good copy exists.
- * Damage seldom comes alone, so a recovering member that has seen any reads them at once.
+ * the older segments once, at a gentle pace, so that damage is found while a good copy exists, and
+ * all of them again on request. Damage seldom comes alone, so a recovering member that has seen any
+ * reads them at once.
  */
 public final class Repair {
   private final Member member;
   private final LogStore store;
-  private final BatchCursor scrub;
+  private BatchCursor scrub;
+  private long unreadThrough;
   private long scrubLast;
   private boolean scrubbingHoles;
   private long scrubAtNs;
@@ -36,8 +38,31 @@ public final class Repair {
     this.store = member.store;
     StartupScan found = store.found;
     scrubbingHoles = found.hole != 0;
-    scrub = new BatchCursor(store, scrubbingHoles ? found.hole : 1);
-    scrubLast = scrubbingHoles ? found.commit : found.scannedFrom - 1;
+    scrub = BatchCursor.overDisk(store, scrubbingHoles ? found.hole : 1);
+    unreadThrough = found.scannedFrom - 1;
+    scrubLast = scrubbingHoles ? found.commit : unreadThrough;
+  }
+
+  /** Reads all that is committed back from the disk, from the start. */
+  void readBack() {
+    unreadThrough = Math.min(store.commit(), store.durable());
+    if (!scrubbingHoles) {
+      scrubLast = unreadThrough;
+      scrub = BatchCursor.overDisk(store, 1);
+    }
+  }
+
+  /** Says how far the read-back has come, unless it has ended. */
+  Optional<String> unread() {
+    return scrubLast < store.first()
+        ? Optional.empty()
+        : Optional.of(
+            "it is reading its log back, at position " + scrub.position() + " of " + scrubLast);
+  }
+
+  /** Returns whether this life has found damage in the log or its summary, repaired or not. */
+  boolean foundDamage() {
+    return reported != null || problem().isPresent();
   }
 
   /** Describes what is known to be damaged and not yet repaired. */
@@ -55,8 +80,7 @@ public final class Repair {
 
   /** Returns whether the disk has shown damage, and some of the log on it is still unread. */
   boolean suspect() {
-    return scrubLast > 0
-        && (reported != null || member.ballot.damaged() || member.summaries.wasDamaged());
+    return scrubLast > 0 && (reported != null || member.recovery.doubtsDisk());
   }
 
   /** Returns whether no damage is known or suspected. */
@@ -162,7 +186,7 @@ public final class Repair {
     while (scrubLast > 0) {
       scrub.seek(Math.max(scrub.position(), store.first()));
       if (scrub.position() > Math.min(scrubLast, store.commit())) {
-        scrubLast = scrubbingHoles ? store.found.scannedFrom - 1 : 0;
+        scrubLast = scrubbingHoles ? unreadThrough : 0;
         scrubbingHoles = false;
         scrub.seek(1);
         continue;

@@ -121,6 +121,9 @@ final class Puppet implements Agent, LinkHandler {
     } else if (PeerMessage.CODEC.knows(tag)
         && PeerMessage.CODEC.decode(buffer, offset, length) instanceof PeerMessage.Pull pull) {
       pullId = pull.id();
+    } else if (PeerMessage.CODEC.knows(tag)
+        && PeerMessage.CODEC.decode(buffer, offset, length) instanceof PeerMessage.Lineage news) {
+      PeerMessage.CODEC.send(link, new PeerMessage.Lineage(news.counts(), true));
     }
   }
 }

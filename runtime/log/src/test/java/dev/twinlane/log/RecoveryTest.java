@@ -31,7 +31,8 @@ class RecoveryTest {
     south.crashSilently();
     north.restart();
 
-    assertThat(cluster.log(NORTH).serving()).isTrue();
+    cluster.await(() -> cluster.log(NORTH).serving());
+    assertThat(north.notes()).anyMatch(note -> note.contains("the disk is current"));
     cluster.awaitProgress();
   }
 

@@ -13,6 +13,10 @@ public final class BatchCursor {
   private final MemoryTail.Place place;
   private final BatchView view = new BatchView();
   private final Load load = new Load();
+
+  /** Whether it reads the disk even where memory has the batches. */
+  private final boolean checksDisk;
+
   private long position;
   private boolean loading;
   private int loadedAt;
@@ -22,6 +26,16 @@ public final class BatchCursor {
   private long blockedAtRepairs = -1;
 
   public BatchCursor(LogStore store, long position) {
+    this(store, position, false);
+  }
+
+  /** Returns a cursor that reads only the disk, as far as the log there is committed. */
+  public static BatchCursor overDisk(LogStore store, long position) {
+    return new BatchCursor(store, position, true);
+  }
+
+  private BatchCursor(LogStore store, long position, boolean checksDisk) {
+    this.checksDisk = checksDisk;
     this.store = store;
     this.place = store.memory.new Place();
     this.position = position;
@@ -44,8 +58,8 @@ public final class BatchCursor {
     if (position < store.first() || position > store.last()) {
       return null;
     }
-    if (position >= store.memory.first()) {
-      return place.find(position);
+    if (position > lastOnDisk()) {
+      return checksDisk ? null : place.find(position);
     }
     while (loadedAt < loadedEnd) {
       if (view.wrap(load.bytes, loadedAt).lastPosition() >= position) {
@@ -66,8 +80,11 @@ public final class BatchCursor {
 
   /** Returns whether {@link #peek} would have to start a read. */
   public boolean needsRead() {
-    return position < store.memory.first()
-        && (loadedAt == loadedEnd || position >= load.spot.position());
+    return position <= lastOnDisk() && (loadedAt == loadedEnd || position >= load.spot.position());
+  }
+
+  private long lastOnDisk() {
+    return checksDisk ? Math.min(store.commit(), store.durable()) : store.memory.first() - 1;
   }
 
   private final class Load implements Job {
@@ -95,7 +112,7 @@ public final class BatchCursor {
       arrangement = holder.arrangement;
       repairs = store.repairs();
       wanted = position;
-      last = Math.min(store.segments.lastOf(index), store.memory.first() - 1);
+      last = Math.min(store.segments.lastOf(index), lastOnDisk());
       loading = true;
       store.reads.submit(this);
     }

@@ -64,7 +64,8 @@ public final class Inspection {
     List<LogFile> files = new ArrayList<>();
     for (Disk disk : disks) {
       files.addAll(LogFile.list(disk, prefix));
-      for (String name : List.of(prefix + ".ballot", prefix + ".summary")) {
+      for (String name :
+          List.of(prefix + ".ballot", prefix + ".summary", prefix + ".generations")) {
         if (disk.exists(name) && SmallFiles.read(disk, name).isEmpty()) {
           flaws.accept(new Flaw(disk + "/" + name, 0, "its checksum does not hold", false));
         }

@@ -17,7 +17,11 @@ record LogFile(Disk disk, String name, long first, long last, boolean sure) {
     List<LogFile> files = new ArrayList<>();
     Segments live = new Segments(disk, prefix);
     for (int i = 0; i < live.count(); i++) {
-      files.add(new LogFile(disk, live.get(i).name, live.get(i).first, live.lastOf(i), false));
+      long last =
+          LostSegments.firstDoubtful(disk, live, i)
+              .map(spot -> spot.position() - 1)
+              .orElse(live.lastOf(i));
+      files.add(new LogFile(disk, live.get(i).name, live.get(i).first, last, false));
     }
     files.addAll(archived(disk, prefix));
     return files;

@@ -29,6 +29,9 @@ public final class StartupScan {
   /** Whether sound batches lie past the end, so that more was lost than a last, partial batch. */
   public boolean endsEarly;
 
+  /** Whether a whole segment starts past the end, which no torn write explains. */
+  public boolean lostItsEnd;
+
   /** The batches after {@link #commit}. */
   final List<byte[]> tail = new ArrayList<>();
 
@@ -54,7 +57,8 @@ public final class StartupScan {
       last = view.lastPosition();
       lastTerm = view.term();
     }
-    endsEarly |= segments.count() > 0 && segments.get(segments.count() - 1).first > last + 1;
+    lostItsEnd = segments.count() > 0 && segments.get(segments.count() - 1).first > last + 1;
+    endsEarly |= lostItsEnd;
     floor = Math.min(floor, commit);
   }
 

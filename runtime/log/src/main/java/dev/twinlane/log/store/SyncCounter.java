@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What this member has synced, noted off the data disk in a place that a reboot clears. A disk that
- * holds all of it is the one that the member last used. It does not exist while recovering. After
- * start-up only the writer's thread uses it, after each sync and before that sync is reported.
+ * holds all of it is the one that the member last used here. It does not exist while recovering.
+ * After start-up only the writer's thread uses it, after each sync and before that sync is
+ * reported.
  */
 public final class SyncCounter {
   private static final int BYTES = 4 * Long.BYTES;
@@ -44,6 +45,15 @@ public final class SyncCounter {
   }
 
   public void remove() throws IOException {
+    if (file != null) {
+      file.close();
+      file = null;
+    }
+    invalidate();
+  }
+
+  /** Takes the counter from the next life. Any thread may call it, before it stops the node. */
+  public void invalidate() throws IOException {
     scratch.delete(name);
   }
 
