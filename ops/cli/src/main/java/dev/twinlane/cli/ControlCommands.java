@@ -6,6 +6,7 @@ import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.io.Site;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -65,7 +66,10 @@ final class ControlCommands {
 
     @Override
     protected int run(ApiClients api) throws IOException {
-      return act(api, "/api/site-gone", new ControlRoutes.SiteGone(site.label(), timeoutSeconds));
+      return act(
+          api,
+          "/api/site-gone",
+          new ControlRoutes.SiteGone(site.label(), List.of(), timeoutSeconds));
     }
   }
 }

@@ -4,6 +4,7 @@ import dev.twinlane.desk.ControlRoutes;
 import dev.twinlane.desk.client.ApiClients;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -30,7 +31,10 @@ final class EmitterCommands {
 
     @Override
     protected int run(ApiClients api) throws IOException {
-      return act(api, "/api/handover", new ControlRoutes.Handover(target, undo, timeoutSeconds));
+      return act(
+          api,
+          "/api/handover",
+          new ControlRoutes.Handover(target, undo, List.of(), timeoutSeconds));
     }
   }
 

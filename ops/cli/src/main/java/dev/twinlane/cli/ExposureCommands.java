@@ -4,6 +4,7 @@ import dev.twinlane.desk.ExposureRoutes;
 import dev.twinlane.desk.client.ApiClients;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,7 +35,8 @@ final class ExposureCommands {
       return act(
           api,
           "/api/reduce-only",
-          new ExposureRoutes.ReduceOnly(scope.strategy(), !undo, cancelOrders, timeoutSeconds));
+          new ExposureRoutes.ReduceOnly(
+              scope.strategy(), !undo, cancelOrders, List.of(), timeoutSeconds));
     }
   }
 

@@ -9,6 +9,7 @@ import dev.twinlane.node.admin.PendingHalts;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,13 @@ final class HaltCommands {
   static final class Lift extends DeskAction {
     @Mixin Scope scope = new Scope();
 
+    @Option(
+        names = "--halt",
+        split = ",",
+        paramLabel = "ID",
+        description = "Ends only this halt, and leaves the others. status and show give the IDs.")
+    List<String> halts = new ArrayList<>();
+
     Lift(PrintStream out) {
       super(out, 30);
     }
@@ -84,7 +92,9 @@ final class HaltCommands {
     @Override
     protected int run(ApiClients api) throws IOException {
       return act(
-          api, "/api/lift", new HaltRoutes.Lift(scope.strategy(), List.of(), timeoutSeconds));
+          api,
+          "/api/lift",
+          new HaltRoutes.Lift(scope.strategy(), List.of(), halts, timeoutSeconds));
     }
   }
 

@@ -287,7 +287,7 @@ class DashboardTest extends DashboardRig {
     button("Lift the halt of all strategies").click();
     awaitText("dialog li", "3 strategies, by admin");
     cluster.run("halt maker-2 --reason newer").succeeded();
-    confirm("Lift", "STILL HALTED, under a newer halt: maker-2, by admin: newer");
+    confirm("Lift", "STILL HALTED, under another halt: maker-2, by admin: newer");
     awaitText("#trading", "2 of 3");
   }
 

@@ -1,5 +1,6 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
@@ -19,12 +20,15 @@ import java.util.stream.Stream;
 
 /** The actions on a whole site, or on one of its workers. */
 public record ControlRoutes(Desk desk) {
-  /** {@code target} is a site or a worker. A {@code timeoutSeconds} of 0 means 30. */
-  public record Handover(String target, boolean undo, int timeoutSeconds) {}
+  /**
+   * {@code target} is a site or a worker. {@code seen} has each lane's position when the user
+   * looked. A {@code timeoutSeconds} of 0 means 30.
+   */
+  public record Handover(String target, boolean undo, List<Long> seen, int timeoutSeconds) {}
 
   public record Snapshot(String target, int timeoutSeconds) {}
 
-  public record SiteGone(String site, int timeoutSeconds) {}
+  public record SiteGone(String site, List<Long> seen, int timeoutSeconds) {}
 
   List<Route> routes() {
     return List.of(
@@ -36,16 +40,13 @@ public record ControlRoutes(Desk desk) {
   private Reply handover(Handover body, String user) throws IOException {
     Duration timeout = Timeouts.of(body.timeoutSeconds, 30);
     Workers workers = Workers.named(body.target, desk.config().topology());
-    if (!body.undo) {
-      requireTwinsAtWork(workers);
-    }
-    desk.operator()
-        .commandAllLanes(
-            new Entry.Handover(workers.site(), workers.worker(), !body.undo, user), timeout);
+    Entry order = new Entry.Handover(workers.site(), workers.worker(), !body.undo, user);
     if (body.undo) {
-      return Reply.message(
-          "Emitters may return to " + body.target + ", and will once it is caught up and stable.");
+      desk.operator().commandAllLanes(order, Basis.of(desk.operator(), body.seen), timeout);
+      return Reply.message(undone(body.target, workers));
     }
+    requireTwinsAtWork(workers);
+    desk.operator().commandAllLanes(order, timeout);
     long startNs = System.nanoTime();
     for (String left = left(workers); !left.isEmpty(); left = left(workers)) {
       if (System.nanoTime() - startNs > timeout.toNanos()
@@ -55,6 +56,22 @@ public record ControlRoutes(Desk desk) {
     }
     return Reply.message(
         "No strategy emits from " + body.target + " until the handover is undone.");
+  }
+
+  private String undone(String target, Workers workers) {
+    List<String> away =
+        desk.views().fresh().health().maintenance().stream()
+            .filter(node -> Names.siteOf(node).orElse(null) == workers.site())
+            .filter(node -> Names.workerOf(node) == 0 || workers.include(Names.workerOf(node)))
+            .toList();
+    return "Emitters may return to "
+        + target
+        + ", and will once it is caught up and stable."
+        + (away.isEmpty()
+            ? ""
+            : " STILL IN MAINTENANCE, which keeps them away until it is ended: "
+                + String.join(", ", away)
+                + ".");
   }
 
   /** With both of a pair handed over, each emitter would go home, which undoes the first. */
@@ -103,6 +120,7 @@ public record ControlRoutes(Desk desk) {
             .filter(one -> one.label().equals(body.site))
             .findAny()
             .orElseThrow(() -> new BadInputException("site must be north or south"));
+    Basis seen = Basis.of(desk.operator(), body.seen);
     // Each lane judges for itself, so one could log what another refuses. All are looked at first.
     long startNs = System.nanoTime();
     for (String doubt = doubt(site); !doubt.isEmpty(); doubt = doubt(site)) {
@@ -111,7 +129,7 @@ public record ControlRoutes(Desk desk) {
         throw new IOException("nothing is declared, since " + doubt);
       }
     }
-    desk.operator().commandAllLanes(new Entry.SiteGone(site), timeout);
+    desk.operator().commandAllLanes(new Entry.SiteGone(site), seen, timeout);
     return Reply.message(
         site.label()
             + " is declared gone. When it returns, it is rebuilt from "

@@ -1,5 +1,7 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.client.Basis;
+import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.admin.health.StrategyState;
@@ -27,8 +29,12 @@ import java.util.stream.Collectors;
 
 /** What the firm is exposed to, and the state in which strategies may only shrink that. */
 public final class ExposureRoutes {
-  /** {@code strategy} is a name, or {@code *} for all. A {@code timeoutSeconds} of 0 means 30. */
-  public record ReduceOnly(String strategy, boolean on, boolean cancelOrders, int timeoutSeconds) {}
+  /**
+   * {@code strategy} is a name, or {@code *} for all. {@code seen} has each lane's position when
+   * the user looked. A {@code timeoutSeconds} of 0 means 30.
+   */
+  public record ReduceOnly(
+      String strategy, boolean on, boolean cancelOrders, List<Long> seen, int timeoutSeconds) {}
 
   /** One strategy's position in a symbol. The mark of one that is not {@code live} may be old. */
   private record Share(long quantity, long mark, boolean live) {}
@@ -57,14 +63,16 @@ public final class ExposureRoutes {
 
     Entry order = new Entry.ReduceOnly(body.strategy, body.on, body.cancelOrders, user);
     boolean all = body.strategy.equals(Entry.Halt.ALL);
-    if (all) {
-      desk.operator().commandAllLanes(order, timeout);
+    Operator operator = desk.operator();
+    Basis seen = body.on ? null : Basis.of(operator, body.seen);
+    if (all && seen == null) {
+      operator.commandAllLanes(order, timeout);
+    } else if (seen == null) {
+      operator.command(laneOf(body.strategy), List.of(order), timeout);
+    } else if (all) {
+      operator.commandAllLanes(order, seen, timeout);
     } else {
-      desk.operator()
-          .command(
-              desk.views().fresh().strategy(body.strategy, desk.config().topology()).lane(),
-              List.of(order),
-              timeout);
+      operator.command(Map.of(laneOf(body.strategy), List.of(order)), seen, timeout);
     }
     String who = all ? "Every strategy" : body.strategy;
     if (!body.on) {
@@ -76,6 +84,10 @@ public final class ExposureRoutes {
             + (body.cancelOrders
                 ? "Open orders are being cancelled."
                 : "Open orders stay, and can still fill."));
+  }
+
+  private int laneOf(String strategy) throws IOException {
+    return desk.views().fresh().strategy(strategy, desk.config().topology()).lane();
   }
 
   private Reply exposure(Request request) {

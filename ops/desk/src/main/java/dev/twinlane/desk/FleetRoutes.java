@@ -1,5 +1,6 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.client.Uploader;
 import dev.twinlane.admin.fleet.Edit;
@@ -47,6 +48,7 @@ public record FleetRoutes(Desk desk) {
   /**
    * A request to deploy or change. It has a {@code target} or an {@code edit}, as its action needs.
    *
+   * @param seen each lane's position when the user looked, as a {@link Plan} gives it
    * @param dataBytes the size of its data sets, for which workers are given time
    */
   public record Change(
@@ -54,11 +56,42 @@ public record FleetRoutes(Desk desk) {
       @Nullable Edit edit,
       boolean dryRun,
       long dataBytes,
-      int timeoutSeconds) {}
+      int timeoutSeconds,
+      List<Long> seen) {
+    /** Makes one that acts on what stands when it arrives. */
+    public Change(
+        Fleet.@Nullable Target target,
+        @Nullable Edit edit,
+        boolean dryRun,
+        long dataBytes,
+        int timeoutSeconds) {
+      this(target, edit, dryRun, dataBytes, timeoutSeconds, List.of());
+    }
 
-  /** {@code strategy} holds names or patterns, with commas between. */
+    /** Returns it as a request for no more than a plan has shown. */
+    public Change basedOn(Plan plan) {
+      return new Change(target, edit, dryRun, dataBytes, timeoutSeconds, plan.seen());
+    }
+  }
+
+  /**
+   * {@code strategy} holds names or patterns, with commas between.
+   *
+   * @param seen each lane's position when the user looked
+   * @param restraints those that the user saw then. A resume ends no runaway that is not among them
+   */
   public record Steer(
-      String strategy, boolean cancelOrders, boolean keepPositions, int timeoutSeconds) {}
+      String strategy,
+      boolean cancelOrders,
+      boolean keepPositions,
+      int timeoutSeconds,
+      List<Long> seen,
+      List<String> restraints) {
+    /** Makes one that acts on what stands when it arrives. */
+    public Steer(String strategy, boolean cancelOrders, boolean keepPositions, int timeoutSeconds) {
+      this(strategy, cancelOrders, keepPositions, timeoutSeconds, List.of(), List.of());
+    }
+  }
 
   /** The offset from which the cluster needs more of an upload. */
   public record Stored(long bytes) {}
@@ -92,7 +125,8 @@ public record FleetRoutes(Desk desk) {
                     (fleet, body) -> fleet.revise(edit(body), body.dataBytes, body.dryRun, done))));
     routes.add(
         steer("pause", (steering, body) -> steering.pause(body.strategy, body.cancelOrders)));
-    routes.add(steer("resume", (steering, body) -> steering.resume(body.strategy)));
+    routes.add(
+        steer("resume", (steering, body) -> steering.resume(body.strategy, body.restraints)));
     routes.add(
         steer("retire", (steering, body) -> steering.retire(body.strategy, body.keepPositions)));
     return routes;
@@ -106,7 +140,7 @@ public record FleetRoutes(Desk desk) {
     return Route.action(
             "/api/" + action,
             Change.class,
-            (body, user) -> reply(work.run(new Fleet(roster(body.timeoutSeconds), user), body)))
+            (body, user) -> reply(work.run(fleet(body, user), body)))
         .withBodyOfUpTo(MAX_FLEET_BYTES);
   }
 
@@ -114,7 +148,10 @@ public record FleetRoutes(Desk desk) {
     return Route.action(
         "/api/" + action,
         Steer.class,
-        (body, user) -> reply(work.run(new Steering(roster(body.timeoutSeconds), user), body)));
+        (body, user) -> {
+          Basis seen = Basis.of(desk.operator(), body.seen);
+          return reply(work.run(new Steering(roster(body.timeoutSeconds), seen, user), body));
+        });
   }
 
   private Reply export() throws IOException {
@@ -128,7 +165,7 @@ public record FleetRoutes(Desk desk) {
 
   private Response plan(Request request) throws IOException {
     Change body = Json.parse(request.body(), Change.class);
-    Fleet fleet = new Fleet(roster(body.timeoutSeconds), request.user().name());
+    Fleet fleet = fleet(body, request.user().name());
     Plan plan =
         body.target == null
             ? fleet.plan(edit(body))
@@ -180,6 +217,11 @@ public record FleetRoutes(Desk desk) {
       return new Uploader(
           desk.operator(), desk.operator().survey(SECOND_LOOK), lanes, oneSite, timeout);
     }
+  }
+
+  private Fleet fleet(Change body, String user) {
+    Basis seen = Basis.of(desk.operator(), body.seen);
+    return new Fleet(roster(body.timeoutSeconds), seen, user);
   }
 
   private Roster roster(int timeoutSeconds) {

@@ -1,6 +1,7 @@
 package dev.twinlane.desk;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.HaltOutcome;
 import dev.twinlane.admin.client.Lifting;
 import dev.twinlane.desk.http.Reply;
@@ -23,8 +24,11 @@ public record HaltRoutes(Desk desk) {
   public record Halt(
       String strategy, boolean cancelOrders, String reason, String key, int timeoutSeconds) {}
 
-  /** {@code seen} has each lane's position when the user looked. A later halt is left standing. */
-  public record Lift(String strategy, List<Long> seen, int timeoutSeconds) {}
+  /**
+   * {@code seen} has each lane's position when the user looked, and a later halt is left standing.
+   * With {@code halts}, only those with these IDs end.
+   */
+  public record Lift(String strategy, List<Long> seen, List<String> halts, int timeoutSeconds) {}
 
   record Lifted(String message, @JsonUnwrapped Lifting lifting) {}
 
@@ -52,15 +56,17 @@ public record HaltRoutes(Desk desk) {
   private Reply halt(Halt body, String user) throws IOException {
     Duration timeout = Timeouts.of(body.timeoutSeconds, 2);
     String strategy = named(body.strategy);
+    if (body.key.isEmpty()) {
+      return reply(
+          desk.operator().halt(strategy, body.cancelOrders, user, body.reason, timeout),
+          body.cancelOrders);
+    }
     // All that was asked goes into the id, so that a key that is used again cannot hide another
     // halt.
     String asked =
         String.join(
             "\n", body.key, strategy, Boolean.toString(body.cancelOrders), body.reason, user);
-    UUID id =
-        body.key.isEmpty()
-            ? UUID.randomUUID()
-            : UUID.nameUUIDFromBytes(asked.getBytes(StandardCharsets.UTF_8));
+    UUID id = UUID.nameUUIDFromBytes(asked.getBytes(StandardCharsets.UTF_8));
     Entry.Halt order =
         new Entry.Halt(
             id.getLeastSignificantBits(), strategy, body.cancelOrders, user, body.reason);
@@ -68,17 +74,15 @@ public record HaltRoutes(Desk desk) {
   }
 
   private Reply lift(Lift body, String user) throws IOException {
-    desk.surveyWhenLed(Timeouts.of(body.timeoutSeconds, 30));
+    Duration timeout = Timeouts.of(body.timeoutSeconds, 30);
+    Lifting.Wish wish =
+        new Lifting.Wish(
+            named(body.strategy), Basis.of(desk.operator(), body.seen), body.halts, user);
     Lifting lifting =
-        Lifting.run(
-            desk.operator(),
-            desk::survey,
-            named(body.strategy),
-            body.seen,
-            user,
-            Timeouts.of(body.timeoutSeconds, 30));
+        Lifting.run(desk.operator(), () -> desk.surveyWhenLed(timeout), wish, timeout);
     Lifted answer = new Lifted(String.join(" ", lifting.describe()), lifting);
-    return new Reply(answer, lifting::describe, lifting.standing().isEmpty());
+    return new Reply(
+        answer, lifting::describe, lifting.standing().isEmpty() || !body.halts.isEmpty());
   }
 
   private static String named(String strategy) {

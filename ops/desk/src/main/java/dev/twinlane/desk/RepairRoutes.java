@@ -1,5 +1,6 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Maintenance;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.desk.http.Reply;
@@ -12,6 +13,9 @@ import java.util.List;
 public record RepairRoutes(Desk desk) {
   public record OfNode(String node, int timeoutSeconds) {}
 
+  /** {@code seen} has each lane's position when the user looked. */
+  public record End(String node, List<Long> seen, int timeoutSeconds) {}
+
   public record Rebuild(String strategy, int timeoutSeconds) {}
 
   List<Route> routes() {
@@ -19,7 +23,7 @@ public record RepairRoutes(Desk desk) {
         Route.action("/api/rebuild", Rebuild.class, this::rebuild),
         Route.action("/api/vouch", OfNode.class, this::vouch),
         Route.action("/api/maintenance/begin", OfNode.class, this::begin),
-        Route.action("/api/maintenance/end", OfNode.class, this::end));
+        Route.action("/api/maintenance/end", End.class, this::end));
   }
 
   private Reply rebuild(Rebuild body, String user) throws IOException {
@@ -40,8 +44,9 @@ public record RepairRoutes(Desk desk) {
         body.node + " is safe to stop. Once it runs again: twinlane maintenance end " + body.node);
   }
 
-  private Reply end(OfNode body, String user) throws IOException {
-    new Maintenance(desk.operator(), body.node, user).end(Timeouts.of(body.timeoutSeconds, 600));
+  private Reply end(End body, String user) throws IOException {
+    new Maintenance(desk.operator(), body.node, user)
+        .end(Basis.of(desk.operator(), body.seen), Timeouts.of(body.timeoutSeconds, 600));
     return Reply.message(body.node + " is caught up and back at work.");
   }
 }

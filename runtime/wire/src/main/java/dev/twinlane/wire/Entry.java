@@ -43,7 +43,10 @@ public sealed interface Entry {
               ReduceOnly.class,
               Acknowledge.class,
               LateStart.class,
-              Abandon.class));
+              Abandon.class,
+              Commanded.class,
+              EndHalts.class,
+              Maintenance.class));
 
   /** Moves log time on and fires timers. It also records where both inputs continue. */
   record Clock(long timeNs, long nextFeedSequence, long nextReportSequence) implements Entry {}
@@ -153,6 +156,16 @@ public sealed interface Entry {
     public String describe() {
       return "by " + operator + (reason.isEmpty() ? "" : ": " + reason);
     }
+
+    /** Says that of each, or nothing if there is none. */
+    public static String describe(List<Halt> halts) {
+      return String.join("; ", halts.stream().map(halt -> halt.describe()).toList());
+    }
+
+    /** Returns the ID as operators see it. */
+    public String label() {
+      return Long.toHexString(id);
+    }
   }
 
   /**
@@ -165,6 +178,20 @@ public sealed interface Entry {
       return haltedAt <= through && names(strategy, name);
     }
   }
+
+  /**
+   * An operator ends some halts of a strategy, or of {@link Halt#ALL}, and leaves the others. It
+   * frees nobody: the leader logs a {@link Lift} before it for each strategy that has no other
+   * halt.
+   */
+  record EndHalts(String strategy, List<Long> ids, String operator) implements Entry {
+    public boolean covers(String name) {
+      return names(strategy, name);
+    }
+  }
+
+  /** Stands behind the entries of an operator's command, so that no copy of it is logged again. */
+  record Commanded(long id) implements Entry {}
 
   /**
    * An operator lets a strategy send only hedges and orders that shrink a position, or ends that.
@@ -271,6 +298,12 @@ public sealed interface Entry {
       this(site, worker, drained, "");
     }
   }
+
+  /**
+   * An operator takes a worker out of use, or puts it back. It keeps emitters away as a {@link
+   * Handover} does, and neither ends the other. Worker 0 is the site's log node, which feeds all.
+   */
+  record Maintenance(Site site, int worker, boolean on, String operator) implements Entry {}
 
   /**
    * An operator wants a strategy on this worker at both sites. It takes the place of a move under

@@ -12,16 +12,18 @@ import java.util.Map;
  * @param logged whether the log holds it, so that it binds every node whatever happens next
  * @param cancelAsked whether a worker has asked the exchange to cancel resting orders
  * @param nameUnchecked whether no node could tell yet that there is a strategy of that name
+ * @param liftedSince whether someone saw it and lifted it before this answer
  */
 public record HaltOutcome(
     List<String> reached,
     Map<String, String> unreachable,
     boolean logged,
     boolean cancelAsked,
-    boolean nameUnchecked) {
+    boolean nameUnchecked,
+    boolean liftedSince) {
   /** Returns whether no node can go on sending, though some may be out of reach. */
   public boolean complete() {
-    return logged || unreachable.isEmpty();
+    return !liftedSince && (logged || unreachable.isEmpty());
   }
 
   /** Returns lines for people. */
@@ -32,15 +34,18 @@ public record HaltOutcome(
     if (nameUnchecked) {
       lines.add("No node in reach knows that name yet. If it is misspelt, nothing is halted.");
     }
+    if (liftedSince) {
+      lines.add("ALREADY LIFTED: an operator has ended this halt since it took effect.");
+    }
     if (cancelAsked) {
       lines.add("The exchange was asked to cancel resting orders.");
     }
-    if (logged) {
+    if (logged && !liftedSince) {
       lines.add("The log holds the halt, so it binds every node.");
-    } else {
+    } else if (!logged) {
       lines.add("The log does not hold the halt yet. It will once these nodes reach a majority.");
     }
-    if (!complete()) {
+    if (!logged && !complete()) {
       lines.add(
           "Until then the nodes not reached may be trading: give the halt from their side too.");
     }

@@ -44,7 +44,11 @@ final class Halting {
   private Halt halt;
   private boolean anyName;
 
-  Halting(Calls calls, ClusterConfig config, Halt given) {
+  /** Whether the log cannot have held it before, so that any lifting of it came afterwards. */
+  private boolean fresh;
+
+  Halting(Calls calls, ClusterConfig config, Halt given, boolean fresh) {
+    this.fresh = fresh;
     this.calls = calls;
     this.config = config;
     halt = given.as(given.id(), PendingHalts.fitReason(given.reason()));
@@ -62,10 +66,11 @@ final class Halting {
       if (!renewed && mayBeOldNews()) {
         // A log node that is cut off may have read this halt, and not its lifting. A new one binds.
         renewed = true;
+        fresh = true;
         halt = halt.as(UUID.randomUUID().getLeastSignificantBits(), halt.reason());
         answers.clear();
         start(endpoints(inReach), timeout);
-      } else if (logged() || unknownForSure() || lifted()) {
+      } else if (logged() || unknownForSure() || liftedBefore()) {
         break;
       }
       // Only a lane's leader knows every name. After a blackout, no node knows any.
@@ -100,7 +105,7 @@ final class Halting {
   }
 
   private HaltOutcome outcome() throws IOException {
-    if (lifted()) {
+    if (liftedBefore()) {
       throw new BadInputException(
           "NOT HALTED: this halt was given before, with the same key, and has been lifted."
               + " Give it with a new key, or with none");
@@ -126,7 +131,8 @@ final class Halting {
         unreachable,
         logged(),
         answers.values().stream().anyMatch(Latched::cancelAsked),
-        answers.values().stream().noneMatch(Latched::known));
+        answers.values().stream().noneMatch(Latched::known),
+        lifted());
   }
 
   private void start(List<String> endpoints, Duration timeout) {
@@ -155,6 +161,7 @@ final class Halting {
       AdminMessage answer = call.await(AdminMessage.CODEC);
       if (answer instanceof Latched latched) {
         answers.put(endpoint, latched);
+        fresh |= latched.leads() && latched.stage() == HaltStage.LATCHED;
         problem = latched.problem();
       } else {
         problem = answer instanceof AdminMessage.Answer no ? no.refusal() : "it answered " + answer;
@@ -199,8 +206,15 @@ final class Halting {
   }
 
   private boolean logged() {
-    return lanes().stream()
-        .allMatch(lane -> any(lane, one -> one.known() && one.stage() == HaltStage.LOGGED));
+    return lanes().stream().allMatch(lane -> any(lane, one -> one.known() && reachedTheLog(one)));
+  }
+
+  private boolean reachedTheLog(Latched answer) {
+    return answer.stage() == HaltStage.LOGGED || (fresh && answer.stage() == HaltStage.LIFTED);
+  }
+
+  private boolean liftedBefore() {
+    return !fresh && lifted();
   }
 
   private boolean lifted() {

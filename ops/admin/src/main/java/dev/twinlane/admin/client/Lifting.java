@@ -1,7 +1,6 @@
 package dev.twinlane.admin.client;
 
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
@@ -11,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,47 +17,58 @@ import java.util.stream.Stream;
 /**
  * What came of lifting halts. Each map has, by who gave a halt and why, the strategies under it.
  *
- * @param standing the halts that came after those which the operator had seen
+ * @param standing the halts that the operator had not seen, or did not name
  */
 public record Lifting(Map<String, List<String>> lifted, Map<String, List<String>> standing) {
   /**
-   * Ends the halts of a strategy, or of all, that the operator has seen. It needs a majority.
+   * What an operator asks for.
    *
-   * @param seen for each lane, how far the operator has seen the log. Empty means as far as it goes
+   * @param strategy a name, or {@link Entry.Halt#ALL}
+   * @param halts the labels of the halts to end. Empty means all that were seen
    */
-  public static Lifting run(
-      Operator operator,
-      Supplier<Survey> surveys,
-      String strategy,
-      List<Long> seen,
-      String who,
-      Duration timeout)
+  public record Wish(String strategy, Basis seen, List<String> halts, String who) {}
+
+  /** Gives a survey in which every lane has a leader, and may wait for that. */
+  public interface LedSurveys {
+    Survey next() throws IOException;
+  }
+
+  /** One halt over one strategy. */
+  private record Held(String strategy, int lane, Entry.Halt halt) {}
+
+  /** Ends the halts of a strategy, or of all, that the operator has seen. It needs a majority. */
+  public static Lifting run(Operator operator, LedSurveys surveys, Wish wish, Duration timeout)
       throws IOException {
-    boolean all = strategy.equals(Entry.Halt.ALL);
     int lanes = operator.config().topology().lanes();
-    if (!seen.isEmpty() && seen.size() != lanes) {
+    List<Long> ids = wish.halts.stream().distinct().map(Lifting::id).toList();
+    Survey survey = surveys.next();
+    List<Held> before = held(survey, lanes, wish.strategy);
+    boolean all = wish.strategy.equals(Entry.Halt.ALL);
+    if (!all && before.isEmpty()) {
+      boolean known =
+          IntStream.range(0, lanes)
+              .anyMatch(lane -> named(survey, lane, wish.strategy).findAny().isPresent());
       throw new BadInputException(
-          "seen must have one position for each of the " + lanes + " lanes");
-    }
-    Survey before = surveys.get();
-    before.requireLeaders(lanes);
-    List<StrategyStatus> named = named(before, lanes, strategy);
-    if (!all && named.stream().allMatch(one -> one.halt().isEmpty())) {
+          known ? wish.strategy + " is not halted" : "no strategy is named " + wish.strategy);
+    } else if (!ids.isEmpty() && before.stream().noneMatch(one -> ids.contains(one.halt.id()))) {
       throw new BadInputException(
-          named.isEmpty() ? "no strategy is named " + strategy : strategy + " is not halted");
+          "no such halt stands: " + String.join(", ", wish.halts) + "; twinlane status lists them");
     }
     for (int lane = 0; lane < lanes; lane++) {
-      AdminMessage.LaneStatus view = before.lane(lane).orElseThrow();
-      if (all || view.strategies().stream().anyMatch(named::contains)) {
-        long through = Math.min(view.position(), seen.isEmpty() ? Long.MAX_VALUE : seen.get(lane));
-        operator.command(lane, List.of(new Entry.Lift(strategy, through, who)), timeout);
+      if (all || before.get(0).lane == lane) {
+        Entry entry =
+            ids.isEmpty()
+                ? new Entry.Lift(wish.strategy, wish.seen.position(lane), wish.who)
+                : new Entry.EndHalts(wish.strategy, ids, wish.who);
+        operator.command(lane, List.of(entry), timeout);
       }
     }
-    Survey after = surveys.get();
-    after.requireLeaders(lanes);
-    Map<String, List<String>> standing = byHalt(named(after, lanes, strategy).stream());
-    Set<String> held = standing.values().stream().flatMap(List::stream).collect(Collectors.toSet());
-    return new Lifting(byHalt(named.stream().filter(one -> !held.contains(one.name()))), standing);
+    List<Held> after = held(surveys.next(), lanes, wish.strategy);
+    // A halt that is given again in the same words takes the place of the first.
+    Set<List<String>> standing = after.stream().map(Lifting::words).collect(Collectors.toSet());
+    return new Lifting(
+        byHalt(before.stream().filter(one -> !standing.contains(words(one)))),
+        byHalt(after.stream()));
   }
 
   /** Returns lines for people. */
@@ -69,7 +78,7 @@ public record Lifting(Map<String, List<String>> lifted, Map<String, List<String>
         (halt, names) -> lines.add("Lifted the halt of " + count(names) + ", " + halt + "."));
     standing.forEach(
         (halt, names) ->
-            lines.add("STILL HALTED, under a newer halt: " + count(names) + ", " + halt + "."));
+            lines.add("STILL HALTED, under another halt: " + count(names) + ", " + halt + "."));
     return lines.isEmpty() ? List.of("No strategy was halted.") : lines;
   }
 
@@ -77,21 +86,41 @@ public record Lifting(Map<String, List<String>> lifted, Map<String, List<String>
     return names.size() == 1 ? names.get(0) : names.size() + " strategies";
   }
 
-  private static List<StrategyStatus> named(Survey survey, int lanes, String strategy) {
-    return IntStream.range(0, lanes)
-        .boxed()
-        .flatMap(lane -> survey.lane(lane).orElseThrow().strategies().stream())
-        .filter(one -> strategy.equals(Entry.Halt.ALL) || one.name().equals(strategy))
-        .toList();
+  private static long id(String label) {
+    if (!label.matches("[0-9a-f]{1,16}")) {
+      throw new BadInputException("'" + label + "' is not a halt's ID; twinlane status lists them");
+    }
+    return Long.parseUnsignedLong(label, 16);
   }
 
-  private static Map<String, List<String>> byHalt(Stream<StrategyStatus> strategies) {
-    return strategies
-        .filter(one -> !one.halt().isEmpty())
+  private static List<String> words(Held one) {
+    return List.of(one.strategy, one.halt.strategy(), one.halt.describe());
+  }
+
+  private static Stream<StrategyStatus> named(Survey survey, int lane, String strategy) {
+    return survey.lane(lane).orElseThrow().strategies().stream()
+        .filter(one -> strategy.equals(Entry.Halt.ALL) || one.name().equals(strategy));
+  }
+
+  private static List<Held> held(Survey survey, int lanes, String strategy) {
+    List<Held> held = new ArrayList<>();
+    for (int lane = 0; lane < lanes; lane++) {
+      for (StrategyStatus one : named(survey, lane, strategy).toList()) {
+        for (Entry.Halt halt : one.halts()) {
+          held.add(new Held(one.name(), lane, halt));
+        }
+      }
+    }
+    return held;
+  }
+
+  private static Map<String, List<String>> byHalt(Stream<Held> held) {
+    return held.map(one -> Map.entry(one.halt.describe(), one.strategy))
+        .distinct()
         .collect(
             Collectors.groupingBy(
-                StrategyStatus::halt,
+                Map.Entry::getKey,
                 TreeMap::new,
-                Collectors.mapping(StrategyStatus::name, Collectors.toList())));
+                Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
   }
 }

@@ -11,6 +11,8 @@ import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -47,7 +49,7 @@ public final class Maintenance {
   /** Returns once the node can be stopped. If the others could not do without it, nothing moves. */
   public void begin(Duration timeout) throws IOException {
     await(Cover::withoutIt, DOUBT, "the cluster cannot do without " + node + " now");
-    drain(true, timeout);
+    operator.command(entries(true), Basis.now(operator), timeout);
     await(
         cover -> tell(true, cover).stillOnIt(),
         timeout,
@@ -55,13 +57,13 @@ public final class Maintenance {
   }
 
   /** Waits for the node to catch up, lets it take work again, and returns once all is whole. */
-  public void end(Duration timeout) throws IOException {
+  public void end(Basis seen, Duration timeout) throws IOException {
     Survey earlier = operator.survey(GLANCE);
     await(
         cover -> cover.notBack(earlier),
         timeout,
         node + " is not back yet, and stays in maintenance");
-    drain(false, timeout);
+    operator.command(entries(false), seen, timeout);
     await(
         cover -> tell(false, cover).notWhole(),
         timeout,
@@ -69,14 +71,14 @@ public final class Maintenance {
   }
 
   /** A log node feeds all the workers of its site, so for it they are all drained in its lanes. */
-  private void drain(boolean drained, Duration timeout) throws IOException {
+  private Map<Integer, List<Entry>> entries(boolean on) {
+    Map<Integer, List<Entry>> byLane = new TreeMap<>();
     Site site = Names.siteOf(node).orElse(null);
     if (site != null) {
-      Entry drain = new Entry.Handover(site, Names.workerOf(node), drained, user);
-      for (int lane : Cover.lanes(topology, node)) {
-        operator.command(lane, List.of(drain), timeout);
-      }
+      Entry order = new Entry.Maintenance(site, Names.workerOf(node), on, user);
+      Cover.lanes(topology, node).forEach(lane -> byLane.put(lane, List.of(order)));
     }
+    return byLane;
   }
 
   /** A member forgets this when it stops, and may be down now, so it is told at every look. */

@@ -27,6 +27,7 @@ import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
@@ -41,8 +42,6 @@ public final class Operator implements AutoCloseable {
   private static final Duration ATTEMPT = Duration.ofSeconds(2);
 
   private static final long RETRY_NS = 50_000_000L;
-  private static final int ENTRIES_A_COMMAND = 128;
-  private static final int BYTES_A_COMMAND = 1 << 20;
 
   private final Path directory;
   private final String name;
@@ -174,20 +173,18 @@ public final class Operator implements AutoCloseable {
     }
   }
 
-  /** Has a lane's leader commit entries, trying both sites until the timeout. */
+  /**
+   * Has a lane's leader commit entries, trying both sites until the timeout. A command that ends a
+   * restraint must name its {@link Basis} instead.
+   */
   public void command(int lane, List<Entry> entries, Duration timeout) throws IOException {
-    List<byte[]> part = new ArrayList<>();
-    int bytes = 0;
-    for (int i = 0; i < entries.size(); i++) {
-      byte[] encoded = Entry.CODEC.toBytes(entries.get(i));
-      part.add(encoded);
-      bytes += encoded.length;
-      if (part.size() == ENTRIES_A_COMMAND || bytes >= BYTES_A_COMMAND || i == entries.size() - 1) {
-        askLeader(lane, new AdminMessage.Command(part), timeout);
-        part.clear();
-        bytes = 0;
-      }
-    }
+    new Commander(this, timeout).log(lane, entries);
+  }
+
+  /** Commits entries in some lanes, unless they would undo something that was not seen. */
+  public void command(Map<Integer, List<Entry>> byLane, Basis seen, Duration timeout)
+      throws IOException {
+    new Commander(this, timeout).log(byLane, seen);
   }
 
   /** Reserves names and numbers. Returns each name's claim, which may be another operator's. */
@@ -210,19 +207,20 @@ public final class Operator implements AutoCloseable {
         .claims();
   }
 
-  /**
-   * Commits an entry in every lane. All are asked at once: the lanes share the witness's quota, so
-   * one may be unable to commit until another has heard that a site is gone.
-   */
+  /** Commits an entry in every lane. */
   public void commandAllLanes(Entry entry, Duration timeout) throws IOException {
-    List<Integer> lanes = IntStream.range(0, config().topology().lanes()).boxed().toList();
-    Parallel.map(
-        lanes,
-        lanes.size(),
-        lane -> {
-          command(lane, List.of(entry), timeout);
-          return lane;
-        });
+    new Commander(this, timeout).log(inEveryLane(entry));
+  }
+
+  /** Likewise, unless it would undo something that was not seen. */
+  public void commandAllLanes(Entry entry, Basis seen, Duration timeout) throws IOException {
+    command(inEveryLane(entry), seen, timeout);
+  }
+
+  private Map<Integer, List<Entry>> inEveryLane(Entry entry) {
+    return IntStream.range(0, config().topology().lanes())
+        .boxed()
+        .collect(Collectors.toMap(lane -> lane, lane -> List.of(entry)));
   }
 
   /**
@@ -234,7 +232,8 @@ public final class Operator implements AutoCloseable {
       String strategy, boolean cancelOrders, String who, String why, Duration timeout)
       throws IOException {
     long id = UUID.randomUUID().getLeastSignificantBits();
-    return halt(new Entry.Halt(id, strategy, cancelOrders, who, why), timeout);
+    Entry.Halt order = new Entry.Halt(id, strategy, cancelOrders, who, why);
+    return new Halting(calls, config(), order, true).run(node -> true, timeout);
   }
 
   /** Likewise. Copies of one order that take several ways count as one halt. */
@@ -245,7 +244,7 @@ public final class Operator implements AutoCloseable {
   /** Likewise, as if only some nodes were in reach. */
   public HaltOutcome haltAt(Predicate<String> nodes, Entry.Halt order, Duration timeout)
       throws IOException {
-    return new Halting(calls, config(), order).run(nodes, timeout);
+    return new Halting(calls, config(), order, false).run(nodes, timeout);
   }
 
   /** Tells a recovering log node or the witness that its disk is current. */
@@ -312,7 +311,7 @@ public final class Operator implements AutoCloseable {
   }
 
   /** Only the leader acts, so both sites are asked at once. Returns the one that did. */
-  private String askLeader(int lane, AdminMessage command, Duration timeout) throws IOException {
+  String askLeader(int lane, AdminMessage command, Duration timeout) throws IOException {
     return new RepeatedCall<>(calls, command, Answer.class, ATTEMPT)
         .atOnce(logEndpoints(lane), timeout)
         .getKey();

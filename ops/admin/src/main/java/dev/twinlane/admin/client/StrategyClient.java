@@ -211,23 +211,34 @@ public final class StrategyClient {
   }
 
   /** Ends a pause, a fault or the latch on a runaway, and returns what the log then says. */
-  public AdminMessage.Description resume(String who) throws IOException {
+  public AdminMessage.Description resume(Basis seen, boolean runawaySeen, String who)
+      throws IOException {
     AdminMessage.Description now = describeLatest();
+    String name = now.deployment().name();
     if (now.deployment().retired()) {
-      throw new BadInputException(now.deployment().name() + " is retired");
+      throw new BadInputException(name + " is retired");
     }
-    return now.paused() || needsReset(await(now, books -> true))
-        ? change(now, Entry.Change.Action.RESUME, now.deployment(), who)
-        : now;
+    AdminMessage.Books books = await(now, any -> true);
+    if (!now.paused() && !needsReset(books)) {
+      return now;
+    }
+    seen.requireSeen(now);
+    if (books.denials().runaway() && !runawaySeen) {
+      throw new BadInputException(
+          name + " was latched off as a runaway meanwhile" + AdminMessage.Command.LOOK_AGAIN);
+    }
+    return change(now, Entry.Change.Action.RESUME, now.deployment(), who);
   }
 
   /**
    * Ends a strategy for good, and returns its last books. Unless {@code keepPositions}, one that
    * holds shares is refused, since nothing could close them afterwards.
    */
-  public AdminMessage.Books retire(String who, boolean keepPositions) throws IOException {
+  public AdminMessage.Books retire(Basis seen, String who, boolean keepPositions)
+      throws IOException {
     AdminMessage.Description now = describeLatest();
     if (!now.deployment().retired()) {
+      seen.requireSeen(now);
       Deployment retired = now.deployment().with(Draft::retire);
       now =
           keepPositions

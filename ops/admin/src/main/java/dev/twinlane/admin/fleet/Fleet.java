@@ -1,5 +1,6 @@
 package dev.twinlane.admin.fleet;
 
+import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.node.admin.AdminMessage;
@@ -15,9 +16,10 @@ import java.util.stream.Collectors;
  * The operator's requests to deploy and change strategies. Each is safe to repeat. It throws {@link
  * BadInputException} only if nothing has changed.
  *
+ * @param seen a strategy that was deployed or changed after this is left alone
  * @param who the name that the log records
  */
-public record Fleet(Roster roster, String who) {
+public record Fleet(Roster roster, Basis seen, String who) {
   /**
    * What the cluster's strategies are to be.
    *
@@ -38,12 +40,16 @@ public record Fleet(Roster roster, String who) {
     }
     int retired = target.prune ? difference.unlisted().size() : 0;
     return Plan.of(
-        difference.steps(), difference.running(), lines, difference.steps().size() + retired);
+        difference.steps(),
+        difference.running(),
+        lines,
+        difference.steps().size() + retired,
+        roster.shown());
   }
 
   public Plan plan(Edit edit) throws IOException {
     List<Step> steps = steps(edit);
-    return Plan.of(steps, List.of(), List.of(), steps.size());
+    return Plan.of(steps, List.of(), List.of(), steps.size(), seen);
   }
 
   /** Starts strategies. One that runs already must be exactly as it was first deployed. */
@@ -54,16 +60,19 @@ public record Fleet(Roster roster, String who) {
   public Outcome apply(Target target, long dataBytes) throws IOException {
     Difference difference = Difference.of(roster, target.strategies, false);
     List<Health.StrategyHealth> leaving = target.prune ? difference.unlisted() : List.of();
+    requireSeen(difference.steps());
+    roster.describe(leaving).forEach(seen::requireSeen);
     Parallel.map(leaving, one -> roster.client(one).requireFlat());
     Outcome rolled = roll(difference, dataBytes);
     return Outcome.join(
-        List.of(rolled, new Steering(roster, who).retireEach(leaving, false, true)));
+        List.of(rolled, new Steering(roster, seen, who).retireEach(leaving, false, true)));
   }
 
   /** Changes strategies. {@code done} says how one stands afterwards. */
   public Outcome revise(Edit edit, long dataBytes, boolean dryRun, String done) throws IOException {
     Map<Boolean, List<Step>> byIdle =
         steps(edit).stream().collect(Collectors.partitioningBy(Step::changesNothing));
+    requireSeen(byIdle.getOrDefault(false, List.of()));
     Rollout rollout = new Rollout(roster, who, byIdle.getOrDefault(false, List.of()));
     List<Outcome> outcomes = new ArrayList<>(List.of(rollout.rehearse(dataBytes)));
     if (!dryRun) {
@@ -79,6 +88,11 @@ public record Fleet(Roster roster, String who) {
             step ->
                 Outcome.past(roster.client(step), Objects.requireNonNull(step.before()), idle)));
     return Outcome.join(outcomes);
+  }
+
+  /** From here on, the leader refuses a change that another has come before. */
+  private void requireSeen(List<Step> steps) {
+    steps.stream().map(Step::before).filter(Objects::nonNull).forEach(seen::requireSeen);
   }
 
   private Outcome roll(Difference difference, long dataBytes) throws IOException {

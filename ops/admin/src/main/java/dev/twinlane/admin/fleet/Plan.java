@@ -1,5 +1,6 @@
 package dev.twinlane.admin.fleet;
 
+import dev.twinlane.admin.client.Basis;
 import dev.twinlane.wire.Deployment;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,11 +16,18 @@ import java.util.TreeSet;
  * @param starts the new strategies' encoded deployments, which the client can try before it goes on
  * @param uploads by SHA-256, the lanes that must first be sent a jar or a data set
  * @param pending how many strategies the request would deploy, change or retire
+ * @param seen each lane's position when it was made. Sent with the request, it has that refused if
+ *     it would touch a strategy that was deployed or changed since
  */
 public record Plan(
-    List<String> lines, List<byte[]> starts, Map<String, Set<Integer>> uploads, int pending) {
+    List<String> lines,
+    List<byte[]> starts,
+    Map<String, Set<Integer>> uploads,
+    int pending,
+    List<Long> seen) {
   /** {@code held} are deployments whose files their lanes have already. */
-  static Plan of(List<Step> steps, List<Deployment> held, List<String> lines, int pending) {
+  static Plan of(
+      List<Step> steps, List<Deployment> held, List<String> lines, int pending, Basis seen) {
     Map<String, Set<Integer>> uploads = new TreeMap<>();
     List<byte[]> starts = new ArrayList<>();
     for (Step step : steps) {
@@ -38,6 +46,6 @@ public record Plan(
           .forEach(hash -> uploads.getOrDefault(hash, new TreeSet<>()).remove(running.lane()));
     }
     uploads.values().removeIf(Set::isEmpty);
-    return new Plan(lines, starts, uploads, pending);
+    return new Plan(lines, starts, uploads, pending, seen.positions());
   }
 }

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.fleet;
 
+import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.StrategyClient;
@@ -42,6 +43,12 @@ public final class Roster {
       survey = operator.surveyWhenLed(timeout);
     }
     return known();
+  }
+
+  /** Returns how far the strategies of {@link #all} show the log. */
+  Basis shown() throws IOException {
+    all();
+    return Basis.of(survey, operator.config().topology().lanes());
   }
 
   Layout layout() throws IOException {

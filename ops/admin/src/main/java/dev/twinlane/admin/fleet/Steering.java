@@ -1,8 +1,10 @@
 package dev.twinlane.admin.fleet;
 
+import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.health.Health;
+import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
@@ -15,9 +17,10 @@ import java.util.stream.Collectors;
 /**
  * Stops strategies and starts them again. One that cannot be dealt with does not hold up the rest.
  *
+ * @param seen a strategy that was changed after this is not resumed or retired
  * @param who the name that the log records
  */
-public record Steering(Roster roster, String who) {
+public record Steering(Roster roster, Basis seen, String who) {
   public Outcome pause(String selection, boolean cancelOrders) throws IOException {
     return each(
         roster.select(selection),
@@ -25,7 +28,8 @@ public record Steering(Roster roster, String who) {
         one -> {
           StrategyClient client = roster.client(one);
           AdminMessage.Description now = client.describeLatest();
-          if (!now.paused()) {
+          // Even over a pause, so that a resume which has not seen this one cannot end it.
+          if (!now.paused() || !now.deployment().retired()) {
             now = client.change(now, Entry.Change.Action.PAUSE, now.deployment(), who);
           }
           List<String> lines = new ArrayList<>(List.of(one.name() + " is paused."));
@@ -39,13 +43,19 @@ public record Steering(Roster roster, String who) {
         });
   }
 
-  public Outcome resume(String selection) throws IOException {
+  /** {@code shown} lists the restraints that the operator saw. Empty means those that stand now. */
+  public Outcome resume(String selection, List<String> shown) throws IOException {
     return each(
         roster.select(selection),
         false,
         one -> {
           StrategyClient client = roster.client(one);
-          AdminMessage.Description now = client.resume(who);
+          AdminMessage.Description now =
+              client.resume(
+                  seen,
+                  (shown.isEmpty() ? one.risk().restraints() : shown)
+                      .contains(StrategyState.RUNAWAY.label()),
+                  who);
           return Outcome.past(
               client,
               now,
@@ -70,7 +80,8 @@ public record Steering(Roster roster, String who) {
         one ->
             Outcome.of(one.name() + " is retired, and has no open orders.")
                 .followedBy(
-                    roster.client(one).retire(who, keepPositions).holdings(), roster.symbols));
+                    roster.client(one).retire(seen, who, keepPositions).holdings(),
+                    roster.symbols));
   }
 
   /**

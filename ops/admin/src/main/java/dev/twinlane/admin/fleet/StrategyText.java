@@ -3,6 +3,7 @@ package dev.twinlane.admin.fleet;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.admin.health.RiskHealth;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.wire.Deployment;
@@ -19,23 +20,20 @@ public final class StrategyText {
   /** It needs no majority. */
   public static Outcome show(Roster roster, String selection) throws IOException {
     return Outcome.join(
-        Parallel.map(roster.select(selection), one -> show(roster.client(one), roster.symbols)));
+        Parallel.map(
+            roster.select(selection), one -> show(roster.client(one), one.risk(), roster.symbols)));
   }
 
-  private static Outcome show(StrategyClient client, SymbolNames symbols) throws IOException {
+  private static Outcome show(StrategyClient client, RiskHealth risk, SymbolNames symbols)
+      throws IOException {
     AdminMessage.Description now = client.describe();
     Deployment deployment = now.deployment();
     List<String> lines = new ArrayList<>();
     String what = now.changes() == 0 ? "deployed" : "change " + now.changes();
     String who = now.operator().isEmpty() ? "" : " by " + now.operator();
-    String active = now.halt().isEmpty() ? "active" : "halted";
-    lines.add(
-        line(
-            deployment.name(),
-            deployment.retired() ? "retired" : now.paused() ? "paused" : active));
-    if (!now.halt().isEmpty()) {
-      lines.add(line("HALTED", now.halt()));
-    }
+    String state = risk.restraints().isEmpty() ? "active" : String.join(", ", risk.restraints());
+    lines.add(line(deployment.name(), deployment.retired() ? "retired" : state));
+    risk.describeHalts().forEach(halt -> lines.add(line("HALTED", halt)));
     lines.add(line("last", what + who + " at position " + now.position()));
     if (!deployment.retired()) {
       lines.add(line("code", deployment.className() + " in jar " + deployment.jarHash()));

@@ -4,9 +4,11 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.io.Names;
 import dev.twinlane.log.MemberStatus;
+import dev.twinlane.log.Trouble;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
+import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param waiting why the cluster or any of its members waits
  * @param alerts what needs an operator's attention, as far as one look can tell
  * @param drained the workers that an operator has moved emitters off
+ * @param handedOver those of them that a handover keeps so
+ * @param maintenance the nodes that are in maintenance
  * @param retired the workers that take no further strategies
  * @param members by node, each lane's place in the log
  */
@@ -37,6 +41,8 @@ public record Health(
     List<String> waiting,
     List<Alert> alerts,
     List<String> drained,
+    List<String> handedOver,
+    List<String> maintenance,
     List<Integer> retired,
     List<StrategyHealth> strategies,
     Map<String, List<MemberStatus>> members,
@@ -100,6 +106,7 @@ public record Health(
 
     List<StrategyHealth> strategies = new ArrayList<>();
     Set<String> drained = new TreeSet<>();
+    Set<String> handedOver = new TreeSet<>();
     Set<Integer> retired = new TreeSet<>();
     StrategyDiagnosis diagnosis = new StrategyDiagnosis(topology, survey);
     boolean allLanesKnown = true;
@@ -110,6 +117,7 @@ public record Health(
       } else {
         retired.addAll(view.retiredWorkers());
         drained.addAll(view.drainedWorkers());
+        handedOver.addAll(view.handedOver());
         if (!survey.hasLeader(lane)) {
           waiting.add("lane " + lane + ": no leader; two of the three members must serve");
         }
@@ -161,6 +169,8 @@ public record Health(
         waiting,
         Alert.tidy(alerts),
         List.copyOf(drained),
+        List.copyOf(handedOver),
+        maintenance(topology, survey, members),
         List.copyOf(retired),
         strategies,
         members,
@@ -171,6 +181,27 @@ public record Health(
 
   static List<StrategyHealth> live(List<StrategyHealth> strategies) {
     return strategies.stream().filter(s -> s.state != StrategyState.RETIRED).toList();
+  }
+
+  private static List<String> maintenance(
+      Topology topology, Survey survey, Map<String, List<MemberStatus>> members) {
+    Set<String> nodes = new TreeSet<>();
+    for (int lane = 0; lane < topology.lanes(); lane++) {
+      for (Entry.Maintenance one :
+          survey.lane(lane).map(LaneStatus::maintenance).orElse(List.of())) {
+        nodes.add(
+            one.worker() == 0
+                ? topology.logNodes().name(one.site(), lane)
+                : Names.worker(one.site(), one.worker()));
+      }
+    }
+    // The log says nothing of the witness.
+    if (members.getOrDefault(Names.WITNESS, List.of()).stream()
+        .flatMap(lane -> lane.troubles().stream())
+        .anyMatch(trouble -> trouble.kind() == Trouble.Kind.IN_MAINTENANCE)) {
+      nodes.add(Names.WITNESS);
+    }
+    return List.copyOf(nodes);
   }
 
   private static int tradingDay(Survey survey) {

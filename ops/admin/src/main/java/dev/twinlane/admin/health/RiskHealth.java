@@ -6,23 +6,62 @@ import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
+import dev.twinlane.wire.Entry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * One strategy's halt, and what its limits have denied.
  *
  * @param halt who halted it and why, or empty. It also says if the log does not hold that yet
+ * @param latch the part of that which the log does not hold, or empty
+ * @param halts each halt that the log holds, the oldest first
+ * @param restraints all that hold of "halted", "paused", "runaway" and "reduce-only"
  * @param runaway whether it is latched off
  * @param lastDenial the name of a {@link Denial}, or empty
  * @param lastDenialNs the log time of that
  */
 public record RiskHealth(
-    String halt, boolean runaway, long denials, String lastDenial, long lastDenialNs) {
-  public static final RiskHealth NONE = new RiskHealth("", false, 0, "", 0);
+    String halt,
+    String latch,
+    List<Halt> halts,
+    List<String> restraints,
+    boolean runaway,
+    long denials,
+    String lastDenial,
+    long lastDenialNs) {
+  public static final RiskHealth NONE =
+      new RiskHealth("", "", List.of(), List.of(), false, 0, "", 0);
+
+  /**
+   * One halt.
+   *
+   * @param id by which it can be lifted alone
+   * @param all whether it was given for all strategies
+   * @param text who gave it, and why
+   */
+  public record Halt(String id, boolean all, String text) {
+    static Halt of(Entry.Halt order) {
+      return new Halt(order.label(), order.strategy().equals(Entry.Halt.ALL), order.describe());
+    }
+
+    /** Says it in a line. */
+    public String describe() {
+      return text + " (" + (all ? "halt of all, " : "") + "ID " + id + ")";
+    }
+  }
+
+  /** Returns a line for each halt. */
+  public List<String> describeHalts() {
+    return Stream.concat(halts.stream().map(Halt::describe), Stream.of(latch))
+        .filter(line -> !line.isEmpty())
+        .toList();
+  }
 
   /** Finds strategies' replicas in a survey. */
   static final class Index {
@@ -51,25 +90,53 @@ public record RiskHealth(
               .max(Comparator.comparingLong(ReplicaStatus::position))
               .map(ReplicaStatus::denials)
               .orElse(Denials.NONE);
-      String halt = status.halt();
-      for (Seen seen : seen(status)) {
-        if (halt.isEmpty() && !seen.replica.latch().isEmpty()) {
-          halt = seen.replica.latch() + " (latched at " + seen.site + ", not in the log yet)";
-        }
-      }
+      List<String> halts =
+          new ArrayList<>(status.halts().stream().map(one -> one.describe()).toList());
+      Optional<String> latch =
+          seen(status).stream()
+              .filter(
+                  seen -> !seen.replica.latch().isEmpty() && !halts.contains(seen.replica.latch()))
+              .findFirst()
+              .map(
+                  seen ->
+                      seen.replica.latch() + " (latched at " + seen.site + ", not in the log yet)");
+      latch.ifPresent(halts::add);
       String last = denials.last() == Denial.NONE ? "" : denials.last().name();
-      return new RiskHealth(halt, denials.runaway(), denials.count(), last, denials.lastNs());
+      return new RiskHealth(
+          String.join("; ", halts),
+          latch.orElse(""),
+          status.halts().stream().map(Halt::of).toList(),
+          restraints(status, denials),
+          denials.runaway(),
+          denials.count(),
+          last,
+          denials.lastNs());
     }
 
-    /** A latch stops a strategy only at the site that holds it. */
+    private List<String> restraints(StrategyStatus status, Denials denials) {
+      Map<StrategyState, Boolean> holds =
+          Map.of(
+              StrategyState.HALTED, !status.halts().isEmpty() || latchedAtEmitter(status),
+              StrategyState.PAUSED, status.paused(),
+              StrategyState.RUNAWAY, denials.runaway(),
+              StrategyState.REDUCE_ONLY, status.reduceOnly());
+      return Stream.of(StrategyState.values())
+          .filter(state -> holds.getOrDefault(state, false) && !status.stopped().equals("retired"))
+          .map(StrategyState::label)
+          .toList();
+    }
+
     String stopped(StrategyStatus status, RiskHealth risk) {
       if (!status.stopped().isEmpty()) {
         return status.stopped();
       }
-      boolean latched =
-          seen(status).stream()
-              .anyMatch(one -> one.site.equals(status.emitter()) && !one.replica.latch().isEmpty());
-      return latched ? "halted" : risk.runaway ? "runaway" : "";
+      return latchedAtEmitter(status) ? "halted" : risk.runaway ? "runaway" : "";
+    }
+
+    /** A latch stops a strategy only at the site that holds it. */
+    private boolean latchedAtEmitter(StrategyStatus status) {
+      return seen(status).stream()
+          .anyMatch(one -> one.site.equals(status.emitter()) && !one.replica.latch().isEmpty());
     }
 
     private List<Seen> seen(StrategyStatus status) {

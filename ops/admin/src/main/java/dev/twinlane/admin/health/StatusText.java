@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -32,19 +33,21 @@ public final class StatusText {
     health.alerts().forEach(alert -> lines.add("ALERT    " + alert.line()));
     health.waiting().forEach(reason -> lines.add("waiting  " + reason));
     health.drained().forEach(worker -> lines.add("drained  " + worker));
+    health.maintenance().forEach(node -> lines.add("in maintenance: " + node));
     health.retired().forEach(worker -> lines.add("retired  worker " + worker));
     strategies.stream()
         .filter(s -> s.movingTo() != 0)
         .collect(Collectors.groupingBy(StrategyHealth::movingTo, TreeMap::new, Collectors.toList()))
         .forEach((to, group) -> lines.add("moving   " + names(group) + " to worker " + to));
-    strategies.stream()
-        .filter(s -> !s.stopped().isEmpty())
-        .collect(Collectors.groupingBy(StrategyHealth::stopped, TreeMap::new, Collectors.toList()))
+    groups(
+            strategies,
+            s -> s.stopped().equals("retired") ? List.of("retired") : s.risk().restraints())
         .forEach((how, group) -> lines.add(format("%-8s %s", how, names(group))));
     addGroups(
         lines, strategies, "faulted", s -> s.state() == StrategyState.FAULTED ? s.detail() : "");
     addGroups(lines, strategies, "away", StrategyHealth::away);
-    addGroups(lines, strategies, "halt", s -> s.risk().halt());
+    groups(strategies, s -> s.risk().describeHalts())
+        .forEach((halt, group) -> lines.add(format("halt     %s: %s", names(group), halt)));
     addGroups(lines, strategies, "denied", s -> s.risk().lastDenial());
     addGroups(lines, strategies, "waiting", StrategyHealth::waiting);
     long cancelled = strategies.stream().mapToLong(StrategyHealth::cancelledUnsent).sum();
@@ -100,10 +103,19 @@ public final class StatusText {
       List<StrategyHealth> strategies,
       String label,
       Function<StrategyHealth, String> remark) {
-    strategies.stream()
-        .filter(s -> !remark.apply(s).isEmpty())
-        .collect(Collectors.groupingBy(remark, TreeMap::new, Collectors.toList()))
+    groups(strategies, s -> remark.apply(s).isEmpty() ? List.of() : List.of(remark.apply(s)))
         .forEach((text, group) -> lines.add(format("%-8s %s: %s", label, names(group), text)));
+  }
+
+  private static Map<String, List<StrategyHealth>> groups(
+      List<StrategyHealth> strategies, Function<StrategyHealth, List<String>> remarks) {
+    Map<String, List<StrategyHealth>> groups = new TreeMap<>();
+    for (StrategyHealth one : strategies) {
+      remarks
+          .apply(one)
+          .forEach(text -> groups.computeIfAbsent(text, any -> new ArrayList<>()).add(one));
+    }
+    return groups;
   }
 
   private static void addMembers(Health health, List<String> lines) {

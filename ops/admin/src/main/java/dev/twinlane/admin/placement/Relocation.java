@@ -1,8 +1,10 @@
 package dev.twinlane.admin.placement;
 
+import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Alert;
+import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,6 +26,7 @@ public record Relocation(Operator operator, Supplier<Survey> surveys, Duration t
 
   /** Naming the strategy's present worker calls off a move. */
   public void move(String name, int worker) throws IOException {
+    Basis seen = Basis.now(operator);
     Layout layout = layout();
     Layout.Tenant tenant = layout.tenant(name);
     if (worker != tenant.worker() && worker != tenant.destination()) {
@@ -31,7 +34,7 @@ public record Relocation(Operator operator, Supplier<Survey> surveys, Duration t
 
       requireRunning(layout, worker);
     }
-    order(List.of(new Planner.Move(tenant, worker)));
+    order(List.of(new Planner.Move(tenant, worker)), seen);
     await(t -> t.number() == tenant.number() && (t.worker() != worker || t.movingTo() != 0));
   }
 
@@ -40,20 +43,29 @@ public record Relocation(Operator operator, Supplier<Survey> surveys, Duration t
     planDrain(worker); // a drain that cannot be done changes nothing
     operator.commandAllLanes(new Entry.DrainWorker(worker, true), timeout);
     // Only now is it certain that no other strategy comes.
+    Basis seen = Basis.now(operator);
     List<Planner.Move> moves = planDrain(worker);
-    order(moves);
+    try {
+      order(moves, seen);
+    } catch (BadInputException refused) {
+      throw new IOException(
+          "worker " + worker + " is closed, but " + refused.getMessage(), refused);
+    }
     await(t -> t.worker() == worker || t.movingTo() == worker);
     return moves;
   }
 
   public void undoDrain(int worker) throws IOException {
-    operator.commandAllLanes(new Entry.DrainWorker(layout().pair(worker).number(), false), timeout);
+    Basis seen = Basis.now(operator);
+    operator.commandAllLanes(
+        new Entry.DrainWorker(layout().pair(worker).number(), false), seen, timeout);
   }
 
   public List<Planner.Move> rebalance(boolean dryRun) throws IOException {
+    Basis seen = Basis.now(operator);
     List<Planner.Move> moves = new Planner(layout()).rebalance();
     if (!dryRun) {
-      order(moves);
+      order(moves, seen);
       await(t -> t.movingTo() != 0);
     }
     return moves;
@@ -74,16 +86,14 @@ public record Relocation(Operator operator, Supplier<Survey> surveys, Duration t
     }
   }
 
-  private void order(List<Planner.Move> moves) throws IOException {
+  private void order(List<Planner.Move> moves, Basis seen) throws IOException {
     Map<Integer, List<Entry>> byLane = new TreeMap<>();
     for (Planner.Move move : moves) {
       byLane
           .computeIfAbsent(move.tenant().lane(), lane -> new ArrayList<>())
           .add(new Entry.Move(move.tenant().number(), move.to()));
     }
-    for (Map.Entry<Integer, List<Entry>> lane : byLane.entrySet()) {
-      operator.command(lane.getKey(), lane.getValue(), timeout);
-    }
+    operator.command(byLane, seen, timeout);
   }
 
   /** Waits until no strategy is {@code unfinished}. A lane may change leaders meanwhile. */

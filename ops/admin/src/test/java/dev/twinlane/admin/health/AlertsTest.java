@@ -154,6 +154,8 @@ class AlertsTest {
               "",
               "",
               drained,
+              drained,
+              List.of(),
               List.of(),
               Retention.NONE,
               List.of(),
@@ -188,7 +190,8 @@ class AlertsTest {
         "",
         false,
         "",
-        "");
+        List.of(),
+        false);
   }
 
   private static MemberStatus member(String role, Trouble... troubles) {

@@ -117,6 +117,8 @@ class HealthTest {
             "",
             "north",
             List.of("north.worker1"),
+            List.of("north.worker1"),
+            List.of(),
             List.of(),
             Retention.NONE,
             List.of(),
@@ -231,7 +233,8 @@ class HealthTest {
         stopped,
         false,
         suspended,
-        "");
+        List.of(),
+        stopped.equals("paused"));
   }
 
   private LaneStatus lane(
@@ -248,6 +251,8 @@ class HealthTest {
         0,
         "",
         "",
+        List.of(),
+        List.of(),
         List.of(),
         List.of(),
         Retention.NONE,

@@ -68,7 +68,7 @@ public final class ApplyCommand extends RolloutCommand {
       throw new IOException("nothing was changed; pass --yes to make these changes");
     }
     uploads.send(plan, desk, timeout());
-    return carryOut(desk, change);
+    return carryOut(desk, change.basedOn(plan));
   }
 
   @SuppressWarnings("SystemConsoleNull") // a console with no terminal reads no "yes" either

@@ -1,6 +1,7 @@
 package dev.twinlane.cli.fleet;
 
 import dev.twinlane.admin.fleet.Edit;
+import dev.twinlane.admin.fleet.Plan;
 import dev.twinlane.desk.FleetRoutes;
 import dev.twinlane.desk.client.ApiClient;
 import dev.twinlane.desk.client.ApiClients;
@@ -58,7 +59,9 @@ abstract class ReviseCommand extends RolloutCommand {
     FleetRoutes.Change change = change(null, edit, dryRun, parts.data.uploads);
     ApiClient desk = desks.best();
     if (!edit.jar().isEmpty() || !edit.data().isEmpty()) {
-      parts.data.uploads.send(plan(desk, change), desk, timeout());
+      Plan plan = plan(desk, change);
+      parts.data.uploads.send(plan, desk, timeout());
+      change = change.basedOn(plan);
     }
     return carryOut(desk, change);
   }

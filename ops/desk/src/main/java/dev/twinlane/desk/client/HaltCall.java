@@ -73,7 +73,8 @@ public final class HaltCall {
         unreachable,
         first.logged() || second.logged(),
         first.cancelAsked() || second.cancelAsked(),
-        first.nameUnchecked() && second.nameUnchecked());
+        first.nameUnchecked() && second.nameUnchecked(),
+        first.liftedSince() || second.liftedSince());
   }
 
   private boolean complete() {

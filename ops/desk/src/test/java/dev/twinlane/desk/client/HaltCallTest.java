@@ -11,14 +11,17 @@ class HaltCallTest {
   @Test
   void theTwoSidesOfASplitAddUpToAWholeHalt() {
     HaltOutcome north =
-        new HaltOutcome(List.of("north.log"), Map.of("south.log", "silent"), false, true, false);
+        new HaltOutcome(
+            List.of("north.log"), Map.of("south.log", "silent"), false, true, false, false);
     HaltOutcome south =
-        new HaltOutcome(List.of("south.log"), Map.of("north.log", "silent"), false, false, false);
+        new HaltOutcome(
+            List.of("south.log"), Map.of("north.log", "silent"), false, false, false, false);
 
     assertThat(north.complete()).isFalse();
     assertThat(HaltCall.add(north, south))
         .isEqualTo(
-            new HaltOutcome(List.of("north.log", "south.log"), Map.of(), false, true, false));
+            new HaltOutcome(
+                List.of("north.log", "south.log"), Map.of(), false, true, false, false));
     assertThat(HaltCall.add(north, north).complete()).isFalse();
   }
 }

@@ -88,11 +88,22 @@ public sealed interface AdminMessage {
   record PutJar(byte[] jar) implements AdminMessage {}
 
   /**
-   * Has a lane's leader log encoded {@link Entry} values: {@code Deploy}, {@code Change}, {@code
-   * Rebuild}, {@code TakeSnapshots}, {@code Drain}, {@code Move}, {@code Retire}, {@code Lift} or
-   * {@code SiteGone}. It is answered once they are committed. Repeating a command is harmless.
+   * Has a lane's leader log encoded {@link Entry} values, those that {@code Commands} lists. It is
+   * answered once they are committed. Repeating a command is harmless.
+   *
+   * @param id chosen at random, and the same in every copy. The leader logs a command once
+   * @param seen how far its operator had seen the log. It is refused if it would undo a later one
+   * @param trial whether it is only checked
    */
-  record Command(List<byte[]> entries) implements AdminMessage {}
+  record Command(List<byte[]> entries, long id, long seen, boolean trial) implements AdminMessage {
+    /** How a refusal ends if something newer stands. */
+    public static final String LOOK_AGAIN = "; look at it, and give the command again";
+
+    /** Makes one that is sure to be the last word, because its sender is the only operator. */
+    public Command(List<byte[]> entries) {
+      this(entries, 0, Long.MAX_VALUE, false);
+    }
+  }
 
   /** Answered by the {@link Claims} that there are on these names. */
   record GetClaims(List<String> names) implements AdminMessage {}
@@ -214,6 +225,8 @@ public sealed interface AdminMessage {
    * @param ticks how many ticks the log has held since its start
    * @param bytes how many payload bytes the log has held since its start
    * @param halt why the lane is halted, or empty
+   * @param drainedWorkers those that are {@code handedOver}, or kept idle by some {@code
+   *     maintenance}
    */
   record LaneStatus(
       MemberStatus member,
@@ -228,6 +241,8 @@ public sealed interface AdminMessage {
       String halt,
       String goneSite,
       List<String> drainedWorkers,
+      List<String> handedOver,
+      List<Entry.Maintenance> maintenance,
       List<Integer> retiredWorkers,
       Retention retention,
       List<WorkerPath> paths,
@@ -247,6 +262,8 @@ public sealed interface AdminMessage {
           halt,
           goneSite,
           drainedWorkers,
+          handedOver,
+          maintenance,
           retiredWorkers,
           retention,
           paths,
@@ -266,7 +283,7 @@ public sealed interface AdminMessage {
    * @param cancelledUnsent how many of its intents the log has cancelled unsent
    * @param stopped "halted", "paused" or "retired" if an operator has stopped it, or empty
    * @param suspended why it may not trade, or empty
-   * @param halt who halted it and why, or empty
+   * @param halts all that stand, the oldest first
    */
   record StrategyStatus(
       int strategy,
@@ -287,7 +304,13 @@ public sealed interface AdminMessage {
       String stopped,
       boolean reduceOnly,
       String suspended,
-      String halt) {}
+      List<Entry.Halt> halts,
+      boolean paused) {
+    /** Returns who halted it and why, or nothing. */
+    public String halt() {
+      return Entry.Halt.describe(halts);
+    }
+  }
 
   /**
    * How a strategy's two replicas compare.

@@ -77,12 +77,17 @@ public final class PendingHalts {
     return logged.contains(halt.id());
   }
 
+  /** Returns whether it would refuse another halt of a single strategy. */
+  public boolean full() {
+    return pending.size() >= MOST;
+  }
+
   /** Takes up a halt in memory, and returns whether it is new. */
   public boolean add(Halt halt) {
     if (isLogged(halt) || pending.contains(halt)) {
       return false;
     }
-    if (pending.size() >= MOST && !halt.strategy().equals(Halt.ALL)) {
+    if (full() && !halt.strategy().equals(Halt.ALL)) {
       throw new BadInputException(MOST + " halts already wait for the log; halt all instead");
     }
     pending.add(halt);

@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.io.Codec;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
@@ -14,6 +15,7 @@ import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.node.link.HaltCourier;
+import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Entry.Halt;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,6 +32,7 @@ import org.agrona.DirectBuffer;
  */
 final class HaltRelay implements LinkHandler {
   private static final int MOST_A_ROUND = 64;
+  private static final int HALT_TAG = Entry.CODEC.tagOf(Halt.class);
 
   private final int lane;
   private final Dialer witness;
@@ -70,12 +73,18 @@ final class HaltRelay implements LinkHandler {
     } else if (isLogged(halt)) {
       answer.accept(new Latched(stage(halt), known, leads, false, ""));
     } else {
-      if (latches.add(halt)) {
-        workers.accept(new Control.Latch(halt));
-        offer(halt);
-      }
+      latch(halt);
       latches.save(
           problem -> answer.accept(new Latched(stage(halt), known, leads, false, problem)));
+    }
+  }
+
+  /** Takes up a halt that a worker proposes, since it may have reached nobody else. */
+  void onProposal(DirectBuffer buffer, int offset, int length) {
+    if (Codec.tag(buffer, offset) == HALT_TAG
+        && !latches.full()
+        && latch((Halt) Entry.CODEC.decode(buffer, offset, length))) {
+      latches.save(problem -> {});
     }
   }
 
@@ -125,6 +134,15 @@ final class HaltRelay implements LinkHandler {
     } else if (stands(halt)) {
       HaltCourier.send(link, new HaltCourier.Parcel(lane, halt, true));
     }
+  }
+
+  private boolean latch(Halt halt) {
+    boolean fresh = latches.add(halt);
+    if (fresh) {
+      workers.accept(new Control.Latch(halt));
+      offer(halt);
+    }
+    return fresh;
   }
 
   private void offer(Halt halt) {

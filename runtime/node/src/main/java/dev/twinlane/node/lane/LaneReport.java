@@ -12,6 +12,7 @@ import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Deployment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 
 /** Describes a lane for operators. */
 final class LaneReport {
@@ -48,7 +49,9 @@ final class LaneReport {
             state.bytes,
             state.halt,
             state.gone == null ? "" : state.gone.label(),
-            drained(state, seats.workers()),
+            workers(state::drained, seats.workers()),
+            workers(state.absences::handedOver, seats.workers()),
+            state.absences.maintenance(),
             List.copyOf(state.retired),
             from == 0 ? retention.report(state, nowNs) : Retention.NONE,
             from == 0 ? new EmissionReport(state, seats, nowNs).paths() : List.of(),
@@ -60,11 +63,11 @@ final class LaneReport {
         : new AdminMessage.Part(AdminMessage.CODEC.toBytes(status), to);
   }
 
-  private static List<String> drained(LaneState state, int count) {
+  private static List<String> workers(BiPredicate<Site, Integer> wanted, int count) {
     List<String> workers = new ArrayList<>();
     for (Site site : Site.values()) {
       for (int worker = 1; worker <= count; worker++) {
-        if (state.drained(site, worker)) {
+        if (wanted.test(site, worker)) {
           workers.add(Names.worker(site, worker));
         }
       }
@@ -102,7 +105,8 @@ final class LaneReport {
         hosted.stopped(),
         hosted.reduceOnly,
         suspension,
-        hosted.hold.describe());
+        hosted.hold.halt(),
+        hosted.changes.paused());
   }
 
   private static AdminMessage.Twins twins(

@@ -37,7 +37,6 @@ import dev.twinlane.trail.TrailKeeper;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -263,6 +262,7 @@ public final class LogLane implements Agent {
   private void onWorkerFrame(int worker, DirectBuffer buffer, int offset, int length) {
     if (!offerToLeases(worker, buffer, offset, length)) {
       onProposal(worker, buffer, offset, length);
+      halts.onProposal(buffer, offset, length);
     }
   }
 
@@ -337,8 +337,7 @@ public final class LogLane implements Agent {
   }
 
   private void onCommand(Link link, AdminMessage.Command command) {
-    byte[] peerGone = Entry.CODEC.toBytes(new Entry.SiteGone(site.other()));
-    if (command.entries().stream().anyMatch(entry -> Arrays.equals(entry, peerGone))) {
+    if (Commands.declaresGone(command, state, site.other())) {
       peerDeclaredGoneInTerm = log.term();
     }
     if (leadership == null || !leadership.takesCommands()) {
@@ -394,6 +393,8 @@ public final class LogLane implements Agent {
         notes.reduced(order, state.position);
       } else if (entry instanceof Entry.Lift lift) {
         notes.lifted(lift, state.position);
+      } else if (entry instanceof Entry.EndHalts end) {
+        notes.ended(end, state.position);
       } else if (entry instanceof Entry.Change change) {
         artifacts.need(Objects.requireNonNull(state.find(change.deployment().strategy())));
         notes.changed(change, state.position);

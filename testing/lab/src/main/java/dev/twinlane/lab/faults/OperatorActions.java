@@ -1,5 +1,6 @@
 package dev.twinlane.lab.faults;
 
+import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Lifting;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.evidence.Fault;
@@ -97,8 +98,10 @@ final class OperatorActions {
   /** A lifting that was held up must not end a later halt. */
   private void lift() throws IOException {
     if (haltsInForce.get() == 0) {
-      Lifting.run(
-          operator, () -> operator.survey(ATTEMPT), Entry.Halt.ALL, List.of(), "lab", ATTEMPT);
+      // The lab is the only operator, and means to end every halt that it has given.
+      Basis seen = Basis.of(operator.surveyWhenLed(ATTEMPT), operator.config().topology().lanes());
+      var wish = new Lifting.Wish(Entry.Halt.ALL, seen, List.of(), "lab");
+      Lifting.run(operator, () -> operator.surveyWhenLed(ATTEMPT), wish, ATTEMPT);
     }
   }
 

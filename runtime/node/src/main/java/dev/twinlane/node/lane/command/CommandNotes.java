@@ -17,6 +17,13 @@ public record CommandNotes(Environment environment, BooleanSupplier leading) {
     tell(Event.Kind.RESUME, scope + " lifted at position " + position + " by " + lift.operator());
   }
 
+  public void ended(Entry.EndHalts end, long position) {
+    String ids = String.join(", ", end.ids().stream().map(Long::toHexString).toList());
+    environment.note(
+        "halt %s of %s ended at position %s by %s"
+            .formatted(ids, end.strategy(), position, end.operator()));
+  }
+
   public void reduced(Entry.ReduceOnly order, long position) {
     String what = "reduce-only of " + order.strategy() + (order.on() ? " begins" : " ends");
     tell(

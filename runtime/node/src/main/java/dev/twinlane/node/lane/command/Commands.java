@@ -43,6 +43,31 @@ public final class Commands {
    * Returns the entries to log, leaving out repeats. Throws {@link BadInputException} to refuse.
    */
   public List<Entry> check(AdminMessage.Command command, LaneState state, Site here) {
+    if (state.decisions.logged(command.id())) {
+      return List.of();
+    }
+    List<Entry> entries = checkEntries(command, state, here);
+    if (command.trial() || entries.isEmpty()) {
+      return List.of();
+    } else if (command.id() != 0) {
+      entries.add(new Entry.Commanded(command.id()));
+    }
+    return entries;
+  }
+
+  /**
+   * Returns whether a command declares a site gone, and is no copy that its return has overtaken.
+   */
+  public static boolean declaresGone(AdminMessage.Command command, LaneState state, Site site) {
+    Entry gone = new Entry.SiteGone(site);
+    byte[] bytes = Entry.CODEC.toBytes(gone);
+    return command.entries().stream().anyMatch(entry -> Arrays.equals(entry, bytes))
+        && !command.trial()
+        && !state.decisions.logged(command.id())
+        && state.decisions.objection(gone, command.seen()).isEmpty();
+  }
+
+  private List<Entry> checkEntries(AdminMessage.Command command, LaneState state, Site here) {
     List<Entry> entries = new ArrayList<>();
     Map<Integer, Deployment> deployed = new HashMap<>();
     state.strategies().forEach(hosted -> deployed.put(hosted.strategy(), hosted.deployment));
@@ -51,6 +76,8 @@ public final class Commands {
     Set<Integer> changed = new HashSet<>();
     for (byte[] bytes : command.entries()) {
       Entry entry = Entry.CODEC.fromBytes(bytes);
+      String newer = state.decisions.objection(entry, command.seen()).orElse("");
+      require(newer.isEmpty(), newer + AdminMessage.Command.LOOK_AGAIN);
       if (entry instanceof Entry.Claim claim) {
         require(
             claim.supersedes() != (lane == Entry.Claim.LANE),
@@ -88,9 +115,13 @@ public final class Commands {
                 || deployed.values().stream().anyMatch(one -> order.covers(one.name())),
             "no such strategy in lane " + lane);
       } else if (entry instanceof Entry.Lift lift) {
-        require(!lift.operator().isBlank(), "lifting a halt needs its operator's name");
-        checkOperator(lift.operator());
-        require(bytes.length <= Appender.MAX_BODY_BYTES, "a lifting is too large");
+        checkLifting(lift.operator(), bytes);
+      } else if (entry instanceof Entry.EndHalts end) {
+        checkLifting(end.operator(), bytes);
+        entries.addAll(HaltEndings.liftings(end, state));
+      } else if (entry instanceof Entry.Maintenance order) {
+        checkWorker(order.worker(), 0);
+        checkOperator(order.operator());
       } else if (entry instanceof Entry.Acknowledge seen) {
         checkOperator(seen.operator());
       } else if (entry instanceof Entry.Move move) {
@@ -130,7 +161,7 @@ public final class Commands {
         next.name()
             + " was changed meanwhile by "
             + hosted.changes.operator()
-            + "; look at it, and give the command again");
+            + AdminMessage.Command.LOOK_AGAIN);
     require(!change.operator().isBlank(), "a change needs its operator's name");
     checkOperator(change.operator());
     next.checkFollows(hosted.current());
@@ -142,6 +173,12 @@ public final class Commands {
       check(next);
     }
     return true;
+  }
+
+  private static void checkLifting(String operator, byte[] entry) {
+    require(!operator.isBlank(), "lifting a halt needs its operator's name");
+    checkOperator(operator);
+    require(entry.length <= Appender.MAX_BODY_BYTES, "a lifting is too large");
   }
 
   private static void checkOperator(String operator) {

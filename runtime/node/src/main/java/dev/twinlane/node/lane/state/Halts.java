@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  *
  * @param ids those of the latest halts. A node that still holds an older one has it logged again,
  *     which errs on the safe side
- * @param all the halt that a newly deployed strategy comes under
+ * @param all the halts that a newly deployed strategy comes under
  */
 public record Halts(List<Long> ids, HaltState all) {
   static final Halts NONE = new Halts(List.of(), HaltState.NONE);
@@ -23,6 +23,11 @@ public record Halts(List<Long> ids, HaltState all) {
       latest =
           Stream.concat(ids.stream().skip(ids.size() / REMEMBERED), Stream.of(halt.id())).toList();
     }
-    return new Halts(latest, all.with(entry, Entry.Halt.ALL, position));
+    // No replica stands under these, so the last of them needs no lifting.
+    boolean ended =
+        entry instanceof Entry.EndHalts end
+            && end.covers(Entry.Halt.ALL)
+            && all.standsOnlyBy(end.ids());
+    return new Halts(latest, ended ? HaltState.NONE : all.with(entry, Entry.Halt.ALL, position));
   }
 }

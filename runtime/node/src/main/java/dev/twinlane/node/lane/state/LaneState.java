@@ -61,13 +61,17 @@ public final class LaneState {
       List<StrategyRecord.Saved> strategies,
       @Since(2) List<Entry.Claim> claims,
       @Since(2) long leaseLimitNs,
-      @Since(2) Optional<Entry.ReduceOnly> reduceAll) {}
+      @Since(2) Optional<Entry.ReduceOnly> reduceAll,
+      @Since(3) Decisions.Saved decisions,
+      @Since(3) List<Entry.Maintenance> maintenance) {}
 
   private final Listener listener;
   private final Report report = new Report();
   private final Int2ObjectHashMap<StrategyRecord> byNumber = new Int2ObjectHashMap<>();
   private final List<StrategyRecord> strategies = new ArrayList<>();
-  private final List<Entry.Handover> drains = new ArrayList<>();
+
+  public final Absences absences = new Absences();
+  public final Decisions decisions = new Decisions();
 
   /** The workers that take no further strategies. */
   public final Set<Integer> retired = new TreeSet<>();
@@ -106,7 +110,9 @@ public final class LaneState {
       sources = saved.sources().stream().findAny().orElse(null);
       session = saved.session().stream().findAny().orElse(null);
       gone = saved.gone().stream().findAny().orElse(null);
-      drains.addAll(saved.drains());
+      absences.handovers.addAll(saved.drains());
+      absences.maintenance.addAll(saved.maintenance());
+      decisions.load(saved.decisions());
       retired.addAll(saved.retired());
       saved.claims().forEach(this::apply);
       saved.strategies().forEach(strategy -> add(new StrategyRecord(strategy)));
@@ -133,12 +139,14 @@ public final class LaneState {
             Stream.ofNullable(sources).toList(),
             Stream.ofNullable(session).toList(),
             Stream.ofNullable(gone).toList(),
-            List.copyOf(drains),
+            List.copyOf(absences.handovers),
             List.copyOf(retired),
             strategies.stream().map(StrategyRecord::save).toList(),
             List.copyOf(claims.values()),
             leaseLimitNs,
-            reduceAll);
+            reduceAll,
+            decisions.save(),
+            absences.maintenance());
     return () -> CODEC.toBytes(summary);
   }
 
@@ -156,13 +164,7 @@ public final class LaneState {
   }
 
   public boolean drained(Site site, int worker) {
-    for (int i = drains.size() - 1; i >= 0; i--) {
-      Entry.Handover drain = drains.get(i);
-      if (drain.site() == site && (drain.worker() == 0 || drain.worker() == worker)) {
-        return drain.drained();
-      }
-    }
-    return false;
+    return absences.drained(site, worker);
   }
 
   /** Returns the lowest position that some replica may still need. */
@@ -233,6 +235,7 @@ public final class LaneState {
   }
 
   private void apply(Entry entry) {
+    decisions.apply(entry, position);
     if (entry instanceof Entry.Clock clock) {
       tell(clock);
     } else if (entry instanceof Entry.LeaseLimit limit) {
@@ -256,7 +259,9 @@ public final class LaneState {
       hosted.hold = halts.all().stands() ? halts.all() : HaltState.NONE;
       add(hosted);
       listener.onDeployed(hosted);
-    } else if (entry instanceof Entry.Halt || entry instanceof Entry.Lift) {
+    } else if (entry instanceof Entry.Halt
+        || entry instanceof Entry.Lift
+        || entry instanceof Entry.EndHalts) {
       haltOrLift(entry);
     } else if (entry instanceof Entry.ReduceOnly order) {
       reduceAll = order.standingForAll(reduceAll);
@@ -265,8 +270,9 @@ public final class LaneState {
           .forEach(one -> one.reduceOnly = order.on());
       listener.onPassing(order);
     } else if (entry instanceof Entry.Handover drain) {
-      drains.removeIf(old -> old.site() == drain.site() && old.worker() == drain.worker());
-      drains.add(drain);
+      absences.apply(drain);
+    } else if (entry instanceof Entry.Maintenance order) {
+      absences.apply(order);
     } else if (entry instanceof Entry.DrainWorker order) {
       retired.remove(order.worker());
       if (order.retired()) {
