@@ -9,12 +9,16 @@ import dev.twinlane.io.SmallFiles;
 import dev.twinlane.log.frame.Flags;
 import dev.twinlane.log.store.Jobs;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The witness's one choice, for all lanes, when the sites cannot hear each other. Without it each
- * site would keep the lanes that it leads, and both would trade. No commit's safety depends on it.
+ * site would keep the lanes that it leads, and both would trade. No commit's safety depends on it,
+ * so it takes effect before it is saved.
+ *
+ * <p>While a split lasts the choice may pass to the other site, but never to nobody.
  */
 final class TieBreak {
   private static final String FILE = "tie-break";
@@ -40,7 +44,12 @@ final class TieBreak {
   private final Background background;
   private long graceEndsNs;
   private @Nullable Site chosen;
+  private Stored saved;
   private boolean writing;
+  private final List<Rift> rifts = new ArrayList<>();
+
+  /** Stands in for the choice while a site that comes back may be about to find the other. */
+  private @Nullable Site provisional;
 
   /** The last time at which there was no reason to change the choice. */
   private long settledNs;
@@ -58,69 +67,95 @@ final class TieBreak {
     this.timeoutNs = timeoutNs;
     this.background = environment.background(FILE);
     this.graceEndsNs = environment.nowNs() + START_GRACE_NS;
-    chosen =
+    saved =
         SmallFiles.read(environment.disk(), FILE)
-            .flatMap(bytes -> CODEC.fromBytes(bytes).chosen().stream().findAny())
-            .orElse(null);
+            .map(CODEC::fromBytes)
+            .orElse(new Stored(List.of()));
+    chosen = saved.chosen().stream().findAny().orElse(null);
   }
 
+  /** Returns the site that was chosen for a split that is proven. */
   @Nullable Site chosen() {
     return chosen;
   }
 
+  /** Returns the only site that the witness may help now, or null if it may help both. */
+  @Nullable Site favoured() {
+    return chosen != null ? chosen : provisional;
+  }
+
   void poll(long nowNs) {
-    Site current = chosen;
-    Reason present = current == null ? reasonToChoose() : reasonToEnd(current, nowNs);
+    Rift.Stage stage = watch(nowNs);
+    if (chosen != null) {
+      review(chosen, nowNs);
+    } else if (stage == Rift.Stage.PROVEN) {
+      long longerNs = Math.min(8 * HEALED_TIMEOUTS * timeoutNs, LONGEST_BACK_OFF_NS);
+      backOffNs = nowNs - healedNs < SPLIT_REMEMBERED_NS ? longerNs : 0;
+      choose(provisional != null && able(provisional) ? provisional : best());
+    } else if (stage == Rift.Stage.NONE) {
+      provisional = null;
+    } else if (provisional == null || !able(provisional)) {
+      provisional = best();
+    }
+  }
+
+  /** Returns the furthest stage of any lane's rift. */
+  private Rift.Stage watch(long nowNs) {
+    Rift.Stage furthest = Rift.Stage.NONE;
+    for (int i = 0; i < lanes.size(); i++) {
+      if (i == rifts.size()) {
+        rifts.add(new Rift(lanes.get(i), splitPatienceNs()));
+      }
+      Rift.Stage stage = rifts.get(i).watch(nowNs);
+      furthest = stage.compareTo(furthest) > 0 ? stage : furthest;
+    }
+    return furthest;
+  }
+
+  private void review(Site current, long nowNs) {
+    Reason present = reasonToEnd(current, nowNs);
     if (present != reason) {
       reason = present;
       settledNs = nowNs;
     }
-    if (reason == Reason.NONE || writing || nowNs - settledNs < patienceNs(reason)) {
+    if (reason == Reason.NONE || nowNs - settledNs < patienceNs(reason)) {
       return;
     }
-    if (current == null) {
-      long longerNs = Math.min(8 * patienceNs(Reason.HEALED), LONGEST_BACK_OFF_NS);
-      backOffNs = nowNs - healedNs < SPLIT_REMEMBERED_NS ? longerNs : 0;
-      Site site = merit(Site.SOUTH) > merit(Site.NORTH) ? Site.SOUTH : Site.NORTH;
-      save(
-          List.of(site),
-          () -> {
-            chosen = site;
-            environment.alarm(
-                "the sites cannot hear each other; "
-                    + site.label()
-                    + " is chosen to lead all lanes");
-          });
-    } else {
+    environment.event(
+        Event.Kind.ELECTION, "the choice of " + current.label() + " has ended: " + reason.text);
+    if (reason == Reason.HEALED || healed(current)) {
       chosen = null;
       healedNs = nowNs;
-      environment.event(
-          Event.Kind.ELECTION, "the choice of " + current.label() + " has ended: " + reason.text);
-      save(List.of(), () -> {});
+      rifts.forEach(Rift::forgetSites);
+      save();
+    } else {
+      choose(current.other());
     }
     reason = Reason.NONE;
   }
 
+  private void choose(Site site) {
+    chosen = site;
+    provisional = null;
+    environment.alarm(
+        "the sites cannot hear each other; " + site.label() + " is chosen to lead all lanes");
+    save();
+  }
+
+  private Site best() {
+    return merit(Site.SOUTH) > merit(Site.NORTH) ? Site.SOUTH : Site.NORTH;
+  }
+
+  private long splitPatienceNs() {
+    return Math.max(timeoutNs / 2, Math.min(5 * timeoutNs, LOST_PACKET_NS - timeoutNs));
+  }
+
   private long patienceNs(Reason why) {
     return switch (why) {
-      case SPLIT -> Math.max(timeoutNs / 2, Math.min(5 * timeoutNs, LOST_PACKET_NS - timeoutNs));
       case HEALED -> Math.max(HEALED_TIMEOUTS * timeoutNs, backOffNs);
       case UNFIT -> UNFIT_TIMEOUTS * timeoutNs;
       case NONE, FAILED -> 0;
     };
-  }
-
-  private Reason reasonToChoose() {
-    for (int i = 0; i < lanes.size(); i++) {
-      Peer[] sites = lanes.get(i).peers;
-      // A site that has just died is missed by the other a moment before it is missed here.
-      boolean bothAlive =
-          sites[0].heardWithin(timeoutNs / 2) && sites[1].heardWithin(timeoutNs / 2);
-      if (bothAlive && sites[0].active() && sites[1].active() && !joined(lanes.get(i))) {
-        return Reason.SPLIT;
-      }
-    }
-    return Reason.NONE;
   }
 
   private Reason reasonToEnd(Site site, long nowNs) {
@@ -139,17 +174,13 @@ final class TieBreak {
     boolean anyJoined = false;
     for (int i = 0; i < lanes.size(); i++) {
       Member lane = lanes.get(i);
-      if (joined(lane)) {
+      if (Rift.joined(lane)) {
         anyJoined = true;
       } else if (lane.peers[other.ordinal()].heardWithin(timeoutNs)) {
         return false;
       }
     }
     return anyJoined;
-  }
-
-  private static boolean joined(Member lane) {
-    return lane.peers[0].has(Flags.HEARS_THIRD) && lane.peers[1].has(Flags.HEARS_THIRD);
   }
 
   /** Ranks a site by whether it could lead, then whether it can trade, then the lanes it leads. */
@@ -195,20 +226,25 @@ final class TieBreak {
     return true;
   }
 
-  private void save(List<Site> choice, Runnable then) {
+  /** One write is under way at a time, and the next takes the latest choice. */
+  private void save() {
+    Stored latest = new Stored(chosen == null ? List.of() : List.of(chosen));
+    if (writing || latest.equals(saved)) {
+      return;
+    }
     writing = true;
+    saved = latest;
     Jobs.submit(
         background,
-        () -> SmallFiles.write(environment.disk(), FILE, CODEC.toBytes(new Stored(choice))),
+        () -> SmallFiles.write(environment.disk(), FILE, CODEC.toBytes(latest)),
         () -> {
           writing = false;
-          then.run();
+          save();
         });
   }
 
   private enum Reason {
     NONE(""),
-    SPLIT(""),
     HEALED("the split has healed"),
     FAILED("it has failed"),
     UNFIT("it cannot trade");

@@ -52,14 +52,14 @@ public final class Witness implements Agent {
       drop(lanes.get(i).store);
       dueNs = Math.min(dueNs, lanes.get(i).poll(nowNs));
     }
-    Site before = tieBreak.chosen();
+    Site before = tieBreak.favoured();
     tieBreak.poll(nowNs);
     Usage usage = usage();
     if (usage.compareTo(reported) > 0) {
       environment.alarm(describe(usage));
     }
     reported = usage;
-    return before == tieBreak.chosen() ? dueNs : nowNs;
+    return before == tieBreak.favoured() ? dueNs : nowNs;
   }
 
   /** Returns how much a witness with this quota stores before it refuses appends. */
@@ -149,7 +149,7 @@ public final class Witness implements Agent {
   private final class WitnessSeat implements MemberRole {
     @Override
     public @Nullable Site chosen() {
-      return tieBreak.chosen();
+      return tieBreak.favoured();
     }
 
     @Override

@@ -45,8 +45,7 @@ public final class EmitterCheck {
   private final Map<String, ExchangeClock> clocks = new HashMap<>();
 
   private ExchangeClock exchangeClock = new ExchangeClock();
-  private long steadySplitSinceNs = Long.MAX_VALUE;
-  private @Nullable Site splitTrader;
+  private final SplitCheck split;
 
   EmitterCheck(World world, Plan plan, Events events, LogFacts facts, OrderCheck orders) {
     this.world = world;
@@ -54,6 +53,7 @@ public final class EmitterCheck {
     this.events = events;
     this.facts = facts;
     this.orders = orders;
+    split = new SplitCheck(plan, events);
   }
 
   void onSend(Observer.Route route, DirectBuffer buffer, int offset, int length) {
@@ -96,9 +96,11 @@ public final class EmitterCheck {
         mark(Names.worker(site, i), joined(Names.worker(site, i), log));
       }
     }
-    boolean split = !joined(Names.logNode(Site.NORTH), Names.logNode(Site.SOUTH));
-    steadySplitSinceNs = split ? world.nowNs() : Long.MAX_VALUE;
-    splitTrader = null;
+    String north = Names.logNode(Site.NORTH);
+    String south = Names.logNode(Site.SOUTH);
+    FakeNetwork network = world.network();
+    boolean cut = network.isCut(north, south) || network.isCut(south, north);
+    split.review(cut || !joined(north, south), world.nowNs());
   }
 
   /** A renewal can cross one gap and then the other, so each is timed by itself. */
@@ -132,14 +134,7 @@ public final class EmitterCheck {
     if (cutOffNs > Math.min(PROMISED_NS, leaseNs * 102 / 100)) {
       throw violation("P5:", endpoint, "sends", what, "though cut off for", cutOffNs, "ns");
     }
-    long lengthenedNs = leaseNs - plan.topology().settings().leaseNs();
-    if (nowNs - steadySplitSinceNs > Math.min(PROMISED_NS, 8 * plan.timeoutNs() + lengthenedNs)) {
-      if (splitTrader == site.other()) {
-        throw violation("P5: both sites trade in a split");
-      }
-      splitTrader = site;
-      events.count("order sent in a lasting split");
-    }
+    split.onOrder(site, leaseNs, nowNs);
   }
 
   private boolean joined(String a, String b) {

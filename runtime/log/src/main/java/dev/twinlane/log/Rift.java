@@ -1,0 +1,88 @@
+package dev.twinlane.log;
+
+import dev.twinlane.log.frame.Flags;
+import java.util.Arrays;
+
+/**
+ * What the witness knows of a split in one lane. It is timed from when the sites last heard each
+ * other, and no lapse of a link to the witness restarts it.
+ */
+final class Rift {
+  /** A site that has been silent for this long holds no lease. */
+  private static final long GONE_NS = 3_000_000_000L;
+
+  private static final long NEVER_NS = Long.MIN_VALUE / 2;
+
+  /** In rising order. */
+  enum Stage {
+    /** The sites hear each other, or did until a moment ago, or one is gone. */
+    NONE,
+    /** They have long been apart, and both are here. One may have only just come back. */
+    SUSPECTED,
+    /** Both have been here for long enough to find each other. */
+    PROVEN
+  }
+
+  private final Member lane;
+  private final long patienceNs;
+
+  /** By site, when it was last alive and in touch while the two were apart. */
+  private final long[] seenNs = {NEVER_NS, NEVER_NS};
+
+  private long joinedNs = NEVER_NS;
+  private long bothSeenNs = NEVER_NS;
+  private long watchedNs;
+
+  /** After a pause of the witness, what the sites say may be as old as the pause. */
+  private long trustFromNs;
+
+  Rift(Member lane, long patienceNs) {
+    this.lane = lane;
+    this.patienceNs = patienceNs;
+    watchedNs = lane.nowNs;
+    trustFromNs = lane.nowNs;
+  }
+
+  /** Returns whether each site's last word was that it hears the other. */
+  static boolean joined(Member lane) {
+    return lane.peers[0].has(Flags.HEARS_THIRD) && lane.peers[1].has(Flags.HEARS_THIRD);
+  }
+
+  Stage watch(long nowNs) {
+    if (nowNs - watchedNs > lane.limits.timeoutNs + patienceNs) {
+      trustFromNs = nowNs + patienceNs;
+    }
+    watchedNs = nowNs;
+    if (joined(lane)) {
+      if (nowNs >= trustFromNs && here(lane.peers[0]) && here(lane.peers[1])) {
+        joinedNs = nowNs;
+      }
+      forgetSites();
+      return Stage.NONE;
+    }
+    for (int i = 0; i < seenNs.length; i++) {
+      seenNs[i] = here(lane.peers[i]) ? nowNs : seenNs[i];
+    }
+    long bothNs = Math.min(seenNs[0], seenNs[1]);
+    if (nowNs - bothNs > GONE_NS) {
+      bothSeenNs = NEVER_NS;
+      return Stage.NONE;
+    }
+    bothSeenNs = bothSeenNs == NEVER_NS ? nowNs : bothSeenNs;
+    if (bothNs - bothSeenNs >= patienceNs) {
+      return Stage.PROVEN;
+    }
+    return bothNs - joinedNs >= patienceNs ? Stage.SUSPECTED : Stage.NONE;
+  }
+
+  /** Makes both sites show anew that they are here. */
+  void forgetSites() {
+    Arrays.fill(seenNs, NEVER_NS);
+    bothSeenNs = NEVER_NS;
+  }
+
+  /** A site that has just died is missed by the other a moment before it is missed here. */
+  private boolean here(Peer site) {
+    return site.active() && site.heardWithin(lane.limits.timeoutNs / 2);
+  }
+}

@@ -1,0 +1,106 @@
+package dev.twinlane.sim;
+
+import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import static dev.twinlane.fakes.World.SECOND_NS;
+import static dev.twinlane.sim.Script.NORTH_LOG;
+import static dev.twinlane.sim.Script.SOUTH_LOG;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The sites cannot hear each other, and something else is wrong too. The timeout is 100 ms. */
+class SplitScriptsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "both, 55, 100, false",
+    "both, 55, 110, true",
+    "both, 130, 200, false",
+    "north, 55, 100, false",
+    "south, 55, 100, false",
+    "north, 130, 200, true",
+    "south, 130, 200, true"
+  })
+  void onlyOneSiteTradesThoughLinksToTheWitnessKeepStalling(
+      String muted, long stallMs, long everyMs, boolean bothLinks) {
+    Script script = script(1);
+    stallAgainAndAgain(script, NORTH_LOG, stallMs, everyMs);
+    script.runMs(everyMs / 2);
+    if (bothLinks) {
+      stallAgainAndAgain(script, SOUTH_LOG, 55, everyMs);
+    }
+    script.runMs(1000);
+
+    if (!muted.equals("south")) {
+      script.network.cutOneWay(NORTH_LOG, SOUTH_LOG);
+    }
+    if (!muted.equals("north")) {
+      script.network.cutOneWay(SOUTH_LOG, NORTH_LOG);
+    }
+    long cutNs = script.nowNs();
+    script.runMs(8000);
+
+    assertThat(tradersSince(script, cutNs + 3 * SECOND_NS)).hasSize(1);
+  }
+
+  @Seeds
+  void onlyOneSiteTradesWhenTheWitnessStartsInAnOldSplit(long seed) {
+    Script script = script(seed);
+    script.network.cut(NORTH_LOG, SOUTH_LOG);
+    script.network.cut(NORTH_LOG, Names.WITNESS);
+    script.network.cut(SOUTH_LOG, Names.WITNESS);
+    script.runMs(4000);
+
+    long healedNs = script.nowNs();
+    for (String log : List.of(NORTH_LOG, SOUTH_LOG)) {
+      script.network.healOneWay(log, Names.WITNESS);
+      script.network.healOneWay(Names.WITNESS, log);
+    }
+    script.runMs(3000);
+
+    assertThat(tradersSince(script, healedNs)).hasSize(1);
+  }
+
+  @Seeds
+  void onlyOneSiteTradesWhenTheWitnessWakesInAnOldSplit(long seed) {
+    Script script = script(seed);
+    script.node(Names.WITNESS).pauseFor(4 * SECOND_NS);
+    script.runMs(500);
+    script.network.cut(NORTH_LOG, SOUTH_LOG);
+    long cutNs = script.nowNs();
+    script.runMs(7000);
+
+    assertThat(tradersSince(script, cutNs + 3 * SECOND_NS)).hasSize(1);
+  }
+
+  @Test
+  void splitIsJudgedThoughTheScriptRunsInShortSteps() {
+    Script script = script(1);
+    script.network.cutOneWay(NORTH_LOG, SOUTH_LOG);
+    for (int step = 0; step < 100; step++) {
+      script.runMs(50);
+    }
+
+    assertThat(script.count("order sent in a lasting split")).isPositive();
+  }
+
+  private static Script script(long seed) {
+    Setting setting = new Setting(seed);
+    setting.marketNs = 40 * SECOND_NS;
+    return new Script(setting);
+  }
+
+  private static List<Site> tradersSince(Script script, long timeNs) {
+    return script.tap.sentSince(timeNs).stream().map(Tap.Seen::site).distinct().toList();
+  }
+
+  private static void stallAgainAndAgain(Script script, String log, long stallMs, long everyMs) {
+    script.network.hiccup(log, Names.WITNESS, stallMs * MILLISECOND_NS);
+    script.world.after(
+        everyMs * MILLISECOND_NS, () -> stallAgainAndAgain(script, log, stallMs, everyMs));
+  }
+}
