@@ -35,6 +35,7 @@ byte resumed[2];                                  /* 1 + the last intent taken, 
 byte answer[NE + 1];                              /* that answer, on its way to each grant's holder */
 chan conn[NE + 1] = [8] of { byte, byte };        /* each holder's connection; intent 0 is a fence */
 byte proposed[NE + 1], lost[NE + 1];              /* cancellations on their way to the log, in any order */
+byte late[NE + 1];                                /* word of orders that came too late, on its way back */
 
 /* The exchange. */
 byte exEpoch, exHas, exUsed, exLast;
@@ -102,7 +103,7 @@ inline grant(r) {
   grants++; owner[grants] = r; k = Grant; e = epoch[2] + 1; a = grants; commit()
 }
 
-inline forget(r) { answer[myGrant[r]] = 0; resumed[r] = 0; myGrant[r] = 0; myEpoch[r] = 0; sent[r] = 0; dropped[r] = 0; live[r] = false }
+inline forget(r) { late[myGrant[r]] = 0; answer[myGrant[r]] = 0; resumed[r] = 0; myGrant[r] = 0; myEpoch[r] = 0; sent[r] = 0; dropped[r] = 0; live[r] = false }
 
 inline replay(r) {
   unread[r]?k, e, a; apply(r);
@@ -164,6 +165,15 @@ inline exchange(g) {
   fi
 }
 
+/* The next order on a connection is past its age limit. It is not taken, and its sender is told. */
+#define MAY_BE_LATE(g, i) (!(MUST & B(i)) && conn[g]?[eval(exEpoch), i])
+inline refuse(g) {
+  faults++; conn[g]?e, a;
+#ifndef M_LATE_IS_NOT_TOLD
+  late[g] = (myGrant[0] == g || myGrant[1] == g -> late[g] | B(a) : 0)
+#endif
+}
+
 /* A new process or connection holds no grant. What the old one sent may or may not arrive. */
 inline restart(r) {
   faults++;
@@ -177,6 +187,7 @@ inline cutoff(g) { do :: len(conn[g]) > 0 -> conn[g]?_, _ :: else -> break od }
   :: d_step { answer[myGrant[r]] && !live[r] -> resumed[r] = answer[myGrant[r]]; answer[myGrant[r]] = 0 } \
   :: d_step { ACTIVE(r) && TODO(r) && !OVERTAKEN(r) -> send(r, NEXT(r)) } \
   :: d_step { ACTIVE(r) && TODO(r) && (OVERTAKEN(r) || !(MUST & B(NEXT(r)))) -> cancel(r, NEXT(r)) } \
+  :: d_step { late[myGrant[r]] -> cancel(r, LOWEST(late[myGrant[r]])); late[myGrant[r]] = late[myGrant[r]] & ~B(a) } \
   :: d_step { grants < NE && (grants || r == 0) -> grant(r) } \
   :: d_step { faults < FAULTS && grants && grants < NE -> restart(r) } \
   :: d_step { faults < FAULTS && grants < NE && len(conn[myGrant[r]]) > 0 -> cutoff(myGrant[r]); restart(r); skip }
@@ -187,6 +198,7 @@ inline cutoff(g) { do :: len(conn[g]) > 0 -> conn[g]?_, _ :: else -> break od }
 #define RETRY(g, i) ((myEpoch[0] == g && (dropped[0] & B(i))) || (myEpoch[1] == g && (dropped[1] & B(i))))
 #endif
 #define PROPOSAL(g, i) \
+  :: d_step { faults < FAULTS && MAY_BE_LATE(g, i) -> refuse(g) } \
   :: d_step { (proposed[g] & B(i)) -> proposed[g] = proposed[g] & ~B(i); k = Cancel; e = g; a = i; commit() } \
   :: d_step { (proposed[g] & B(i)) && faults < FAULTS -> faults++; k = Cancel; e = g; a = i; commit() } \
   :: d_step { (proposed[g] & B(i)) && faults < FAULTS -> faults++; proposed[g] = proposed[g] & ~B(i); lost[g] = lost[g] | B(i) } \

@@ -23,7 +23,7 @@ CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
         timing.one_site_in_a_split,
     ),
     "P6": (safety.recovers_first, safety.one_leader, safety.commits_last),
-    "P7": (timing.nothing_stale,),
+    "P7": (timing.nothing_stale, timing.nothing_late_is_accepted),
     "P8": (safety.fills_count_once,),
     "P9": (availability.healthy_way_is_used, availability.outages_are_told),
     "linked": (fates.legs_share_one_fate,),

@@ -203,8 +203,14 @@ class CheckerTest(unittest.TestCase):
     def test_p7_stale_order_is_excused_only_by_a_fault_that_began_in_time(self) -> None:
         for start, broken in ((19.7, ()), (20.3, ("P7",))):
             record = sound(Fault("pause", "north.worker1", start, 21))
-            find(record.exchange, "a39")["time_ns"] = str(21 * SECOND)
+            find(record.exchange, "a39").update(time_ns=str(21 * SECOND), result="too-late")
+            find(record.intents, "a39")["outcome"] = "cancelled-unsent"
             self.assert_broken(record, *broken)
+
+    def test_p7_no_fault_excuses_an_order_that_is_accepted_late(self) -> None:
+        record = sound(Fault("pause", "north.worker1", 19.7, 21))
+        find(record.exchange, "a39")["time_ns"] = str(21 * SECOND)
+        self.assert_broken(record, "P7")
 
     def test_p8_fill_counts_twice(self) -> None:
         record = sound()

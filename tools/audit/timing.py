@@ -77,6 +77,16 @@ def nothing_stale(record: Record) -> Iterator[str]:
             yield f"{order['order_id']} came {arrival - cause:.3f} s after its cause"
 
 
+def nothing_late_is_accepted(record: Record) -> Iterator[str]:
+    """The exchange has one clock for cause and arrival, so no fault excuses anything here."""
+    limits = {i["order_id"]: int(i["max_age_ns"]) for i in record.intents if i["max_age_ns"]}
+    for order in record.orders():
+        age = int(order["time_ns"]) - int(order["cause_time_ns"])
+        late = age > limits.get(order["order_id"], math.inf)
+        if order["result"] == ("accepted" if late else "too-late"):
+            yield f"{order['order_id']} is {order['result']} at the age of {age / 1e9:.3f} s"
+
+
 def trades_through_faults(record: Record) -> Iterator[str]:
     """Trading must go on while the faults since the cluster was last whole all harm one side."""
     recent: set[Fault] = set()

@@ -78,6 +78,9 @@ final class LaneEvents {
     } else if (entry instanceof Entry.LateStart start) {
       runner.waitForPrices(start.pricesByNs());
     } else if (entry instanceof Entry.Rules rules) {
+      if (!fields.followsRules(2)) {
+        runner.forgetFeedTime();
+      }
       runner.advanceTime(rules.timeNs());
       ledger.adopt(rules.version(), replica.deployment().carried());
     } else if (ledger.restraints.apply(

@@ -96,6 +96,10 @@ public final class LocalLane {
 
   /** Appends a report, after giving it the current epoch. */
   public void append(Report report) {
+    if (report.type == Report.Type.CANCELLED_UNSENT) {
+      // What it causes bears the feed's time, so the clock entry that was left out now counts.
+      replica.runner().advanceTime(nextClockNs - CLOCK_NS);
+    }
     report.epoch = replica.epoch();
     report.write(record, BODY);
     apply(Report.BYTES);

@@ -49,7 +49,9 @@ public final class ReplicaFields {
     /** How many linked groups were dropped from their table for lack of room. */
     GROUPS_FORGOTTEN,
     /** While an {@link Entry.LateStart} holds it back, until when it waits for prices. Else 0. */
-    PRICES_BY_NS
+    PRICES_BY_NS,
+    /** From version 2 of the rules, log time as the feed alone has moved it. */
+    FEED_TIME_NS
   }
 
   static final int LAYOUT = 4;

@@ -1,6 +1,7 @@
 package dev.twinlane.wire;
 
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import java.util.List;
 import java.util.Optional;
@@ -326,8 +327,10 @@ public sealed interface Entry {
   /** History is lost, so nothing in the lane may trade. */
   record HistoryLost(String reason) implements Entry {}
 
-  /** Names the streams that the lane's cursors count in. */
-  record Sources(StreamMessage.Source feed, StreamMessage.Source reports) implements Entry {}
+  /** Names the streams that the lane's cursors count in, and their venue's latest life. */
+  record Sources(
+      StreamMessage.Source feed, StreamMessage.Source reports, @Since(3) StreamMessage.Life life)
+      implements Entry {}
 
   /**
    * An operator has seen the first {@code count} intents of a strategy that were cancelled unsent.

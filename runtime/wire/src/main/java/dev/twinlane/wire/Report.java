@@ -39,7 +39,10 @@ public final class Report {
 
   public Type type = Type.ACCEPTED;
 
-  /** Its number in the exchange's report stream, from 0. */
+  /**
+   * Its number in the exchange's report stream, from 0. A cancellation has none, and names here the
+   * oldest intent in its sender's outbox, or 0: no older one is cancelled again under its epoch.
+   */
   public long sequence;
 
   public long timeNs;

@@ -30,6 +30,17 @@ public sealed interface StreamMessage {
   record Source(long id) {}
 
   /**
+   * One run of the venue. One that comes back with an old copy of its history keeps its {@link
+   * Source} and cannot know. Only {@code firstReport} shows it, to a reader that has got further.
+   *
+   * @param startedNs when it began
+   * @param firstReport the number of the first report that it did not find in its history
+   */
+  record Life(long startedNs, long firstReport) {
+    public static final Life UNKNOWN = new Life(0, 0);
+  }
+
+  /**
    * Asks for the items from {@code from} on, in place of any earlier request. The first run sent
    * starts exactly there. No frame starts at or past {@code until}, so an empty range stops items.
    * Only items of that day are sent, and then its {@link DayEnd}.
@@ -44,7 +55,7 @@ public sealed interface StreamMessage {
    *
    * @param next how many items are published; on the feed, later ones are no older than timeNs
    */
-  record Heartbeat(Source source, long timeNs, long next) implements StreamMessage {}
+  record Heartbeat(Source source, Life life, long timeNs, long next) implements StreamMessage {}
 
   /** The exchange sends this straight back. {@code sentNs} is on the subscriber's clock. */
   record Ping(long sentNs) implements StreamMessage {}

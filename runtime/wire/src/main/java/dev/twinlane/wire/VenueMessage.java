@@ -12,10 +12,23 @@ public sealed interface VenueMessage {
           VenueMessage.class,
           16,
           List.of(
-              Login.class, Fence.class, Ping.class, Echo.class, CancelAll.class, LastTaken.class));
+              Login.class,
+              Fence.class,
+              Ping.class,
+              Echo.class,
+              CancelAll.class,
+              LastTaken.class,
+              TooLate.class));
 
   /** The first message. With the strategy and ID of an order, it makes up the client order ID. */
   record Login(int clusterId, int lane) implements VenueMessage {}
+
+  /** What the venue tells one emitter directly. */
+  sealed interface Answer {
+    int strategy();
+
+    long epoch();
+  }
 
   /** Raises a strategy's epoch. The answer is a {@code FENCED} report. */
   record Fence(int strategy, long epoch) implements VenueMessage {}
@@ -24,7 +37,13 @@ public sealed interface VenueMessage {
    * Tells the sender of a fence that has taken effect the highest order ID taken before it, or 0.
    * It only saves the wait for {@code FENCED}, so a venue may leave it out.
    */
-  record LastTaken(int strategy, long epoch, long id) implements VenueMessage {}
+  record LastTaken(int strategy, long epoch, long id) implements VenueMessage, Answer {}
+
+  /**
+   * Tells the sender of an order that it came past its age limit. Neither it nor its later legs
+   * were taken. If this is lost, so is the connection, and the next grant settles them.
+   */
+  record TooLate(int strategy, long epoch, long id) implements VenueMessage, Answer {}
 
   /** Cancels all of a strategy's resting orders. It needs no epoch. */
   record CancelAll(int strategy) implements VenueMessage {}

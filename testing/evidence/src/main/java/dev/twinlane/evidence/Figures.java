@@ -69,6 +69,7 @@ final class Figures implements Arrivals.Listener {
     report.put(
         "cancelled_unsent", intents(intent -> intent.outcome().equals(Words.CANCELLED_UNSENT)));
     report.put("stale_epoch_orders", ordersByResult.getOrDefault(Words.STALE_EPOCH, 0L));
+    report.put("too_late_orders", ordersByResult.getOrDefault(Words.TOO_LATE, 0L));
     report.put("duplicate_orders", ordersByResult.getOrDefault(Words.DUPLICATE, 0L));
     report.put("orders_per_second", ratio(takenInWindow * 1e9, window.toNs() - window.fromNs()));
     report.put(

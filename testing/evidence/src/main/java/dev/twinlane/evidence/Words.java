@@ -15,11 +15,12 @@ public final class Words {
   static final String REJECTED = "rejected";
   public static final String DUPLICATE = "duplicate";
   static final String STALE_EPOCH = "stale-epoch";
+  public static final String TOO_LATE = "too-late";
   public static final String CANCELLED_UNSENT = "cancelled-unsent";
   public static final String NONE = "none";
   public static final String NEVER_SENT = "never sent";
 
-  static final List<String> RESULTS = List.of(ACCEPTED, REJECTED, DUPLICATE, STALE_EPOCH);
+  static final List<String> RESULTS = List.of(ACCEPTED, REJECTED, DUPLICATE, STALE_EPOCH, TOO_LATE);
   static final List<String> OUTCOMES = List.of(ACCEPTED, REJECTED, CANCELLED_UNSENT, NONE);
   public static final List<String> SITES = Stream.of(Site.values()).map(Site::label).toList();
   static final List<String> KINDS = Stream.of(Order.Kind.values()).map(Spelling::of).toList();

@@ -187,6 +187,13 @@ final class Sample {
     return trade("maker", 10, "north", causeMs, atMs);
   }
 
+  /** Has an order of maker from North, or of twap from South, be refused as too late. */
+  Sample late(String site, long causeMs, long atMs) {
+    boolean north = site.equals("north");
+    Saved intent = save(north ? "maker" : "twap", "tick", causeMs, 500, "cancelled-unsent");
+    return send(intent, north ? 10 : 11, site, atMs, "too-late");
+  }
+
   /** Has twap trade from South, under its first epoch. */
   Sample south(long causeMs, long atMs) {
     return trade("twap", 11, "south", causeMs, atMs);

@@ -67,7 +67,7 @@ class SoundEvidenceTest {
   void aHeldOrderArrivesWhileItsSiteIsStillCutOff() throws IOException {
     s.fault("isolate", "north", 1001, 6000)
         .fault("kill", "north.log", 2000, 9000)
-        .north(1000, 6002);
+        .late("north", 1000, 6002);
     passes();
   }
 
@@ -116,16 +116,18 @@ class SoundEvidenceTest {
 
   @Test
   void theExchangeAndItsLinksMayHoldAnOrder() throws IOException {
-    s.fault("pause", "exchange", 1001, 3000).north(1000, 3050);
-    s.fault("disk-stall", "exchange", 4000, 6000).north(4500, 6001);
-    s.delay("north", "exchange", 900, 7000, 8000).north(7990, 8892).north(8001, 8893);
-    s.cut("south", "exchange", true, 10_000, 12_000).south(10_050, 12_001);
+    s.fault("pause", "exchange", 1001, 3000).late("north", 1000, 3050);
+    s.fault("disk-stall", "exchange", 4000, 6000).late("north", 4500, 6001);
+    s.delay("north", "exchange", 900, 7000, 8000)
+        .late("north", 7990, 8892)
+        .late("north", 8001, 8893);
+    s.cut("south", "exchange", true, 10_000, 12_000).late("south", 10_050, 12_001);
     passes();
   }
 
   @Test
   void anOrderSentAtItsLimitHasTimeToArrive() throws IOException {
-    s.north(1000, 1603);
+    s.late("north", 1000, 1603);
     assertThat(passes().verdicts().get(6).reason()).contains("103.00 ms over it");
   }
 

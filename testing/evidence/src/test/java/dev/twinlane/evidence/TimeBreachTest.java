@@ -116,6 +116,14 @@ class TimeBreachTest {
   static Stream<Plant> p7() {
     String late = "past its limit of 500.00 ms";
     return Stream.of(
+        new Plant("sent stale, though refused", "P7", late, s -> s.late("north", 1000, 3000)),
+        new Plant(
+            "refused though fresh", "P7", "within its limit", s -> s.late("north", 1000, 1400)),
+        new Plant(
+            "held by a fault, and accepted",
+            "P7",
+            "accepted at the age of",
+            s -> s.fault("pause", "exchange", 1001, 3000).north(1000, 3050)),
         new Plant(
             "hedge accepted on the next day",
             "P7",

@@ -17,6 +17,9 @@ final class Account {
   /** By symbol. */
   final Long2LongHashMap positions = new Long2LongHashMap(Long.MIN_VALUE);
 
+  /** Whether its last order came too late. A link ends with the process, so no restart needs it. */
+  boolean lastWasLate;
+
   boolean isFencedAt(long claimedEpoch) {
     return epoch != NO_EPOCH && claimedEpoch == epoch;
   }

@@ -38,6 +38,7 @@ public final class Exchange implements Agent {
   private final Journal journal;
   private final Recorder recorder;
   private final StreamMessage.Source source;
+  private final StreamMessage.Life life;
   private final Matcher matcher;
   private final Background reading;
   private final Background exporting;
@@ -91,12 +92,13 @@ public final class Exchange implements Agent {
       throw new UncheckedIOException("cannot open the exchange's journal", e);
     }
     source = new StreamMessage.Source(history.sourceId);
+    life = new StreamMessage.Life(clock.nowNs(), history.reports);
     reading = environment.background("journal-reader");
     exporting = environment.background("export");
     matcher = new Matcher(config, market.symbolCount(), ledger, recorder);
     matcher.recover();
     gate = new Gate(journal, reading, ledger, recorder, matcher);
-    feed = new Feed(config, history, matcher, source);
+    feed = new Feed(config, history, matcher, source, life);
     bell = new Bell(config, history, journal, recorder, ledger, matcher, feed);
     reports = new Reports(journal, reading, config.reportDelayNs(), history, this::heartbeat);
     control = new ControlLinks(new Desk(), journal, exporting);
@@ -213,7 +215,7 @@ public final class Exchange implements Agent {
   }
 
   private StreamMessage.Heartbeat heartbeat(long next) {
-    return new StreamMessage.Heartbeat(source, clock.shownNs(), next);
+    return new StreamMessage.Heartbeat(source, life, clock.shownNs(), next);
   }
 
   private final class Desk implements ControlLinks.Desk {

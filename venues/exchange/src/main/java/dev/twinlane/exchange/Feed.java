@@ -45,7 +45,12 @@ final class Feed {
   private long nextBatchNs = Long.MAX_VALUE;
   private long matched;
 
-  Feed(ExchangeConfig config, History history, Matcher matcher, StreamMessage.Source source) {
+  Feed(
+      ExchangeConfig config,
+      History history,
+      Matcher matcher,
+      StreamMessage.Source source,
+      StreamMessage.Life life) {
     this.history = history;
     this.matcher = matcher;
 
@@ -53,7 +58,7 @@ final class Feed {
     keptNs = config.feedKeptNs();
     frameNs = config.feedFrameNs();
     subscribers =
-        new Subscribers(() -> new StreamMessage.Heartbeat(source, publishedNs, published));
+        new Subscribers(() -> new StreamMessage.Heartbeat(source, life, publishedNs, published));
   }
 
   /**

@@ -63,7 +63,7 @@ final class History {
       case OPEN -> onOpen(report);
       case CLOSE -> dayOf(reports).closeBy(report.timeNs);
       case REPORT -> onReport(report);
-      case DUPLICATE_ORDER, STALE_ORDER, STALE_FENCE, ACCOUNT, POSITION -> {}
+      case DUPLICATE_ORDER, LATE_ORDER, STALE_ORDER, STALE_FENCE, ACCOUNT, POSITION -> {}
     }
     Result result = Result.of(event);
     if (result != null && event.isFence()) {

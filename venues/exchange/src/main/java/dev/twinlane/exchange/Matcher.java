@@ -57,7 +57,7 @@ final class Matcher {
     Account account = ledger.account(order.strategy);
     RestingOrder root = account.resting.get(order.rootId);
     long luck = Dice.roll(Dice.roll(config.seed(), order.strategy), order.id);
-    boolean bygone = order.causeTimeNs < dayEndedNs;
+    boolean bygone = isBygone(order);
     if (bygone || !isValid(order, account, root) || Dice.fraction(luck) < config.rejectRatio()) {
       long leaves = root == null || order.kind == Order.Kind.NEW ? 0 : root.leavesQuantity;
       report(intent, Report.Type.REJECTED, leaves);
@@ -147,6 +147,11 @@ final class Matcher {
         }
       }
     }
+  }
+
+  /** Returns whether an intent was decided on a day that is over. */
+  boolean isBygone(Order order) {
+    return order.causeTimeNs < dayEndedNs;
   }
 
   boolean isClosed() {

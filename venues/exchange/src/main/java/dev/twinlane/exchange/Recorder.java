@@ -10,6 +10,7 @@ final class Recorder implements EventSink {
   private final ExchangeClock clock;
   private long nextSequence;
   private long fencesEnd;
+  private long fixedNs;
 
   Recorder(Journal journal, ExchangeClock clock, long nextSequence) {
     this.journal = journal;
@@ -25,12 +26,19 @@ final class Recorder implements EventSink {
   @Override
   public void record(Event.Kind kind, Event event) {
     event.kind = kind;
-    event.report.timeNs = clock.nowNs();
+    event.report.timeNs = fixedNs == 0 ? clock.nowNs() : fixedNs;
+    fixedNs = 0;
     event.report.sequence = kind == Event.Kind.REPORT ? nextSequence++ : nextSequence;
     journal.append(event);
     if (kind == Event.Kind.REPORT && event.isFence()) {
       fencesEnd = journal.end();
     }
+  }
+
+  /** Reads the clock for the next event, so that it is judged at the very time that it bears. */
+  long fixNextTime() {
+    fixedNs = clock.nowNs();
+    return fixedNs;
   }
 
   /** Records the open of a day, from which on reports are numbered in that day. */

@@ -8,7 +8,8 @@ public enum Result {
   ACCEPTED("accepted"),
   REJECTED("rejected"),
   DUPLICATE("duplicate"),
-  STALE_EPOCH("stale-epoch");
+  STALE_EPOCH("stale-epoch"),
+  TOO_LATE("too-late");
 
   private final String label;
 
@@ -21,6 +22,7 @@ public enum Result {
     return switch (event.kind) {
       case START, CLOCK, OPEN, CLOSE, ACCOUNT, POSITION -> null;
       case DUPLICATE_ORDER -> DUPLICATE;
+      case LATE_ORDER -> TOO_LATE;
       case STALE_ORDER, STALE_FENCE -> STALE_EPOCH;
       case REPORT ->
           switch (event.report.type) {

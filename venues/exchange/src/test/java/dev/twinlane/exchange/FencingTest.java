@@ -14,6 +14,7 @@ import dev.twinlane.api.Side;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.io.Names;
 import dev.twinlane.market.MarketConfig;
+import dev.twinlane.wire.Order;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Ticks;
 import dev.twinlane.wire.VenueMessage;
@@ -64,6 +65,28 @@ class FencingTest {
     assertThat(south.agent().messages(VenueMessage.CODEC, VenueMessage.LastTaken.class))
         .extracting(answer -> answer.epoch() + ": " + answer.id())
         .containsExactly("6: " + idle(3).id, "7: " + idle(3).id);
+  }
+
+  @Test
+  void aLateOrderAndItsLegAreRecordedAndOnlyTheirSenderIsTold() {
+    fence(north, 5);
+    submit(north, 5, leg(1, false, 1));
+    submit(north, 5, leg(2, true, Order.NEVER_EXPIRES));
+    submit(north, 5, leg(3, false, Order.NEVER_EXPIRES));
+    submit(north, 5, leg(4, true, 1));
+
+    assertThat(brief(rig.allReports()))
+        .containsExactly("FENCED 0 0", "ACCEPTED 3 100", "ACCEPTED 4 100");
+    assertThat(rig.seen).contains("north order 1 too-late", "north order 2 too-late");
+    assertThat(north.agent().messages(VenueMessage.CODEC, VenueMessage.TooLate.class))
+        .containsExactly(new VenueMessage.TooLate(0, 5, 1));
+  }
+
+  private static Order leg(long id, boolean linked, long maxAgeNs) {
+    Order order = idle(id);
+    order.linked = linked;
+    order.maxAgeNs = maxAgeNs;
+    return order;
   }
 
   @Test

@@ -155,6 +155,7 @@ final class Rig implements Observer {
     order.side = side;
     order.quantity = quantity;
     order.price = price;
+    order.maxAgeNs = Order.NEVER_EXPIRES;
     return order;
   }
 

@@ -47,7 +47,7 @@ public final class Bookkeeper {
       return;
     }
     runner.cursor().causedBy(Order.Cause.REPORT, report.timeNs);
-    runner.advanceTime(report.timeNs);
+    runner.advanceToReport(report.timeNs);
     if (report.epoch > epoch) {
       contradict(report, "names epoch " + report.epoch + ", but the last grant is " + epoch);
     }
@@ -105,8 +105,11 @@ public final class Bookkeeper {
     for (int i = 0; i < count; i++) {
       listener().onOutcome(replica, updates.get(i).order, report.type);
     }
-    // Its time is the holder's estimate of the exchange's, so it does not move log time.
-    runner.cursor().causedBy(Order.Cause.REPORT, Math.max(report.timeNs, runner.timeNs()));
+    // A cancellation is no news of the market, so what it causes is as old as the strategy's
+    // prices.
+    long causeNs =
+        fields.followsRules(2) ? runner.feedTimeNs() : Math.max(report.timeNs, runner.timeNs());
+    runner.cursor().causedBy(Order.Cause.REPORT, causeNs);
     for (int i = 0; i < count; i++) {
       runner.run(Callback.CANCELLED_UNSENT, updates.get(i));
     }

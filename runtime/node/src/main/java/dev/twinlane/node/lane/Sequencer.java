@@ -41,6 +41,7 @@ final class Sequencer {
   private final Symbols symbols = new Symbols();
   private final Report report = new Report();
   private Entry.@Nullable Session session;
+  private Entry.@Nullable Sources sources;
   private Optional<Entry.ReduceOnly> reduceAll;
   private boolean started;
   private boolean halted;
@@ -61,6 +62,7 @@ final class Sequencer {
     this.reports =
         new Reports(inputs.reports(), state.nextReportSequence, Math.max(64, window / 16));
     session = state.session;
+    sources = state.sources;
     reduceAll = state.reduceAll;
     halted = !state.halt.isEmpty();
     timeNs = state.timeNs;
@@ -151,16 +153,41 @@ final class Sequencer {
     StreamMessage.Source feedIdentity = feed.source.identity(nowNs);
     StreamMessage.Source reportIdentity = reports.source.identity(nowNs);
     if (feedIdentity != null && reportIdentity != null) {
-      Entry.Sources sources = state.sources;
       if (sources == null) {
         skipEarlierDays();
-        sources = new Entry.Sources(feedIdentity, reportIdentity);
-        appender.add(sources);
+        logSources(new Entry.Sources(feedIdentity, reportIdentity, reports.source.life()));
       }
       started = true;
-      feed.start(sources.feed(), feedIdentity);
-      reports.start(sources.reports(), reportIdentity);
+      feed.verify(feedIdentity);
+      reports.verify(reportIdentity);
+      feed.source.start(feed.next, feed);
+      reports.source.start(reports.next, reports);
     }
+  }
+
+  private void logSources(Entry.Sources next) {
+    sources = next;
+    appender.add(next);
+  }
+
+  /**
+   * Each life of the exchange is logged before anything that it sends, on whichever stream it is
+   * first heard. So all reports up to the cursor are from earlier lives, and a new one must know
+   * them. An earlier life that is heard is only the end of a slow link.
+   */
+  private void onLife(Entry.Sources logged, StreamMessage.Life heard) {
+    if (halted || heard.startedNs() <= logged.life().startedNs()) {
+      return;
+    }
+    if (!logged.life().equals(StreamMessage.Life.UNKNOWN) && reports.next > heard.firstReport()) {
+      haltForForgetting(heard.firstReport(), reports.next);
+    } else {
+      logSources(new Entry.Sources(logged.feed(), logged.reports(), heard));
+    }
+  }
+
+  private void haltForForgetting(long from, long to) {
+    halt("history is lost: the exchange has forgotten reports " + Sequences.range(from, to));
   }
 
   /** A lane that has never had a strategy has no business in them, and they may be gone. */
@@ -189,7 +216,6 @@ final class Sequencer {
   private abstract class Input implements Source.Consumer {
     final Source source;
     private final int window;
-    private StreamMessage.@Nullable Source expected;
     private long allowed;
     long next;
 
@@ -203,12 +229,6 @@ final class Sequencer {
       this.source = source;
       this.next = next;
       this.window = window;
-    }
-
-    void start(StreamMessage.Source logged, StreamMessage.Source heard) {
-      expected = logged;
-      verify(heard);
-      source.start(next, this);
     }
 
     void moveTo(int day) {
@@ -232,9 +252,11 @@ final class Sequencer {
     }
 
     void verify(StreamMessage.Source heard) {
-      if (!heard.equals(expected)) {
+      Entry.Sources logged = Objects.requireNonNull(sources);
+      if (!heard.equals(this == feed ? logged.feed() : logged.reports())) {
         halt("the exchange numbers its streams anew, so the log cannot continue them");
       }
+      onLife(logged, source.life());
     }
 
     @Override
@@ -333,8 +355,20 @@ final class Sequencer {
   }
 
   private final class Reports extends Input {
+    /** The number after the last report taken in this term. No later heartbeat can show less. */
+    private long takenBelow;
+
     Reports(Source source, long next, int window) {
       super(source, next, window);
+    }
+
+    @Override
+    public void onHeartbeat(StreamMessage.Source identity, long heartbeatNs, long published) {
+      super.onHeartbeat(identity, heartbeatNs, published);
+      // A machine that is put back whole, with its memory or its clock, shows no new life.
+      if (published < takenBelow) {
+        haltForForgetting(published, takenBelow);
+      }
     }
 
     @Override
@@ -344,7 +378,7 @@ final class Sequencer {
         MalformedException.check(
             report.type != Report.Type.CANCELLED_UNSENT, "only an emitter cancels unsent");
         if (report.sequence == next) {
-          next++;
+          takenBelow = ++next;
           if (state.find(report.order.strategy) != null) {
             appender.add(buffer, offset, length);
           }

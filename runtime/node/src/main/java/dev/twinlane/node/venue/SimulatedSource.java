@@ -28,6 +28,7 @@ public final class SimulatedSource implements Source, LinkHandler {
   private StreamMessage.@Nullable Source identity;
   private Source.@Nullable Consumer consumer;
   private int day = 1;
+  private StreamMessage.Life life = StreamMessage.Life.UNKNOWN;
   private long until;
   private long pingAtNs;
 
@@ -39,6 +40,11 @@ public final class SimulatedSource implements Source, LinkHandler {
   @Override
   public StreamMessage.@Nullable Source identity(long nowNs) {
     return nowNs - dialer.heardNs() <= Math.max(SILENT_NS, settings.readyLagNs()) ? identity : null;
+  }
+
+  @Override
+  public StreamMessage.Life life() {
+    return life;
   }
 
   @Override
@@ -101,6 +107,7 @@ public final class SimulatedSource implements Source, LinkHandler {
     if (Codec.tag(buffer, offset) == HEARTBEAT_TAG) {
       var heartbeat = (StreamMessage.Heartbeat) StreamMessage.CODEC.decode(buffer, offset, length);
       identity = heartbeat.source();
+      life = heartbeat.life();
       day = Sequences.day(heartbeat.next());
       if (consumer != null) {
         consumer.onHeartbeat(heartbeat.source(), heartbeat.timeNs(), heartbeat.next());

@@ -29,7 +29,7 @@ public final class SimulatedVenue implements Venue, LinkHandler {
   private long dayEndedNs;
   private long pingAtNs;
   private boolean echoing;
-  private Consumer<VenueMessage.LastTaken> listener = answer -> {};
+  private Consumer<VenueMessage.Answer> listener = answer -> {};
 
   public SimulatedVenue(Environment environment, Topology topology, int lane) {
     this.environment = environment;
@@ -70,7 +70,7 @@ public final class SimulatedVenue implements Venue, LinkHandler {
   }
 
   @Override
-  public void onLastTaken(Consumer<VenueMessage.LastTaken> listener) {
+  public void onAnswer(Consumer<VenueMessage.Answer> listener) {
     this.listener = listener;
   }
 
@@ -122,10 +122,10 @@ public final class SimulatedVenue implements Venue, LinkHandler {
     VenueMessage message = VenueMessage.CODEC.decode(buffer, offset, length);
     if (message instanceof VenueMessage.Echo echo) {
       onEcho(echo);
-    } else if (message instanceof VenueMessage.LastTaken answer) {
+    } else if (message instanceof VenueMessage.Answer answer) {
       listener.accept(answer);
     } else {
-      throw new MalformedException("expected an echo or the answer to a fence");
+      throw new MalformedException("expected an echo or an answer to an emitter");
     }
   }
 

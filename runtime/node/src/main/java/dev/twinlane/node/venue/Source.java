@@ -16,6 +16,9 @@ public interface Source extends Agent {
    */
   long delayNs(long nowNs);
 
+  /** Returns the life of the venue that it last heard, from which its next item comes. */
+  StreamMessage.Life life();
+
   /** Returns the trading day that it was in when it was last heard. */
   int day();
 

@@ -32,8 +32,8 @@ public interface Venue extends Agent {
 
   void fence(int strategy, long epoch);
 
-  /** Names who hears the direct answers to fences. A venue need not give any. */
-  void onLastTaken(Consumer<VenueMessage.LastTaken> listener);
+  /** Names who hears the direct answers to fences and to late orders. */
+  void onAnswer(Consumer<VenueMessage.Answer> listener);
 
   void send(Submission submission);
 

@@ -62,9 +62,9 @@ final class EmissionRight {
     }
   }
 
-  void onLastTaken(VenueMessage.LastTaken answer) {
+  void onAnswer(VenueMessage.Answer answer) {
     if (emitter != null) {
-      emitter.onLastTaken(answer.epoch(), answer.id());
+      emitter.onAnswer(answer);
     }
   }
 

@@ -8,6 +8,8 @@ import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Submission;
+import dev.twinlane.wire.VenueMessage;
+import org.agrona.collections.LongArrayQueue;
 
 /**
  * Sends one strategy's intents under one grant. It never outlives the grant, the exchange
@@ -41,6 +43,7 @@ final class Emitter {
   private final long epoch;
   private final Submission submission = new Submission();
   private final Report cancellation = new Report();
+  private final Order oldest = new Order();
   private final Cancellations cancellations = new Cancellations();
 
   private final long grantedNs;
@@ -60,6 +63,12 @@ final class Emitter {
   private long decidedId;
 
   private boolean lastCancelled;
+
+  /** The last intent decided that was no later leg. */
+  private long lastFirstId;
+
+  /** What it sent, the venue refused as too late, and it has yet to cancel. */
+  private final LongArrayQueue tooLate = new LongArrayQueue();
 
   Emitter(Means means, Replica replica, long epoch) {
     this.means = means;
@@ -81,10 +90,15 @@ final class Emitter {
     return replica.epoch() == epoch && (resumed || replica.fencedEpoch() == epoch);
   }
 
-  /** The venue has answered a fence with the highest ID that it took before it. */
-  void onLastTaken(long underEpoch, long id) {
-    if (underEpoch == epoch) {
-      answeredId = id;
+  /** Notes the venue's word for the next {@link #emit}, since the replica may be busy now. */
+  void onAnswer(VenueMessage.Answer answer) {
+    if (answer.epoch() != epoch) {
+      return;
+    }
+    if (answer instanceof VenueMessage.LastTaken last) {
+      answeredId = last.id();
+    } else if (answer instanceof VenueMessage.TooLate late) {
+      tooLate.addLong(late.id());
     }
   }
 
@@ -96,6 +110,11 @@ final class Emitter {
    *     the replica has read of its lifting before the control link has
    */
   boolean emit(long heldBelow, boolean halted) {
+    while (!tooLate.isEmpty()) {
+      long id = tooLate.pollLong();
+      proposeCancellation(id);
+      lastCancelled |= id == lastFirstId;
+    }
     if (!fenceSent && replica.epoch() == epoch) {
       level |= means.environment.nowNs() - grantedNs < BEHIND_NS;
       if (!means.lease.valid()) {
@@ -126,6 +145,7 @@ final class Emitter {
       }
       lastCancelled = step != Step.SEND;
       decidedId = order.id;
+      lastFirstId = order.linked ? lastFirstId : order.id;
     }
     return true;
   }
@@ -224,6 +244,8 @@ final class Emitter {
   private void proposeCancellation(long id) {
     if (replica.outbox().next(id - 1, cancellation.order) && cancellation.order.id == id) {
       long nowNs = means.environment.nowNs();
+      replica.outbox().next(0, oldest);
+      cancellation.sequence = oldest.id;
       cancellation.timeNs = means.venue.arrivalTimeNs(nowNs);
       means.proposer.propose(cancellation, replica.outbox());
       cancellations.onProposed(id, nowNs);

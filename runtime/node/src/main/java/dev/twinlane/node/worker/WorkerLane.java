@@ -59,15 +59,15 @@ public final class WorkerLane implements Agent {
     renewer = new Renewer(seat, means, settings);
     pauses = new Pauses(means, control);
     halts = new WorkerHalts(means, replicas);
-    venue.onLastTaken(this::onLastTaken);
+    venue.onAnswer(this::onAnswer);
     AdminService.listen(environment, this::onRequest);
     InsightService.listen(environment, replicas);
   }
 
-  private void onLastTaken(VenueMessage.LastTaken answer) {
+  private void onAnswer(VenueMessage.Answer answer) {
     ReplicaSlot slot = replicas.find(answer.strategy());
     if (slot != null) {
-      slot.right.onLastTaken(answer);
+      slot.right.onAnswer(answer);
       replicas.wake(slot);
     }
   }

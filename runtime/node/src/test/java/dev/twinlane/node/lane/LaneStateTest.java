@@ -33,7 +33,7 @@ class LaneStateTest {
     log.commitReport(Report.Type.FENCED, 0, oldEpoch);
 
     assertThat(log.hosted(0).right)
-        .isEqualTo(new GrantState(epoch, Site.SOUTH, 2, false, false, 0));
+        .isEqualTo(new GrantState(epoch, Site.SOUTH, 2, false, false, 0, List.of()));
   }
 
   @Test
@@ -94,7 +94,7 @@ class LaneStateTest {
   void summaryRestoresEveryField() {
     StreamMessage.Source source = new StreamMessage.Source(5);
     log.commit(
-        new Entry.Sources(source, source),
+        new Entry.Sources(source, source, new StreamMessage.Life(6, 7)),
         new Entry.Session(0, 10, true),
         new Entry.Clock(11, 12, 13),
         hashes(Site.NORTH, epoch),

@@ -175,6 +175,45 @@ class SequencerTest {
   }
 
   @Test
+  void exchangeThatForgotAReportHaltsTheLaneThoughItHasMadeMoreSince() {
+    takeTwoReports();
+    reports.life = new StreamMessage.Life(20, 1);
+    sequencer = newLeader();
+
+    assertThat(log.state.halt).contains("the exchange has forgotten reports");
+  }
+
+  @Test
+  void exchangeThatGoesBackWithinOneLifeHaltsTheLane() {
+    takeTwoReports();
+    Objects.requireNonNull(reports.consumer).onHeartbeat(TODAY, 30, 1);
+    log.commit();
+
+    assertThat(log.state.halt).contains("the exchange has forgotten reports");
+  }
+
+  @Test
+  void neitherARestartOfTheExchangeNorLateNewsOfItsLastLifeHaltsTheLane() {
+    takeTwoReports();
+    feed.life = new StreamMessage.Life(20, 2);
+    heartbeat(30, 0);
+    reports.give(SoloLog.report(Report.Type.FILL, 0, 0, 2));
+    log.commit();
+
+    sequencer = newLeader();
+    Objects.requireNonNull(reports.consumer).onHeartbeat(TODAY, 15, 1);
+    log.commit();
+
+    assertThat(log.state.halt).isEmpty();
+  }
+
+  private void takeTwoReports() {
+    reports.give(SoloLog.report(Report.Type.FILL, 0, 0, 0));
+    reports.give(SoloLog.report(Report.Type.FILL, 0, 0, 1));
+    log.commit();
+  }
+
+  @Test
   void malformedItemsLogNothing() {
     long before = log.commit();
     UnsafeBuffer unknownKind = ticks(0, 1, 1);
@@ -222,6 +261,12 @@ class SequencerTest {
     Source.@Nullable Consumer consumer;
     long from;
     int day = 1;
+    StreamMessage.Life life = new StreamMessage.Life(10, 0);
+
+    @Override
+    public StreamMessage.Life life() {
+      return life;
+    }
 
     @Override
     public int day() {

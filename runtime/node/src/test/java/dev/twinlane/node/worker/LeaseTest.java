@@ -152,7 +152,7 @@ class LeaseTest {
     public void fence(int strategy, long epoch) {}
 
     @Override
-    public void onLastTaken(Consumer<VenueMessage.LastTaken> listener) {}
+    public void onAnswer(Consumer<VenueMessage.Answer> listener) {}
 
     @Override
     public void send(Submission submission) {}

@@ -29,12 +29,17 @@ public final class AtMostOnceCheck extends Check {
     long takenEpoch = takenEpochByKey.get(order.key());
     // An old emitter's order may arrive after its successor's copy; the reverse is a resend.
     boolean resent = takenEpoch != NOT_TAKEN && at.epoch() >= takenEpoch;
+    boolean late = at.result().equals(Words.TOO_LATE);
     if (order.taken() && takenEpoch != NOT_TAKEN) {
       breach(at, "had the order " + at.row().text("order_id") + " taken twice");
     } else if (resent || at.result().equals(Words.DUPLICATE)) {
       breach(at, "resent the order " + at.row().text("order_id") + ", which the exchange had");
     } else if (at.epoch() > at.fencedEpoch() || at.fencedEpoch() == 0) {
       breach(at, "sent an order under the unfenced epoch " + at.epoch());
+    } else if (late) {
+      if (at.epoch() < at.fencedEpoch()) {
+        breach(at, "had an order judged by its age under the superseded epoch " + at.epoch());
+      }
     } else if (order.taken() && at.epoch() < at.fencedEpoch()) {
       breach(at, "had an order taken under the superseded epoch " + at.epoch());
     } else if (!order.taken() && at.epoch() == at.fencedEpoch()) {
@@ -42,7 +47,7 @@ public final class AtMostOnceCheck extends Check {
     }
     if (order.taken()) {
       takenEpochByKey.put(order.key(), at.epoch());
-    } else {
+    } else if (!late) {
       refused++;
     }
   }

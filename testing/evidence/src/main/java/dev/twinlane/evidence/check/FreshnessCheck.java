@@ -11,8 +11,8 @@ import dev.twinlane.wire.Report;
 import java.util.OptionalLong;
 
 /**
- * P7: an order that can expire was no older than its limit when it was sent, and no order was
- * accepted after its trading day.
+ * P7: an order that can expire was no older than its limit when it was sent, nor accepted past it,
+ * and no order was accepted after its trading day.
  */
 public final class FreshnessCheck extends Check {
   private final long allowanceNs;
@@ -47,7 +47,14 @@ public final class FreshnessCheck extends Check {
         && order.at().timeNs() > days.endNs(intent.causeTimeNs())) {
       breach(order.at(), "had an order accepted after its trading day had ended");
     }
-    if (intent == null || intent.maxAgeNs() == Order.NEVER_EXPIRES) {
+    if (intent != null) {
+      checkSending(order, intent);
+      checkArrival(order.at(), intent);
+    }
+  }
+
+  private void checkSending(Arrival.OfOrder order, Replayed.Intent intent) {
+    if (intent.maxAgeNs() == Order.NEVER_EXPIRES) {
       return;
     }
     checked++;
@@ -60,6 +67,17 @@ public final class FreshnessCheck extends Check {
               + Words.millis(ageNs)
               + " old, past its limit of "
               + Words.millis(intent.maxAgeNs()));
+    }
+  }
+
+  /** The exchange has one clock for cause and arrival, so this needs no allowance. */
+  private void checkArrival(Arrival at, Replayed.Intent intent) {
+    long ageNs = at.timeNs() - intent.causeTimeNs();
+    boolean late = ageNs > intent.maxAgeNs();
+    if (late && at.result().equals(Words.ACCEPTED)) {
+      breach(at, "had an order accepted at the age of " + Words.millis(ageNs) + ", past its limit");
+    } else if (!late && at.result().equals(Words.TOO_LATE)) {
+      breach(at, "had an order refused as too late, within its limit");
     }
   }
 

@@ -115,6 +115,8 @@ public final class OrderCheck implements Observer {
       throw violation("P2:", describe(order), "reached the exchange twice");
     } else if (order.id < book.lastTakenId) {
       throw violation("P3:", describe(order), "is out of order");
+    } else if (cameTooLate(intent, order, timeNs, result)) {
+      return;
     } else if (intent.outcome != null) {
       throw violation("P1:", describe(order), "was taken after it was", intent.outcome);
     } else if (intent.first != intent && !intent.first.taken) {
@@ -128,6 +130,19 @@ public final class OrderCheck implements Observer {
     intent.taken = true;
     waits.onArrived(intent.order, events.nowNs(), timeNs);
     book.lastTakenId = order.id;
+  }
+
+  /** The exchange refuses exactly what is past its limit, and the later legs of that. */
+  private boolean cameTooLate(Intent intent, Order order, long timeNs, Result result) {
+    boolean late =
+        intent.first == intent
+            ? timeNs - order.causeTimeNs > intent.order.maxAgeNs && order.causeTimeNs >= dayEndedNs
+            : intent.first.refusedAsLate;
+    if (late != (result == Result.TOO_LATE)) {
+      throw violation("P7:", describe(order), "is", result, "but late is", late);
+    }
+    intent.refusedAsLate = late;
+    return late;
   }
 
   @Override
@@ -223,6 +238,7 @@ public final class OrderCheck implements Observer {
 
     long sentEpoch;
     boolean taken;
+    boolean refusedAsLate;
     Report.@Nullable Type outcome;
 
     Intent(Order saved, @Nullable Intent first) {

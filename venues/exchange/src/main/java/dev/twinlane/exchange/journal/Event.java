@@ -37,7 +37,9 @@ public final class Event {
     /** In a checkpoint: a strategy's epoch, and as the order's ID the highest that it has used. */
     ACCOUNT,
     /** In a checkpoint: a strategy's position in a symbol, as the order's quantity. */
-    POSITION
+    POSITION,
+    /** An order that came past its age limit, or a later leg of one. */
+    LATE_ORDER
   }
 
   public Kind kind = Kind.START;

@@ -228,8 +228,10 @@ public final class LaneState {
     } else if (report.epoch == hosted.right.epoch() && report.type == Report.Type.FENCED) {
       hosted.right = hosted.right.withFence();
     } else if (report.epoch == hosted.right.epoch() && !fromExchange) {
-      hosted.right = hosted.right.withCancelled(intents);
-      hosted.mishaps = hosted.mishaps.withCancellation(timeNs, intents, report.order.causeTimeNs);
+      if (!hosted.right.hasCancelled(report.order.id)) {
+        hosted.right = hosted.right.withCancelled(report.order.id, intents, report.sequence);
+        hosted.mishaps = hosted.mishaps.withCancellation(timeNs, intents, report.order.causeTimeNs);
+      }
       listener.onCancelled(hosted, report.order.id);
     }
   }
