@@ -84,13 +84,10 @@ class RebuildScriptsTest {
     script.stage.checks.replicas().plant("north.worker1/0", 0, () -> {});
     script.stage.checks.replicas().starve(Site.NORTH, false);
     script.runMs(5000);
-    assertThat(script.count("entry TrustAlone")).isZero();
-    assertThat(script.lane(SOUTH_LOG).strategies())
-        .anyMatch(status -> status.suspended().startsWith("its replicas differ"));
-
-    script.command(new Entry.Rebuild(0));
+    assertThat(script.node(NORTH_WORKER).alarms())
+        .anyMatch(alarm -> alarm.contains("not the agreed one"));
     script.finish();
-    assertThat(script.count("spoiled replica cured")).isOne();
+    assertCuredByComparison(script);
   }
 
   @Seeds

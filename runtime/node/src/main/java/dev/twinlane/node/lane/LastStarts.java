@@ -5,6 +5,7 @@ import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.state.snapshot.SnapshotCopies;
 import java.util.Arrays;
 import java.util.List;
 
@@ -25,8 +26,11 @@ final class LastStarts {
   private final ReplicatedLog log;
   private final PeerLog peerLog;
   private final WorkerHealth seats;
+  private final SnapshotCopies copies;
 
-  LastStarts(Site here, ReplicatedLog log, PeerLog peerLog, WorkerHealth seats) {
+  LastStarts(
+      Site here, ReplicatedLog log, PeerLog peerLog, WorkerHealth seats, SnapshotCopies copies) {
+    this.copies = copies;
     this.here = here;
     this.log = log;
     this.peerLog = peerLog;
@@ -74,8 +78,10 @@ final class LastStarts {
   }
 
   /**
-   * While a strategy trades, the start of the nearest replica that runs is enough. Otherwise nobody
-   * knows which worker will bring it back.
+   * While a strategy trades, the start of the nearest replica that runs is enough, if its twin runs
+   * too. Without a twin that start lies on one disk, so the better of the twin's and this node's
+   * {@linkplain SecondCopies copy} stays as well. If it does not trade, nobody knows which worker
+   * will bring it back.
    *
    * <p>Twins that are being compared soon have a newer start. Others may not for days, so their log
    * is left to the other site if that has room.
@@ -90,11 +96,25 @@ final class LastStarts {
     long oldest = alone ? log.oldestPosition() : peerLog.oldestPosition();
     long nearStart = start(state, hosted, near, oldest);
     long farStart = start(state, hosted, near.other(), oldest);
-    if (alone && !(sound && runs(hosted, near.other(), nowNs))) {
+    if (sound && runs(hosted, near.other(), nowNs)) {
+      return nearStart != NONE ? nearStart : farStart;
+    }
+    long copy = copies.position(hosted.strategy());
+    if (copy != 0 && copy + 1 >= oldest && state.gone == null) {
+      // It takes the place of the lesser start.
+      long best =
+          nearStart == NONE || farStart == NONE
+              ? Math.min(nearStart, farStart)
+              : Math.max(nearStart, farStart);
+      long lesser = nearStart == NONE || farStart == NONE ? 0 : Math.min(nearStart, farStart);
+      nearStart = best;
+      farStart = Math.max(lesser, copy + 1);
+    }
+    if (alone) {
       nearStart = peerLog.takesOver(nearStart) ? NONE : nearStart;
       farStart = peerLog.takesOver(farStart) ? NONE : farStart;
     }
-    return sound && nearStart != NONE ? nearStart : Math.min(nearStart, farStart);
+    return Math.min(nearStart, farStart);
   }
 
   /** A worker with no trusted snapshot that the log reaches falls back on an untrusted one. */

@@ -123,7 +123,7 @@ public final class LogLane implements Agent {
     peerLog =
         new PeerLog(environment, Names.endpoint(peer, lane), log, this::safeFrom, bytesPerSecond);
     peerLogServer = new PeerLogServer(log, this::safeFrom, this::neededAnywhere);
-    retention = new LogRetention(environment, topology, site, log, peerLog, seats, artifacts);
+    retention = new LogRetention(environment, topology, site, lane, log, peerLog, seats, artifacts);
     trimmer = new Trimmer(environment, log, retention);
     opening = new OpeningPreparation(log);
     controls = new WorkerControls(site, log, peerLog, retention, this::onWorkerFrame);
@@ -192,6 +192,7 @@ public final class LogLane implements Agent {
     deadlineNs = Math.min(deadlineNs, Math.min(logDeadlineNs, jars.poll(nowNs)));
     deadlineNs = Math.min(deadlineNs, data.poll(nowNs));
     deadlineNs = Math.min(deadlineNs, peerLog.poll(nowNs));
+    deadlineNs = Math.min(deadlineNs, retention.pollCopies(nowNs));
     artifacts.poll();
     return more ? nowNs : deadlineNs;
   }

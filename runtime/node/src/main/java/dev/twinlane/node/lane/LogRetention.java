@@ -9,6 +9,8 @@ import dev.twinlane.node.lane.artifact.NeededArtifacts;
 import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.state.snapshot.SnapshotCopies;
+import dev.twinlane.state.snapshot.Snapshots;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayDeque;
@@ -24,7 +26,7 @@ import java.util.Optional;
  * has taken half of the room there, and then goes on to the archive, from which workers can replay
  * too. If even the archive cannot keep it, each strategy's {@linkplain LastStarts last start} stays
  * until snapshots take its place. Workers are asked for those at once, and a replica whose twin is
- * absent is trusted by itself.
+ * absent is trusted by itself and has its snapshots {@linkplain SecondCopies copied}.
  */
 final class LogRetention {
   private static final long LOOK_EVERY_NS = 250_000_000L;
@@ -43,6 +45,8 @@ final class LogRetention {
   private final LogRoom room;
   private final LastStarts lastStarts;
   private final LoneTrust loneTrust;
+  private final SnapshotCopies copies;
+  private final SecondCopies secondCopies;
   private final long overdueNs;
 
   /** How far the lane had come at past looks, back to the first that is overdue. */
@@ -68,6 +72,7 @@ final class LogRetention {
       Environment environment,
       Topology topology,
       Site here,
+      int lane,
       ReplicatedLog log,
       PeerLog peerLog,
       WorkerHealth seats,
@@ -79,7 +84,15 @@ final class LogRetention {
     this.seats = seats;
     loneTrust = new LoneTrust(here, this, peerLog);
     room = new LogRoom(log, topology.lanes());
-    lastStarts = new LastStarts(here, log, peerLog, seats);
+    String someWorker = Names.endpoint(Names.worker(here, 1), lane);
+    long bytesPerSecond =
+        Math.max(1, topology.settings().snapshotBytesPerSecond() / topology.lanes());
+    copies =
+        new SnapshotCopies(
+            environment,
+            new Snapshots.Config(topology.clusterId(), someWorker, Long.MAX_VALUE, bytesPerSecond));
+    secondCopies = new SecondCopies(log, peerLog, this, copies, lane);
+    lastStarts = new LastStarts(here, log, peerLog, seats, copies);
     overdueNs =
         OVERDUE_INTERVALS * topology.settings().snapshotIntervalMs() * 1_000_000L
             + OVERDUE_GRACE_NS;
@@ -140,6 +153,7 @@ final class LogRetention {
 
   /** Looks at a state that is up to date. */
   void poll(LaneState state, Output output, long nowNs) {
+    secondCopies.poll(state, nowNs);
     if (nowNs < lookAtNs) {
       return;
     }
@@ -148,13 +162,16 @@ final class LogRetention {
     mark(state.position, nowNs);
     long oldest = log.oldestPosition();
     safeFrom = room.archiveIsShort(state.keepFrom()) ? affordableFrom(state) : oldest;
+    secondCopies.review(state);
     List<StrategyRecord> strategies = state.strategies();
     for (int i = 0; i < strategies.size(); i++) {
       StrategyRecord hosted = strategies.get(i);
       if (hosted.hosting().moving()
           || !hosted.agreement.suspended().isEmpty()
           || hosted.restorableFrom(here) < safeFrom
-          || (absent(hosted, here) && hosted.restorableFrom(here.other()) < safeFrom)) {
+          || (absent(hosted, here)
+              && (hosted.restorableFrom(here.other()) < safeFrom
+                  || hosted.agreement.alone().isPresent()))) {
         output.refresh(hosted);
       }
       Optional<Site> alone = loneTrust.judge(state, hosted, nowNs);
@@ -164,6 +181,11 @@ final class LogRetention {
         output.propose(new Entry.Abandon(hosted.strategy()));
       }
     }
+  }
+
+  /** Fetches and serves copies of snapshots, and returns when to do so again. */
+  long pollCopies(long nowNs) {
+    return copies.poll(nowNs);
   }
 
   /** Measures the disks, which a lane that is still catching up needs too. */

@@ -162,6 +162,8 @@ final class WorkerControls implements LinkHandler {
         hosted.agreement.rebuild(),
         hosted.agreement.agreed(),
         hosted.agreement.agreedHash(),
+        new Control.Comparison(
+            hosted.agreement.alone(), state.gone == site.other(), hosted.agreement.differs()),
         hosted.held(site, worker),
         hosted.held(site.other()).trusted() >= Math.max(1, oldest - 1),
         log.firstPosition(),

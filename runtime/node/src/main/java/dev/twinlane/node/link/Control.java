@@ -1,9 +1,11 @@
 package dev.twinlane.node.link;
 
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Site;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A worker's control link to its site's log node. It overtakes the worker's backlog of ticks. The
@@ -72,6 +74,15 @@ public sealed interface Control {
   }
 
   /**
+   * How far a strategy's state has been compared.
+   *
+   * @param agreedAlone the site whose hash alone counts as agreed, if the other had none to compare
+   * @param twinGone whether the other site is declared gone
+   * @param differs whether the strategy is suspended because its replicas differ
+   */
+  record Comparison(Optional<Site> agreedAlone, boolean twinGone, boolean differs) {}
+
+  /**
    * What the log says of one strategy, as of {@code position}.
    *
    * @param holder who holds {@code epoch}, or 0 once it is released
@@ -98,6 +109,7 @@ public sealed interface Control {
       long rebuild,
       long agreed,
       long agreedHash,
+      Comparison comparison,
       Entry.SnapshotsHeld held,
       boolean twinHasSnapshot,
       long logStart,

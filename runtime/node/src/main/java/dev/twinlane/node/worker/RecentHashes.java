@@ -13,6 +13,13 @@ final class RecentHashes {
 
   private final ArrayDeque<Seen> seen = new ArrayDeque<>(2);
 
+  /** How the replica's hash at a checkpoint compares with another. */
+  enum Match {
+    SAME,
+    DIFFERENT,
+    UNKNOWN
+  }
+
   private record Seen(long checkpoint, long hash) {}
 
   void add(long checkpoint, long hash) {
@@ -22,14 +29,16 @@ final class RecentHashes {
     seen.add(new Seen(checkpoint, hash));
   }
 
-  /** Returns whether the replica had this hash at this checkpoint, and forgets all up to it. */
-  boolean confirm(long checkpoint, long hash) {
-    boolean had = false;
+  /** Compares a hash with the replica's at a checkpoint, and forgets all up to that. */
+  Match compare(long checkpoint, long hash) {
+    Match match = Match.UNKNOWN;
     while (!seen.isEmpty() && seen.element().checkpoint <= checkpoint) {
       Seen oldest = seen.remove();
-      had = oldest.checkpoint == checkpoint && oldest.hash == hash;
+      if (oldest.checkpoint == checkpoint) {
+        match = oldest.hash == hash ? Match.SAME : Match.DIFFERENT;
+      }
     }
-    return had;
+    return match;
   }
 
   void clear() {

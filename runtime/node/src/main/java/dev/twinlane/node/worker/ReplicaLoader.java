@@ -13,28 +13,34 @@ import dev.twinlane.io.Site;
 import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.state.Memory;
+import dev.twinlane.state.snapshot.Proof;
 import dev.twinlane.state.snapshot.Snapshots;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Builds replicas off the worker's thread: from a snapshot here, else from the twin's, else from
  * the strategy's start if the log still reaches back that far. A strategy that is moving here comes
  * from its hosts' snapshots. One that has left has its snapshots deleted. A rebuild that finds no
  * trusted start goes on from the state that is left, which the twins then compare.
+ *
+ * <p>State that only one replica vouches for comes after all that could show it wrong.
  */
 final class ReplicaLoader implements Agent {
   private static final long RETRY_NS = 250_000_000L;
 
   private final Environment environment;
   private final WorkerSeat seat;
+  private final Topology topology;
   private final Snapshots snapshots;
   private final ArtifactCache library;
-  private final BiConsumer<ReplicaSlot, Replica> loaded;
+  private final BiConsumer<ReplicaSlot, Tracked> loaded;
   private final BiConsumer<ReplicaSlot, Tracked> kept;
   private final Background background;
   private final List<Build> unsupplied = new ArrayList<>();
@@ -44,14 +50,16 @@ final class ReplicaLoader implements Agent {
 
   ReplicaLoader(
       Environment environment,
+      Topology topology,
       WorkerSeat seat,
       Snapshots snapshots,
       ArtifactCache library,
       Background background,
-      BiConsumer<ReplicaSlot, Replica> loaded,
+      BiConsumer<ReplicaSlot, Tracked> loaded,
       BiConsumer<ReplicaSlot, Tracked> kept) {
     this.environment = environment;
     this.seat = seat;
+    this.topology = topology;
     this.snapshots = snapshots;
     this.library = library;
     this.loaded = loaded;
@@ -91,6 +99,7 @@ final class ReplicaLoader implements Agent {
   /** Notes how far back the log node can stream. That falls when the other site is heard again. */
   void logStartsAt(long position) {
     archiveStart = position;
+    snapshots.logStartsAt(position);
   }
 
   @Override
@@ -118,55 +127,99 @@ final class ReplicaLoader implements Agent {
     }
 
     slot.rebuild = slot.standing.rebuild();
-    List<Source> sources = slot.role() == Control.Role.HOST ? hostSources(slot) : moveSources(slot);
-    restore(slot, sources.stream().distinct().iterator());
+    Proof least = slot.standing.comparison().twinGone() ? Proof.ALONE : Proof.TWINS;
+    restore(slot, sources(slot, least, true), searched -> fallBack(slot, searched));
+  }
+
+  /** Turns to state that was trusted alone, unless a site that does not answer may have better. */
+  private void fallBack(ReplicaSlot slot, Snapshots.Wanted searched) {
+    Control.Standing standing = slot.standing;
+    boolean unheard =
+        standing.lostBelow() == 0 || (standing.comparison().differs() && !twinHasNone(slot));
+    if (slot.role() == Control.Role.NONE
+        || (unheard && standing.comparison().agreedAlone().isPresent())) {
+      waiting.add(slot);
+    } else if (searched.there() == Proof.ALONE) {
+      lastResort(slot, searched);
+    } else {
+      // A twin that has just been silent is not waited for a second time.
+      boolean twinAnswers = snapshots.refused(slot.strategy());
+      restore(slot, sources(slot, Proof.ALONE, twinAnswers), again -> lastResort(slot, again));
+    }
+  }
+
+  private void lastResort(ReplicaSlot slot, Snapshots.Wanted searched) {
+    if (noTrustedStartIsLeft(slot, searched)) {
+      useUntrusted(slot);
+    } else {
+      waiting.add(slot);
+    }
+  }
+
+  private List<Source> sources(ReplicaSlot slot, Proof least, boolean twinAnswers) {
+    boolean host = slot.role() == Control.Role.HOST;
+    List<Source> sources =
+        new ArrayList<>(host ? hostSources(slot, least, twinAnswers) : moveSources(slot, least));
+    if (least == Proof.ALONE && !canStart(slot)) {
+      // A host asks its twin last, since it goes by whether that one refused.
+      Snapshots.Wanted wanted = sources.get(sources.size() - 1).wanted;
+      sources.addAll(host ? 0 : sources.size(), copySources(slot, wanted));
+    }
+    return sources.stream().distinct().toList();
+  }
+
+  /** The log nodes copy the snapshots of a replica that has no twin. */
+  private List<Source> copySources(ReplicaSlot slot, Snapshots.Wanted like) {
+    var wanted =
+        new Snapshots.Wanted(like.strategy(), like.minPosition(), like.here(), like.there(), true);
+    return Stream.of(seat.site(), seat.site().other())
+        .limit(slot.standing.comparison().twinGone() ? 1 : 2)
+        .map(site -> new Source(wanted, topology.logNodes().endpoint(site, seat.lane())))
+        .toList();
   }
 
   /** The twin's recent snapshot goes before an old one here, which may take hours to replay. */
-  private List<Source> hostSources(ReplicaSlot slot) {
+  private List<Source> hostSources(ReplicaSlot slot, Proof least, boolean twinAnswers) {
     Control.Standing standing = slot.standing;
-    boolean trustedOnly = slot.distrusted || standing.suspended();
-    boolean ask = standing.twinHasSnapshot() || !canStart(slot);
+    Proof here = standing.suspended() ? least : slot.distrusted ? Proof.ALONE : Proof.NONE;
+    boolean ask = twinAnswers && (standing.twinHasSnapshot() || !canStart(slot));
     return List.of(
-        source(slot, standing.logStart(), trustedOnly, seat.site().other(), ask),
-        source(slot, archiveStart, trustedOnly, seat.site().other(), ask));
+        source(slot, standing.logStart(), here, least, seat.site().other(), ask),
+        source(slot, archiveStart, here, least, seat.site().other(), ask));
   }
 
   /** This site's host is asked before the other's, unless it is absent. */
-  private List<Source> moveSources(ReplicaSlot slot) {
+  private List<Source> moveSources(ReplicaSlot slot, Proof least) {
     Control.Part part = slot.standing.part();
     Site first = part.hostAbsent() ? seat.site().other() : seat.site();
     boolean ask = part.hostHasSnapshot() || part.earliestStart() == 0;
     return List.of(
-        source(slot, archiveStart, true, first, ask),
-        source(slot, archiveStart, true, first.other(), ask));
+        source(slot, archiveStart, least, least, first, ask),
+        source(slot, archiveStart, least, least, first.other(), ask));
   }
 
   private Source source(
-      ReplicaSlot slot, long logFrom, boolean trustedOnly, Site donor, boolean askDonor) {
+      ReplicaSlot slot, long logFrom, Proof here, Proof there, Site donor, boolean askDonor) {
     Control.Part part = slot.standing.part();
     long minPosition =
         Math.max(
             Math.max(logFrom, archiveStart) - 1, Math.max(slot.deployedAt, part.earliestStart()));
     return new Source(
-        new Snapshots.Wanted(slot.strategy(), minPosition, trustedOnly, askDonor),
+        new Snapshots.Wanted(slot.strategy(), minPosition, here, there, askDonor),
         Names.endpoint(Names.worker(donor, part.host()), seat.lane()));
   }
 
-  private void restore(ReplicaSlot slot, Iterator<Source> sources) {
-    Source source = sources.next();
+  /** {@code failed} gets the last search, if none found a snapshot and the log's start is gone. */
+  private void restore(ReplicaSlot slot, List<Source> sources, Consumer<Snapshots.Wanted> failed) {
+    Source source = sources.get(0);
     snapshots.restore(
         source.wanted,
         source.donor,
         restored -> {
-          if (restored.isEmpty() && sources.hasNext()) {
-            restore(slot, sources);
+          if (restored.isEmpty() && sources.size() > 1) {
+            restore(slot, sources.subList(1, sources.size()), failed);
           } else if (restored.isEmpty() && source.wanted.minPosition() > slot.deployedAt) {
-            if (source.wanted.trustedOnly() && noTrustedStartIsLeft(slot, source.wanted)) {
-              useUntrusted(slot);
-            } else {
-              waiting.add(slot);
-            }
+            failed.accept(source.wanted);
           } else {
             build(slot, restored);
           }
@@ -177,9 +230,14 @@ final class ReplicaLoader implements Agent {
   private boolean noTrustedStartIsLeft(ReplicaSlot slot, Snapshots.Wanted searched) {
     return slot.role() == Control.Role.HOST
         && slot.standing.suspended()
+        && searched.here() != Proof.NONE
         && searched.minPosition() < slot.standing.lostBelow()
         && slot.rebuild == slot.standing.rebuild()
-        && (!slot.standing.twinHasSnapshot() || snapshots.refused(slot.strategy()));
+        && twinHasNone(slot);
+  }
+
+  private boolean twinHasNone(ReplicaSlot slot) {
+    return !slot.standing.twinHasSnapshot() || snapshots.refused(slot.strategy());
   }
 
   /** The strategy stays suspended until this state's hashes are agreed. */
@@ -187,7 +245,9 @@ final class ReplicaLoader implements Agent {
     Tracked former = slot.former;
     if (former == null) {
       restore(
-          slot, List.of(source(slot, archiveStart, false, seat.site().other(), false)).iterator());
+          slot,
+          List.of(source(slot, archiveStart, Proof.NONE, Proof.ALONE, seat.site().other(), false)),
+          none -> waiting.add(slot));
     } else {
       environment.note(slot.deployment.name() + " keeps its replica: no trusted start is left");
       slot.former = null;
@@ -210,6 +270,12 @@ final class ReplicaLoader implements Agent {
       Deployment deployment =
           restored.map(from -> Replica.deploymentIn(from.memory())).orElse(slot.deployment);
       unsupplied.add(new Build(slot, deployment, restored));
+      if (restored.filter(from -> from.fetched() && from.proof() == Proof.ALONE).isPresent()
+          && !slot.standing.comparison().twinGone()) {
+        environment.alarm(
+            deployment.name()
+                + " starts from state that no twin has checked: the log to check it is gone");
+      }
     } catch (MalformedException e) {
       background.submit(() -> giveUp(slot, restored, e), Runnable::run);
     }
@@ -248,7 +314,11 @@ final class ReplicaLoader implements Agent {
                   () ->
                       Replica.start(
                           build.deployment, build.slot.deployedAt, code, materials.data()));
-      return () -> loaded.accept(build.slot, replica);
+      // State that owes nothing to snapshots that were trusted alone may have been built to replace
+      // them.
+      Proof start = build.restored.map(Snapshots.Restored::proof).orElse(Proof.TWINS);
+      Proof kept = start == Proof.TWINS ? Proof.TWINS : Proof.ALONE;
+      return () -> loaded.accept(build.slot, new Tracked(build.slot, replica, kept));
     } catch (BadInputException | MalformedException | OutOfMemoryError e) {
       return giveUp(build.slot, build.restored, e);
     }

@@ -74,6 +74,9 @@ final class ReplicaSlot {
   /** Whether a report has contradicted the replica. */
   boolean contradicted;
 
+  /** Whether the replica is known to be wrong, and waits to be replaced. */
+  boolean condemned;
+
   /** Whether the next load must go back to a trusted snapshot. */
   boolean distrusted;
 
@@ -186,7 +189,7 @@ final class ReplicaSlot {
   }
 
   boolean ready() {
-    return serving() && !contradicted && role() != Control.Role.NONE;
+    return serving() && !contradicted && !condemned && role() != Control.Role.NONE;
   }
 
   Control.Role role() {
@@ -272,6 +275,7 @@ final class ReplicaSlot {
   /** Stops emitting for good under the present grant, and forgets the replica. */
   void unload() {
     replica = null;
+    condemned = false;
     cost = new CostMeter();
     tracked = null;
     state = State.ABSENT;

@@ -5,6 +5,7 @@ import dev.twinlane.io.Agent;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.link.Control;
@@ -12,6 +13,7 @@ import dev.twinlane.node.worker.replay.Replay;
 import dev.twinlane.node.worker.replay.ReplayTask;
 import dev.twinlane.node.worker.replay.TurnEvents;
 import dev.twinlane.state.Memory;
+import dev.twinlane.state.snapshot.Proof;
 import dev.twinlane.state.snapshot.Snapshots;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
@@ -47,7 +49,7 @@ final class Replicas implements Agent {
   private final Int2ObjectHashMap<ReplicaSlot> byNumber = new Int2ObjectHashMap<>();
   private final EmitQueue emitQueue;
 
-  /** Slots found damaged while the snapshots were being polled. */
+  /** Slots whose replicas were found wrong at a moment when they could not be unloaded. */
   private final ArrayDeque<ReplicaSlot> damaged = new ArrayDeque<>();
 
   Replicas(Topology topology, WorkerSeat seat, WorkerHooks hooks, Emitter.Means means) {
@@ -73,7 +75,14 @@ final class Replicas implements Agent {
     artifacts = new ArtifactCache(environment, topology, seat, hooks, this::mayNeed);
     loader =
         new ReplicaLoader(
-            environment, seat, snapshots, artifacts, background, this::onLoaded, this::run);
+            environment,
+            topology,
+            seat,
+            snapshots,
+            artifacts,
+            background,
+            this::onLoaded,
+            this::run);
     replay = new Replay(environment, seat.logEndpoint(topology), settings, hooks, events);
     hashes = new HashPublisher(seat.site(), means.proposer());
     faultTraces = new FaultTraces(environment, background);
@@ -133,14 +142,35 @@ final class Replicas implements Agent {
         || (newMove && slot.role() == Control.Role.TARGET)) {
       reload(slot);
     } else {
-      trustIfAgreed(slot);
+      compareWithAgreed(slot);
     }
     wake(slot);
   }
 
-  private void trustIfAgreed(ReplicaSlot slot) {
-    if (slot.hashes.confirm(slot.standing.agreed(), slot.standing.agreedHash())) {
-      snapshots.trust(slot.strategy(), slot.standing.agreed());
+  /**
+   * A hash that the other site had alone condemns nobody: this replica may be the sound one, which
+   * the log finds out when it has caught up.
+   */
+  private void compareWithAgreed(ReplicaSlot slot) {
+    Control.Standing standing = slot.standing;
+    Site alone = standing.comparison().agreedAlone().orElse(null);
+    RecentHashes.Match match = slot.hashes.compare(standing.agreed(), standing.agreedHash());
+    if (match == RecentHashes.Match.SAME) {
+      snapshots.trust(
+          slot.strategy(), standing.agreed(), alone == seat.site() ? Proof.ALONE : Proof.TWINS);
+    } else if (match == RecentHashes.Match.DIFFERENT
+        && (alone == null || !standing.part().speaksForSite())) {
+      condemn(slot, "its hash is not the agreed one at position " + standing.agreed());
+    }
+  }
+
+  /** Stops a replica from emitting at once, and has it rebuilt from trusted state. */
+  private void condemn(ReplicaSlot slot, String why) {
+    if (!slot.condemned) {
+      environment.alarm(slot.deployment.name() + ": " + why);
+      slot.condemned = true;
+      slot.distrusted = true;
+      damaged.add(slot);
     }
   }
 
@@ -161,7 +191,10 @@ final class Replicas implements Agent {
     if (damaged.isEmpty()) {
       return deadlineNs;
     }
-    reload(damaged.remove());
+    ReplicaSlot wrong = damaged.remove();
+    if (wrong.condemned) {
+      reload(wrong);
+    }
     return nowNs;
   }
 
@@ -176,7 +209,8 @@ final class Replicas implements Agent {
     }
   }
 
-  private void onLoaded(ReplicaSlot slot, Replica replica) {
+  private void onLoaded(ReplicaSlot slot, Tracked loaded) {
+    Replica replica = loaded.replica();
     boolean unwanted =
         slot.role() == Control.Role.NONE
             || replica.position() < slot.standing.part().earliestStart();
@@ -185,7 +219,7 @@ final class Replicas implements Agent {
       loader.replace(slot, replica);
       return;
     }
-    run(slot, new Tracked(slot, replica));
+    run(slot, loaded);
   }
 
   private void run(ReplicaSlot slot, Tracked tracked) {
@@ -261,13 +295,16 @@ final class Replicas implements Agent {
   }
 
   private void onCheckpoint(ReplicaSlot slot, Replica replica, long nowNs) {
+    if (slot.condemned) {
+      return;
+    }
     letGoOfOlderState(slot, replica);
     hooks.onCheckpoint(replica);
     slot.denialNotes.look(replica, environment);
     long position = replica.position();
     long hash = replica.hash();
     slot.hashes.add(position, hash);
-    trustIfAgreed(slot);
+    compareWithAgreed(slot);
     if (position > slot.standing.agreed() && slot.standing.part().speaksForSite()) {
       hashes.add(position, new Entry.Hash(slot.strategy(), slot.rebuild, hash), nowNs);
     }
@@ -303,9 +340,10 @@ final class Replicas implements Agent {
       Replica replica = slot.replica();
       slot.stop(replay);
       Tracked old = slot.tracked;
+      boolean sound = !slot.condemned;
       slot.unload();
       snapshots.untrack(slot.strategy());
-      if (keep && slot.former == null && slot.role() == Control.Role.HOST) {
+      if (keep && sound && slot.former == null && slot.role() == Control.Role.HOST) {
         slot.former = old;
         loader.load(slot);
       } else {
@@ -346,10 +384,7 @@ final class Replicas implements Agent {
 
     @Override
     public void onDamaged(int strategy) {
-      ReplicaSlot slot = slotOf(strategy);
-      environment.alarm(slot.deployment.name() + ": its memory no longer matches its hash");
-      slot.distrusted = true;
-      damaged.add(slot);
+      condemn(slotOf(strategy), "its memory no longer matches its hash");
     }
   }
 }

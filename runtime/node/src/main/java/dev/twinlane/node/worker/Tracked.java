@@ -2,6 +2,7 @@ package dev.twinlane.node.worker;
 
 import dev.twinlane.engine.Replica;
 import dev.twinlane.state.Memory;
+import dev.twinlane.state.snapshot.Proof;
 import dev.twinlane.state.snapshot.Snapshots;
 import dev.twinlane.state.snapshot.Stateful;
 
@@ -13,9 +14,12 @@ final class Tracked implements Stateful {
   private final ReplicaSlot slot;
   private Replica replica;
   private Memory memory;
+  private final Proof kept;
   private boolean adopted;
 
-  Tracked(ReplicaSlot slot, Replica replica) {
+  /** Earlier snapshots whose proof is short of {@code kept} may be of other state, and will go. */
+  Tracked(ReplicaSlot slot, Replica replica, Proof kept) {
+    this.kept = kept;
     this.slot = slot;
     this.replica = replica;
     memory = replica.memory();
@@ -25,7 +29,7 @@ final class Tracked implements Stateful {
     if (adopted) {
       snapshots.trackAgain(this);
     } else {
-      snapshots.track(this);
+      snapshots.track(this, kept);
     }
     adopted = true;
   }

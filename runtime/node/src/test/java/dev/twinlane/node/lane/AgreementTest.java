@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.lane.state.Agreement;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class AgreementTest {
@@ -18,7 +19,7 @@ class AgreementTest {
     Agreement both = publish(one, Site.SOUTH, 10, 7);
 
     assertThat(one.agreed()).isZero();
-    assertThat(both).isEqualTo(new Agreement(10, 7, 0, "", List.of()));
+    assertThat(both).isEqualTo(new Agreement(10, 7, 0, "", List.of(), Optional.empty()));
   }
 
   @Test

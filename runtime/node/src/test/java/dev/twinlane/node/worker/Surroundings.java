@@ -40,6 +40,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
@@ -230,6 +231,7 @@ final class Surroundings {
             0,
             0,
             0,
+            new Control.Comparison(Optional.empty(), false, false),
             held,
             false,
             1,

@@ -3,6 +3,7 @@ package dev.twinlane.state.snapshot;
 import dev.twinlane.io.Job;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.state.Memory;
+import dev.twinlane.state.WordHash;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class Download {
   private final SnapshotContext context;
   private final Header header;
+  private final boolean loads;
+  private final boolean stores;
   private final ArrayDeque<Piece> spare = new ArrayDeque<>();
 
   // The agent's.
@@ -24,10 +27,13 @@ final class Download {
   // The background thread's, until the download is finished.
   private @Nullable SlotWriter writer;
   private @Nullable Memory memory;
+  private long hash;
   private Held held = Held.UNKNOWN;
   private String failure = "";
 
-  Download(SnapshotContext context, Header header) {
+  Download(SnapshotContext context, Header header, Restore restore) {
+    loads = restore.loads;
+    stores = restore.stores;
     this.context = context;
     this.header = header;
   }
@@ -54,7 +60,12 @@ final class Download {
     return finished;
   }
 
-  /** Once finished, returns the memory if it matched its hash; it is then durable here too. */
+  /** Once finished, returns whether it matched its hash. It is then stored, if that is wanted. */
+  boolean isSound() {
+    return failure.isEmpty() && hash == header.hash();
+  }
+
+  /** Once finished, returns the memory, if that is wanted and sound. */
   @Nullable Memory memory() {
     return memory;
   }
@@ -127,29 +138,40 @@ final class Download {
     private void store(SlotPair shelf) throws IOException {
       if (offset == 0) {
         try {
-          memory = Memory.toLoad(header.bytes());
-          writer = new SlotWriter(shelf.toOverwrite(), header.bytes());
+          memory = loads ? Memory.toLoad(header.bytes()) : null;
+          writer = stores ? new SlotWriter(shelf.toOverwrite(), header.bytes()) : null;
         } catch (OutOfMemoryError e) {
           failure = "there is no memory for it";
           held = shelf.held();
         }
       }
       writtenBytes = 0;
-      if (writer == null || memory == null) {
+      if (!failure.isEmpty()) {
         return;
       }
-      context.store.chunk().content(length).putBytes(0, content, 0, length);
-      long before = writer.writtenBytes();
-      memory.load(offset, content, length, writer.write(offset, length));
-      writtenBytes = writer.writtenBytes() - before;
+
+      long share = writer == null ? WordHash.of(offset, content, 0, length) : write(writer);
+      hash += share;
+      if (memory != null) {
+        memory.load(offset, content, length, share);
+      }
+
       if (isLast()) {
-        if (memory.hash() == header.hash()) {
-          writer.seal(header);
-        } else {
+        if (!isSound()) {
           drop();
+        } else if (writer != null) {
+          writer.seal(header);
         }
         held = shelf.held();
       }
+    }
+
+    private long write(SlotWriter to) throws IOException {
+      context.store.chunk().content(length).putBytes(0, content, 0, length);
+      long before = to.writtenBytes();
+      long share = to.write(offset, length);
+      writtenBytes = to.writtenBytes() - before;
+      return share;
     }
 
     @Override

@@ -12,7 +12,7 @@ import java.util.List;
  */
 sealed interface FetchMessage {
   /** The name carries the version of the messages and of the hash. */
-  String SERVICE = "snapshots-1";
+  String SERVICE = "snapshots-2";
 
   /** Small enough to copy and encrypt without holding up the agent. */
   int PIECE_BYTES = 128 << 10;
@@ -31,8 +31,8 @@ sealed interface FetchMessage {
           PIECE_TAG + 1,
           List.of(Ask.class, Read.class, Offer.class, Refusal.class));
 
-  /** Asks for the newest trusted snapshot in a range. */
-  record Ask(int turn, int clusterId, int strategy, long minPosition, long maxPosition)
+  /** Asks for the newest trusted snapshot in a range that has at least some proof. */
+  record Ask(int turn, int clusterId, int strategy, long minPosition, long maxPosition, Proof least)
       implements FetchMessage {}
 
   /** Asks for the piece at {@code offset} of a snapshot that was offered. */

@@ -11,6 +11,7 @@ import dev.twinlane.state.snapshot.FetchMessage.Read;
 import dev.twinlane.state.snapshot.FetchMessage.Refusal;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
@@ -112,7 +113,11 @@ final class FetchServer implements LinkHandler {
 
     private void offer(Ask ask) throws IOException {
       SlotPair shelf = context.store.peek(ask.strategy());
-      SnapshotSlot slot = shelf.newest(ask.minPosition(), ask.maxPosition(), true);
+      SnapshotSlot slot =
+          shelf.newest(
+              ask.minPosition(),
+              ask.maxPosition(),
+              ask.least() == Proof.TWINS ? Proof.TWINS : Proof.ALONE);
       if (slot != null && ask.clusterId() == context.config.clusterId()) {
         stillNeeded = slot.header();
       }
@@ -122,8 +127,9 @@ final class FetchServer implements LinkHandler {
     private void read(Read read) throws IOException {
       Header header = read.header();
       SlotPair shelf = context.store.peek(header.strategy());
-      SnapshotSlot slot = shelf.newest(header.position(), header.position(), true);
-      if (slot == null || !header.equals(slot.header())) {
+      SnapshotSlot slot = shelf.newest(header.position(), header.position(), Proof.ALONE);
+      if (slot == null
+          || !header.equals(Objects.requireNonNull(slot.header()).with(header.proof()))) {
         reply(new Refusal(read.turn()));
         return;
       }

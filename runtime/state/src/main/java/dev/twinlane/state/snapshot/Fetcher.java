@@ -117,7 +117,8 @@ final class Fetcher implements LinkHandler {
               context.config.clusterId(),
               wanted.strategy(),
               wanted.minPosition(),
-              damagedPosition - 1));
+              damagedPosition - 1,
+              wanted.there()));
     }
   }
 
@@ -174,9 +175,10 @@ final class Fetcher implements LinkHandler {
         header.clusterId() == context.config.clusterId()
             && header.strategy() == wanted.strategy()
             && header.trusted()
+            && header.proof().reaches(wanted.there())
             && header.fits(wanted.minPosition(), damagedPosition - 1),
         "the twin offered a snapshot that does not fit");
-    download = new Download(context, header);
+    download = new Download(context, header, queue.element());
     downloads++;
     progressNs = context.nowNs();
     nextTurn();
@@ -207,13 +209,16 @@ final class Fetcher implements LinkHandler {
       context.environment.alarm(
           "a snapshot of strategy " + header.strategy() + " is not fetched: " + finished.failure());
       end();
-    } else if (memory == null) {
+    } else if (!finished.isSound()) {
       context.environment.alarm(
           "the twin's snapshot of strategy " + header.strategy() + " does not match its hash");
       damagedPosition = header.position();
       retry();
     } else {
-      restore.result = new Snapshots.Restored(memory, header.position());
+      restore.result =
+          memory == null
+              ? null
+              : new Snapshots.Restored(memory, header.position(), header.proof(), true);
       context.fetched++;
       end();
     }

@@ -6,12 +6,8 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What a snapshot is of. It fills the first block of a slot's file, and fits in one sector.
- *
- * @param trusted whether this very state led to a hash that the replicas agreed on
- */
-record Header(int clusterId, int strategy, long bytes, long position, long hash, boolean trusted) {
+/** What a snapshot is of. It fills the first block of a slot's file, and fits in one sector. */
+record Header(int clusterId, int strategy, long bytes, long position, long hash, Proof proof) {
   static final int BYTES = Disk.BLOCK_BYTES;
 
   private static final int MAGIC = 0x4e534c54; // "TLSN"
@@ -21,7 +17,7 @@ record Header(int clusterId, int strategy, long bytes, long position, long hash,
   /** Writes the fields into a zeroed block. */
   void encode(ByteBuffer block) {
     block.putInt(0, MAGIC).putInt(4, VERSION).putInt(8, clusterId).putInt(12, strategy);
-    block.putLong(16, bytes).putLong(24, position).putLong(32, hash).putInt(40, trusted ? 1 : 0);
+    block.putLong(16, bytes).putLong(24, position).putLong(32, hash).putInt(40, proof.code);
     block.putInt(CHECKED_BYTES, checksum(block));
   }
 
@@ -43,7 +39,7 @@ record Header(int clusterId, int strategy, long bytes, long position, long hash,
         block.getLong(16),
         block.getLong(24),
         block.getLong(32),
-        block.getInt(40) == 1);
+        Proof.ofCode(block.getInt(40)));
   }
 
   private static int checksum(ByteBuffer block) {
@@ -52,8 +48,12 @@ record Header(int clusterId, int strategy, long bytes, long position, long hash,
     return (int) crc.getValue();
   }
 
-  Header asTrusted() {
-    return new Header(clusterId, strategy, bytes, position, hash, true);
+  Header with(Proof better) {
+    return new Header(clusterId, strategy, bytes, position, hash, better);
+  }
+
+  boolean trusted() {
+    return proof != Proof.NONE;
   }
 
   boolean fits(long minPosition, long maxPosition) {

@@ -4,21 +4,27 @@ package dev.twinlane.state.snapshot;
  * A strategy's sound snapshots, as the background thread tells the agent.
  *
  * @param trusted the newest that is marked as trusted
+ * @param proven the newest that both replicas vouch for
  * @param needsCheck whether a slot should be read back before the next snapshot
  */
-record Held(long older, long newer, long trusted, boolean needsCheck) {
-  static final Held UNKNOWN = new Held(0, 0, 0, true);
+record Held(long older, long newer, long trusted, long proven, boolean needsCheck) {
+  static final Held UNKNOWN = new Held(0, 0, 0, 0, true);
 
-  Held withoutOlder() {
-    return new Held(0, newer, trusted == newer ? trusted : 0, true);
+  /** Returns what is left while the next snapshot is written. See {@link SlotPair#toRenew}. */
+  Held withoutRenewed() {
+    long kept = trusted != 0 ? trusted : newer;
+    return new Held(0, kept, trusted, proven == kept ? proven : 0, true);
   }
 
-  Held withTrusted(long position) {
-    return new Held(older, newer, position, needsCheck);
+  Held withMarksOf(Held marked) {
+    return new Held(older, newer, marked.trusted, marked.proven, needsCheck);
   }
 
-  /** Returns whether a snapshot at or below {@code position} would become the newest trusted. */
-  boolean gainsTrustAt(long position) {
-    return (newer <= position ? newer : older <= position ? older : 0) > trusted;
+  /**
+   * Returns whether a snapshot at or below {@code position} would become the newest with a proof.
+   */
+  boolean gainsTrustAt(long position, Proof proof) {
+    return (newer <= position ? newer : older <= position ? older : 0)
+        > (proof == Proof.TWINS ? proven : trusted);
   }
 }

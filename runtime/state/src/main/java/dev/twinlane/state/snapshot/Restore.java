@@ -11,6 +11,12 @@ final class Restore {
   final String donor;
   final Consumer<Optional<Snapshots.Restored>> done;
 
+  /** Whether fetched state is wanted in memory. */
+  boolean loads = true;
+
+  /** Whether it is wanted on this disk. */
+  boolean stores = true;
+
   /** When this disk turned out to have nothing. */
   long missedNs;
 

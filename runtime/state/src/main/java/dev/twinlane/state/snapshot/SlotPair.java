@@ -24,24 +24,29 @@ final class SlotPair {
   Held held() {
     long first = slots.get(0).heldPosition();
     long second = slots.get(1).heldPosition();
-    return new Held(Math.min(first, second), Math.max(first, second), trusted(), toCheck() != null);
+    return new Held(
+        Math.min(first, second),
+        Math.max(first, second),
+        newestWith(Proof.ALONE),
+        newestWith(Proof.TWINS),
+        toCheck() != null);
   }
 
-  /** Returns the position of the newest trusted snapshot that is known to be sound, or 0. */
-  long trusted() {
+  /** Returns the position of the newest snapshot with a proof that is known to be sound, or 0. */
+  long newestWith(Proof least) {
     long position = 0;
     for (SnapshotSlot slot : slots) {
-      position = Math.max(position, slot.isTrusted() ? slot.heldPosition() : 0);
+      position = Math.max(position, slot.has(least) ? slot.heldPosition() : 0);
     }
     return position;
   }
 
   /** Marks the snapshots up to {@code position} as trusted. */
-  void trust(long position) throws IOException {
+  void trust(long position, Proof proof) throws IOException {
     for (SnapshotSlot slot : slots) {
       long held = slot.heldPosition();
-      if (held != 0 && held <= position && !slot.isTrusted()) {
-        slot.markTrusted();
+      if (held != 0 && held <= position && !slot.has(proof)) {
+        slot.mark(proof);
       }
     }
   }
@@ -59,21 +64,28 @@ final class SlotPair {
             .thenComparing(SnapshotSlot::isTrusted));
   }
 
+  /** Returns the slot for a replica's next snapshot, which spares the only trusted one. */
+  SnapshotSlot toRenew() {
+    SnapshotSlot lesser = toOverwrite();
+    SnapshotSlot other = slots.get(1 - slots.indexOf(lesser));
+    return lesser.isTrusted() && lesser.heldPosition() != 0 && !other.isTrusted() ? other : lesser;
+  }
+
   /** Returns the slot with the newest header that fits. Its content may not have been checked. */
-  @Nullable SnapshotSlot newest(long minPosition, long maxPosition, boolean trustedOnly) {
+  @Nullable SnapshotSlot newest(long minPosition, long maxPosition, Proof least) {
     return slots.stream()
-        .filter(slot -> slot.isTrusted() || !trustedOnly)
+        .filter(slot -> slot.has(least))
         .filter(slot -> slot.header() != null && slot.header().fits(minPosition, maxPosition))
         .max(Comparator.comparingLong(SlotPair::claimedPosition))
         .orElse(null);
   }
 
-  /** Deletes the snapshots that are neither trusted nor of the given state. */
-  void deleteUnrelated(long position, long hash) throws IOException {
+  /** Deletes the snapshots that neither have a proof nor are of the given state. */
+  void deleteUnrelated(long position, long hash, Proof least) throws IOException {
     for (SnapshotSlot slot : slots) {
       Header header = slot.header();
       if (header != null
-          && !header.trusted()
+          && !slot.has(least)
           && (header.position() != position || header.hash() != hash)) {
         slot.delete();
       }

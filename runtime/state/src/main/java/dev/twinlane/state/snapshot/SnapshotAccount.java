@@ -18,6 +18,15 @@ final class SnapshotAccount {
   /** Up to where the tracked source is known to be right. */
   long trustedPosition;
 
+  /** Up to where its twin has vouched for that. */
+  long provenPosition;
+
+  /** When it was tracked, or last found right. */
+  long trustedNs;
+
+  /** Whether an operator waits for the next snapshot. */
+  boolean demanded;
+
   /** Jobs of {@link Trust} that have not ended. */
   int trustJobs;
 
@@ -60,6 +69,12 @@ final class SnapshotAccount {
     boolean news = damaged && !damageReported;
     damageReported = damaged;
     return news;
+  }
+
+  /** Returns whether a snapshot is due a better mark than it has. */
+  boolean gainsTrust() {
+    return held.gainsTrustAt(trustedPosition, Proof.ALONE)
+        || held.gainsTrustAt(provenPosition, Proof.TWINS);
   }
 
   /** Returns whether snapshots may be taken and checked. */

@@ -11,6 +11,9 @@ final class SnapshotContext implements Background {
   final Snapshots.Config config;
   final SnapshotStore store;
 
+  /** The lowest position from which the owner could replay. */
+  long logStart;
+
   long taken;
   long fetched;
   long bytesWritten;

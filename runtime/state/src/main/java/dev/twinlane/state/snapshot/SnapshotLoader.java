@@ -54,8 +54,7 @@ final class SnapshotLoader {
     /** Reads a chunk of the best slot left, and returns whether the search is over. */
     private boolean step(SlotPair shelf) throws IOException {
       if (reader == null || memory == null) {
-        SnapshotSlot slot =
-            shelf.newest(wanted.minPosition(), Long.MAX_VALUE, wanted.trustedOnly());
+        SnapshotSlot slot = shelf.newest(wanted.minPosition(), Long.MAX_VALUE, wanted.here());
         if (slot == null) {
           return true;
         }
@@ -68,7 +67,9 @@ final class SnapshotLoader {
       }
       reader.step(memory);
       if (reader.isSound()) {
-        restore.result = new Snapshots.Restored(memory, reader.header().position());
+        restore.result =
+            new Snapshots.Restored(
+                memory, reader.header().position(), reader.header().proof(), false);
         return true;
       }
       if (reader.isFinished()) {

@@ -64,7 +64,7 @@ final class SnapshotPass extends Pass {
       work(shelf);
     } catch (IOException e) {
       // The replica can trade without this snapshot. If even the deletion fails, the worker stops.
-      (writer == null ? shelf.toOverwrite() : writer.slot()).delete();
+      (writer == null ? shelf.toRenew() : writer.slot()).delete();
       context.store.alarm(
           "a snapshot of strategy " + account.strategy + " failed: " + e.getMessage());
       held = shelf.held();
@@ -74,7 +74,7 @@ final class SnapshotPass extends Pass {
 
   private void work(SlotPair shelf) throws IOException {
     if (view == null || header == null) {
-      writer = writes ? new SlotWriter(shelf.toOverwrite(), memory.bytes()) : null;
+      writer = writes ? new SlotWriter(shelf.toRenew(), memory.bytes()) : null;
       long mostBytes =
           overflows < MOST_OVERFLOWS ? memory.bytes() / 4 + SLACK_BYTES : Long.MAX_VALUE;
       view = new FrozenView(live, Memory.padded(memory.bytes()), mostBytes);
@@ -161,7 +161,7 @@ final class SnapshotPass extends Pass {
             memory.bytes(),
             source.position(),
             memory.hash(),
-            false);
+            Proof.NONE);
     memory.freeze(frozen);
     return true;
   }
@@ -179,8 +179,8 @@ final class SnapshotPass extends Pass {
   void close() {
     memory.thaw();
     if (writes && !completed) {
-      // The older slot may be intact, blank or sealed anew.
-      account.held = account.held.withoutOlder();
+      // The slot may be intact, blank or sealed anew.
+      account.held = account.held.withoutRenewed();
     }
     context.submit(new Release(live, view));
   }

@@ -9,6 +9,12 @@ final class SnapshotSchedule {
   /** Its multiples spread evenly over an interval, however many there are. */
   private static final double GOLDEN_RATIO = 0.6180339887498949;
 
+  /** A twin that lags by more than half a minute is not waited for. */
+  private static final long PATIENCE_NS = 40_000_000_000L;
+
+  /** A twin that is level is compared twice a second. */
+  private static final long OPERATORS_PATIENCE_NS = 2_000_000_000L;
+
   private final SnapshotContext context;
   private final Collection<SnapshotAccount> accounts;
   private final FetchServer server;
@@ -78,15 +84,22 @@ final class SnapshotSchedule {
     return account.held.needsCheck() ? Math.min(startNs, nowNs) : startNs;
   }
 
-  /** Returns from when the older snapshot is needed neither as the last trusted nor by the twin. */
+  /**
+   * Returns from when a slot may be overwritten. A snapshot that waits to be trusted is left alone
+   * while replicas are being compared, and for good if the log does not run on from the trusted
+   * one.
+   */
   private long overwritableNs(SnapshotAccount account) {
     Held held = account.held;
     if (held.older() == 0) {
       return 0;
     }
-    return held.newer() > held.trusted()
-        ? Long.MAX_VALUE
-        : server.servingUntilNs(account.strategy, held.older());
+    if (held.newer() <= held.trusted()) {
+      return server.servingUntilNs(account.strategy, held.older());
+    } else if (held.trusted() != 0 && held.trusted() + 1 < context.logStart) {
+      return Long.MAX_VALUE;
+    }
+    return account.trustedNs + (account.demanded ? OPERATORS_PATIENCE_NS : PATIENCE_NS);
   }
 
   private Pass start(SnapshotAccount account, long nowNs) {
@@ -98,6 +111,7 @@ final class SnapshotSchedule {
     boolean hasNews = source.position() > account.held.newer();
     boolean writes = hasNews && overwritableNs(account) <= nowNs;
     if (writes || !hasNews) {
+      account.demanded = false;
       account.dueNs = nextTurnNs(account.dueNs, nowNs);
     }
     account.scanDueNs = nextTurnNs(account.dueNs, nowNs);

@@ -4,6 +4,8 @@ import dev.twinlane.io.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,9 @@ final class SnapshotSlot {
   static final int WRITES_BETWEEN_CHECKS = 8;
 
   static final String SUFFIX = ".snapshot";
+
+  private static final Pattern NAME =
+      Pattern.compile("strategy-(\\d{1,9})-[ab]" + Pattern.quote(SUFFIX));
 
   private final SnapshotStore store;
   private final int strategy;
@@ -30,6 +35,12 @@ final class SnapshotSlot {
     name = "strategy-" + strategy + "-" + letter + SUFFIX;
   }
 
+  /** Returns the strategy whose slot a file is, or -1. */
+  static int strategyOf(String file) {
+    Matcher name = NAME.matcher(file);
+    return name.matches() ? Integer.parseInt(name.group(1)) : -1;
+  }
+
   /** Returns the header, unless the file is missing, unfinished, foreign or known to be damaged. */
   @Nullable Header header() {
     return header;
@@ -41,7 +52,11 @@ final class SnapshotSlot {
   }
 
   boolean isTrusted() {
-    return header != null && header.trusted();
+    return has(Proof.ALONE);
+  }
+
+  boolean has(Proof least) {
+    return header != null && header.proof().reaches(least);
   }
 
   boolean needsCheck() {
@@ -129,8 +144,8 @@ final class SnapshotSlot {
   }
 
   /** Rewrites the header in place. It is one sector, so a power loss leaves the old or the new. */
-  void markTrusted() throws IOException {
-    Header marked = Objects.requireNonNull(header).asTrusted();
+  void mark(Proof proof) throws IOException {
+    Header marked = Objects.requireNonNull(header).with(proof);
     try (DiskFile file = open()) {
       writeHeader(file, marked);
     }

@@ -37,14 +37,19 @@ public final class Snapshots implements Agent {
   /**
    * What to restore: the newest sound snapshot from {@code minPosition} on.
    *
-   * @param trustedOnly whether to pass over those here that are not trusted, as the twin always
-   *     does
+   * @param here the least proof that one on this disk must have
+   * @param there the same of the twin's, which offers only trusted ones
    * @param askTwin whether to try the twin if this disk has none
    */
-  public record Wanted(int strategy, long minPosition, boolean trustedOnly, boolean askTwin) {}
+  public record Wanted(int strategy, long minPosition, Proof here, Proof there, boolean askTwin) {
+    /** Takes any proof for trust. */
+    public Wanted(int strategy, long minPosition, boolean trustedOnly, boolean askTwin) {
+      this(strategy, minPosition, trustedOnly ? Proof.ALONE : Proof.NONE, Proof.ALONE, askTwin);
+    }
+  }
 
   /** A restored snapshot. */
-  public record Restored(Memory memory, long position) {}
+  public record Restored(Memory memory, long position, Proof proof, boolean fetched) {}
 
   /** What the owner hears, always from inside {@link #poll}. */
   public interface Listener {
@@ -70,6 +75,7 @@ public final class Snapshots implements Agent {
             SnapshotPass.Release.class,
             Trust.Marking.class,
             Header.class,
+            Proof.class,
             FetchMessage.class)) {
       try {
         MethodHandles.lookup().ensureInitialized(type);
@@ -96,7 +102,12 @@ public final class Snapshots implements Agent {
     loader = new SnapshotLoader(context, this::onLoaded);
     server = new FetchServer(context);
     schedule = new SnapshotSchedule(context, accounts.values(), server);
-    environment.network().listen(FetchMessage.SERVICE, node -> Names.workerOf(node) > 0, server);
+    environment
+        .network()
+        .listen(
+            FetchMessage.SERVICE,
+            node -> Names.workerOf(node) > 0 || Names.isLogNode(node),
+            server);
   }
 
   /**
@@ -137,8 +148,13 @@ public final class Snapshots implements Agent {
    * trusted nor of its present state are deleted, as they may hold diverged state.
    */
   public void track(Stateful source) {
+    track(source, Proof.ALONE);
+  }
+
+  /** Likewise, but only a snapshot with the proof {@code kept} counts as trusted. */
+  public void track(Stateful source, Proof kept) {
     trackAgain(source);
-    Trust.adopt(context, account(source.strategy()), source);
+    Trust.adopt(context, account(source.strategy()), source, kept);
   }
 
   /** Goes on with the source that was tracked last, whose snapshots all stay. */
@@ -148,6 +164,8 @@ public final class Snapshots implements Agent {
 
     account.source = source;
     account.trustedPosition = 0;
+    account.provenPosition = 0;
+    account.trustedNs = context.nowNs();
     schedule.enroll(account);
   }
 
@@ -164,14 +182,22 @@ public final class Snapshots implements Agent {
 
   /**
    * Says that the tracked source itself had an agreed hash at {@code position}, which makes its
-   * snapshots up to there trusted. The older is overwritten only once the newer is trusted.
+   * snapshots up to there trusted. The only trusted one is never overwritten.
    */
-  public void trust(int strategy, long position) {
+  public void trust(int strategy, long position, Proof proof) {
     SnapshotAccount account = account(strategy);
-    if (account.held.gainsTrustAt(position)) {
+    account.trustedPosition = position;
+    account.provenPosition = proof == Proof.TWINS ? position : account.provenPosition;
+    account.trustedNs = context.nowNs();
+    if (account.gainsTrust()) {
       context.wakeNs = 0;
     }
-    account.trustedPosition = position;
+  }
+
+  /** Notes the lowest position from which the owner could replay. */
+  public void logStartsAt(long position) {
+    context.wakeNs = position < context.logStart ? 0 : context.wakeNs;
+    context.logStart = position;
   }
 
   /**
@@ -195,9 +221,10 @@ public final class Snapshots implements Agent {
     context.wakeNs = 0;
   }
 
-  /** Makes a snapshot of every tracked strategy due now. */
+  /** Makes a snapshot of every tracked strategy due now, as an operator asks. */
   public void takeAll() {
     for (SnapshotAccount account : accounts.values()) {
+      account.demanded = true;
       take(account.strategy);
     }
   }

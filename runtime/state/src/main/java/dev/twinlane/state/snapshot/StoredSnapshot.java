@@ -57,7 +57,7 @@ public final class StoredSnapshot {
 
   /** Returns whether this very state led to a hash that the replicas agreed on. */
   public boolean trusted() {
-    return header.trusted();
+    return header.proof() == Proof.TWINS;
   }
 
   /** Returns a memory with the state's first bytes, unchecked, for the caller to free. */

@@ -11,16 +11,16 @@ import java.io.IOException;
 final class Trust {
   private Trust() {}
 
-  /** Deletes the unmarked snapshots that a newly tracked source does not descend from. */
-  static void adopt(SnapshotContext context, SnapshotAccount account, Stateful source) {
+  /** Deletes the snapshots short of a proof that a newly tracked source does not descend from. */
+  static void adopt(SnapshotContext context, SnapshotAccount account, Stateful source, Proof kept) {
     account.trustJobs++;
     Memory memory = source.memory();
-    context.submit(new Adoption(context, account, source.position(), memory.hash()));
+    context.submit(new Adoption(context, account, source.position(), memory.hash(), kept));
   }
 
   /** Marks the snapshots that the source has been found right at or past. */
   static void mark(SnapshotContext context, SnapshotAccount account) {
-    if (account.isActive() && account.held.gainsTrustAt(account.trustedPosition)) {
+    if (account.isActive() && account.gainsTrust()) {
       account.trustJobs++;
       context.submit(new Marking(context, account));
     }
@@ -31,25 +31,28 @@ final class Trust {
     private final SnapshotContext context;
     private final SnapshotAccount account;
     private final long position;
-    private long trusted;
+    private final long provenPosition;
+    private Held marked = Held.UNKNOWN;
 
     Marking(SnapshotContext context, SnapshotAccount account) {
       this.context = context;
       this.account = account;
       position = account.trustedPosition;
+      provenPosition = account.provenPosition;
     }
 
     @Override
     public void run() throws IOException {
       SlotPair shelf = context.store.shelf(account.strategy);
-      shelf.trust(position);
-      trusted = shelf.trusted();
+      shelf.trust(provenPosition, Proof.TWINS);
+      shelf.trust(position, Proof.ALONE);
+      marked = shelf.held();
     }
 
     @Override
     public void done() {
       account.trustJobs--;
-      account.held = account.held.withTrusted(trusted);
+      account.held = account.held.withMarksOf(marked);
     }
   }
 
@@ -58,9 +61,12 @@ final class Trust {
     private final SnapshotAccount account;
     private final long position;
     private final long hash;
+    private final Proof kept;
     private Held held = Held.UNKNOWN;
 
-    Adoption(SnapshotContext context, SnapshotAccount account, long position, long hash) {
+    Adoption(
+        SnapshotContext context, SnapshotAccount account, long position, long hash, Proof kept) {
+      this.kept = kept;
       this.context = context;
       this.account = account;
       this.position = position;
@@ -70,7 +76,7 @@ final class Trust {
     @Override
     public void run() throws IOException {
       SlotPair shelf = context.store.shelf(account.strategy);
-      shelf.deleteUnrelated(position, hash);
+      shelf.deleteUnrelated(position, hash, kept);
       held = shelf.held();
     }
 

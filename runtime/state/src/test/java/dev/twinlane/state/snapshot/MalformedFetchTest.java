@@ -52,7 +52,7 @@ final class MalformedFetchTest {
 
   @Test
   void serverDropsALinkThatBreaksTheProtocol() {
-    Header header = new Header(1, Owner.STRATEGY, BYTES, 500, 0, true);
+    Header header = new Header(1, Owner.STRATEGY, BYTES, 500, 0, Proof.TWINS);
     for (FetchMessage message :
         List.of(
             new FetchMessage.Read(0, header, -FetchMessage.PIECE_BYTES),
@@ -72,7 +72,8 @@ final class MalformedFetchTest {
     byte[] unaskedPiece = {FetchMessage.PIECE_TAG, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0};
     byte[] wrongSize =
         FetchMessage.CODEC.toBytes(
-            new FetchMessage.Offer(1, new Header(1, Owner.STRATEGY, Long.MAX_VALUE, 5, 0, true)));
+            new FetchMessage.Offer(
+                1, new Header(1, Owner.STRATEGY, Long.MAX_VALUE, 5, 0, Proof.TWINS)));
     for (byte[] reply : List.of(new byte[] {0}, new byte[] {99}, unaskedPiece, wrongSize)) {
       Twins twins = new Twins(1, BYTES);
       twins.world.start(

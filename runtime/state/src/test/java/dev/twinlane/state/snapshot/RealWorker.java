@@ -90,7 +90,7 @@ final class RealWorker implements Agent, AutoCloseable {
     MemoryBenchmark.fill(memory);
     ask(
         owner -> {
-          owner.adopt(new Snapshots.Restored(memory, 0));
+          owner.adopt(new Snapshots.Restored(memory, 0, Proof.NONE, false));
           writesPerSecond = rate;
           busySinceNs = Host.nowNs();
           return rate;
@@ -102,7 +102,7 @@ final class RealWorker implements Agent, AutoCloseable {
     long before =
         ask(
             owner -> {
-              owner.snapshots.trust(Owner.STRATEGY, Long.MAX_VALUE);
+              owner.snapshots.trust(Owner.STRATEGY, Long.MAX_VALUE, Proof.TWINS);
               owner.advance(1);
               owner.snapshots.takeAll();
               return owner.trusted;

@@ -108,21 +108,53 @@ final class SnapshotsTest {
   }
 
   @Test
-  void keepsTheOlderUntilTheNewerIsTrusted() {
+  void keepsTheOlderUntilTheNewerIsTrustedIfNoLogRunsOnFromIt() {
     FakeEndpoint<Owner> north = twins.startWith(NORTH, 100, 200);
     north.call(
         owner -> {
           owner.advance(100);
-          owner.snapshots.trust(STRATEGY, 199);
+          owner.snapshots.logStartsAt(150);
+          owner.snapshots.trust(STRATEGY, 199, Proof.TWINS);
           owner.snapshots.takeAll();
         });
     world.runFor(LIMIT_NS);
     assertThat(north.agent().lastHeld()).containsExactly(100L, 200L);
     assertThat(north.agent().snapshots.counts().pending()).isOne();
-    north.call(owner -> owner.snapshots.trust(STRATEGY, 200));
+    north.call(owner -> owner.snapshots.trust(STRATEGY, 200, Proof.TWINS));
     world.runFor(LIMIT_NS);
     assertThat(north.agent().lastHeld()).containsExactly(200L, 300L);
     assertThat(north.agent().snapshots.counts().pending()).isZero();
+  }
+
+  @Test
+  void goesOnSavingWithNoTwinAndKeepsTheTrustedOne() {
+    FakeEndpoint<Owner> north = twins.startWith(NORTH, 100, 200);
+    for (long position = 300; position <= 400; position += 100) {
+      north.call(
+          owner -> {
+            owner.advance(100);
+            owner.snapshots.takeAll();
+          });
+      world.runFor(4 * World.SECOND_NS);
+      assertThat(north.agent().lastHeld()).containsExactly(100L, position);
+    }
+    assertThat(twins.rebootAndRestore(north)).isEqualTo(400);
+    twins.beginRestore(north, 0, true, false);
+    assertThat(twins.awaitRestore(north)).isEqualTo(100);
+  }
+
+  @Test
+  void snapshotThatIsDueWaitsForATwinThatLagsButNotForEver() {
+    FakeEndpoint<Owner> north = twins.startWith(NORTH, 100, 200);
+    north.call(
+        owner -> {
+          owner.advance(100);
+          owner.snapshots.take(STRATEGY);
+        });
+    world.runFor(32 * World.SECOND_NS);
+    assertThat(north.agent().lastHeld()).containsExactly(100L, 200L);
+    world.runFor(LIMIT_NS);
+    assertThat(north.agent().lastHeld()).containsExactly(100L, 300L);
   }
 
   @Test
@@ -143,7 +175,7 @@ final class SnapshotsTest {
     for (boolean finished = false; !finished; steps++) {
       Twins small = new Twins(steps, 20_000);
       FakeEndpoint<Owner> north = small.startWith(NORTH, 100, 200);
-      north.call(owner -> owner.snapshots.trust(STRATEGY, 200));
+      north.call(owner -> owner.snapshots.trust(STRATEGY, 200, Proof.TWINS));
       small.world.runUntil(() -> north.agent().trusted == 200, LIMIT_NS);
       small.beginSnapshotAt(north, 300);
       int[] left = {steps};

@@ -49,7 +49,7 @@ final class Twins {
   /** Starts a worker whose snapshots are all trusted. */
   FakeEndpoint<Owner> startTrusting(String node, long... positions) {
     FakeEndpoint<Owner> worker = startWith(node, positions);
-    worker.call(owner -> owner.snapshots.trust(Owner.STRATEGY, owner.position));
+    worker.call(owner -> owner.snapshots.trust(Owner.STRATEGY, owner.position, Proof.TWINS));
     world.runUntil(() -> worker.agent().trusted == worker.agent().position, LIMIT_NS);
     return worker;
   }
@@ -58,7 +58,7 @@ final class Twins {
   void beginSnapshotAt(FakeEndpoint<Owner> worker, long position) {
     worker.call(
         owner -> {
-          owner.snapshots.trust(Owner.STRATEGY, owner.position);
+          owner.snapshots.trust(Owner.STRATEGY, owner.position, Proof.TWINS);
           owner.advance(position - owner.position);
           owner.snapshots.takeAll();
         });

@@ -1,8 +1,10 @@
 package dev.twinlane.node.lane.state;
 
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Whether a strategy's two replicas agree, judged from the hashes in the log.
@@ -12,10 +14,16 @@ import java.util.List;
  * @param rebuild the position of the last order to rebuild both replicas, or 0
  * @param suspended why the strategy may not trade, or empty
  * @param waiting hashes that the other site has not matched yet, oldest first
+ * @param alone the site whose hash alone made {@code agreed}, if the other had none to compare
  */
 public record Agreement(
-    long agreed, long agreedHash, long rebuild, String suspended, List<Published> waiting) {
-  public static final Agreement NONE = new Agreement(0, 0, 0, "", List.of());
+    long agreed,
+    long agreedHash,
+    long rebuild,
+    String suspended,
+    List<Published> waiting,
+    @Since(3) Optional<Site> alone) {
+  public static final Agreement NONE = new Agreement(0, 0, 0, "", List.of(), Optional.empty());
 
   private static final int MAX_WAITING = 8;
   private static final String HOPELESS =
@@ -54,15 +62,15 @@ public record Agreement(
 
   /** Suspends the strategy until both replicas are rebuilt from agreed state and agree again. */
   public Agreement rebuilding(long position, String reason) {
-    return new Agreement(agreed, agreedHash, position, reason, List.of());
+    return new Agreement(agreed, agreedHash, position, reason, List.of(), alone);
   }
 
   /**
    * Takes in a hash that was logged at {@code position}.
    *
-   * @param alone whether there is no twin to wait for, as when the other site is declared gone
+   * @param noTwin whether there is no twin to wait for, as when the other site is declared gone
    */
-  public Agreement with(long position, Published published, boolean alone) {
+  public Agreement with(long position, Published published, boolean noTwin) {
     long checkpoint = published.checkpoint();
     if (checkpoint <= agreed) {
       return this;
@@ -78,21 +86,26 @@ public record Agreement(
         rest.add(other);
       }
     }
-    if (twin == null && !alone) {
+    if (twin == null && !noTwin) {
       rest.add(published);
       if (rest.size() > MAX_WAITING) {
         // The oldest stay, so a twin that lags by any amount still reaches one to compare with.
         rest.remove(MAX_WAITING / 2);
       }
-      return new Agreement(agreed, agreedHash, rebuild, suspended, rest);
+      return new Agreement(agreed, agreedHash, rebuild, suspended, rest, alone);
     }
     rest.removeIf(other -> other.checkpoint() <= checkpoint);
     if (twin == null || twin.hash() == published.hash()) {
       return new Agreement(
-          checkpoint, published.hash(), rebuild, checkpoint > rebuild ? "" : suspended, rest);
+          checkpoint,
+          published.hash(),
+          rebuild,
+          checkpoint > rebuild ? "" : suspended,
+          rest,
+          twin == null ? Optional.of(published.site()) : Optional.empty());
     }
     return suspended.isEmpty()
         ? rebuilding(position, "its replicas differed at position " + checkpoint)
-        : new Agreement(agreed, agreedHash, rebuild, HOPELESS, rest);
+        : new Agreement(agreed, agreedHash, rebuild, HOPELESS, rest, alone);
   }
 }
