@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Another member, as its last heartbeat on the present link described it. */
 public final class Peer implements LinkHandler {
   private static final long SILENCE_FADES_NS = 3_000_000_000L;
+  private static final long LAPSE_REMEMBERED_NS = 1_000_000_000L;
   private static final long NEVER_NS = Long.MIN_VALUE / 2;
 
   final String node;
@@ -45,6 +46,9 @@ public final class Peer implements LinkHandler {
 
   /** The longest silence that the peer has lately come back from. It fades with time. */
   private long longestSilenceNs;
+
+  /** When the peer's last lapse is forgotten. */
+  private long steadyAtNs = NEVER_NS;
 
   private int saidFlags;
   private long saidTerm;
@@ -75,10 +79,20 @@ public final class Peer implements LinkHandler {
     return inTouch() && !has(Flags.RECOVERING);
   }
 
-  /** Returns whether the peer answers, but far later than the third member does. */
+  /** Returns whether the peer is active, and its disk could save a vote. */
+  boolean canVote() {
+    return active() && !has(Flags.STALLED);
+  }
+
+  /**
+   * Returns whether the peer answers, but far later than the third member does. A third that comes
+   * and goes is no measure: the verdict would change faster than an election can end.
+   */
   boolean late() {
     Peer third = member.thirdOf(this);
-    return third.active() && roundTripNs() > member.limits.timeoutNs + 2 * third.roundTripNs();
+    return third.active()
+        && member.nowNs >= third.steadyAtNs
+        && roundTripNs() > member.limits.timeoutNs + 2 * third.roundTripNs();
   }
 
   /**
@@ -243,6 +257,9 @@ public final class Peer implements LinkHandler {
     // Up to the last poll, so that a pause of this member is not blamed on the peer.
     long silenceNs = Math.min(member.nowNs - heardNs, member.limits.timeoutNs);
     longestSilenceNs = Math.max(longestSilenceNs, silenceNs);
+    if (silenceNs == member.limits.timeoutNs) {
+      steadyAtNs = member.nowNs + LAPSE_REMEMBERED_NS;
+    }
     heardNs = member.environment.nowNs();
     member.inbox.onFrame(this, buffer, offset, length);
   }

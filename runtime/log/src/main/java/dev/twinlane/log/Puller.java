@@ -58,6 +58,10 @@ final class Puller {
       agreed = member.canStore(shipment) ? store.adopt(shipment) : LogStore.MISMATCH;
       store.commit(Math.min(agreed, shipment.commit()));
       store.raiseFloor(shipment.floor());
+      if (member.site != null && peer.site != null) {
+        // The leader's floor waits for this site, which must be able to let go of a long backlog.
+        store.raiseFloor(Math.min(agreed, shipment.durable()));
+      }
     }
     if (!awaited) {
       // The frames before the last show that the source is at work.

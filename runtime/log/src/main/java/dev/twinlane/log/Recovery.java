@@ -22,6 +22,7 @@ final class Recovery {
   private final Answer[] answers = {new Answer(), new Answer()};
   private final DiskVerdict verdict;
   private boolean generationTaken;
+  private boolean crowded;
   private Phase phase = Phase.CATCHING_UP;
 
   Recovery(Member member) throws IOException {
@@ -80,6 +81,11 @@ final class Recovery {
 
   boolean ended() {
     return phase == Phase.ENDED;
+  }
+
+  /** Returns whether the log that it fetches has crowded its disk, so that it has to trim. */
+  boolean needsRoom() {
+    return crowded && !member.lacksSummary();
   }
 
   /** Returns whether the disk has given any reason to read all of it before it is used. */
@@ -159,6 +165,10 @@ final class Recovery {
     if (member.repair.foundDamage()) {
       verdict.condemn();
     }
+    crowded |=
+        behind()
+            && member.repair.sound()
+            && store.bytes() > store.reserve.roomBytes() / member.limits.lanesPerDisk / 2;
     if (answers[0].given && answers[1].given) {
       takeGeneration();
       for (int i = 0; i < answers.length; i++) {

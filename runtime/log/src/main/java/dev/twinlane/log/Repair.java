@@ -144,16 +144,19 @@ public final class Repair {
     boolean shifted = firstWanted(damage) > damage.start().position();
     patching = true;
     store.writer.seal();
-    store.afterWritesAndReads(
+    store.patch(
         () -> write(segment, damage.start().offset(), patch.flip()),
-        () -> {
+        written -> {
+          patching = false;
+          if (!written) {
+            return;
+          }
           member.note("repaired " + segment.name + " up to position " + last);
           store.segments.grow(segment, endOffset);
           if (shifted) {
             segment.rearranged();
           }
           store.damageMended();
-          patching = false;
           askAtNs = 0;
           turn = 1 - turn;
         });

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -192,6 +193,20 @@ class SlowPartsTest {
 
     cluster.awaitProgress();
     assertThat(terms()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, 100", "0, 800"})
+  void laneThatHasBouncedStillLeavesASiteThatAloneIsLate(int wellMs, int lateMs) {
+    for (Site late : List.of(SOUTH, NORTH, SOUTH)) {
+      setInputDelayMs(late, 200);
+      cluster.await(() -> cluster.leads(late.other(), 0));
+      setInputDelayMs(late, 0);
+    }
+    cluster.runMs(wellMs);
+    setInputDelayMs(NORTH, lateMs);
+
+    assertThat(cluster.await(() -> cluster.leads(SOUTH, 0))).isLessThan(500);
   }
 
   /** Returns how long a new batch takes until both sites know that it is committed. */

@@ -107,7 +107,7 @@ public final class TrailKeeper {
     }
     for (int bytes = 0; bytes < CATCH_UP_SLICE_BYTES; ) {
       if (reader == null) {
-        reader = log.reader(filling.last + 1);
+        reader = log.ownersReader(filling.last + 1);
       }
       Batch batch = filling.length < pieceBytes ? reader.next() : null;
       if (batch == null) {

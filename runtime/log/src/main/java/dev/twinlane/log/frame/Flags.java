@@ -46,6 +46,15 @@ public final class Flags {
   /** The leader's input reaches the sender first, so batches may name it instead of holding it. */
   public static final int SHARES_INPUT = 1 << 16;
 
+  /** The sender's disk has no room for a term's entries, though it may have for a vote. */
+  public static final int NO_ROOM = 1 << 17;
+
+  /** The witness could elect the sending site, which would first fetch what it lacks from there. */
+  public static final int ELECTABLE = 1 << 18;
+
+  /** The witness has dropped entries that the receiver lacks. */
+  public static final int TOO_FAR_BEHIND = 1 << 19;
+
   private Flags() {}
 
   public static int when(boolean condition, int flag) {

@@ -114,7 +114,10 @@ public final class DiskReserve implements Job {
     releaseIfFull();
     long neededBytes = (long) limits.lanesPerDisk * fileBytes(measured);
     if (!held && measured.freeBytes() > bytesOf(measured.totalBytes()) + 2 * neededBytes) {
-      hold();
+      if (!NoRoom.attempt(disk, this::hold).isEmpty()) {
+        disk.delete(name + ".draft");
+        measured = disk.space();
+      }
     }
   }
 

@@ -87,13 +87,19 @@ public final class Summaries {
 
   private void write(Stored next, Runnable then) {
     writing = true;
-    Jobs.submit(
-        store.upkeep,
-        () -> SmallFiles.write(store.disk, name, CODEC.toBytes(next)),
-        () -> {
+    store.upkeep.submit(
+        () ->
+            NoRoom.attempt(
+                store.disk, () -> SmallFiles.write(store.disk, name, CODEC.toBytes(next))),
+        noRoom -> {
           writing = false;
-          stored = next;
-          then.run();
+          if (noRoom.isEmpty()) {
+            stored = next;
+            then.run();
+          } else {
+            // The owner and the peer both offer theirs again.
+            store.archive.delete(name + ".draft");
+          }
           writeQueued();
         });
   }

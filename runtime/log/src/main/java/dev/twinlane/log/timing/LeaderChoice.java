@@ -29,6 +29,13 @@ public final class LeaderChoice {
   private static final int STABLE_TIMEOUTS = 10;
   private static final long LONGEST_STABLE_NS = 8_000_000_000L;
   private static final long BOUNCE_NS = 2_000_000_000L;
+
+  /**
+   * A leader that has been in time for this long is not made late by leading, and one that is this
+   * much later has nothing to lose by moving. Neither keeps a lane that has bounced.
+   */
+  private static final long KEEP_REFUTED_NS = 250_000_000L;
+
   private static final int MOST_VISITS = 3;
   private static final long VISIT_REMEMBERED_NS = 30_000_000_000L;
 
@@ -41,6 +48,7 @@ public final class LeaderChoice {
 
   private long weighedNs;
   private long laterForNs;
+  private long wellForNs;
   private long otherWorseNs;
   private long ledNs;
   private int visits = -1;
@@ -69,6 +77,7 @@ public final class LeaderChoice {
     boolean bounced = !home && gaveUp && nowNs - ledNs < BOUNCE_NS;
     keepUntilNs = bounced ? nowNs + LONGEST_STABLE_NS : 0;
     gaveUp = false;
+    wellForNs = 0;
     regret = 0;
     weighedNs = nowNs;
     otherWorseNs = nowNs;
@@ -84,6 +93,10 @@ public final class LeaderChoice {
     long laterNs = Math.max(0, ownNs - otherNs - marginNs);
     // A change at both sites shows here first, so no lead counts for more than it has lasted.
     laterForNs = laterNs == 0 ? 0 : laterForNs + spanNs;
+    wellForNs = laterNs == 0 ? wellForNs + spanNs : 0;
+    if (Math.max(wellForNs, laterNs) > KEEP_REFUTED_NS) {
+      keepUntilNs = 0;
+    }
     laterNs = Math.min(laterNs, laterForNs + MARGIN_NS);
     long soonerNs = Math.max(0, otherNs - ownNs - marginNs / 2);
     regret -= regret * spanNs / FORGETTING_NS;

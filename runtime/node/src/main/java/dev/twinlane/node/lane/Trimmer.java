@@ -29,7 +29,10 @@ final class Trimmer {
   }
 
   void poll(LaneState state, long nowNs) {
-    if (encoding || nowNs < dueNs || state.position == 0 || state.position > log.commitPosition()) {
+    if (encoding
+        || nowNs < dueNs
+        || state.position == 0
+        || state.position > log.applicablePosition()) {
       return;
     }
     dueNs = nowNs + Math.max(SHORTEST_GAP_NS, GAP_PER_STRATEGY_NS * state.strategies().size());

@@ -1,0 +1,29 @@
+package dev.twinlane.log.store;
+
+import dev.twinlane.io.Disk;
+import java.io.IOException;
+
+/**
+ * Tells a lack of room from a disk that fails. Another program can take the last block at any
+ * moment, which passes, so it must not stop the node. Any other error does.
+ */
+public final class NoRoom {
+  private NoRoom() {}
+
+  /** Runs work that can be repeated. Returns why it found no room, or an empty string. */
+  public static String attempt(Disk disk, Jobs.Action action) throws IOException {
+    try {
+      action.run();
+      return "";
+    } catch (IOException e) {
+      // Java gives only the system's text, which may be in another language.
+      String text = String.valueOf(e.getMessage());
+      if (text.contains("No space left on device")
+          || text.contains("Disk quota exceeded")
+          || (!text.contains("Input/output error") && disk.space().freeBytes() == 0)) {
+        return text;
+      }
+      throw e;
+    }
+  }
+}
