@@ -163,10 +163,8 @@ public final class LogLane implements Agent {
     log.setInputDelayNs(inputs.delayNs(nowNs));
     workersCanTrade = traffic.ableHere(state, nowNs);
     long logDeadlineNs = log.poll(nowNs);
-    boolean more = false;
-    if (log.serving()) {
-      more = follow();
-    }
+    boolean applying = log.serving() || log.applicablePosition() > 0;
+    boolean more = applying && follow();
     fitness.onApplied(log.serving() && state.position >= log.commitPosition(), nowNs);
     long lastPosition = log.lastPosition();
     deadlineNs = Math.min(deadlineNs, halts.poll(nowNs));
@@ -177,6 +175,8 @@ public final class LogLane implements Agent {
       traffic.poll(state, nowNs);
       deadlineNs = Math.min(deadlineNs, streams.pump(state, nowNs));
       peerLogServer.poll();
+    }
+    if (applying) {
       retention.measure(state, nowNs);
       trimmer.poll(state, nowNs);
       deadlineNs = Math.min(deadlineNs, trail.poll(log, state.position, nowNs));
@@ -210,7 +210,7 @@ public final class LogLane implements Agent {
         controls.startOver();
         halts.onLogged(state.halts);
       }
-      reader = log.reader(state.position + 1);
+      reader = log.ownersReader(state.position + 1);
     }
     int bytes = 0;
     Batch batch;

@@ -1,0 +1,76 @@
+package dev.twinlane.sim;
+
+import static dev.twinlane.fakes.World.SECOND_NS;
+import static dev.twinlane.sim.Script.NORTH_LOG;
+import static dev.twinlane.sim.Script.NORTH_WORKER;
+import static dev.twinlane.sim.Script.SOUTH_LOG;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.fakes.FakeVolume;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A log node catches up with any backlog, and outlasts a full disk. */
+class CatchUpRoomScriptsTest {
+  private static final List<String> LOGS = List.of(NORTH_LOG, SOUTH_LOG);
+  private static final long DISK_BYTES = 768 << 10;
+
+  @Seeds
+  void siteThatLostPowerCatchesUpWithMoreLogThanItsDiskHolds(long seed) {
+    Setting setting = setting(seed);
+    setting.snapshotIntervalMs = 1500;
+    Script script = onSmallDisks(setting);
+    script.powerOff(15_000, NORTH_LOG, NORTH_WORKER);
+    script.runMs(15_000 + 20_000);
+
+    assertThat(script.lane(NORTH_LOG).member().waiting()).as("20 s after its return").isEmpty();
+    assertThat(ordersIn(script, 2000)).isPositive();
+  }
+
+  @Test
+  void siteThatLostPowerCatchesUpWithASiteWhoseDiskIsLarger() {
+    Script script = onSmallDisks(setting(1));
+    script.node(SOUTH_LOG).data().setCapacityBytes(1L << 30);
+    script.powerOff(10_000, NORTH_LOG, NORTH_WORKER);
+    script.runMs(10_000 + 15_000);
+
+    assertThat(script.lane(NORTH_LOG).member().waiting()).as("15 s after its return").isEmpty();
+  }
+
+  @Seeds
+  void logNodeOutlastsAProgramThatKeepsItsDiskFull(long seed) {
+    Script script = onSmallDisks(setting(seed));
+    FakeVolume disk = script.node(NORTH_LOG).data();
+    long foreignBytes = 0;
+    for (int i = 0; i < 250; i++) {
+      foreignBytes = Math.max(foreignBytes, DISK_BYTES - disk.usedBytes());
+      disk.setForeignBytes(foreignBytes);
+      script.runMs(20);
+    }
+
+    assertThat(script.count("stopped by its disk")).isZero();
+  }
+
+  private static int ordersIn(Script script, long durationMs) {
+    long fromNs = script.nowNs();
+    script.runMs(durationMs);
+    return script.tap.sentSince(fromNs).size();
+  }
+
+  private static Setting setting(long seed) {
+    Setting setting = Setting.northTrades(seed);
+    setting.marketNs = 120 * SECOND_NS;
+    return setting;
+  }
+
+  private static Script onSmallDisks(Setting setting) {
+    Script script = new Script(setting);
+    script.runUntil(() -> script.count("log trimmed") > 0);
+    shrinkDisks(script);
+    return script;
+  }
+
+  private static void shrinkDisks(Script script) {
+    LOGS.forEach(log -> script.node(log).data().setCapacityBytes(DISK_BYTES));
+  }
+}
