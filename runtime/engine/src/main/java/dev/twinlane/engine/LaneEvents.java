@@ -73,7 +73,7 @@ final class LaneEvents {
     } else if (entry instanceof Entry.Session session) {
       session(session);
     } else if (entry instanceof Entry.FeedGap gap) {
-      runner.cursor().causedBy(Order.Cause.COMMAND, runner.timeNs());
+      runner.cursor().causedBy(Order.Cause.COMMAND, runner.knownMarketNs());
       runner.run(Callback.FEED_GAP, gap.to() - gap.from());
     } else if (entry instanceof Entry.LateStart start) {
       runner.waitForPrices(start.pricesByNs());
@@ -105,7 +105,9 @@ final class LaneEvents {
     runner.advanceTime(session.timeNs());
     boolean revised = fields.followsRevisedRules();
     // A strategy that is deployed during the day hears of the open hours after it.
-    runner.cursor().causedBy(Order.Cause.COMMAND, revised ? runner.timeNs() : session.timeNs());
+    runner
+        .cursor()
+        .causedBy(Order.Cause.COMMAND, revised ? runner.knownMarketNs() : session.timeNs());
     if (fields.raise(Field.DAY, Sequences.day(session.feedSequence()))) {
       ledger.beginDay();
     }

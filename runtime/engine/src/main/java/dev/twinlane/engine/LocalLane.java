@@ -96,10 +96,8 @@ public final class LocalLane {
 
   /** Appends a report, after giving it the current epoch. */
   public void append(Report report) {
-    if (report.type == Report.Type.CANCELLED_UNSENT) {
-      // What it causes bears the feed's time, so the clock entry that was left out now counts.
-      replica.runner().advanceTime(nextClockNs - CLOCK_NS);
-    }
+    // What follows may bear the feed's time, so the clock entry that was left out now counts.
+    replica.runner().advanceTime(nextClockNs - CLOCK_NS);
     report.epoch = replica.epoch();
     report.write(record, BODY);
     apply(Report.BYTES);

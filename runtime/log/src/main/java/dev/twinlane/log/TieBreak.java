@@ -87,7 +87,7 @@ final class TieBreak {
   void poll(long nowNs) {
     Rift.Stage stage = watch(nowNs);
     if (chosen != null) {
-      review(chosen, nowNs);
+      review(chosen, stage, nowNs);
     } else if (stage == Rift.Stage.PROVEN) {
       long longerNs = Math.min(8 * HEALED_TIMEOUTS * timeoutNs, LONGEST_BACK_OFF_NS);
       backOffNs = nowNs - healedNs < SPLIT_REMEMBERED_NS ? longerNs : 0;
@@ -112,8 +112,8 @@ final class TieBreak {
     return furthest;
   }
 
-  private void review(Site current, long nowNs) {
-    Reason present = reasonToEnd(current, nowNs);
+  private void review(Site current, Rift.Stage stage, long nowNs) {
+    Reason present = reasonToEnd(current, stage, nowNs);
     if (present != reason) {
       reason = present;
       settledNs = nowNs;
@@ -123,7 +123,7 @@ final class TieBreak {
     }
     environment.event(
         Event.Kind.ELECTION, "the choice of " + current.label() + " has ended: " + reason.text);
-    if (reason == Reason.HEALED || healed(current)) {
+    if (reason == Reason.HEALED || healed(current) || !able(current.other())) {
       chosen = null;
       healedNs = nowNs;
       rifts.forEach(Rift::forgetSites);
@@ -158,15 +158,27 @@ final class TieBreak {
     };
   }
 
-  private Reason reasonToEnd(Site site, long nowNs) {
+  private Reason reasonToEnd(Site site, Rift.Stage stage, long nowNs) {
     if (!able(site)) {
-      return able(site.other()) && nowNs >= graceEndsNs ? Reason.FAILED : Reason.NONE;
+      // With a log node lost at each site, each must lead the lanes that are left to it.
+      boolean shutsOut = stage == Rift.Stage.NONE && aloneInALane(site.other());
+      return (able(site.other()) || shutsOut) && nowNs >= graceEndsNs ? Reason.FAILED : Reason.NONE;
     }
     graceEndsNs = 0;
     if (healed(site.other())) {
       return Reason.HEALED;
     }
     return able(site.other()) && fitness(site.other()) > fitness(site) ? Reason.UNFIT : Reason.NONE;
+  }
+
+  private boolean aloneInALane(Site site) {
+    for (int i = 0; i < lanes.size(); i++) {
+      Peer[] sites = lanes.get(i).peers;
+      if (sites[site.ordinal()].active() && !sites[site.other().ordinal()].active()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** One of the other site's log nodes may be down, which must not keep its others shunned. */

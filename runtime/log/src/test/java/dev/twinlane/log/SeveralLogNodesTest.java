@@ -57,6 +57,17 @@ class SeveralLogNodesTest {
     cluster.checkHistory();
   }
 
+  @Test
+  void theChoiceShutsOutNoLaneWhenEachSiteHasLostALogNode() {
+    cluster.world.node("south.log").crashSilently();
+    cluster.network.cut("north.log2", "south.log2");
+    cluster.await(() -> cluster.leadsAll(NORTH));
+    cluster.world.node("north.log2").crashSilently();
+
+    cluster.await(() -> cluster.leads(NORTH, 0) && cluster.leads(SOUTH, 1));
+    cluster.checkHistory();
+  }
+
   private void split() {
     cluster.network.cut("north.log", "south.log");
     cluster.network.cut("north.log2", "south.log2");

@@ -108,7 +108,7 @@ public final class Bookkeeper {
     // A cancellation is no news of the market, so what it causes is as old as the strategy's
     // prices.
     long causeNs =
-        fields.followsRules(2) ? runner.feedTimeNs() : Math.max(report.timeNs, runner.timeNs());
+        fields.followsRules(2) ? runner.knownMarketNs() : Math.max(report.timeNs, runner.timeNs());
     runner.cursor().causedBy(Order.Cause.REPORT, causeNs);
     for (int i = 0; i < count; i++) {
       runner.run(Callback.CANCELLED_UNSENT, updates.get(i));

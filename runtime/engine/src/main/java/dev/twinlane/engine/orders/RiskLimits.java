@@ -17,6 +17,8 @@ import dev.twinlane.wire.Ticks;
  * busy strategy can always get out of the market.
  */
 final class RiskLimits {
+  private static final long FEED_BEHIND_NS = 500_000_000L;
+
   private static final long BPS = 10_000;
 
   private final Deployment.Limits limits;
@@ -139,9 +141,11 @@ final class RiskLimits {
       fields.set(ReplicaFields.Field.LAST_DENIAL, denial.ordinal());
       fields.set(ReplicaFields.Field.LAST_DENIAL_NS, nowNs);
     }
-    if (isBreach(denial)) {
-      breaches.spend(1, nowNs);
-      fields.set(ReplicaFields.Field.RUNAWAY, breaches.has(0, nowNs) ? 0 : 1);
+    // Log time stands still while ticks catch up with a report, which is not the strategy's haste.
+    long marketNs = runner.knownMarketNs();
+    if (isBreach(denial) && !(denial == Denial.RATE && nowNs - marketNs > FEED_BEHIND_NS)) {
+      breaches.spend(1, marketNs);
+      fields.set(ReplicaFields.Field.RUNAWAY, breaches.has(0, marketNs) ? 0 : 1);
     }
     return denial;
   }

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * the log, and takes an item only if it is the next one, so nothing is skipped or repeated.
  *
  * <p>The feed moves on to the next trading day once both streams have ended the last one, and the
- * reports follow once that day's open is logged. So the open parts the two days in the log.
+ * reports follow once that day's open is logged. So the open parts the two days in the log. Within
+ * a day, {@link EarlyReports} keeps reports from overtaking a backlog of ticks.
  */
 final class Sequencer {
   private static final long CLOCK_INTERVAL_NS = 5_000_000L;
@@ -37,7 +38,8 @@ final class Sequencer {
   private final Appender appender;
   private final RecentFeed recent;
   private final Input feed;
-  private final Input reports;
+  private final Reports reports;
+  private final EarlyReports early;
   private final Symbols symbols = new Symbols();
   private final Report report = new Report();
   private Entry.@Nullable Session session;
@@ -61,6 +63,7 @@ final class Sequencer {
     this.feed = new Feed(inputs.feed(), state.nextFeedSequence, window);
     this.reports =
         new Reports(inputs.reports(), state.nextReportSequence, Math.max(64, window / 16));
+    early = new EarlyReports(settings.readyLagNs());
     session = state.session;
     sources = state.sources;
     reduceAll = state.reduceAll;
@@ -129,6 +132,9 @@ final class Sequencer {
       start(nowNs);
     }
     if (started && !halted) {
+      boolean stopped = feed.ended || appender.roomForTicks() == 0;
+      early.watch(timeNs, stopped, reports.source.delayNs(nowNs), nowNs);
+      reports.takeDue();
       feed.allow(appender.roomForTicks());
       reports.allow(appender.resting() ? 0 : Long.MAX_VALUE);
     }
@@ -179,8 +185,9 @@ final class Sequencer {
     if (halted || heard.startedNs() <= logged.life().startedNs()) {
       return;
     }
-    if (!logged.life().equals(StreamMessage.Life.UNKNOWN) && reports.next > heard.firstReport()) {
-      haltForForgetting(heard.firstReport(), reports.next);
+    long readBelow = Math.max(reports.next, reports.heardBelow);
+    if (!logged.life().equals(StreamMessage.Life.UNKNOWN) && readBelow > heard.firstReport()) {
+      haltForForgetting(heard.firstReport(), readBelow);
     } else {
       logSources(new Entry.Sources(logged.feed(), logged.reports(), heard));
     }
@@ -307,6 +314,7 @@ final class Sequencer {
     void take(DirectBuffer buffer, int offset, int length) {
       if (Codec.tag(buffer, offset) == Ticks.TAG) {
         takeTicks(buffer, offset, length);
+        reports.takeDue();
         return;
       }
       StreamMessage message = StreamMessage.CODEC.decode(buffer, offset, length);
@@ -355,8 +363,8 @@ final class Sequencer {
   }
 
   private final class Reports extends Input {
-    /** The number after the last report taken in this term. No later heartbeat can show less. */
-    private long takenBelow;
+    /** The number after the last report heard in this term. No later heartbeat can show less. */
+    private long heardBelow;
 
     Reports(Source source, long next, int window) {
       super(source, next, window);
@@ -366,19 +374,41 @@ final class Sequencer {
     public void onHeartbeat(StreamMessage.Source identity, long heartbeatNs, long published) {
       super.onHeartbeat(identity, heartbeatNs, published);
       // A machine that is put back whole, with its memory or its clock, shows no new life.
-      if (published < takenBelow) {
-        haltForForgetting(published, takenBelow);
+      if (published < heardBelow) {
+        haltForForgetting(published, heardBelow);
       }
     }
 
     @Override
     void take(DirectBuffer buffer, int offset, int length) {
+      long madeNs = 0;
       if (Codec.tag(buffer, offset) == Report.TAG) {
         report.read(buffer, offset, length);
         MalformedException.check(
             report.type != Report.Type.CANCELLED_UNSENT, "only an emitter cancels unsent");
+        heardBelow = Math.max(heardBelow, report.sequence + 1);
+        madeNs = report.timeNs;
+      } else {
+        StreamMessage.CODEC.decode(buffer, offset, length);
+      }
+      if (!early.hold(madeNs, timeNs, buffer, offset, length)) {
+        log(buffer, offset, length);
+      }
+    }
+
+    /** Logs the reports that the feed has caught up with. */
+    void takeDue() {
+      DirectBuffer item;
+      while (!halted && (item = early.takeDue(timeNs)) != null) {
+        log(item, 0, item.capacity());
+      }
+    }
+
+    private void log(DirectBuffer buffer, int offset, int length) {
+      if (Codec.tag(buffer, offset) == Report.TAG) {
+        report.read(buffer, offset, length);
         if (report.sequence == next) {
-          takenBelow = ++next;
+          next++;
           if (state.find(report.order.strategy) != null) {
             appender.add(buffer, offset, length);
           }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class SequencerTest {
+  private static final long MS = 1_000_000;
   private static final StreamMessage.Source TODAY = new StreamMessage.Source(1);
 
   private final SoloLog log = new SoloLog();
@@ -205,6 +206,41 @@ class SequencerTest {
     log.commit();
 
     assertThat(log.state.halt).isEmpty();
+  }
+
+  @Test
+  void reportWaitsForABacklogOfTicksAndThenKeepsItsPlaceAmongThem() {
+    reports.give(fillAt(20_000 * MS));
+    for (long ms = 0; ms < 20_000; ms += 50) {
+      heartbeat(ms * MS, 0);
+    }
+    assertThat(log.state.nextReportSequence).isZero();
+
+    heartbeat(20_000 * MS, 0);
+    assertThat(log.state.nextReportSequence).isOne();
+  }
+
+  @Test
+  void reportWaitsOnlyBrieflyForAFeedThatStands() {
+    reports.give(fillAt(20_000 * MS));
+    sequencer.poll(60_000 * MS);
+    log.commit();
+    assertThat(log.state.nextReportSequence).as("after a pause of the leader").isZero();
+
+    for (long ms = 0; ms <= 500; ms += 10) {
+      sequencer.poll((60_000 + ms) * MS);
+    }
+    log.commit();
+    assertThat(log.state.nextReportSequence).isOne();
+  }
+
+  private static UnsafeBuffer fillAt(long timeNs) {
+    Report report = new Report();
+    report.type = Report.Type.FILL;
+    report.timeNs = timeNs;
+    UnsafeBuffer buffer = new UnsafeBuffer(new byte[Report.BYTES]);
+    report.write(buffer, 0);
+    return buffer;
   }
 
   private void takeTwoReports() {
