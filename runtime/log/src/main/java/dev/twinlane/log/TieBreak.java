@@ -199,10 +199,21 @@ final class TieBreak {
   private int merit(Site site) {
     int led = 0;
     for (Member lane : lanes) {
-      Peer peer = lane.peers[site.ordinal()];
-      led += peer.has(Flags.LEADER) && peer.term == lane.ballot.term() ? 1 : 0;
+      led += ledLast(lane, lane.peers[site.ordinal()]) ? 1 : 0;
     }
     return ((able(site) ? 3 : 0) + fitness(site)) * (lanes.size() + 1) + led;
+  }
+
+  /** While nobody leads, as when the witness comes back, the longer log shows who did. */
+  private static boolean ledLast(Member lane, Peer site) {
+    Peer other = lane.thirdOf(site);
+    boolean ahead =
+        site.lastTerm == other.lastTerm ? site.last > other.last : site.lastTerm > other.lastTerm;
+    return leads(lane, site) || (ahead && !leads(lane, other));
+  }
+
+  private static boolean leads(Member lane, Peer site) {
+    return site.has(Flags.LEADER) && site.term == lane.ballot.term();
   }
 
   /** Returns whether a site is in touch in every lane, and lacks nothing that was dropped here. */
