@@ -15,3 +15,5 @@ a new life's first report. That holds even if the exchange has since made more r
 **Left.** If the exchange goes back, passes the lost numbers and restarts again, all while no leader hears it, nothing shows the loss but a report that contradicts a replica.
 
 **Not taken.** Comparing the cursor with any heartbeat: a new leader may read old heartbeats from a slow link, and would halt a sound lane.
+
+**Rerun.** `exchange-rolled-back.sh` exits with 0 on real processes: both lanes halt, and `positions` says INCOMPLETE.

@@ -91,11 +91,11 @@ final class TieBreak {
     } else if (stage == Rift.Stage.PROVEN) {
       long longerNs = Math.min(8 * HEALED_TIMEOUTS * timeoutNs, LONGEST_BACK_OFF_NS);
       backOffNs = nowNs - healedNs < SPLIT_REMEMBERED_NS ? longerNs : 0;
-      choose(provisional != null && able(provisional) ? provisional : best());
+      choose(candidate());
     } else if (stage == Rift.Stage.NONE) {
       provisional = null;
-    } else if (provisional == null || !able(provisional)) {
-      provisional = best();
+    } else {
+      provisional = candidate();
     }
   }
 
@@ -142,7 +142,14 @@ final class TieBreak {
     save();
   }
 
-  private Site best() {
+  /** A provisional choice is kept once it leads a lane, and so may be trading. */
+  private Site candidate() {
+    Site site = provisional;
+    if (site != null
+        && able(site)
+        && lanes.stream().anyMatch(lane -> leads(lane, lane.peers[site.ordinal()]))) {
+      return site;
+    }
     return merit(Site.SOUTH) > merit(Site.NORTH) ? Site.SOUTH : Site.NORTH;
   }
 
