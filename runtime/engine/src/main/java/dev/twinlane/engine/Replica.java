@@ -3,6 +3,7 @@ package dev.twinlane.engine;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.artifact.Artifacts;
+import dev.twinlane.engine.artifact.LoadedData;
 import dev.twinlane.engine.insight.Gauges;
 import dev.twinlane.engine.insight.StrategyLog;
 import dev.twinlane.engine.orders.Bookkeeper;
@@ -34,6 +35,7 @@ public final class Replica implements Stateful {
   private final Runner runner;
   private final Bookkeeper bookkeeper;
   private List<NamedState> state = List.of();
+  private List<LoadedData> loadedData = List.of();
   private final Strategy code;
   private final StrategyLog log = new StrategyLog();
   private final Gauges gauges = new Gauges();
@@ -134,6 +136,11 @@ public final class Replica implements Stateful {
   }
 
   Optional<Throwable> declare(Map<String, DataSet> data) {
+    loadedData =
+        data.values().stream()
+            .filter(LoadedData.class::isInstance)
+            .map(LoadedData.class::cast)
+            .toList();
     StateAllocator allocator = new StateAllocator(deployment, ledger, data, gauges);
     Optional<Throwable> bug = runner.declare(allocator);
     state = allocator.seal();
@@ -308,10 +315,29 @@ public final class Replica implements Stateful {
 
   /**
    * Returns how a report contradicted this replica (an unknown epoch or order, or other terms), or
-   * empty. Such a replica must emit nothing. Fills are booked all the same.
+   * empty. Such a replica must emit nothing until its twin has had the same hash. Fills are booked
+   * all the same.
    */
   public String contradiction() {
     return ledger.fields.contradiction();
+  }
+
+  /**
+   * Returns how this machine has spoiled the replica or a data set that it reads, or empty. It is
+   * no part of the replicated state. Such a replica must be replaced, and nothing of it may be sent
+   * or saved.
+   */
+  public String damage() {
+    for (int i = 0; i < loadedData.size(); i++) {
+      if (loadedData.get(i).isDamaged()) {
+        ledger.memory.distrust("a data set that it reads is damaged in memory");
+      }
+    }
+    return ledger.memory.damage();
+  }
+
+  public boolean reads(LoadedData data) {
+    return loadedData.contains(data);
   }
 
   /** Returns what its fills add up to in each symbol, which leaves out start-of-day positions. */

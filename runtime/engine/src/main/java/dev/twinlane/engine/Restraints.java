@@ -60,7 +60,8 @@ public final class Restraints {
   private Denial standingBar() {
     if (fields.get(Field.HALTED_AT) != 0) {
       return Denial.HALTED;
-    } else if (fields.get(Field.PAUSED) != 0) {
+    } else if (fields.get(Field.PAUSED) != 0
+        || (!fields.contradiction().isEmpty() && fields.followsRules(2))) {
       return Denial.PAUSED;
     }
     return fields.get(Field.RUNAWAY) != 0 ? Denial.RUNAWAY : Denial.NONE;

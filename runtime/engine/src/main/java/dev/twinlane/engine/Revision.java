@@ -32,7 +32,10 @@ final class Revision {
   private String step = "declare";
   private Optional<Throwable> bug = Optional.empty();
 
-  /** Does all the work but the last writes. Slow. */
+  /**
+   * Does all the work but the last writes. Slow. If the machine lacks memory, it throws and leaves
+   * no trace.
+   */
   Revision(Replica old, Entry.Change.Action action, Deployment next, Artifacts materials) {
     this.old = old;
     this.next = next;
@@ -51,6 +54,9 @@ final class Revision {
       // Its message may differ between JVMs, and a fault's text is hashed.
       step = "loading";
       bug = Optional.of(new IllegalStateException("the class cannot be used", unusable));
+    } catch (OutOfMemoryError e) {
+      release();
+      throw e;
     }
     made.subscription().parameterUse.stopWatching();
   }
@@ -146,12 +152,16 @@ final class Revision {
                 .orElseGet(this::unusedParameters),
             former.fate(made.state()),
             setsPositions() ? made.holdings() : List.of());
+    release();
+    return outcome;
+  }
+
+  private void release() {
     if (sharesMemory()) {
       old.ledger().memory.rollBack();
     } else {
       made.ledger().memory.free();
     }
-    return outcome;
   }
 
   /** Returns the replica that goes on: the new one, or after a bug the old one, faulted. */
@@ -173,6 +183,12 @@ final class Revision {
     }
     if (resumes) {
       ledger.restraints.resume();
+    }
+    if ((resumes || next.retired()) && ledger.fields.followsRules(2)) {
+      ledger.fields.setContradiction("");
+    }
+    if (!old.damage().isEmpty()) {
+      ledger.memory.distrust(old.damage());
     }
     if (next.retired()) {
       made.runner().cancelOrders();

@@ -5,7 +5,7 @@ import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.Warmup;
 import dev.twinlane.engine.artifact.Artifacts;
-import dev.twinlane.engine.sandbox.StrategyCode;
+import dev.twinlane.engine.sandbox.ReachedClasses;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
@@ -19,9 +19,12 @@ public interface WorkerHooks {
   /** Looking it up takes microseconds, and makes garbage. */
   ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-  /** Turns a jar into a maker of strategies by class name. Called on a background thread. */
+  /**
+   * Turns a jar into a maker of strategies, which is always given the same class name. Called on a
+   * background thread.
+   */
   default Function<String, Strategy> load(byte[] jar) {
-    return new StrategyCode(jar)::create;
+    return new ReachedClasses(jar);
   }
 
   /** Has the JVM compile a class before it trades. Called once for it, on a background thread. */
@@ -32,6 +35,14 @@ public interface WorkerHooks {
   /** Returns all the memory of the worker's machine or container. Called once, at the start. */
   default long memoryBytes() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  /**
+   * Throws {@link OutOfMemoryError} if more than a share of the heap is taken for good. Called on a
+   * background thread.
+   */
+  default void requireHeapBelow(int percent) {
+    HeapRoom.require(percent);
   }
 
   /** Returns the processor time that the calling thread has used. */

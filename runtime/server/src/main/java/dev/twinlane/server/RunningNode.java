@@ -18,6 +18,7 @@ import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.lane.feed.RecentFeed;
+import dev.twinlane.state.MemoryBudget;
 import dev.twinlane.state.PageSupply;
 import dev.twinlane.trail.StoredTrail;
 import dev.twinlane.trail.TrailService;
@@ -57,6 +58,7 @@ final class RunningNode implements Closeable {
     addresses = new AddressBook(clusterDirectory, config, node, identity, console);
     if (Names.workerOf(node) > 0) {
       PageSupply.install(new KernelPages());
+      MemoryBudget.limitTo(NodeJvm.stateBytes());
     }
     List<String> endpoints = ClusterConfig.endpointsOf(config.topology(), node);
     for (String endpoint : endpoints) {

@@ -36,13 +36,20 @@ public final class Block {
    * @param memoryBytes the size of the memory that the block serves
    */
   public Block(long bytes, long zeroedBytes, long memoryBytes) {
+    this(bytes, zeroedBytes, memoryBytes, 0);
+  }
+
+  /**
+   * Likewise, and takes {@code budgetBytes} from the {@link MemoryBudget} if it lies off the heap.
+   */
+  Block(long bytes, long zeroedBytes, long memoryBytes, long budgetBytes) {
     if (!ALL_OFF_HEAP && memoryBytes <= LARGEST_ON_HEAP_BYTES) {
       array = new long[(int) ((bytes + Long.BYTES - 1) / Long.BYTES)];
       start = UnsafeApi.arrayBaseOffset(long[].class);
       cleanable = null;
       return;
     }
-    long address = UnsafeApi.allocateMemory(bytes + BitUtil.CACHE_LINE_LENGTH);
+    long address = allocate(bytes + BitUtil.CACHE_LINE_LENGTH, budgetBytes);
     array = null;
     start = (address + BitUtil.CACHE_LINE_LENGTH - 1) & -BitUtil.CACHE_LINE_LENGTH;
     cleanable =
@@ -51,11 +58,24 @@ public final class Block {
             () -> {
               PageSupply.installed().discard(address, bytes);
               UnsafeApi.freeMemory(address);
+              MemoryBudget.give(budgetBytes);
             });
     PageSupply.installed().populate(start, zeroedBytes);
     // In pieces, because a collection cannot start while any thread is inside the call.
     for (long at = 0; at < zeroedBytes; at += PIECE_BYTES) {
       UnsafeApi.setMemory(start + at, Math.min(PIECE_BYTES, zeroedBytes - at), (byte) 0);
+    }
+  }
+
+  private static long allocate(long bytes, long budgetBytes) {
+    if (budgetBytes > 0) {
+      MemoryBudget.take(budgetBytes);
+    }
+    try {
+      return UnsafeApi.allocateMemory(bytes);
+    } catch (OutOfMemoryError e) {
+      MemoryBudget.give(budgetBytes);
+      throw e;
     }
   }
 

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.state.snapshot.Owner;
+import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.agrona.DirectBuffer;
@@ -141,5 +144,67 @@ final class MemoryTest {
     assertThat(memory.getLong(far)).isEqualTo(42);
     assertThat(memory.getLong(8)).isZero();
     memory.free();
+  }
+
+  @Property(seed = "3", tries = 100)
+  void flippedBitIsKnownAtTheNextAccessOfItsWord(
+      @ForAll long seed, @ForAll boolean offHeap, @ForAll boolean writes) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int bytes = offHeap ? OFF_HEAP_BYTES : 8192;
+    UnsafeBuffer content = new UnsafeBuffer(new byte[bytes]);
+    random.nextBytes(content.byteArray());
+    Memory memory = Memory.toLoad(bytes);
+    memory.load(0, content, bytes, WordHash.of(0, content, 0, bytes));
+    memory.begin();
+    for (int i = 0; i < 2000; i++) {
+      memory.putLong(Owner.anyOffset(memory, random), random.nextLong());
+    }
+    memory.rollBack();
+    for (int at = 0; at < bytes; at += Long.BYTES) {
+      memory.putLong(at, memory.getLong(at) + at);
+    }
+    memory.scan();
+    assertThat(memory.damage()).isEmpty();
+
+    long offset = Owner.anyOffset(memory, random);
+    flip(memory, offset, 1L << random.nextInt(Long.SIZE));
+    if (writes) {
+      memory.putLong(offset, 1);
+    } else {
+      memory.getLong(offset);
+    }
+    assertThat(memory.damage()).contains("flipped");
+    memory.free();
+  }
+
+  @Test
+  void scanFindsTwoFlippedBitsInOneWord() {
+    Memory memory = new Memory(200_000);
+    flip(memory, 150_000, 3);
+    memory.scan();
+    assertThat(memory.damage()).contains("hash");
+  }
+
+  private static void flip(Memory memory, long offset, long bits) {
+    Block block = memory.retain();
+    block.put(offset, block.get(offset) ^ bits);
+    block.release();
+  }
+
+  /** Each kept a megabyte of heap for good. */
+  @Test
+  void memoriesShareOneLongUndoLog() {
+    com.sun.management.ThreadMXBean threads =
+        ManagementFactory.getPlatformMXBean(com.sun.management.ThreadMXBean.class);
+    List<Memory> memories = Stream.generate(() -> new Memory(8)).limit(50).toList();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    for (Memory memory : memories) {
+      memory.begin();
+      for (int i = 0; i < 60_000; i++) {
+        memory.putLong(0, i);
+      }
+      memory.commit();
+    }
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(10 << 20);
   }
 }

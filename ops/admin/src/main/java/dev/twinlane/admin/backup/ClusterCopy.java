@@ -53,8 +53,8 @@ public final class ClusterCopy {
       throw new BadInputException("the copy holds snapshots of more than one cluster");
     }
     snapshots.sort(
-        Comparator.comparing(StoredSnapshot::trusted)
-            .thenComparingLong(StoredSnapshot::position)
+        Comparator.comparingLong(StoredSnapshot::position)
+            .thenComparing(StoredSnapshot::trusted)
             .reversed());
     Map<Integer, List<StoredSnapshot>> byNumber =
         snapshots.stream()
@@ -73,8 +73,13 @@ public final class ClusterCopy {
       throws IOException {
     Found chosen = null;
     for (StoredSnapshot snapshot : bestFirst) {
-      if (chosen != null && snapshot.position() <= chosen.snapshot.position()) {
-        continue;
+      if (chosen != null) {
+        if (snapshot.trusted() && !chosen.snapshot.trusted()) {
+          passedOver.accept(
+              "%s, for the later %s, which no twin has checked. Delete that one if its replica had gone wrong"
+                  .formatted(snapshot, chosen.snapshot));
+        }
+        break;
       }
       try {
         Memory memory = snapshot.read();
@@ -83,7 +88,7 @@ public final class ClusterCopy {
         if (deployment.retired()) {
           return;
         }
-        chosen = chosen == null ? new Found(snapshot, deployment) : chosen;
+        chosen = new Found(snapshot, deployment);
       } catch (MalformedException e) {
         passedOver.accept(String.valueOf(e.getMessage()));
       }
@@ -102,8 +107,8 @@ public final class ClusterCopy {
   }
 
   /**
-   * Returns a strategy as its newest sound snapshot has it, a trusted one first. It has books and
-   * state but no code. The caller frees its memory.
+   * Returns a strategy as its newest sound snapshot has it. It has books and state but no code. The
+   * caller frees its memory.
    */
   public Replica open(String name) throws IOException {
     Found found = Objects.requireNonNull(byName.get(name));

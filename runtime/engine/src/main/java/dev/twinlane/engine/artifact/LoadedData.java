@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** A data set in memory, off the heap unless it is small. Once filled, any thread may read it. */
 public final class LoadedData implements DataSet {
@@ -51,6 +52,23 @@ public final class LoadedData implements DataSet {
       tail |= Byte.toUnsignedLong(piece.get()) << shift;
     }
     memory.putLong(filled, tail);
+  }
+
+  /** Returns whether a read or a {@link #scan} has found that it changed since it was filled. */
+  public boolean isDamaged() {
+    return !memory.damage().isEmpty();
+  }
+
+  /** Checks all of it. Slow. */
+  public void scan() {
+    memory.scan();
+  }
+
+  /** Returns a copy on the heap of one that is small enough. */
+  public byte[] toBytes() {
+    byte[] content = new byte[Math.toIntExact(bytes)];
+    memory.copyTo(0, new UnsafeBuffer(content), content.length);
+    return content;
   }
 
   /** Gives the memory back. Nothing may read it again. */

@@ -69,22 +69,54 @@ public final class Bookkeeper {
     int row = ledger.intents.find(report.order.id);
     if (row < 0) {
       contradict(report, "names intent " + report.order.id + ", which is not in the outbox");
+      if (report.type == Report.Type.ACCEPTED && fields.followsRules(2)) {
+        bookAsReported(report, updates.get(0), 0);
+      }
       return;
     }
     OrderUpdate update = updates.get(0);
     boolean accepted = report.type == Report.Type.ACCEPTED;
-    settle(row, accepted, update);
+    ledger.intents.read(row, update.order);
+    boolean strays = accepted && fields.followsRules(2) && !update.order.sameTerms(report.order);
+    boolean replaced = strays && !isSameRequest(update.order, report.order);
+    settle(row, accepted && !replaced, update);
     if (!update.order.linked) {
       ledger.intents.unlinkFrom(row);
     }
     compareTerms(report, update.order);
     listener().onOutcome(replica, update.order, report.type);
-    if (!accepted) {
+    if (strays) {
+      bookAsReported(report, replaced ? new OrderUpdate() : update, update.tag);
+    }
+    if (!accepted || replaced) {
       runner.run(Callback.REJECTED, update);
     } else if (update.order.kind == Order.Kind.CANCEL) {
       runner.run(Callback.CANCELLED, update);
     } else {
       runner.run(Callback.ACCEPTED, update);
+    }
+  }
+
+  private static boolean isSameRequest(Order held, Order sent) {
+    return held.kind == sent.kind
+        && held.rootId == sent.rootId
+        && held.symbol == sent.symbol
+        && held.side == sent.side;
+  }
+
+  /**
+   * Makes the book show what the venue did with an order that an emitter which had gone wrong sent.
+   */
+  private void bookAsReported(Report report, OrderUpdate update, long tag) {
+    Order sent = update.order;
+    sent.copyFrom(report.order);
+    if (!findRoot(update) && sent.kind == Order.Kind.NEW && update.symbol >= 0) {
+      ledger.orders.adopt(sent, update.symbol, tag, runner.timeNs());
+    }
+    if (findRoot(update)) {
+      boolean cancel = sent.kind == Order.Kind.CANCEL;
+      root.setPrice(cancel ? root.price() : sent.price);
+      setLeaves(update, cancel ? 0 : sent.quantity);
     }
   }
 
@@ -184,8 +216,14 @@ public final class Bookkeeper {
     }
   }
 
-  /** Keeps the first contradiction, as later ones mostly follow from it. */
+  /**
+   * Keeps the first contradiction, as later ones mostly follow from it. From version 2 of the rules
+   * it pauses the strategy, and its orders are cancelled.
+   */
   private void contradict(Report report, String how) {
+    if (fields.followsRules(2)) {
+      runner.cancelOrders();
+    }
     if (fields.contradiction().isEmpty()) {
       fields.setContradiction(
           "the " + report.type + " report at position " + runner.cursor().position + " " + how);

@@ -52,7 +52,8 @@ public final class Intents implements Outbox {
       return false;
     }
     read(row, into);
-    return true;
+    // The flipped bit may be in this very row.
+    return !rows.isDamaged();
   }
 
   @Override

@@ -47,7 +47,19 @@ public final class OpenOrders {
   }
 
   void add(Order order, int symbol, long tag, long nowNs) {
-    int row = rows.append(order.id);
+    fill(rows.append(order.id), order, symbol, tag, nowNs);
+  }
+
+  /** Adds an order that rests already, unless it is here or there is no room. */
+  void adopt(Order order, int symbol, long tag, long nowNs) {
+    if (!rows.isFull() && find(order.id) < 0) {
+      int row = rows.insert(order.id);
+      fill(row, order, symbol, tag, nowNs);
+      rows.set(row, PENDING, 0);
+    }
+  }
+
+  private void fill(int row, Order order, int symbol, long tag, long nowNs) {
     rows.set(row, SYMBOL, symbol);
     rows.set(row, SIDE, order.side.ordinal());
     rows.set(row, PRICE, order.price);

@@ -54,6 +54,20 @@ final class SortedRows {
     return row;
   }
 
+  /** Like {@link #append}, for an ID that may be lower than others. */
+  int insert(long id) {
+    int row = firstAbove(id);
+    for (int to = append(id); to > row; to--) {
+      copy(to - 1, to);
+    }
+    set(row, ID, id);
+    return row;
+  }
+
+  boolean isDamaged() {
+    return words.isDamaged();
+  }
+
   /** Returns the first row whose ID is above {@code id}, or the size if there is none. */
   int firstAbove(long id) {
     int low = 0;

@@ -2,6 +2,7 @@ package dev.twinlane.engine.sandbox;
 
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.MachineErrors;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Deployment;
@@ -44,6 +45,7 @@ public final class StrategyCode {
     try {
       return loaded.computeIfAbsent(className, this::load).getConstructor().newInstance();
     } catch (InvocationTargetException | ExceptionInInitializerError e) {
+      MachineErrors.rethrow(e.getCause());
       throw unusable(className, "making one threw " + e.getCause());
     } catch (ReflectiveOperationException e) {
       throw unusable(
@@ -51,6 +53,7 @@ public final class StrategyCode {
     } catch (BadInputException e) {
       throw e;
     } catch (RuntimeException | Error e) {
+      MachineErrors.rethrow(e);
       // A damaged class can fail in many ways, and a static initializer's Error is not wrapped.
       throw unusable(className, e.toString());
     }

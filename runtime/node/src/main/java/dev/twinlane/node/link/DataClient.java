@@ -5,6 +5,8 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import org.agrona.DirectBuffer;
 
 /** Pulls data sets from a log node into an intake, and asks again until it has them. */
@@ -15,6 +17,12 @@ public final class DataClient implements ArtifactClient, LinkHandler {
   private final Dialer dialer;
   private final DataIntake intake;
   private final ArrayDeque<String> wanted = new ArrayDeque<>();
+
+  /** The data sets that could not be taken in, which wait while the others are fetched. */
+  private final Map<String, Refusal> refused = new HashMap<>();
+
+  private record Refusal(String why, long retryAtNs) {}
+
   private long askAtNs;
   private boolean answered;
 
@@ -34,6 +42,13 @@ public final class DataClient implements ArtifactClient, LinkHandler {
   @Override
   public void forget(String hash) {
     wanted.remove(hash);
+    refused.remove(hash);
+  }
+
+  /** Returns why a data set could not be taken in, if that was less than a pause ago, or empty. */
+  public String refusal(String hash) {
+    Refusal last = refused.get(hash);
+    return last != null && environment.nowNs() < last.retryAtNs ? last.why : "";
   }
 
   @Override
@@ -55,8 +70,13 @@ public final class DataClient implements ArtifactClient, LinkHandler {
       }
       answered = false;
       askAtNs = nowNs + ASK_INTERVAL_NS;
+      for (int i = 1; i < wanted.size() && !refusal(wanted.element()).isEmpty(); i++) {
+        wanted.add(wanted.remove());
+      }
       String hash = wanted.element();
-      DataMessage.CODEC.send(dialer.link(), new DataMessage.Get(hash, intake.received(hash)));
+      if (refusal(hash).isEmpty()) {
+        DataMessage.CODEC.send(dialer.link(), new DataMessage.Get(hash, intake.received(hash)));
+      }
     }
     return Math.min(deadlineNs, Math.min(askAtNs, dialer.poll(nowNs)));
   }
@@ -77,7 +97,10 @@ public final class DataClient implements ArtifactClient, LinkHandler {
   }
 
   private void onTaken(String hash, String refusal) {
-    askAtNs = refusal.isEmpty() ? 0 : environment.nowNs() + AFTER_FAILURE_NS;
+    askAtNs = 0;
+    if (!refusal.isEmpty() && wanted.contains(hash)) {
+      refused.put(hash, new Refusal(refusal, environment.nowNs() + AFTER_FAILURE_NS));
+    }
     if (refusal.equals(DataIntake.MISMATCH)) {
       DataMessage.CODEC.send(dialer.link(), new DataMessage.Spoiled(hash));
     }

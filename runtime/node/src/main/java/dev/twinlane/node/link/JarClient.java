@@ -7,9 +7,10 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.agrona.DirectBuffer;
 
@@ -28,9 +29,16 @@ public final class JarClient implements ArtifactClient, LinkHandler {
   /** A jar's bytes. */
   public record Jar(byte[] bytes) implements Message {}
 
+  /** A node answers at once with whole jars, which both ends then hold on their heaps. */
+  private static final int MOST_ASKED = 4;
+
   private final Dialer dialer;
   private final BiConsumer<String, byte[]> arrived;
-  private final Set<String> wanted = new TreeSet<>();
+
+  /** Those that were asked for longest ago come first. */
+  private final Set<String> wanted = new LinkedHashSet<>();
+
+  private final Set<String> asked = new HashSet<>();
   private long askAtNs;
 
   public JarClient(Environment environment, String endpoint, BiConsumer<String, byte[]> arrived) {
@@ -40,14 +48,13 @@ public final class JarClient implements ArtifactClient, LinkHandler {
 
   @Override
   public void want(String hash) {
-    if (wanted.add(hash)) {
-      askAtNs = 0;
-    }
+    wanted.add(hash);
   }
 
   @Override
   public void forget(String hash) {
     wanted.remove(hash);
+    asked.remove(hash);
   }
 
   @Override
@@ -61,8 +68,21 @@ public final class JarClient implements ArtifactClient, LinkHandler {
       return Long.MAX_VALUE;
     }
     if (nowNs >= askAtNs) {
+      // The other end may lack these and have the next.
+      asked.clear();
+    }
+    if (asked.size() < Math.min(MOST_ASKED, wanted.size())) {
       askAtNs = nowNs + ASK_INTERVAL_NS;
-      wanted.forEach(hash -> CODEC.send(dialer.link(), new Get(hash)));
+      for (String hash :
+          wanted.stream()
+              .filter(one -> !asked.contains(one))
+              .limit(MOST_ASKED - asked.size())
+              .toList()) {
+        wanted.remove(hash);
+        wanted.add(hash);
+        asked.add(hash);
+        CODEC.send(dialer.link(), new Get(hash));
+      }
     }
     return Math.min(askAtNs, dialer.poll(nowNs));
   }

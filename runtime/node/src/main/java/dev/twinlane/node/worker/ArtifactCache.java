@@ -1,8 +1,6 @@
 package dev.twinlane.node.worker;
 
 import dev.twinlane.api.DataSet;
-import dev.twinlane.api.Strategy;
-import dev.twinlane.engine.Warmup;
 import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.artifact.LoadedData;
 import dev.twinlane.io.Agent;
@@ -16,13 +14,12 @@ import dev.twinlane.node.link.JarClient;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Topology;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,40 +28,26 @@ final class ArtifactCache implements Agent {
   /** How long a file is kept that nothing uses, such as one whose entry is still to come. */
   private static final long UNUSED_NS = 120_000_000_000L;
 
+  /** How long a data set is sent for after it was last missed. */
+  private static final long WANTED_NS = 5_000_000_000L;
+
   private final Environment environment;
   private final WorkerHooks hooks;
   private final Predicate<String> inUse;
+  private final Predicate<LoadedData> isRead;
   private final Background background;
   private final JarClient jarClient;
+  private final DataIntake intake;
   private final DataClient dataClient;
-  private final Map<String, Held<Jar>> jars = new HashMap<>();
+  private final Map<String, Held<OpenedJar>> jars = new HashMap<>();
   private final Map<String, Held<LoadedData>> data = new TreeMap<>();
+
+  /** Copies of data sets that are freed once their readers are gone. */
+  private final List<LoadedData> damaged = new ArrayList<>();
+
+  private final Map<String, Long> missedNs = new TreeMap<>();
+
   private long tidyAtNs;
-
-  /** A jar, opened on first use. Only the loader's thread touches it. */
-  private final class Jar {
-    private final byte[] bytes;
-    private final Set<String> warmed = new HashSet<>();
-    private @Nullable Function<String, Strategy> code;
-
-    Jar(byte[] bytes) {
-      this.bytes = bytes;
-    }
-
-    Strategy createWarm(Deployment deployment, Map<String, DataSet> sets) {
-      if (deployment.stateBytes() <= Warmup.MAX_STATE_BYTES && warmed.add(deployment.className())) {
-        hooks.warm(deployment, new Artifacts(() -> create(deployment.className()), sets));
-      }
-      return create(deployment.className());
-    }
-
-    private Strategy create(String className) {
-      if (code == null) {
-        code = hooks.load(bytes);
-      }
-      return code.apply(className);
-    }
-  }
 
   /** A jar or a data set, and when it was last wanted. */
   private final class Held<T> {
@@ -86,33 +69,38 @@ final class ArtifactCache implements Agent {
     }
   }
 
-  /** {@code inUse} says whether a replica may still need the jar or data set with some hash. */
+  /**
+   * {@code inUse} says whether a replica may still need the jar or data set with some hash, and
+   * {@code isRead} whether it may read one copy.
+   */
   ArtifactCache(
       Environment environment,
       Topology topology,
       WorkerSeat seat,
       WorkerHooks hooks,
-      Predicate<String> inUse) {
+      Predicate<String> inUse,
+      Predicate<LoadedData> isRead) {
+    this.isRead = isRead;
     this.environment = environment;
     this.hooks = hooks;
     this.inUse = inUse;
     String log = seat.logEndpoint(topology);
     background = environment.bulkBackground("data");
     jarClient = new JarClient(environment, log, this::onJar);
-    dataClient =
-        new DataClient(
-            environment,
-            log,
-            new DataIntake(
-                environment,
-                background,
-                topology.settings().snapshotBytesPerSecond(),
-                new Incoming()));
+    intake =
+        new DataIntake(
+            environment, background, topology.settings().snapshotBytesPerSecond(), new Incoming());
+    dataClient = new DataClient(environment, log, intake);
   }
 
   private void onJar(String hash, byte[] bytes) {
-    jars.put(hash, new Held<>(new Jar(bytes)));
-    jarClient.forget(hash);
+    try {
+      LoadedData content = LoadedData.of(bytes);
+      jars.computeIfAbsent(hash, any -> new Held<>(new OpenedJar(hooks))).use().supply(content);
+      jarClient.forget(hash);
+    } catch (OutOfMemoryError e) {
+      environment.note("the jar " + hash + " will be fetched again: " + e.getMessage());
+    }
   }
 
   /** Returns all that a deployment names, or else sends for what is missing. */
@@ -126,42 +114,98 @@ final class ArtifactCache implements Agent {
         .forEach(
             (name, hash) -> {
               Held<LoadedData> found = data.get(hash);
+              if (found != null && found.content.isDamaged()) {
+                environment.alarm(
+                    "the data set " + hash + " is damaged in memory, and is fetched again");
+                damaged.add(found.content);
+                data.remove(hash);
+                found = null;
+              }
               if (found == null) {
+                missedNs.put(hash, environment.nowNs());
                 dataClient.want(hash);
               } else {
                 sets.put(name, found.use());
               }
             });
-    Held<Jar> held = jars.get(deployment.jarHash());
-    if (held == null) {
+    Held<OpenedJar> held = jars.get(deployment.jarHash());
+    if (held == null || !held.use().promise(deployment.className())) {
       jarClient.want(deployment.jarHash());
       return null;
     }
-    Jar jar = held.use();
+    OpenedJar jar = held.content;
     return sets.size() < deployment.data().size()
         ? null
         : new Artifacts(() -> jar.createWarm(deployment, sets), sets);
   }
 
+  /** Returns why a data set that a deployment names could lately not be loaded, or empty. */
+  String refusal(Deployment deployment) {
+    return deployment.data().values().stream()
+        .map(dataClient::refusal)
+        .filter(why -> !why.isEmpty())
+        .findFirst()
+        .orElse("");
+  }
+
   @Override
   public long poll(long nowNs) {
+    if (!damaged.isEmpty()) {
+      damaged.removeIf(this::freeIfUnread);
+    }
+    if (!missedNs.isEmpty()) {
+      missedNs
+          .entrySet()
+          .removeIf(missed -> forgetIfStale(missed.getKey(), missed.getValue(), nowNs));
+    }
     if (nowNs >= tidyAtNs) {
       tidyAtNs = nowNs + UNUSED_NS / 8;
-      jars.entrySet().removeIf(held -> held.getValue().isUnused(held.getKey(), nowNs));
+      jars.entrySet().removeIf(held -> closeIfUnused(held.getKey(), held.getValue(), nowNs));
       data.entrySet().removeIf(held -> freeIfUnused(held.getKey(), held.getValue(), nowNs));
     }
     return Math.min(jarClient.poll(nowNs), dataClient.poll(nowNs));
   }
 
+  private boolean freeIfUnread(LoadedData copy) {
+    boolean unread = !isRead.test(copy);
+    if (unread) {
+      free(copy, "a damaged copy of a data set");
+    }
+    return unread;
+  }
+
+  /** A transfer that is under way goes on, since its command may be repeated. */
+  private boolean forgetIfStale(String hash, long sinceNs, long nowNs) {
+    boolean stale = nowNs - sinceNs > WANTED_NS && intake.received(hash) == 0;
+    if (stale) {
+      dataClient.forget(hash);
+    }
+    return stale;
+  }
+
+  private boolean closeIfUnused(String hash, Held<OpenedJar> held, long nowNs) {
+    boolean unused = held.isUnused(hash, nowNs);
+    if (unused) {
+      held.content.close();
+    } else {
+      held.content.shed();
+    }
+    return unused;
+  }
+
+  private void free(LoadedData content, String what) {
+    background.submit(
+        () -> {
+          content.free();
+          return what;
+        },
+        freed -> environment.note(freed + " is no longer held"));
+  }
+
   private boolean freeIfUnused(String hash, Held<LoadedData> held, long nowNs) {
     boolean unused = held.isUnused(hash, nowNs);
     if (unused) {
-      background.submit(
-          () -> {
-            held.content.free();
-            return hash;
-          },
-          freed -> environment.note("the data set " + freed + " is no longer held"));
+      free(held.content, "the data set " + hash);
     }
     return unused;
   }

@@ -3,6 +3,7 @@ package dev.twinlane.node.worker;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.artifact.Artifacts;
+import dev.twinlane.engine.artifact.LoadedData;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.BadInputException;
@@ -216,7 +217,9 @@ final class ReplicaLoader implements Agent {
         source.wanted,
         source.donor,
         restored -> {
-          if (restored.isEmpty() && sources.size() > 1) {
+          if (restored.isEmpty() && snapshots.lackedMemory(slot.strategy())) {
+            retry(slot, "there is no memory for its state", true);
+          } else if (restored.isEmpty() && sources.size() > 1) {
             restore(slot, sources.subList(1, sources.size()), failed);
           } else if (restored.isEmpty() && source.wanted.minPosition() > slot.deployedAt) {
             failed.accept(source.wanted);
@@ -277,7 +280,7 @@ final class ReplicaLoader implements Agent {
                 + " starts from state that no twin has checked: the log to check it is gone");
       }
     } catch (MalformedException e) {
-      background.submit(() -> giveUp(slot, restored, e), Runnable::run);
+      background.submit(() -> giveUp(slot, restored, e, false), Runnable::run);
     }
   }
 
@@ -287,7 +290,14 @@ final class ReplicaLoader implements Agent {
   private boolean supply(Build build) {
     Artifacts materials = library.find(build.deployment);
     if (materials != null) {
-      background.submit(() -> make(build, materials), Runnable::run);
+      boolean suspect = build.slot.distrusted || build.slot.standing.suspended();
+      build.slot.building = true;
+      background.submit(
+          () -> make(build, materials, suspect),
+          done -> {
+            build.slot.building = false;
+            done.run();
+          });
       return true;
     }
     if (build.restored.map(Snapshots.Restored::position).orElse(build.slot.deployedAt) + 1
@@ -300,9 +310,17 @@ final class ReplicaLoader implements Agent {
     return true;
   }
 
-  private Runnable make(Build build, Artifacts materials) {
+  /**
+   * {@code suspect} says that the last replica went wrong, for which a data set may be to blame.
+   */
+  private Runnable make(Build build, Artifacts materials, boolean suspect) {
+    boolean hasCode = false;
     try {
+      if (suspect) {
+        materials.data().values().forEach(set -> ((LoadedData) set).scan());
+      }
       Strategy code = materials.code().get();
+      hasCode = true;
       Replica replica =
           build
               .restored
@@ -320,18 +338,31 @@ final class ReplicaLoader implements Agent {
       Proof kept = start == Proof.TWINS ? Proof.TWINS : Proof.ALONE;
       return () -> loaded.accept(build.slot, new Tracked(build.slot, replica, kept));
     } catch (BadInputException | MalformedException | OutOfMemoryError e) {
-      return giveUp(build.slot, build.restored, e);
+      return giveUp(build.slot, build.restored, e, hasCode && e instanceof OutOfMemoryError);
     }
   }
 
   /** One strategy that cannot run here must not stop the worker's others. */
   private Runnable giveUp(
-      ReplicaSlot slot, Optional<Snapshots.Restored> restored, Throwable cause) {
+      ReplicaSlot slot,
+      Optional<Snapshots.Restored> restored,
+      Throwable cause,
+      boolean lacksMemory) {
     restored.ifPresent(from -> from.memory().free());
-    return () -> {
-      slot.setback.note(environment, slot.deployment.name() + " cannot run: " + cause.getMessage());
-      waiting.add(slot);
-    };
+    return () -> retry(slot, String.valueOf(cause.getMessage()), lacksMemory);
+  }
+
+  /**
+   * A rebuild that has found its start needs the former replica's memory more than that replica.
+   */
+  private void retry(ReplicaSlot slot, String why, boolean lacksMemory) {
+    if (lacksMemory && slot.former != null) {
+      environment.note(slot.deployment.name() + " gives up its former replica: " + why);
+      freeFormer(slot);
+    } else {
+      slot.setback.note(environment, slot.deployment.name() + " cannot run: " + why);
+    }
+    waiting.add(slot);
   }
 
   /** Where to look for a snapshot: on this disk, and then at the worker {@code donor}. */

@@ -1,6 +1,7 @@
 package dev.twinlane.node.worker;
 
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.artifact.LoadedData;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.node.worker.replay.CostMeter;
 import dev.twinlane.node.worker.replay.Replay;
@@ -71,8 +72,14 @@ final class ReplicaSlot {
   /** The order to rebuild that {@link #replica} has obeyed. */
   long rebuild;
 
-  /** Whether a report has contradicted the replica. */
-  boolean contradicted;
+  /** Where the replica was first seen to be contradicted by a report, or 0. */
+  private long contradictedAt;
+
+  /** Up to where the replica is known to be right. */
+  long vouchedThrough;
+
+  /** Whether another thread is making a replica for it. */
+  boolean building;
 
   /** Whether the replica is known to be wrong, and waits to be replaced. */
   boolean condemned;
@@ -129,6 +136,25 @@ final class ReplicaSlot {
     return (state == State.REPLAYING && former == null)
         ? Objects.requireNonNull(replica).deployment().names(hash)
         : state != State.ABSENT;
+  }
+
+  /** Returns whether any replica of this slot may read one copy of a data set. */
+  boolean mayRead(LoadedData data) {
+    return building
+        || lent()
+        || (replica != null && replica.reads(data))
+        || (former != null && former.replica().reads(data));
+  }
+
+  /** A contradicted replica may be the one that went wrong, so it waits to be vouched for. */
+  void noteContradiction(Replica of) {
+    contradictedAt =
+        of.contradiction().isEmpty() ? 0 : contradictedAt == 0 ? of.position() : contradictedAt;
+  }
+
+  /** Returns the size of the replica, which must be there. */
+  long memoryBytes() {
+    return Objects.requireNonNull(replica).bytes();
   }
 
   void beginLoading() {
@@ -189,7 +215,10 @@ final class ReplicaSlot {
   }
 
   boolean ready() {
-    return serving() && !contradicted && !condemned && role() != Control.Role.NONE;
+    return serving()
+        && contradictedAt <= vouchedThrough
+        && !condemned
+        && role() != Control.Role.NONE;
   }
 
   Control.Role role() {
@@ -276,6 +305,8 @@ final class ReplicaSlot {
   void unload() {
     replica = null;
     condemned = false;
+    contradictedAt = 0;
+    vouchedThrough = 0;
     cost = new CostMeter();
     tracked = null;
     state = State.ABSENT;

@@ -1,6 +1,7 @@
 package dev.twinlane.node.worker;
 
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.artifact.LoadedData;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Environment;
@@ -72,7 +73,7 @@ final class Replicas implements Agent {
                 settings.snapshotBytesPerSecond() / topology.lanes()),
             events);
     Background background = environment.background("load");
-    artifacts = new ArtifactCache(environment, topology, seat, hooks, this::mayNeed);
+    artifacts = new ArtifactCache(environment, topology, seat, hooks, this::mayNeed, this::mayRead);
     loader =
         new ReplicaLoader(
             environment,
@@ -82,7 +83,7 @@ final class Replicas implements Agent {
             artifacts,
             background,
             this::onLoaded,
-            this::run);
+            (slot, kept) -> run(slot, kept, true));
     replay = new Replay(environment, seat.logEndpoint(topology), settings, hooks, events);
     hashes = new HashPublisher(seat.site(), means.proposer());
     faultTraces = new FaultTraces(environment, background);
@@ -156,6 +157,7 @@ final class Replicas implements Agent {
     Site alone = standing.comparison().agreedAlone().orElse(null);
     RecentHashes.Match match = slot.hashes.compare(standing.agreed(), standing.agreedHash());
     if (match == RecentHashes.Match.SAME) {
+      slot.vouchedThrough = standing.agreed();
       snapshots.trust(
           slot.strategy(), standing.agreed(), alone == seat.site() ? Proof.ALONE : Proof.TWINS);
     } else if (match == RecentHashes.Match.DIFFERENT
@@ -164,13 +166,22 @@ final class Replicas implements Agent {
     }
   }
 
+  private void condemnIfDamaged(ReplicaSlot slot, Replica replica) {
+    String damage = replica.damage();
+    if (!damage.isEmpty()) {
+      condemn(slot, damage);
+    }
+  }
+
   /** Stops a replica from emitting at once, and has it rebuilt from trusted state. */
   private void condemn(ReplicaSlot slot, String why) {
     if (!slot.condemned) {
       environment.alarm(slot.deployment.name() + ": " + why);
       slot.condemned = true;
+      slot.setback.relapse(environment.nowNs());
       slot.distrusted = true;
       damaged.add(slot);
+      wake(slot);
     }
   }
 
@@ -219,13 +230,14 @@ final class Replicas implements Agent {
       loader.replace(slot, replica);
       return;
     }
-    run(slot, loaded);
+    run(slot, loaded, false);
   }
 
-  private void run(ReplicaSlot slot, Tracked tracked) {
+  private void run(ReplicaSlot slot, Tracked tracked, boolean fromBefore) {
     Replica replica = tracked.replica();
     slot.follow(replica);
     slot.distrusted = false;
+    slot.vouchedThrough = tracked.startedProven() && !fromBefore ? replica.position() : 0;
     slot.tracked = tracked;
     slot.trackFrom = slot.standing.suspended() ? slot.standing.position() : 0;
     if (slot.former != null) {
@@ -256,6 +268,7 @@ final class Replicas implements Agent {
   /** This is the way from replay to the emitter: a slot that is woken emits after the batch. */
   private void onTurnEnded(ReplicaSlot slot, ReplayTask task, long nowNs) {
     TurnEvents turn = task.events();
+    condemnIfDamaged(slot, slot.replica());
     slot.delayMeter().reached(task.timeNs(), nowNs);
     if (turn.outboxChanged() || slot.emitMissed) {
       wake(slot);
@@ -282,13 +295,14 @@ final class Replicas implements Agent {
 
   private void onCondition(ReplicaSlot slot, Replica replica) {
     String problem = WorkerReport.problem(replica);
-    if (!problem.equals(slot.problem) && !problem.isEmpty()) {
+    if (!problem.equals(slot.problem) && !problem.isEmpty() && replica.damage().isEmpty()) {
       environment.alarm(replica.deployment().name() + ": " + problem);
     }
     slot.problem = problem;
     faultTraces.look(replica);
-    slot.contradicted = !replica.contradiction().isEmpty();
-    if (replica.stoppedBy().isPresent()) {
+    slot.noteContradiction(replica);
+    condemnIfDamaged(slot, replica);
+    if (replica.stoppedBy().isPresent() && !slot.condemned) {
       reviser.onStopped(slot, replica);
     }
     wake(slot);
@@ -303,6 +317,9 @@ final class Replicas implements Agent {
     slot.denialNotes.look(replica, environment);
     long position = replica.position();
     long hash = replica.hash();
+    if (!replica.damage().isEmpty()) {
+      return;
+    }
     slot.hashes.add(position, hash);
     compareWithAgreed(slot);
     if (position > slot.standing.agreed() && slot.standing.part().speaksForSite()) {
@@ -326,6 +343,10 @@ final class Replicas implements Agent {
       }
     }
     return false;
+  }
+
+  private boolean mayRead(LoadedData data) {
+    return slots.stream().anyMatch(slot -> slot.mayRead(data));
   }
 
   private void reload(ReplicaSlot slot) {

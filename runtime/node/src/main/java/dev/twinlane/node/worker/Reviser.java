@@ -27,6 +27,8 @@ final class Reviser {
   private final Background background;
   private final BiConsumer<ReplicaSlot, Replica> returned;
 
+  private final Reservations reservations = new Reservations();
+
   /** Each returns true once it is done with. */
   private final List<BooleanSupplier> errands = new ArrayList<>();
 
@@ -53,8 +55,14 @@ final class Reviser {
     Deployment next = request.deployment();
     long unused = Replica.memoryBytes(next); // refuses impossible limits and sizes
     Artifacts materials = library.find(next);
-    if (materials == null) {
+    String refusal = library.refusal(next);
+    if (materials == null && !refusal.isEmpty()) {
+      answer.accept(
+          new AdminMessage.Answer("a worker cannot take in a data set: " + refusal, false));
+    } else if (materials == null) {
       answer.accept(new AdminMessage.Answer("it is fetching the jar or the data", true));
+    } else if (slot != null && !reserveGrowth(slot, next)) {
+      answer.accept(new AdminMessage.Answer(noRoomToGrow(next), false));
     } else if (request.rehearse().isPresent()) {
       errands.add(() -> rehearse(slot, request.rehearse().get(), next, materials, answer));
     } else {
@@ -71,8 +79,20 @@ final class Reviser {
     }
   }
 
+  private boolean reserveGrowth(ReplicaSlot slot, Deployment next) {
+    long bytes = slot.hasReplica() ? Replica.memoryBytes(next) - slot.memoryBytes() : 0;
+    return reservations.reserve(slot.strategy(), bytes, environment.nowNs());
+  }
+
+  private static String noRoomToGrow(Deployment next) {
+    return "a worker has no memory for the larger state of "
+        + next.name()
+        + ", beside the changes of the last minute";
+  }
+
   /** Comes before replay in a poll, so that it finds each replica still between two turns. */
   void poll() {
+    reservations.expire(environment.nowNs());
     if (!errands.isEmpty()) {
       errands.removeIf(BooleanSupplier::getAsBoolean);
     }
@@ -127,7 +147,10 @@ final class Reviser {
     Consumer<Replica.Rehearsal> ended =
         outcome -> {
           returned.accept(slot, replica);
-          answer.accept(new AdminMessage.Rehearsed(outcome));
+          boolean fits = !outcome.problem().isEmpty() || reserveGrowth(slot, next);
+          answer.accept(
+              new AdminMessage.Rehearsed(
+                  fits ? outcome : new Replica.Rehearsal(noRoomToGrow(next), "", List.of())));
         };
     slot.holdReplay();
     lend(
@@ -141,6 +164,7 @@ final class Reviser {
   /** One strategy's lack of memory must not stop the worker's others. */
   private <T> void lend(
       ReplicaSlot slot, Supplier<T> work, Consumer<T> done, Consumer<String> failed) {
+    reservations.release(slot.strategy());
     slot.lend();
     background.<Runnable>submit(
         () -> {

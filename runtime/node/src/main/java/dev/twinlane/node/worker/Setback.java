@@ -12,6 +12,8 @@ final class Setback {
   private String reason = "";
   private long pauseNs;
   private long retryAtNs;
+  private long relapsePauseNs;
+  private long soundAtNs;
 
   /** Notes a failed attempt. The operator hears of the first in a row. */
   void note(Environment environment, String why) {
@@ -19,8 +21,19 @@ final class Setback {
       environment.alarm(why + "; it will be tried again");
     }
     reason = why;
-    pauseNs = Math.min(LONGEST_PAUSE_NS, Math.max(FIRST_PAUSE_NS, 2 * pauseNs));
+    pauseNs = doubled(pauseNs);
     retryAtNs = environment.nowNs() + pauseNs;
+  }
+
+  /** Notes that a replica was found wrong. If that keeps happening, the next is made ever later. */
+  void relapse(long nowNs) {
+    relapsePauseNs = nowNs < soundAtNs ? doubled(relapsePauseNs) : 0;
+    retryAtNs = nowNs + relapsePauseNs;
+    soundAtNs = retryAtNs + LONGEST_PAUSE_NS;
+  }
+
+  private static long doubled(long pauseNs) {
+    return Math.min(LONGEST_PAUSE_NS, Math.max(FIRST_PAUSE_NS, 2 * pauseNs));
   }
 
   void clear() {

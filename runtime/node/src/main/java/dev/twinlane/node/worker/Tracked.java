@@ -42,6 +42,11 @@ final class Tracked implements Stateful {
     return former;
   }
 
+  /** Returns whether the replica was made from state that both twins vouch for. */
+  boolean startedProven() {
+    return kept == Proof.TWINS;
+  }
+
   Replica replica() {
     return replica;
   }

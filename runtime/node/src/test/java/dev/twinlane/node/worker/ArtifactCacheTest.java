@@ -63,7 +63,8 @@ class ArtifactCacheTest {
         new Topology(1, 1, List.of(Site.SOUTH), Settings.DEFAULTS),
         new WorkerSeat(Site.NORTH, 1, 0),
         new WorkerHooks() {},
-        StrategyCode.hash(RUNNING)::equals);
+        StrategyCode.hash(RUNNING)::equals,
+        data -> false);
   }
 
   private static Agent logNode(Environment environment) {

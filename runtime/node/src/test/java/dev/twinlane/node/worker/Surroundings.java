@@ -73,6 +73,9 @@ final class Surroundings {
   /** The outcomes that its replica read. */
   final List<Report.Type> outcomes = new ArrayList<>();
 
+  /** The replica that last saved an intent. */
+  Replica replica;
+
   boolean renewing = true;
   Control.Role role = Control.Role.HOST;
 
@@ -101,6 +104,8 @@ final class Surroundings {
   private final Map<Link, Integer> subscriptions = new LinkedHashMap<>();
   private final FakeEndpoint<Agent> worker;
   private final FakeEndpoint<Agent> exchange;
+  private long agreed;
+  private long agreedHash;
   private Link orderLink;
   private Link control;
   private long applicant;
@@ -203,6 +208,19 @@ final class Surroundings {
         });
   }
 
+  /** Logs a checkpoint, at which the twin has the replica's hash. */
+  void agree() {
+    long checkpoint = log.add(new Entry.Checkpoint());
+    publish();
+    agreed = checkpoint;
+    agreedHash = replica.hash();
+    publish();
+  }
+
+  Order intent(long id) {
+    return intents.get(id);
+  }
+
   void takeSnapshot() {
     logNode.call(
         agent -> Control.CODEC.send(control, new Control.SnapshotsDue(log.lastPosition())));
@@ -229,8 +247,8 @@ final class Surroundings {
             false,
             false,
             0,
-            0,
-            0,
+            agreed,
+            agreedHash,
             new Control.Comparison(Optional.empty(), false, false),
             held,
             false,
@@ -322,6 +340,7 @@ final class Surroundings {
 
     @Override
     public void onIntent(Replica replica, Order order) {
+      Surroundings.this.replica = replica;
       intents.computeIfAbsent(order.id, id -> new Order()).copyFrom(order);
     }
 

@@ -28,6 +28,7 @@ final class Download {
   private @Nullable SlotWriter writer;
   private @Nullable Memory memory;
   private long hash;
+  private boolean lackedMemory;
   private Held held = Held.UNKNOWN;
   private String failure = "";
 
@@ -73,6 +74,10 @@ final class Download {
   /** Once finished, returns why this worker could not take it in, or empty. */
   String failure() {
     return failure;
+  }
+
+  boolean lackedMemory() {
+    return lackedMemory;
   }
 
   Held held() {
@@ -142,6 +147,7 @@ final class Download {
           writer = stores ? new SlotWriter(shelf.toOverwrite(), header.bytes()) : null;
         } catch (OutOfMemoryError e) {
           failure = "there is no memory for it";
+          lackedMemory = true;
           held = shelf.held();
         }
       }

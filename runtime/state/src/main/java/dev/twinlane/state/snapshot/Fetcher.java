@@ -203,6 +203,7 @@ final class Fetcher implements LinkHandler {
     Header header = finished.header();
     Memory memory = finished.memory();
     restore.account.held = finished.held();
+    restore.account.lackedMemory = finished.lackedMemory();
     download = null;
     progressNs = context.nowNs();
     if (!finished.failure().isEmpty()) {

@@ -15,6 +15,9 @@ final class SnapshotAccount {
   /** Whether the donor said in the last restore that it has no snapshot that fits. */
   boolean refused;
 
+  /** Whether the last restore found a snapshot, and no memory to load it into. */
+  boolean lackedMemory;
+
   /** Up to where the tracked source is known to be right. */
   long trustedPosition;
 
@@ -35,6 +38,9 @@ final class SnapshotAccount {
 
   long dueNs;
   long scanDueNs;
+
+  /** The pause after the last of a run of failed snapshots, or 0. */
+  long retryNs;
 
   Held held = Held.UNKNOWN;
 

@@ -35,6 +35,7 @@ final class SnapshotLoader {
     private @Nullable SlotReader reader;
     private @Nullable Memory memory;
     private @Nullable Held held;
+    private boolean lackedMemory;
 
     Load(Restore restore) {
       this.restore = restore;
@@ -62,6 +63,7 @@ final class SnapshotLoader {
         try {
           memory = Memory.toLoad(reader.header().bytes());
         } catch (OutOfMemoryError e) {
+          lackedMemory = true;
           return true; // The worker's other strategies go on, and the restore is asked for again.
         }
       }
@@ -86,6 +88,7 @@ final class SnapshotLoader {
         return;
       }
       restore.account.held = held;
+      restore.account.lackedMemory = lackedMemory;
       queue.remove();
       if (!queue.isEmpty()) {
         context.submit(new Load(queue.element()));

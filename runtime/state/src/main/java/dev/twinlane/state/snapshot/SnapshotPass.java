@@ -24,11 +24,17 @@ final class SnapshotPass extends Pass {
   /** The first overflow ends the pace. After this many, a snapshot matters more than the limit. */
   private static final int MOST_OVERFLOWS = 2;
 
+  private static final long FIRST_RETRY_NS = 1_000_000_000L;
+
+  /** The log may be waiting for this snapshot, with its ticks paused. */
+  private static final long LONGEST_RETRY_NS = 8_000_000_000L;
+
   private final Stateful source;
   private final Memory memory;
   private final Block live;
   private final boolean writes;
   private final int overflows;
+  private final boolean firstFailure;
   private @Nullable FrozenView view;
   private @Nullable SlotWriter writer;
   private @Nullable Header header;
@@ -49,6 +55,7 @@ final class SnapshotPass extends Pass {
     this.source = source;
     this.writes = writes;
     overflows = account.overflows;
+    firstFailure = account.retryNs == 0;
     memory = source.memory();
     live = memory.retain();
   }
@@ -62,11 +69,18 @@ final class SnapshotPass extends Pass {
     SlotPair shelf = context.store.shelf(account.strategy);
     try {
       work(shelf);
-    } catch (IOException e) {
+    } catch (IOException | OutOfMemoryError e) {
       // The replica can trade without this snapshot. If even the deletion fails, the worker stops.
-      (writer == null ? shelf.toRenew() : writer.slot()).delete();
-      context.store.alarm(
-          "a snapshot of strategy " + account.strategy + " failed: " + e.getMessage());
+      if (writes) {
+        (writer == null ? shelf.toRenew() : writer.slot()).delete();
+      }
+      if (firstFailure) {
+        context.store.alarm(
+            "a snapshot of strategy "
+                + account.strategy
+                + " failed, and will be tried again: "
+                + e.getMessage());
+      }
       held = shelf.held();
       failed = true;
     }
@@ -113,6 +127,8 @@ final class SnapshotPass extends Pass {
     if (failed) {
       completed = true;
       account.held = Objects.requireNonNull(held);
+      account.retryNs = Math.min(LONGEST_RETRY_NS, Math.max(FIRST_RETRY_NS, 2 * account.retryNs));
+      account.dueNs = Math.min(account.dueNs, context.nowNs() + account.retryNs);
       return true;
     }
     FrozenView frozen = Objects.requireNonNull(view);
@@ -134,6 +150,7 @@ final class SnapshotPass extends Pass {
     account.damaged = contentHash != header.hash();
     if (writes && !account.damaged) {
       context.taken++;
+      account.retryNs = 0;
     }
     return true;
   }
@@ -152,6 +169,10 @@ final class SnapshotPass extends Pass {
   /** Takes the position, the hash and the content at one instant, so they cannot disagree. */
   private boolean freeze(FrozenView frozen) {
     if (!memory.equals(source.memory())) {
+      return false;
+    }
+    if (!memory.damage().isEmpty()) {
+      account.damaged = true;
       return false;
     }
     header =

@@ -135,8 +135,13 @@ public final class Snapshots implements Agent {
     return account(strategy).refused;
   }
 
+  /** Returns whether a strategy's last restore found a snapshot, and no memory to load it into. */
+  public boolean lackedMemory(int strategy) {
+    return account(strategy).lackedMemory;
+  }
+
   private void onLoaded(Restore restore) {
-    if (restore.result == null && restore.wanted.askTwin()) {
+    if (restore.result == null && restore.wanted.askTwin() && !restore.account.lackedMemory) {
       fetcher.add(restore);
     } else {
       endedRestores.add(restore);

@@ -80,8 +80,13 @@ public final class StoredSnapshot {
     Memory memory = readStart(header.bytes());
     if (memory.hash() != header.hash()) {
       memory.free();
-      throw new MalformedException(name + " in " + disk + " does not match its hash");
+      throw new MalformedException(this + " does not match its hash");
     }
     return memory;
+  }
+
+  @Override
+  public String toString() {
+    return name + " in " + disk;
   }
 }

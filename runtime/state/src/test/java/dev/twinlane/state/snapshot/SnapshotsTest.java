@@ -67,6 +67,29 @@ final class SnapshotsTest {
   }
 
   @Test
+  void snapshotThatFailedIsTakenSoonAfterThereIsRoom() {
+    FakeEndpoint<Owner> north = twins.startWith(NORTH, 20_000);
+    north.node().data().setCapacityBytes(north.node().data().usedBytes() + BYTES / 2);
+    twins.beginSnapshotAt(north, 40_000);
+    world.runFor(LIMIT_NS);
+    assertThat(north.node().alarms()).hasSize(1);
+
+    north.node().data().setCapacityBytes(Long.MAX_VALUE);
+    world.runFor(10 * World.SECOND_NS);
+    assertThat(north.agent().lastHeld()).containsExactly(20_000L, 40_000L);
+  }
+
+  @Test
+  void stateThatIsKnownToBeDamagedIsNotSaved() {
+    FakeEndpoint<Owner> north = twins.startWith(NORTH, 100);
+    north.agent().memory.distrust("the heap was full");
+    twins.beginSnapshotAt(north, 200);
+    world.runFor(LIMIT_NS);
+    assertThat(north.agent().lastHeld()).containsExactly(0L, 100L);
+    assertThat(north.agent().damages).isOne();
+  }
+
+  @Test
   void fullDiskEndsAFetchButNotTheWorker() {
     twins.startTrusting(NORTH, 20_000);
     FakeEndpoint<Owner> south = twins.start(Twins.SOUTH);

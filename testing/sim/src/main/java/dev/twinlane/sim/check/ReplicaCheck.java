@@ -107,6 +107,9 @@ public final class ReplicaCheck {
       }
 
       @Override
+      public void requireHeapBelow(int percent) {}
+
+      @Override
       public long cpuNs() {
         return 0;
       }
