@@ -1,5 +1,6 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.engine.orders.ExactBooks;
 import dev.twinlane.engine.orders.Intents;
 import dev.twinlane.engine.orders.LinkedGroups;
 import dev.twinlane.engine.orders.MarketPrices;
@@ -46,14 +47,15 @@ public final class Ledger {
     headAt += DeploymentRecord.words(deployment) * Long.BYTES;
     timers = new Timers(take(Timers.WORDS));
     int symbols = deployment.symbols().length;
-    positions =
-        new Positions(
-            take(Positions.words(symbols)), takeFromTail(Positions.tailWords(symbols)), fields);
-    prices = new MarketPrices(take(symbols), takeFromTail(MarketPrices.tailWords(symbols)), fields);
+    Region positionsTail = takeFromTail(Positions.tailWords(symbols));
+    Region quotes = takeFromTail(MarketPrices.tailWords(symbols));
+    groups = new LinkedGroups(takeFromTail(LinkedGroups.words(limits.openOrders())), fields);
+    ExactBooks exact = new ExactBooks(takeFromTail(ExactBooks.words(symbols)));
+    positions = new Positions(take(Positions.words(symbols)), positionsTail, exact, fields);
+    prices = new MarketPrices(take(symbols), quotes, positions, fields);
     intents =
         new Intents(take(Intents.words(limits.outboxIntents())), deployment.strategy(), fields);
     orders = new OpenOrders(take(OpenOrders.words(limits.openOrders())), positions);
-    groups = new LinkedGroups(takeFromTail(LinkedGroups.words(limits.openOrders())), fields);
     restraints = new Restraints(fields);
   }
 
@@ -68,7 +70,8 @@ public final class Ledger {
         * (ReplicaFields.TAIL_WORDS
             + Positions.tailWords(symbols)
             + MarketPrices.tailWords(symbols)
-            + LinkedGroups.words(deployment.limits().openOrders()));
+            + LinkedGroups.words(deployment.limits().openOrders())
+            + ExactBooks.words(symbols));
   }
 
   static long headBytes(Deployment deployment) {
@@ -104,6 +107,15 @@ public final class Ledger {
       carried.forEach(
           held -> positions.addFilled(subscription.symbol(held.symbol()), -held.quantity()));
       fields.set(ReplicaFields.Field.DAYS_FILLS_UNKNOWN, day == 0 || allToday ? 0 : 1);
+    }
+  }
+
+  /** No order may be judged by the quotes that a symbol had when it was dropped. */
+  void forgetQuotesMissedUnder(SubscribedSymbols former) {
+    for (int symbol = 0; symbol < former.symbolCount(); symbol++) {
+      if (fields.followsRules(2) && !former.isSubscribed(symbol)) {
+        prices.forgetQuotes(symbol);
+      }
     }
   }
 

@@ -79,8 +79,9 @@ final class Revision {
     }
     memory.begin();
     bug = bug.or(() -> settleIn(0));
-    if (upgrade && (bug.isPresent() || former.wasRead())) {
-      // On a copy, onUpgrade has a larger budget, and its writes do not change the old state.
+    boolean mayNeedRoom = upgrade || (setsPositions() && made.ledger().fields.followsRules(2));
+    if ((mayNeedRoom && bug.isPresent()) || (upgrade && former.wasRead())) {
+      // On a copy, writes have no limit, and do not change the old state.
       memory.rollBack();
       step = "declare";
       return false;
@@ -174,6 +175,7 @@ final class Revision {
     }
     Ledger ledger = made.ledger();
     ledger.memory.commit();
+    ledger.forgetQuotesMissedUnder(old.subscription());
     made.log().continueFrom(old.log());
     DeploymentRecord.write(ledger.memory, next);
     ledger.fields.set(ReplicaFields.Field.STARTED, 1);

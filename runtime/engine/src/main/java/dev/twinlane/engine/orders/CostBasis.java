@@ -31,6 +31,12 @@ final class CostBasis {
     return Math.max(Math.min(held, 0), Math.min(Math.max(held, 0), -shares));
   }
 
+  /** Returns what fraction of the day's first position is closed once a trade has been booked. */
+  double releasedAfter(double released, long shares) {
+    long closed = closedBy(shares);
+    return closed == 0 ? released : 1 - (1 - released) * ((double) (held - closed) / (double) held);
+  }
+
   /** Books a purchase, or a sale if {@code shares} is negative. */
   void trade(long shares, long price) {
     long closed = closedBy(shares);

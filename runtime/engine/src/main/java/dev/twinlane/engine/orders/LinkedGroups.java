@@ -11,7 +11,8 @@ import java.util.function.IntUnaryOperator;
 /**
  * The legs of linked orders, from when they are saved until their group has ended even: with the
  * same fraction of each leg filled. Later fills of other orders even a group out, the oldest first,
- * either by making up a leg that fell short or by undoing one that went ahead.
+ * either by making up a leg that fell short or by undoing one that went ahead. So does what another
+ * group has filled in excess when it ends.
  */
 public final class LinkedGroups {
   /** Room for legs that have ended, beyond that for as many as can be open. */
@@ -64,12 +65,33 @@ public final class LinkedGroups {
       rows.set(own, FILLED, rows.get(own, FILLED) + quantity);
       return;
     }
-    long left = quantity;
+    long unused = offer(symbol, side, quantity, 0);
+  }
+
+  /** Evens groups out with some shares, all but one group, and returns how many were of use. */
+  private long offer(long symbol, Side side, long shares, long exceptGroup) {
+    long left = shares;
     for (int row = 0; row < rows.size() && left > 0; row++) {
-      if (rows.get(row, SYMBOL) == symbol) {
+      if (rows.get(row, SYMBOL) == symbol && rows.get(row, GROUP) != exceptGroup) {
         int first = firstOfGroup(row);
         left -= evenOut(row, first, side, left);
         row = removeIfEven(first) ? first - 1 : row;
+      }
+    }
+    return shares - left;
+  }
+
+  /** Sets what an ended group has filled in excess against the other groups. */
+  private void net(long group) {
+    int first = rows.find(group);
+    double least = leastFilled(first);
+    for (long leg = group, end = group + endOfGroup(first) - first; leg < end; leg++) {
+      int row = rows.find(leg);
+      long excess = rows.get(row, FILLED) - sharesAt(row, least);
+      long used = offer(rows.get(row, SYMBOL), side(row), excess, group);
+      if (used > 0) {
+        int moved = rows.find(leg);
+        rows.set(moved, FILLED, rows.get(moved, FILLED) - used);
       }
     }
   }
@@ -79,7 +101,11 @@ public final class LinkedGroups {
     int row = rows.find(orderId);
     if (row >= 0) {
       rows.set(row, LEAVES, leaves);
-      boolean unused = leaves == 0 && removeIfEven(firstOfGroup(row));
+      long group = rows.get(row, GROUP);
+      if (leaves == 0 && fields.followsRules(2) && hasEnded(firstOfGroup(row))) {
+        net(group);
+      }
+      boolean unused = leaves == 0 && removeIfEven(rows.find(group));
     }
   }
 
@@ -127,15 +153,23 @@ public final class LinkedGroups {
   /** Returns how many of {@code shares} the leg has use for. */
   private long evenOut(int row, int first, Side side, long shares) {
     boolean adds = side == side(row);
-    long wanted =
-        adds
-            ? missing(row, mostReach(first))
-            : rows.get(row, FILLED) - sharesAt(row, leastReach(first));
-    long used = Math.max(0, Math.min(shares, wanted));
+    long used = Math.max(0, Math.min(shares, adds ? behind(row, first) : ahead(row, first)));
     if (used > 0) {
       rows.set(row, FILLED, rows.get(row, FILLED) + (adds ? used : -used));
     }
     return used;
+  }
+
+  /** Version 1 of the rules takes an open leg for one that will fill, here and in {@link #ahead}. */
+  private long behind(int row, int first) {
+    return fields.followsRules(2) && rows.get(row, LEAVES) > 0
+        ? sharesAt(row, mostFilled(first)) - rows.get(row, FILLED)
+        : missing(row, mostReach(first));
+  }
+
+  private long ahead(int row, int first) {
+    return rows.get(row, FILLED)
+        - sharesAt(row, fields.followsRules(2) ? leastFilled(first) : leastReach(first));
   }
 
   private boolean removeIfEven(int first) {
@@ -183,10 +217,33 @@ public final class LinkedGroups {
     return least;
   }
 
-  /** Returns the fraction of a leg that has filled or still can. */
+  private double mostFilled(int first) {
+    double most = 0;
+    for (int row = first, end = endOfGroup(first); row < end; row++) {
+      most = Math.max(most, fraction(row, rows.get(row, FILLED)));
+    }
+    return most;
+  }
+
+  private double leastFilled(int first) {
+    double least = Double.MAX_VALUE;
+    for (int row = first, end = endOfGroup(first); row < end; row++) {
+      least = Math.min(least, fraction(row, rows.get(row, FILLED)));
+    }
+    return least;
+  }
+
+  /**
+   * Returns the fraction of a leg that has filled or still can. It passes 1 if a leg that was made
+   * up then filled too.
+   */
   private double reach(int row) {
-    return Math.min(
-        1, (double) (rows.get(row, FILLED) + rows.get(row, LEAVES)) / (double) quantity(row));
+    double whole = fields.followsRules(2) ? Math.max(1, fraction(row, rows.get(row, FILLED))) : 1;
+    return Math.min(whole, fraction(row, rows.get(row, FILLED) + rows.get(row, LEAVES)));
+  }
+
+  private double fraction(int row, long shares) {
+    return (double) shares / (double) quantity(row);
   }
 
   private long sharesAt(int row, double fraction) {

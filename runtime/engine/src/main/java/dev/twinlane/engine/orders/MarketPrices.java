@@ -19,13 +19,15 @@ public final class MarketPrices {
 
   private final Region savedLast;
   private final Region savedQuotes;
+  private final Positions positions;
   private final ReplicaFields fields;
   private final long[] rows;
 
   /** Whether the memory may be out of date. A checkpoint asks for the hash more than once. */
   private boolean changed;
 
-  public MarketPrices(Region savedLast, Region savedQuotes, ReplicaFields fields) {
+  public MarketPrices(Region savedLast, Region savedQuotes, Positions positions, ReplicaFields fields) {
+    this.positions = positions;
     this.savedLast = savedLast;
     this.savedQuotes = savedQuotes;
     this.fields = fields;
@@ -48,6 +50,9 @@ public final class MarketPrices {
     rows[symbol * WIDTH + Ticks.kindOrdinal(firstWord)] = price;
     changed = true;
     if (price != 0) {
+      if (last(symbol) == 0) {
+        positions.onFirstPrice(symbol, price);
+      }
       rows[symbol * WIDTH + LAST] = price;
     }
   }
@@ -78,6 +83,12 @@ public final class MarketPrices {
     for (int row = 0; row < rows.length; row += WIDTH) {
       Arrays.fill(rows, row, row + KINDS, 0);
     }
+  }
+
+  /** Forgets all but the last price of one symbol. */
+  public void forgetQuotes(int symbol) {
+    Arrays.fill(rows, symbol * WIDTH, symbol * WIDTH + KINDS, 0);
+    changed = true;
   }
 
   /** Brings the memory up to date. */

@@ -33,10 +33,12 @@ public final class Positions {
 
   private final Region words;
   private final Region tail;
+  private final ExactBooks exact;
   private final ReplicaFields fields;
   private final CostBasis basis = new CostBasis();
 
-  public Positions(Region words, Region tail, ReplicaFields fields) {
+  public Positions(Region words, Region tail, ExactBooks exact, ReplicaFields fields) {
+    this.exact = exact;
     this.words = words;
     this.tail = tail;
     this.fields = fields;
@@ -92,6 +94,25 @@ public final class Positions {
     tail.update(tailRow(symbol) + START_COST, cost(symbol));
     tail.update(tailRow(symbol) + START_RELEASED, 0);
     tail.update(tailRow(symbol) + MARK_AT_OPEN, markPrice);
+    exact.forget(symbol, false);
+  }
+
+  /** With no earlier price, what the day's first position has gained so far is not today's. */
+  void onFirstPrice(int symbol, long price) {
+    long at = tailRow(symbol);
+    if (fields.followsRules(2) && tail.get(at + MARK_AT_OPEN) == 0) {
+      tail.update(at + MARK_AT_OPEN, price);
+      leaveOutOfToday(symbol, startShares(symbol) * price - tail.get(at + START_COST));
+    }
+  }
+
+  private void leaveOutOfToday(int symbol, long gain) {
+    long at = row(symbol) + PNL_AT_OPEN;
+    words.update(at, words.get(at) + gain);
+  }
+
+  private long startShares(int symbol) {
+    return held(symbol) - tail.get(tailRow(symbol) + TODAY_HELD);
   }
 
   /** Fills in the tail of a replica that has had none. */
@@ -115,19 +136,33 @@ public final class Positions {
 
   /**
    * Replaces the position with which the day began. If only its price changes, cost and profit
-   * become what they would have been. Otherwise today's fills close each other first, since their
+   * become what they would have been, and so they do if its quantity returns to what it was when
+   * the day's fills began. Otherwise today's fills close each other first, since their
    * order is no longer known, and what is left of them meets the new position.
    */
   public void setStartOfDay(int symbol, long shares, long price) {
     long at = tailRow(symbol);
-    long addedShares = shares - (held(symbol) - tail.get(at + TODAY_HELD));
-    long addedCost = shares * price - tail.get(at + START_COST);
-    if (addedShares == 0) {
-      double released = tail.getDouble(at + START_RELEASED);
+    long mark = tail.get(at + MARK_AT_OPEN);
+    if (mark != 0) {
+      // What the new position had gained by the open is no profit of today's.
+      leaveOutOfToday(
+          symbol,
+          (shares - startShares(symbol)) * mark - (shares * price - tail.get(at + START_COST)));
+    }
+    if (exact.beganWith(symbol, shares)) {
+      save(symbol, exact.books(symbol));
+      tail.update(at + START_COST, exact.startCost(symbol));
+      tail.setDouble(at + START_RELEASED, exact.released(symbol));
+      exact.forget(symbol, true);
+    }
+    double released = tail.getDouble(at + START_RELEASED);
+    if (shares == startShares(symbol)) {
+      long addedCost = shares * price - tail.get(at + START_COST);
       long closedCost = released == 1 ? addedCost : Math.round((double) addedCost * released);
       whole(symbol).cost += addedCost - closedCost;
       basis.realized -= closedCost;
     } else {
+      exact.keep(symbol, whole(symbol), startShares(symbol), tail.get(at + START_COST), released);
       double closed = (double) Math.abs(today(symbol).closedBy(shares));
       tail.setDouble(at + START_RELEASED, closed / (double) Math.max(1, Math.abs(shares)));
       basis.trade(shares, price);
@@ -137,12 +172,6 @@ public final class Positions {
     }
     save(symbol, basis);
     tail.update(at + START_COST, shares * price);
-    long mark = tail.get(at + MARK_AT_OPEN);
-    if (mark != 0) {
-      // What the new position had gained by the open is no profit of today's.
-      long pnlAt = row(symbol) + PNL_AT_OPEN;
-      words.update(pnlAt, words.get(pnlAt) + addedShares * mark - addedCost);
-    }
   }
 
   public long averagePrice(int symbol) {
@@ -158,11 +187,12 @@ public final class Positions {
     addFilled(symbol, shares);
     today(symbol).trade(shares, price);
     saveToday(symbol, basis);
-    long closed = whole(symbol).closedBy(shares);
-    if (closed != 0) {
+    if (fields.followsRules(2)) {
+      exact.onFill(symbol, shares, price);
+    }
+    if (whole(symbol).closedBy(shares) != 0) {
       long at = tailRow(symbol) + START_RELEASED;
-      double kept = (double) (basis.held - closed) / (double) basis.held;
-      tail.setDouble(at, 1 - (1 - tail.getDouble(at)) * kept);
+      tail.setDouble(at, basis.releasedAfter(tail.getDouble(at), shares));
     }
     basis.trade(shares, price);
     save(symbol, basis);

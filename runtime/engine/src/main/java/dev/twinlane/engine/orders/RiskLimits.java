@@ -57,7 +57,7 @@ final class RiskLimits {
     }
     boolean revised = ledger.fields.followsRevisedRules();
     long market =
-        revised ? marketPrice(symbol, side, quantity, atMarket) : ledger.prices.last(symbol);
+        revised ? marketPrice(symbol, side, quantity, atMarket, alongside) : ledger.prices.last(symbol);
     if (atMarket && market == 0) {
       return Denial.NO_MARKET_PRICE;
     }
@@ -89,20 +89,24 @@ final class RiskLimits {
 
   /** Under reduce-only, these shares and all that work on their side must fit in the position. */
   Denial reduction(int symbol, Side side, long quantity) {
-    long closable =
-        -side.sign() * ledger.positions.held(symbol) - ledger.positions.working(symbol, side);
-    return ledger.restraints.isReduceOnly() && quantity > closable
+    return ledger.restraints.isReduceOnly() && quantity > closable(symbol, side)
         ? Denial.REDUCE_ONLY
         : Denial.NONE;
   }
 
+  private long closable(int symbol, Side side) {
+    return -side.sign() * ledger.positions.held(symbol) - ledger.positions.working(symbol, side);
+  }
+
   /** Returns the price that an order is judged by, or 0 if none can be trusted. */
-  private long marketPrice(int symbol, Side side, long quantity, boolean atMarket) {
+  private long marketPrice(int symbol, Side side, long quantity, boolean atMarket, long alongside) {
     if (!ledger.subscription.isSubscribed(symbol)) {
       // Its prices are old, but a position in it must be closed somehow.
-      return quantity > -side.sign() * ledger.positions.held(symbol)
-          ? 0
-          : ledger.prices.last(symbol);
+      long closable =
+          ledger.fields.followsRules(2)
+              ? closable(symbol, side) - alongside
+              : -side.sign() * ledger.positions.held(symbol);
+      return quantity > closable ? 0 : ledger.prices.last(symbol);
     }
     long facing = ledger.prices.facing(symbol, side);
     // A buy's own side lies below the offer, and a sale's above the bid: the stricter test.
