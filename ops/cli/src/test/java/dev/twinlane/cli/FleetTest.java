@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -111,6 +112,51 @@ class FleetTest {
     assertThat(run("fleet").lines().filter(line -> line.startsWith("name = ")))
         .hasSize(7)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void mistakesAreRefusedWholeHoweverAFileNamesItsJar() throws Exception {
+    save(2, "Momentum", 1);
+    run("apply DIR/fleet.toml --yes --timeout 120");
+    cluster.awaitStatus("of 2 known");
+    String running = run("fleet");
+    String s1 = running.substring(running.lastIndexOf("[[strategies]]"));
+    String extra = s1.replace("\"s1\"", "\"extra\"");
+    String large =
+        s1.replace("\"s1\"", "\"large\"").replace("= \"1\"", "= \"" + "0".repeat(600_000) + "1\"");
+    Map<String, String> refusals =
+        Map.of(
+            running + extra.replace("\"seed\"", "\"sead\""),
+            "has no parameter sead",
+            running + extra.replace("= \"1\"", "= \"one\""),
+            "does not start",
+            running + extra + large,
+            "one strategy's may take",
+            running.replace("[\"S1\", \"S0\"]", "[\"S0\", \"S2\"]"),
+            "each symbol keeps its index");
+    for (Map.Entry<String, String> refusal : refusals.entrySet()) {
+      Files.writeString(directory.resolve("bad.toml"), refusal.getKey());
+      cluster.run("apply DIR/bad.toml --yes").refused(refusal.getValue());
+      assertThat(run("fleet")).isEqualTo(running);
+    }
+
+    run("subscribe s1 --drop S1");
+    assertThat(run("fleet")).contains("symbols = [\"S1\", \"S0\"]\ndropped = [\"S1\"]");
+    Files.writeString(directory.resolve("exported.toml"), run("fleet"));
+    assertThat(run("apply DIR/exported.toml")).contains("is as the file says");
+
+    String deploy =
+        "deploy --jar "
+            + LocalCluster.JAR
+            + " --class dev.twinlane.examples.Momentum --symbols 0 --home north --name once";
+    run(deploy);
+    cluster.awaitStatus("of 3 known");
+    run("pause once");
+    run(deploy);
+    run("set once --max-notional 1000");
+    cluster.run(deploy).refused("with other code or settings");
+    run("retire once");
+    cluster.run(deploy).refused("it is retired");
   }
 
   private String save(int count, String kind, int seed) throws IOException {

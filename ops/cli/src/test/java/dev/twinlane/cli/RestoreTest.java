@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,10 +39,30 @@ class RestoreTest {
         public void onRestore(Context context) {
           restored.set(secret.get() == 42 && context.openOrderCount() == 0 ? 1 : 0);
         }
+        public void onReconfigure(Context context) {
+          restored.set(0);
+        }
         public void onTimer(Context context, int timer) {
           context.setTimer(0, context.timeNs() + 50_000_000);
           if (restored.get() == 1 && context.position(1) == -300 && context.openOrderCount() == 0) {
             context.marketOrder(Side.BUY, 1, lot).send();
+          }
+        }
+      }
+      """;
+
+  /** With a size of 0, each of its orders is a breach. */
+  private static final String WILD =
+      """
+      import dev.twinlane.api.*;
+
+      public class Wild implements Strategy {
+        public void onTick(Context context, Tick tick) {
+          if (context.openOrderCount() == 0 && context.position(0) == 0) {
+            long size = context.parameters().whole("size", -1);
+            for (int i = 0; i < 5 && size == 0; i++) {
+              context.buy(0, size, 1);
+            }
           }
         }
       }
@@ -88,6 +109,47 @@ class RestoreTest {
       cluster.run("open-market").succeeded();
       cluster.run("lift --all").succeeded();
       cluster.await("positions", "-293");
+    }
+  }
+
+  @Test
+  void restraintsComeBackAndTheOldClusterIsRefused() throws Exception {
+    String restore =
+        "restore --from %1$s/data/north.worker1 --from %1$s/archive/north.log".formatted(old)
+            + " --positions %1$s/none.csv --open-orders %1$s/none.csv".formatted(old);
+    Files.writeString(old.resolve("none.csv"), "strategy,symbol,quantity,price,order_id\n");
+    try (LocalCluster cluster = start(old)) {
+      String jar = cluster.jar("wild", "Wild", WILD);
+      for (String terms : List.of("free", "paused", "reducing", "wild --param size=0")) {
+        cluster
+            .run(
+                "deploy --class Wild --home north --symbols 0 --runaway-denials 1"
+                    + jar
+                    + " --name "
+                    + terms)
+            .succeeded();
+      }
+      cluster.run("pause paused").succeeded();
+      cluster.run("reduce-only reducing").succeeded();
+      cluster.run("open-market").succeeded();
+      cluster.await("strategies wild", "runaway");
+      cluster.run("snapshot north").succeeded();
+      for (String line :
+          List.of("resume.\nreducing: ", "stays so.\nwild: ", "resume.\nTo restore")) {
+        cluster.await(restore + " --dry-run", line);
+      }
+      cluster.await(restore + " --dry-run", "free: ");
+      assertRefused(cluster.run(restore), "the copy is of this very cluster");
+    }
+
+    try (LocalCluster cluster = start(fresh)) {
+      cluster.run(restore).succeeded();
+      cluster.run("open-market").succeeded();
+      cluster.run("lift --all").succeeded();
+      cluster.await("strategies free", " trading ");
+      cluster.await("strategies reducing", "reduce-only");
+      assertThat(cluster.run("strategies paused").out()).containsPattern("paused +paused");
+      assertThat(cluster.run("strategies wild").out()).containsPattern("wild +paused");
     }
   }
 

@@ -269,6 +269,33 @@ class AccessTest {
     }
   }
 
+  @Test
+  void aDeskWithARevokedCertificateIsSentNothing(@TempDir Path other) throws Exception {
+    try (TestDesk secure = new TestDesk(other, "localhost")) {
+      Credentials user = secure.add("una", Users.Role.VIEWER);
+      secure.renewWhileServing();
+      Files.delete(secure.operatorDirectory.resolve("certificates/operator.key"));
+
+      try (ApiClients api =
+          new ApiClients(
+              secure.operatorDirectory,
+              user,
+              new PrintStream(secure.output, true, StandardCharsets.UTF_8))) {
+        assertThatThrownBy(() -> api.best().ask("/api/me", null, Duration.ofSeconds(30)))
+            .hasMessageContaining("revoked");
+        secure.restart();
+        assertThat(api.best().ask("/api/me", null, Duration.ofSeconds(30)).text()).contains("una");
+      }
+    }
+  }
+
+  @Test
+  void aListingOfActionsHoldsOnlyTheStartOfALargeRequest() throws Exception {
+    send(ann, "POST", "/api/apply", "{\"no\": 1}" + " ".repeat(450_000));
+    assertThat(actions().get(0).request()).startsWith("{\"no\": 1}").hasSizeLessThan(1100);
+    assertThat(Files.size(Path.of(desk.config().data()).resolve(ActionLog.FILE))).isGreaterThan(450_000);
+  }
+
   private void assertRefused(String path, String body, int status, String cause) throws Exception {
     HttpResponse<String> answer = send(ann, "POST", path, body);
     assertThat(answer.body()).contains(cause);

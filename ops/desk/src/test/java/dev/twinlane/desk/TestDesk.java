@@ -79,11 +79,16 @@ final class TestDesk implements AutoCloseable {
     return "[nodes.\"%s\"]\nport = %d\n".formatted(name, socket.getLocalPort());
   }
 
-  private void configure(String toml) throws IOException {
+  /** Revokes the certificate that the server goes on showing until it restarts. */
+  void renewWhileServing() throws IOException {
+    configure(Files.readString(file), NAME);
+  }
+
+  private void configure(String toml, String... renewed) throws IOException {
     new Setup(operatorDirectory)
         .apply(
             Files.writeString(file, toml),
-            List.of(),
+            List.of(renewed),
             (market, closes, settings) -> {
               throw new AssertionError("there is no market");
             });

@@ -77,14 +77,17 @@ public final class LongMap {
     return true;
   }
 
+  /** Returns how many slots it has, which is two for each key that it can hold. */
+  public long slots() {
+    return slots;
+  }
+
   /** Visits every entry, in an order that both replicas share. Do not add or remove meanwhile. */
   public void forEach(Visitor visitor) {
     forEach(0, slots, visitor);
   }
 
-  /**
-   * Visits the entries in a range of its slots, of which it has two for each key that it can hold.
-   */
+  /** Visits the entries in a range of its {@link #slots}. */
   public void forEach(long fromSlot, long toSlot, Visitor visitor) {
     for (long slot = fromSlot; slot < toSlot; slot++) {
       if (isUsed(slot)) {

@@ -83,6 +83,9 @@ final class LaneEvents {
       }
       runner.advanceTime(rules.timeNs());
       ledger.adopt(rules.version(), replica.deployment().carried());
+      if (fields.followsRules(2)) {
+        runner.countWork();
+      }
     } else if (ledger.restraints.apply(
         entry, replica.deployment().name(), runner.cursor().position)) {
       cancelOrders();

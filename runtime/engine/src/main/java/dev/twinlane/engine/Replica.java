@@ -91,7 +91,27 @@ public final class Replica implements Stateful {
    */
   public static Replica start(
       Deployment deployment, long position, Strategy code, Map<String, DataSet> data) {
-    Replica replica = blank(deployment, position, code);
+    return start(blank(deployment, position, code), data);
+  }
+
+  /**
+   * Starts a replica on trial, under the latest budgets. Throws {@link BadInputException} if it
+   * would fault at once or has no use for a parameter.
+   */
+  public static void checkStarts(Deployment deployment, Strategy code, Map<String, DataSet> data) {
+    Replica blank = blank(deployment, 1, code);
+    blank.runner.countWork();
+    Replica replica = start(blank, data);
+    replica.memory().free();
+    if (!replica.fault().isEmpty()) {
+      throw new BadInputException(deployment.className() + " does not start: " + replica.fault());
+    }
+    replica.checkParameters();
+  }
+
+  private static Replica start(Replica blank, Map<String, DataSet> data) {
+    Replica replica = blank;
+    Deployment deployment = blank.deployment;
     Optional<Throwable> bug = replica.declare(data);
     DataSet saved = data.get(SavedState.DATA_SET);
     String callback = bug.isPresent() ? "declare" : saved == null ? "onStart" : "onRestore";
@@ -100,7 +120,7 @@ public final class Replica implements Stateful {
     }
     if (bug.isPresent()) {
       replica.ledger.memory.free();
-      replica = blank(deployment, position, code);
+      replica = blank(deployment, blank.position(), blank.code);
       replica.runner.fault(callback, bug.get());
     } else {
       replica.ledger.fields.set(ReplicaFields.Field.STARTED, 1);

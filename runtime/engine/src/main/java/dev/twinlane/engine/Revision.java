@@ -127,7 +127,7 @@ final class Revision {
             code.onStart(context);
           } else if (upgrade) {
             code.onUpgrade(context, former);
-          } else if (setsPositions() || !next.isSameAs(old.deployment())) {
+          } else if (setsPositions() || !isSameToTheCode()) {
             code.onReconfigure(context);
           }
         });
@@ -138,6 +138,14 @@ final class Revision {
     Map<String, String> changed = new HashMap<>(next.parameters());
     changed.entrySet().removeAll(old.deployment().parameters().entrySet());
     return made.unusedParameters(changed.keySet());
+  }
+
+  /** A saved state is the runtime's own data set, which is detached once it has been used. */
+  private boolean isSameToTheCode() {
+    return next.isSameAs(old.deployment())
+        || (made.ledger().fields.followsRules(2)
+            && next.isSameAs(
+                old.deployment().with(draft -> draft.data.remove(SavedState.DATA_SET))));
   }
 
   private boolean setsPositions() {

@@ -8,6 +8,7 @@ import dev.twinlane.engine.sandbox.JarCheck;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.util.jar.JarOutputStream;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,6 +84,122 @@ class StrategyCodeTest {
     new Replayer(List.of(replica), new Replayer.Listener() {})
         .apply(new TestLog().ticks(quotes), 0);
     return replica;
+  }
+
+  private static Replica afterOneTick(Strategy strategy, int rules) {
+    Replica replica =
+        Replica.start(TestLog.deployment(0, Deployment.Limits.DEFAULTS, 5), 1, strategy);
+    Replayer replayer = new Replayer(List.of(replica), new Replayer.Listener() {});
+    TestLog log = new TestLog();
+    replayer.apply(log.entry(new Entry.Rules(rules, 0)), 0);
+    replayer.apply(log.ticks(List.of(new TestLog.Quote(5, 1))), 0);
+    return replica;
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          static class Box { long n; } static final Box BOX = new Box(); | BOX.n | BOX.n
+          static class Box { final long[] n = {0}; } static final Box BOX = new Box(); | BOX.n[0] | BOX.n[0]
+          static final long[] ALL = {0}; final long[] mine = ALL; | mine[0] | ALL[0]
+          enum Box { ONE; long n; } | Box.ONE.n | Box.ONE.n
+          static final Mine ONE = new Mine(); long n; | ONE.n | ONE.n
+          """)
+  void aStrategyNeverSeesAnothersSettings(String members, String set, String read)
+      throws IOException {
+    String declare = "public void declare(Setup s) { %s = s.symbolCount(); }".formatted(set);
+    StrategyCode code = code(members + declare, "context.buy(0, %s, 1);".formatted(read));
+    Replica small =
+        Replica.start(TestLog.deployment(0, Deployment.Limits.DEFAULTS, 5), 1, code.create("Mine"));
+    Replica.start(
+        TestLog.deployment(1, Deployment.Limits.DEFAULTS, 5, 6, 7), 1, code.create("Mine"));
+    new Replayer(List.of(small), new Replayer.Listener() {})
+        .apply(new TestLog().ticks(List.of(new TestLog.Quote(5, 1))), 0);
+    Order order = new Order();
+    assertThat(small.outbox().next(0, order)).isTrue();
+    assertThat(order.quantity).isOne();
+  }
+
+  @ParameterizedTest
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          void a() { java.util.List.of(1).forEach(x -> a()); } | a(); | more than 200 nested calls
+          void a(int n) { java.util.List.of(1).forEach(this::a); } | a(0); | more than 200 nested calls
+          public String toString() { return "" + this; } | String s = "" + this; | more than 200 nested calls
+          void a(int n) { if (n < 40) java.util.List.of(1, 2).forEach(x -> a(n + 1)); } | a(0); | too many steps
+          LongMap map; public void declare(Setup s) { map = s.map("m", 100); } | for (int i = 0; i < 200_000; i++) map.forEach((k, v) -> {}); | too many steps
+          final long[] table = new long[1_000_000]; | for (int i = 0; i < 1000; i++) java.util.Arrays.equals(table, table); | too many steps
+          '' | long[] a = new long[50_000]; for (int i = 0; i < 40_000; i++) java.util.Arrays.fill(a, 1, 50_000, i); | too many steps
+          '' | java.math.BigInteger n = java.math.BigInteger.TEN; while (true) { n = n.multiply(n); } | too many steps
+          '' | java.math.BigInteger.TEN.pow(500_000_000); | too many steps
+          """)
+  void aRunawayIsStoppedInsideALibraryToo(String members, String bug, String budget)
+      throws IOException {
+    Replica replica = afterOneTick(code(members, bug).admit("Mine"), Entry.Rules.LATEST);
+    assertThat(replica.fault()).isEqualTo("onTick at position 3 took " + budget);
+  }
+
+  @Test
+  void anOlderLogIsNotChargedForALibrarysWork() throws IOException {
+    StrategyCode code =
+        code(
+            "void a(int n) { if (n < 300) java.util.List.of(1).forEach(x -> a(n + 1)); }", "a(0);");
+    assertThat(afterOneTick(code.create("Mine"), 1).fault()).isEmpty();
+    assertThat(afterOneTick(code.create("Mine"), 2).fault()).contains("nested calls");
+    StrategyCode atStart =
+        code(
+            "void a() { java.util.List.of(1).forEach(x -> a()); } public void onStart(Context c) { a(); }",
+            "");
+    assertThatThrownBy(
+            () ->
+                atStart.checkStarts(
+                    TestLog.deployment(0, Deployment.Limits.DEFAULTS, 5)
+                        .with(draft -> draft.className = "Mine")))
+        .hasMessageContaining("nested calls");
+  }
+
+  @Test
+  void aHandlerCannotHideAnErrorOfTheMachine() throws IOException {
+    StrategyCode code =
+        code(
+            "",
+            "try { throw new StackOverflowError(); } catch (Throwable t) {} context.buy(0, 1, 1);");
+    assertThat(afterOneTick(code.admit("Mine"), 2).fault()).contains("StackOverflowError");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Runnable r; public void declare(Setup s) { long[] n = {0}; r = () -> n[0]++; } | r.run();
+          static Runnable make() { long[] n = {0}; return () -> n[0]++; } final Runnable r = make(); | r.run();
+          record Box(Runnable r) {} static final Box B; static { long[] n = {0}; B = new Box(() -> n[0]++); } | B.r().run();
+          final Runnable r; public Mine() { long[] n = {0}; Runnable in = () -> n[0]++; r = () -> in.run(); } | r.run();
+          final java.util.List<long[]> all = java.util.List.of(new long[1]); | all.forEach(a -> a[0]++);
+          final long[] seen = {0}; final java.util.function.Consumer<long[]> add = a -> a[0]++; | add.accept(seen);
+          interface Get { long[] get(); } final Get g; public Mine() { long[] n = {0}; g = () -> n; } | g.get()[0]++;
+          """)
+  void stateBehindALambdaIsNotAdmittedThoughALoggedJarStillLoads(String members, String onTick)
+      throws IOException {
+    StrategyCode code = code(members, onTick);
+    assertThatThrownBy(() -> code.admit("Mine")).hasMessageContaining("keep what changes in state");
+    assertThat(code.create("Mine")).isNotNull();
+  }
+
+  @Test
+  void aLambdaMayAddUpInALocalArray() throws IOException {
+    String sum = "long[] sum = {0}; java.util.List.of(1L, 2L).forEach(x -> sum[0] += x);";
+    StrategyCode code =
+        code(
+            "long n; public void declare(Setup s) { " + sum + " n = sum[0]; }",
+            sum + "if (sum[0] != n) throw new IllegalStateException();");
+    assertThat(afterOneTick(code.admit("Mine"), 2).fault()).isEmpty();
   }
 
   @Test

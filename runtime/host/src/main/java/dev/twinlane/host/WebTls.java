@@ -8,13 +8,23 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.CertificateException;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertPathValidatorException;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.PKIXCertPathChecker;
+import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
 
 /**
  * TLS for HTTP, where only the server shows a certificate. Bad files throw {@link
@@ -41,8 +51,10 @@ public final class WebTls {
     }
   }
 
-  /** Trusts the cluster's authority, and whatever {@code https.crt} holds. */
-  public static SSLContext client(Path certificates) {
+  /**
+   * Trusts the cluster's authority, and whatever {@code https.crt} holds, but no revoked serial.
+   */
+  public static SSLContext client(Path certificates, Collection<String> revoked) {
     List<X509Certificate> trusted = new ArrayList<>();
     // Not through Certificates, which would have the JVM check Bouncy Castle's signed jars.
     trusted.add(
@@ -54,9 +66,52 @@ public final class WebTls {
       CertificateFactory.getInstance("X.509")
           .generateCertificates(chain)
           .forEach(one -> trusted.add((X509Certificate) one));
-      return build(SslContextBuilder.forClient().trustManager(trusted));
-    } catch (IOException | CertificateException e) {
+      return build(SslContextBuilder.forClient().trustManager(trusting(trusted, revoked)));
+    } catch (IOException | GeneralSecurityException e) {
       throw new BadInputException("cannot trust " + own + ": " + e.getMessage());
+    }
+  }
+
+  private static TrustManagerFactory trusting(
+      List<X509Certificate> trusted, Collection<String> revoked) throws GeneralSecurityException {
+    PKIXBuilderParameters rules =
+        new PKIXBuilderParameters(
+            trusted.stream().map(one -> new TrustAnchor(one, null)).collect(Collectors.toSet()),
+            null);
+    // The JDK's own check asks servers of the authority, and a cluster's has none.
+    rules.setRevocationEnabled(false);
+    rules.addCertPathChecker(new NotRevoked(Set.copyOf(revoked)));
+    TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+    factory.init(new CertPathTrustManagerParameters(rules));
+    return factory;
+  }
+
+  private static final class NotRevoked extends PKIXCertPathChecker {
+    private final Set<String> revoked;
+
+    NotRevoked(Set<String> revoked) {
+      this.revoked = revoked;
+    }
+
+    @Override
+    public void init(boolean forward) {}
+
+    @Override
+    public boolean isForwardCheckingSupported() {
+      return true;
+    }
+
+    @Override
+    public Set<String> getSupportedExtensions() {
+      return Set.of();
+    }
+
+    @Override
+    public void check(Certificate certificate, Collection<String> unresolved)
+        throws CertPathValidatorException {
+      if (revoked.contains(CertificateFiles.serial((X509Certificate) certificate))) {
+        throw new CertPathValidatorException("its certificate is revoked");
+      }
     }
   }
 

@@ -13,7 +13,7 @@ final class ClassPath {
 
   /** Returns a checked and metered instance, of a class of its own with new static fields. */
   static Strategy load(Class<? extends Strategy> type) {
-    return new StrategyCode(name -> read(type.getClassLoader(), name)).create(type.getName());
+    return new StrategyCode(name -> read(type.getClassLoader(), name)).admit(type.getName());
   }
 
   private static byte @Nullable [] read(ClassLoader loader, String name) {

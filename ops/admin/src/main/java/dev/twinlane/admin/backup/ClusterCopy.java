@@ -101,6 +101,10 @@ public final class ClusterCopy {
     byName.put(chosen.deployment.name(), chosen);
   }
 
+  public int clusterId() {
+    return byName.values().iterator().next().snapshot.clusterId();
+  }
+
   /** Returns the strategies that have a snapshot and are not retired, in order. */
   public Set<String> names() {
     return byName.keySet();

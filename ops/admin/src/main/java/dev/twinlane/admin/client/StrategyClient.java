@@ -7,6 +7,8 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.AdminMessage.Prepare.Scrutiny;
+import dev.twinlane.node.lane.command.LaneRoom;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
@@ -114,7 +116,7 @@ public final class StrategyClient {
    * Waits until the workers in reach have loaded all that a deployment names, with so much data.
    */
   public void prepare(Deployment next, long dataBytes) throws IOException {
-    AdminMessage request = new AdminMessage.Prepare(next, Optional.empty());
+    AdminMessage request = new AdminMessage.Prepare(next, Optional.empty(), Scrutiny.LOAD);
     List<String> endpoints = workersInReach();
     // Both are set fetching before either is waited for.
     for (String endpoint : endpoints) {
@@ -125,6 +127,29 @@ public final class StrategyClient {
     }
   }
 
+  /**
+   * Has one worker try code that it has loaded. Throws {@link BadInputException} if it is unfit.
+   */
+  public void scrutinize(Deployment next, Scrutiny scrutiny) throws IOException {
+    Duration patience = patience(next.stateBytes());
+    operator.insist(
+        someWorkers(),
+        new AdminMessage.Prepare(next, Optional.empty(), scrutiny),
+        patience,
+        patience);
+  }
+
+  /** Returns what its lane can still take. */
+  public LaneRoom laneRoom() throws IOException {
+    return new LaneRoom(
+        operator.insist(
+            List.of(provenLeader()),
+            new AdminMessage.GetRoom(),
+            AdminMessage.Room.class,
+            ATTEMPT,
+            timeout));
+  }
+
   /** Tries a change on the present state, at the site that is not emitting if that is ready. */
   public Replica.Rehearsal rehearse(Entry.Change.Action action, Deployment next)
       throws IOException {
@@ -132,7 +157,7 @@ public final class StrategyClient {
     return operator
         .insist(
             someWorkers(),
-            new AdminMessage.Prepare(next, Optional.of(action)),
+            new AdminMessage.Prepare(next, Optional.of(action), Scrutiny.LOAD),
             AdminMessage.Rehearsed.class,
             patience,
             patience)

@@ -64,7 +64,7 @@ record Difference(
               spec,
               () ->
                   index == null
-                      ? Step.deploying(newcomers.place(spec), spec.where())
+                      ? Step.deploying(newcomers.place(spec), spec.where(), spec.origin() != null)
                       : again(
                           spec,
                           described.get(index),
@@ -89,13 +89,24 @@ record Difference(
     if (spec.worker() != 0 && spec.worker() != worker) {
       throw new BadInputException("it is on worker " + worker + "; twinlane move changes that");
     } else if (deployOnly) {
-      // The lane's leader takes this as a repeat, or refuses it.
       Site home = spec.homeSite().orElse(running.home());
-      return Step.deploying(
-          spec.start(running.strategy(), running.lane(), home, worker, symbols), spec.where());
+      Deployment first = spec.start(running.strategy(), running.lane(), home, worker, symbols);
+      if (running.retired()) {
+        throw new BadInputException(Spec.RETIRED);
+      } else if (now.changes() > 0 && !first.isSameAs(running.withWorker(worker))) {
+        throw new BadInputException(
+            "it is deployed already, with other code or settings; apply, set or upgrade changes those");
+      }
+      // The lane's leader takes this as a repeat, or refuses it.
+      return Step.deploying(first, spec.where(), true);
     }
     return new Step(
-        now, Entry.Change.Action.REVISE, spec.applyTo(running, symbols), worker, spec.where());
+        now,
+        Entry.Change.Action.REVISE,
+        spec.applyTo(running, symbols),
+        worker,
+        spec.where(),
+        false);
   }
 
   private static <T> T at(Spec spec, Supplier<T> work) {

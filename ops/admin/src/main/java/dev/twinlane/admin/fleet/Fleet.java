@@ -52,7 +52,7 @@ public record Fleet(Roster roster, Basis seen, String who) {
     return Plan.of(steps, List.of(), List.of(), steps.size(), seen);
   }
 
-  /** Starts strategies. One that runs already must be exactly as it was first deployed. */
+  /** Starts strategies. One that runs already must be exactly as asked. */
   public Outcome deploy(List<Spec> specs, long dataBytes) throws IOException {
     return roll(Difference.of(roster, specs, true), dataBytes);
   }
@@ -109,7 +109,7 @@ public record Fleet(Roster roster, Basis seen, String who) {
       AdminMessage.Description now = described.get(i);
       Deployment next = edit.applyTo(now, roster.symbols);
       next.checkFollows(now.deployment());
-      steps.add(new Step(now, edit.action(), next, chosen.get(i).worker(), ""));
+      steps.add(new Step(now, edit.action(), next, chosen.get(i).worker(), "", false));
     }
     return steps;
   }

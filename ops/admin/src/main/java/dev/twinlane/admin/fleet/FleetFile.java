@@ -39,7 +39,8 @@ public final class FleetFile {
   private static Spec spec(Section table, Hasher jars, Hasher dataSets) {
     table.allow(
         Stream.concat(
-                Stream.of("name", "jar", "class", "symbols", "home", "parameters", "data"),
+                Stream.of(
+                    "name", "jar", "class", "symbols", "dropped", "home", "parameters", "data"),
                 Stream.of(Limit.values()).map(Limit::key))
             .toArray(String[]::new));
     String name = table.text("name");
@@ -57,9 +58,8 @@ public final class FleetFile {
         name,
         hash(table, "jar", jars),
         table.text("class"),
-        table.texts("symbols").stream()
-            .flatMap(listed -> Stream.of(listed.split(",", -1)))
-            .toList(),
+        symbols(table, "symbols"),
+        table.has("dropped") ? symbols(table, "dropped") : List.of(),
         table.has("home")
             ? table.choice("home", List.of(Site.NORTH.label(), Site.SOUTH.label()))
             : "",
@@ -71,6 +71,10 @@ public final class FleetFile {
                 .collect(Collectors.toMap(key -> key, key -> hash(data, key, dataSets)))
             : null,
         null);
+  }
+
+  private static List<String> symbols(Section table, String key) {
+    return table.texts(key).stream().flatMap(listed -> Stream.of(listed.split(",", -1))).toList();
   }
 
   private static String hash(Section table, String key, Hasher files) {
@@ -93,10 +97,10 @@ public final class FleetFile {
       lines.add("name = " + quote(spec.name()));
       lines.add("jar = " + quote(STORED + spec.jar()));
       lines.add("class = " + quote(spec.className()));
-      lines.add(
-          spec.symbols().stream()
-              .map(FleetFile::quote)
-              .collect(Collectors.joining(", ", "symbols = [", "]")));
+      lines.add("symbols = " + list(spec.symbols()));
+      if (!spec.dropped().isEmpty()) {
+        lines.add("dropped = " + list(spec.dropped()));
+      }
       lines.add("home = " + quote(spec.home()));
       lines.add("parameters = " + table(spec.parameters(), ""));
       lines.add("data = " + table(Objects.requireNonNullElse(spec.data(), Map.of()), STORED));
@@ -104,6 +108,10 @@ public final class FleetFile {
       lines.add("");
     }
     return specs.isEmpty() ? List.of("strategies = []") : lines;
+  }
+
+  private static String list(List<String> texts) {
+    return texts.stream().map(FleetFile::quote).collect(Collectors.joining(", ", "[", "]"));
   }
 
   private static String table(Map<String, String> values, String prefix) {

@@ -5,6 +5,8 @@ import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.lane.command.LaneRoom;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
@@ -41,13 +43,45 @@ final class Rollout {
    * BadInputException} if one would fault.
    */
   Outcome rehearse(long dataBytes) throws IOException {
+    if (steps.size() > 1) {
+      checkRoom();
+    }
     return Outcome.join(Parallel.map(steps, step -> rehearse(step, dataBytes)));
+  }
+
+  /** A leader checks each command as it comes, which is too late for those before it. */
+  private void checkRoom() throws IOException {
+    Map<Integer, LaneRoom> rooms = new HashMap<>();
+    Set<String> running = steps.stream().anyMatch(Step::known) ? running() : Set.of();
+    for (Step step : steps) {
+      LaneRoom room = rooms.get(step.next().lane());
+      if (room == null) {
+        room = roster.client(step).laneRoom();
+        rooms.put(step.next().lane(), room);
+      }
+      try {
+        if (step.before() != null) {
+          room.grow(step.next(), step.before().deployment().toBytes().length);
+        } else if (!running.contains(step.name())) {
+          room.add(step.next());
+        }
+      } catch (BadInputException refused) {
+        throw Difference.refusal(step.where(), String.valueOf(refused.getMessage()));
+      }
+    }
+  }
+
+  private Set<String> running() throws IOException {
+    return roster.all().stream().map(Health.StrategyHealth::name).collect(Collectors.toSet());
   }
 
   private Outcome rehearse(Step step, long dataBytes) throws IOException {
     StrategyClient client = roster.client(step);
     try {
       client.prepare(step.next(), dataBytes);
+      if (step.scrutiny() != AdminMessage.Prepare.Scrutiny.LOAD) {
+        client.scrutinize(step.next(), step.scrutiny());
+      }
       if (step.before() == null) {
         return Outcome.join(List.of());
       }
@@ -101,8 +135,7 @@ final class Rollout {
     if (deployments.isEmpty()) {
       return deployments;
     }
-    Set<String> running =
-        roster.all().stream().map(Health.StrategyHealth::name).collect(Collectors.toSet());
+    Set<String> running = running();
     List<Entry.Claim> wishes =
         deployments.stream()
             .filter(step -> !running.contains(step.name()))
@@ -119,7 +152,8 @@ final class Rollout {
       numbered.add(
           claim == null
               ? step
-              : Step.deploying(step.next().withNumber(claim.strategy()), step.where()));
+              : Step.deploying(
+                  step.next().withNumber(claim.strategy()), step.where(), step.known()));
     }
     return numbered;
   }

@@ -5,10 +5,12 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Deployment;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param where its place in a file, for messages, or empty
  * @param jar the SHA-256 of its jar
+ * @param symbols in the order of their indexes
+ * @param dropped those of them whose ticks it no longer gets
  * @param home a site's name, or empty to leave that to the cluster
  * @param worker the worker that a new strategy starts on, or 0 to leave that to the cluster
  * @param limits by {@link Limit#key}. One that is left out stays as it is
@@ -29,20 +33,20 @@ public record Spec(
     String jar,
     String className,
     List<String> symbols,
+    List<String> dropped,
     String home,
     int worker,
     Map<String, String> parameters,
     Map<String, Long> limits,
     @Nullable Map<String, String> data,
     @Nullable Origin origin) {
-  /**
-   * The first books of a restored strategy.
-   *
-   * @param symbols all that it has ever subscribed to, since its state counts on their indexes
-   */
-  public record Origin(List<Integer> symbols, List<Deployment.Carried> positions) {}
+  static final String RETIRED = "it is retired, and a name is never used again";
+
+  /** The first books of a restored strategy. */
+  public record Origin(List<Deployment.Carried> positions) {}
 
   public Spec {
+    dropped = List.copyOf(Objects.requireNonNullElse(dropped, List.of()));
     parameters = Map.copyOf(Objects.requireNonNullElse(parameters, Map.of()));
     limits = Map.copyOf(Objects.requireNonNullElse(limits, Map.of()));
     data = data == null ? null : Map.copyOf(data);
@@ -55,7 +59,8 @@ public record Spec(
         deployment.name(),
         deployment.jarHash(),
         deployment.className(),
-        Arrays.stream(deployment.subscribed()).mapToObj(symbols::name).toList(),
+        Arrays.stream(deployment.symbols()).mapToObj(symbols::name).toList(),
+        Arrays.stream(deployment.dropped()).mapToObj(symbols::name).toList(),
         deployment.home().label(),
         0,
         deployment.parameters(),
@@ -71,13 +76,33 @@ public record Spec(
         saved.name(),
         saved.jarHash(),
         saved.className(),
-        Arrays.stream(saved.subscribed()).mapToObj(names::name).toList(),
+        Arrays.stream(saved.symbols()).mapToObj(names::name).toList(),
+        Arrays.stream(saved.dropped()).mapToObj(names::name).toList(),
         saved.home().label(),
         0,
         saved.parameters(),
         Limit.of(saved),
         data,
-        new Origin(Arrays.stream(saved.symbols()).boxed().toList(), saved.carried()));
+        new Origin(saved.carried()));
+  }
+
+  /** Returns it without one of its data sets. */
+  public Spec withoutData(String key) {
+    Map<String, String> rest = new HashMap<>(Objects.requireNonNullElse(data, Map.of()));
+    rest.remove(key);
+    return new Spec(
+        where,
+        name,
+        jar,
+        className,
+        symbols,
+        dropped,
+        home,
+        worker,
+        parameters,
+        limits,
+        rest,
+        origin);
   }
 
   Optional<Site> homeSite() {
@@ -111,7 +136,7 @@ public record Spec(
             .with(
                 draft -> {
                   if (origin != null) {
-                    origin.symbols.forEach(draft::subscribe);
+                    Arrays.stream(symbolNumbers(names)).forEach(draft::subscribe);
                     draft.carry(origin.positions);
                   }
                 }),
@@ -121,13 +146,20 @@ public record Spec(
   /** Returns what a deployment must become. Throws {@link BadInputException} if it cannot. */
   Deployment applyTo(Deployment now, SymbolNames names) {
     if (now.retired()) {
-      throw new BadInputException("it is retired, and a name is never used again");
+      throw new BadInputException(RETIRED);
     } else if (homeSite().filter(site -> site != now.home()).isPresent()) {
       throw new BadInputException("its home is " + now.home().label() + ", which cannot change");
     } else if (symbols.isEmpty() && now.symbols().length == 0) {
       throw new BadInputException("it needs at least one symbol");
     }
     int[] wanted = symbolNumbers(names);
+    int[] unwanted = names.numbers("dropped", dropped);
+    if (!Arrays.stream(wanted)
+        .boxed()
+        .collect(Collectors.toSet())
+        .containsAll(Arrays.stream(unwanted).boxed().toList())) {
+      throw new BadInputException("each symbol in dropped must be in symbols too, for its index");
+    }
     Deployment next =
         Limit.apply(limits, now)
             .with(
@@ -142,10 +174,12 @@ public record Spec(
                   }
                   Arrays.stream(now.symbols()).forEach(draft::unsubscribe);
                   Arrays.stream(wanted).forEach(draft::subscribe);
+                  Arrays.stream(unwanted).forEach(draft::unsubscribe);
                 });
-    if (!Arrays.equals(next.subscribed(), wanted)) {
+    if (!Arrays.equals(Arrays.copyOf(next.symbols(), wanted.length), wanted)) {
       throw new BadInputException(
-          "each symbol keeps its index, so list the present ones in their order, and new ones after them");
+          "each symbol keeps its index, so list all that it has had in their order, and new ones after them."
+              + " Name those that it no longer needs in dropped too, as twinlane fleet does");
     }
     return names.describe(next, now);
   }

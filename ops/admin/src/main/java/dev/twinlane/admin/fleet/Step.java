@@ -2,10 +2,12 @@ package dev.twinlane.admin.fleet;
 
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.AdminMessage.Prepare.Scrutiny;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Instrument;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -18,17 +20,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param before the strategy as the log has it, or null if this deploys it
  * @param where the place in a file that asks for it, or empty
+ * @param known whether it repeats a deployment that this cluster or a lost one has taken
  */
 record Step(
     AdminMessage.@Nullable Description before,
     Entry.Change.Action action,
     Deployment next,
     int worker,
-    String where) {
+    String where,
+    boolean known) {
   private static final int FACTS_SHOWN = 50;
 
-  static Step deploying(Deployment first, String where) {
-    return new Step(null, Entry.Change.Action.REVISE, first, first.worker(), where);
+  static Step deploying(Deployment first, String where, boolean known) {
+    return new Step(null, Entry.Change.Action.REVISE, first, first.worker(), where, known);
+  }
+
+  Scrutiny scrutiny() {
+    if (before == null) {
+      return known ? Scrutiny.LOAD : Scrutiny.START;
+    }
+    return next.hasSameCode(before.deployment()) ? Scrutiny.LOAD : Scrutiny.ADMIT;
   }
 
   String name() {
@@ -75,7 +86,11 @@ record Step(
     Map<String, String> facts = new LinkedHashMap<>();
     facts.put("jar", deployment.version());
     facts.put("class", deployment.className());
-    facts.put("symbols", String.join(",", Spec.of(deployment, symbols).symbols()));
+    facts.put(
+        "symbols",
+        Arrays.stream(deployment.subscribed())
+            .mapToObj(symbols::name)
+            .collect(Collectors.joining(",")));
 
     Limit.of(deployment).forEach((key, value) -> facts.put(key, value.toString()));
     deployment.parameters().forEach((key, value) -> facts.put("parameters." + key, value));

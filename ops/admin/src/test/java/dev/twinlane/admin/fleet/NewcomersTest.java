@@ -39,7 +39,19 @@ class NewcomersTest {
   private String place(String name, String home) {
     Deployment first =
         newcomers.place(
-            new Spec("", name, "", "", List.of("0"), home, 0, Map.of(), Map.of(), null, null));
+            new Spec(
+                "",
+                name,
+                "",
+                "",
+                List.of("0"),
+                List.of(),
+                home,
+                0,
+                Map.of(),
+                Map.of(),
+                null,
+                null));
     return "lane %d, %s, worker %d".formatted(first.lane(), first.home().label(), first.worker());
   }
 }

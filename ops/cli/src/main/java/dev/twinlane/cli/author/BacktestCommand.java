@@ -233,7 +233,7 @@ public final class BacktestCommand implements Callable<Integer> {
   private Strategy load(byte[] jar) {
     try {
       return new StrategyCode(jar)
-          .create(className == null ? new JarCheck(jar).onlyStrategy() : className);
+          .admit(className == null ? new JarCheck(jar).onlyStrategy() : className);
     } catch (BadInputException e) {
       throw new BadInputException(jarFile + ": " + e.getMessage());
     }

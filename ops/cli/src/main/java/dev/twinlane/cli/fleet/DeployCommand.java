@@ -87,6 +87,7 @@ public final class DeployCommand extends RolloutCommand {
             data.uploads.jar(jarFile),
             className,
             symbols,
+            List.of(),
             home.label(),
             worker == null ? 0 : worker,
             terms.parameters,

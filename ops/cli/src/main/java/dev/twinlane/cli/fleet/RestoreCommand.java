@@ -7,16 +7,19 @@ import dev.twinlane.admin.fleet.Fleet;
 import dev.twinlane.admin.fleet.Plan;
 import dev.twinlane.admin.fleet.Spec;
 import dev.twinlane.api.Strategy;
+import dev.twinlane.desk.ExposureRoutes;
 import dev.twinlane.desk.FleetRoutes;
 import dev.twinlane.desk.HaltRoutes;
 import dev.twinlane.desk.client.ApiClient;
 import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.client.HaltCall;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.Restraints;
 import dev.twinlane.engine.SavedState;
 import dev.twinlane.engine.artifact.LoadedData;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -28,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,6 +53,10 @@ import picocli.CommandLine.Option;
 public final class RestoreCommand extends RolloutCommand {
   /** About this much state is in this process, and in its temporary directory, at a time. */
   private static final long BATCH_BYTES = 1L << 30;
+
+  private static final String SAME_CLUSTER =
+      "the copy is of this very cluster, whose order IDs would be used twice; move its directory"
+          + " away, and let twinlane cluster configure make a new one";
 
   @Option(
       names = "--from",
@@ -76,6 +84,8 @@ public final class RestoreCommand extends RolloutCommand {
 
   private SymbolNames symbols = new SymbolNames(null);
   private final Uploads checked = new Uploads();
+  private final Set<String> stopped = new HashSet<>();
+  private final Set<String> reducing = new HashSet<>();
 
   public RestoreCommand(PrintStream out) {
     super(out, "apply");
@@ -83,9 +93,16 @@ public final class RestoreCommand extends RolloutCommand {
 
   @Override
   protected int run(ApiClients desks) throws IOException {
-    symbols = new SymbolNames(ClusterFiles.read(cluster.directory));
+    ClusterConfig config = ClusterFiles.read(cluster.directory);
+    symbols = new SymbolNames(config);
     VenueBook.requireNoOpenOrders(openOrders);
     ClusterCopy copy = new ClusterCopy(roots, why -> out.println("Passed over: " + why));
+    if (copy.clusterId() == config.topology().clusterId()) {
+      if (!dryRun) {
+        throw new BadInputException(SAME_CLUSTER);
+      }
+      out.println("This only checks the copy: " + SAME_CLUSTER + ".");
+    }
     VenueBook venue = new VenueBook(positions, copy.names(), symbols);
     List<Deployment> all = new ArrayList<>();
     for (String name : copy.names()) {
@@ -99,14 +116,22 @@ public final class RestoreCommand extends RolloutCommand {
         plan(desk, change(specs, new Uploads())).starts().stream()
             .map(first -> Deployment.fromBytes(first).name())
             .collect(Collectors.toSet());
+    List<Spec> unfinished =
+        desk
+            .read(desk.ask("/api/fleet", null, patience().plus(timeout())), Fleet.Target.class)
+            .strategies()
+            .stream()
+            .filter(spec -> hasSavedState(spec) && copy.names().contains(spec.name()))
+            .toList();
     out.printf(
         "To restore: %d. Deployed already, and left as they are: %d.%n",
-        absent.size(), all.size() - absent.size());
-    if (dryRun || absent.isEmpty()) {
+        absent.size() + unfinished.size(), all.size() - absent.size() - unfinished.size());
+    if (dryRun || (absent.isEmpty() && unfinished.isEmpty())) {
       return 0;
     }
 
     haltAll(desks);
+    finish(unfinished, desk);
     List<Deployment> batch = new ArrayList<>();
     for (Deployment deployment : all) {
       if (absent.contains(deployment.name())) {
@@ -136,6 +161,16 @@ public final class RestoreCommand extends RolloutCommand {
           time,
           replica.openOrderCount(),
           replica.fault().isEmpty() ? "" : " and it was faulted: " + replica.fault());
+      Restraints restraints = replica.ledger().restraints;
+      if (restraints.awaitsResume() || (SavedState.exists(replica) && !replica.fault().isEmpty())) {
+        stopped.add(name);
+        out.println(
+            "  It was paused, latched off or faulted, and is paused until twinlane resume.");
+      }
+      if (restraints.isReduceOnly()) {
+        reducing.add(name);
+        out.println("  It was reduce-only, and stays so.");
+      }
       venue.differences(name, replica.holdings()).forEach(line -> out.println("  " + line));
       Deployment next =
           saved.with(
@@ -207,7 +242,6 @@ public final class RestoreCommand extends RolloutCommand {
     }
   }
 
-  /** The saved state is detached once it has been used, or each worker would hold it twice. */
   private void start(List<Deployment> batch, ClusterCopy copy, ApiClient desk) throws IOException {
     Path directory = Files.createTempDirectory("twinlane-restore");
     try {
@@ -227,15 +261,55 @@ public final class RestoreCommand extends RolloutCommand {
         specs.add(Spec.restoring(deployment, data, symbols));
       }
       apply(specs, uploads, desk);
-      apply(
-          batch.stream().map(each -> Spec.restoring(each, each.data(), symbols)).toList(),
-          new Uploads(),
-          desk);
+      finish(specs, desk);
     } catch (BadInputException late) {
       throw new IOException(
           "trading is halted, and not every strategy is restored: " + late.getMessage(), late);
     } finally {
       IoUtil.delete(directory.toFile(), true);
+    }
+  }
+
+  /**
+   * Restrains strategies as they were. Their saved states are detached last, so a repeat knows by
+   * those which are unfinished.
+   */
+  private void finish(List<Spec> specs, ApiClient desk) throws IOException {
+    for (Spec spec : specs) {
+      if (stopped.contains(spec.name())) {
+        require(
+            act(
+                desk,
+                "/api/pause",
+                new FleetRoutes.Steer(spec.name(), false, false, timeoutSeconds),
+                patience().plus(timeout())));
+      }
+      if (reducing.contains(spec.name())) {
+        require(
+            act(
+                desk,
+                "/api/reduce-only",
+                new ExposureRoutes.ReduceOnly(spec.name(), true, false, timeoutSeconds),
+                patience().plus(timeout())));
+      }
+    }
+    List<Spec> detached =
+        specs.stream()
+            .filter(RestoreCommand::hasSavedState)
+            .map(spec -> spec.withoutData(SavedState.DATA_SET))
+            .toList();
+    if (!detached.isEmpty()) {
+      apply(detached, new Uploads(), desk);
+    }
+  }
+
+  private static boolean hasSavedState(Spec spec) {
+    return spec.data() != null && spec.data().containsKey(SavedState.DATA_SET);
+  }
+
+  private static void require(int exitCode) throws IOException {
+    if (exitCode != 0) {
+      throw new IOException("not every strategy is restored; give the same command again");
     }
   }
 
@@ -250,9 +324,7 @@ public final class RestoreCommand extends RolloutCommand {
     Plan plan = plan(desk, change(specs, uploads));
 
     uploads.send(plan, desk, timeout());
-    if (carryOut(desk, change(specs, uploads)) != 0) {
-      throw new IOException("not every strategy is restored; give the same command again");
-    }
+    require(carryOut(desk, change(specs, uploads)));
   }
 
   private FleetRoutes.Change change(List<Spec> specs, Uploads uploads) {

@@ -90,8 +90,8 @@ public final class Uploads {
   }
 
   /**
-   * Starts each new strategy here, since its name and number are taken for good. A desk never runs
-   * a strategy's code. One whose files are only in the cluster cannot be tried.
+   * Starts each new strategy whose files are here, so that a mistake shows before any is sent. A
+   * worker tries every one again.
    */
   void tryStarts(Plan plan, Function<String, String> where) throws IOException {
     List<Deployment> starts =

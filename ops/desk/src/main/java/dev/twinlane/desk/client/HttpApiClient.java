@@ -111,7 +111,8 @@ final class HttpApiClient implements ApiClient {
         URI.create(desk.url() + target).toURL().openConnection(Proxy.NO_PROXY);
     if (connection instanceof HttpsURLConnection https) {
       https.setSSLSocketFactory(
-          WebTls.client(directory.resolve(ClusterFiles.CERTIFICATES)).getSocketFactory());
+          WebTls.client(directory.resolve(ClusterFiles.CERTIFICATES), config.revoked())
+              .getSocketFactory());
     }
     return (HttpURLConnection) connection;
   }

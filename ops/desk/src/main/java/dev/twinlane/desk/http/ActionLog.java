@@ -54,6 +54,15 @@ public final class ActionLog {
       String request,
       String outcome,
       String detail) {
+    /** The file keeps a request whole, but a listing must have room for a thousand. */
+    Action shortened() {
+      String start =
+          request.length() <= MAX_DETAIL_CHARS
+              ? request
+              : request.substring(0, MAX_DETAIL_CHARS) + "... (the whole is in " + FILE + ")";
+      return new Action(id, time, desk, user, action, start, outcome, detail);
+    }
+
     Action ended(String how, String text) {
       String kept = text.substring(0, Math.min(text.length(), MAX_DETAIL_CHARS));
       return new Action(id, time, desk, user, action, request, how, kept);
@@ -78,8 +87,10 @@ public final class ActionLog {
     this.alarm = alarm;
   }
 
-  /** Returns the last actions, the newest first. */
-  public List<Action> last(int count) throws IOException {
+  /**
+   * Returns the last actions, the newest first. One caller reads at a time, as a line can be large.
+   */
+  public synchronized List<Action> last(int count) throws IOException {
     Map<String, Action> actions = new LinkedHashMap<>();
     Path file = directory.resolve(FILE);
     // A line that a crash cut short may end within a character, so bytes are read as they are.
@@ -89,7 +100,7 @@ public final class ActionLog {
           .flatMap(ActionLog::parse)
           .forEach(
               action -> {
-                actions.put(action.id, action);
+                actions.put(action.id, action.shortened());
                 if (actions.size() > count) {
                   actions.remove(actions.keySet().iterator().next());
                 }

@@ -17,6 +17,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.eclipse.jetty.http.HttpCookie;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.io.Connection;
@@ -65,6 +66,10 @@ public final class Dispatcher extends Handler.Abstract {
   private final ExecutorService exports = threads(8, 0);
   private final ExecutorService actions = threads(64, MAX_WAITING);
   private final ExecutorService halts = Executors.newCachedThreadPool();
+
+  /** A body is copied several times on its way to the nodes. */
+  private final BodyRoom bodies = new BodyRoom(Runtime.getRuntime().maxMemory() / 16);
+
   private final Admission admission;
   private final SignInPage signInPage;
   private final Router router;
@@ -121,6 +126,7 @@ public final class Dispatcher extends Handler.Abstract {
     private final org.eclipse.jetty.server.Response response;
     private final Connection connection;
     private final Callback done;
+    private final AtomicLong roomTaken = new AtomicLong();
 
     Exchange(Request request, org.eclipse.jetty.server.Response response, Callback served) {
       this.request = request;
@@ -129,6 +135,7 @@ public final class Dispatcher extends Handler.Abstract {
       done =
           Callback.from(
               () -> {
+                bodies.giveBack(roomTaken.getAndSet(0));
                 undelivered.remove(connection);
                 waiting.add(connection);
               },
@@ -187,11 +194,28 @@ public final class Dispatcher extends Handler.Abstract {
     }
 
     private void readBody(Users.User user, Route route) {
-      Refusal tooLarge =
-          new Refusal(413, "a request may have at most " + route.maxBodyBytes() + " bytes");
-      if (request.getLength() > route.maxBodyBytes()) {
-        throw tooLarge;
+      long bytes = request.getLength() < 0 ? route.maxBodyBytes() : request.getLength();
+      if (bytes > route.maxBodyBytes()) {
+        throw tooLarge(route);
+      } else if (bytes <= Route.MAX_JSON_BYTES) {
+        readAndAnswer(user, route);
+        return;
       }
+      // It may wait for longer than a connection may idle. A read that stalls still times out.
+      request.addIdleTimeoutListener(timeout -> false);
+      bodies.take(
+          bytes,
+          () -> {
+            roomTaken.set(bytes);
+            attempt(() -> on(actions, () -> readAndAnswer(user, route)));
+          });
+    }
+
+    private static Refusal tooLarge(Route route) {
+      return new Refusal(413, "a request may have at most " + route.maxBodyBytes() + " bytes");
+    }
+
+    private void readAndAnswer(Users.User user, Route route) {
       ExecutorService threads =
           switch (route.kind()) {
             case READ -> reads;
@@ -208,7 +232,7 @@ public final class Dispatcher extends Handler.Abstract {
                       () -> {
                         if (failure != null) {
                           throw failure instanceof IllegalStateException
-                              ? tooLarge
+                              ? tooLarge(route)
                               : new Refusal(400, "the request broke off");
                         }
                         waiting.remove(connection);
@@ -261,6 +285,7 @@ public final class Dispatcher extends Handler.Abstract {
     }
 
     void send(Response answer) {
+      bodies.giveBack(roomTaken.getAndSet(0));
       describe(answer);
       if (answer.length() > SMALL_BYTES) {
         undelivered.add(connection);

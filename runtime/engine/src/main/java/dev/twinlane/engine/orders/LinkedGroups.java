@@ -160,7 +160,9 @@ public final class LinkedGroups {
     return used;
   }
 
-  /** Version 1 of the rules takes an open leg for one that will fill, here and in {@link #ahead}. */
+  /**
+   * Version 1 of the rules takes an open leg for one that will fill, here and in {@link #ahead}.
+   */
   private long behind(int row, int first) {
     return fields.followsRules(2) && rows.get(row, LEAVES) > 0
         ? sharesAt(row, mostFilled(first)) - rows.get(row, FILLED)

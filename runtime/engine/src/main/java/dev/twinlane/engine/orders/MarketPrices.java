@@ -26,7 +26,8 @@ public final class MarketPrices {
   /** Whether the memory may be out of date. A checkpoint asks for the hash more than once. */
   private boolean changed;
 
-  public MarketPrices(Region savedLast, Region savedQuotes, Positions positions, ReplicaFields fields) {
+  public MarketPrices(
+      Region savedLast, Region savedQuotes, Positions positions, ReplicaFields fields) {
     this.positions = positions;
     this.savedLast = savedLast;
     this.savedQuotes = savedQuotes;

@@ -137,8 +137,8 @@ public final class Positions {
   /**
    * Replaces the position with which the day began. If only its price changes, cost and profit
    * become what they would have been, and so they do if its quantity returns to what it was when
-   * the day's fills began. Otherwise today's fills close each other first, since their
-   * order is no longer known, and what is left of them meets the new position.
+   * the day's fills began. Otherwise today's fills close each other first, since their order is no
+   * longer known, and what is left of them meets the new position.
    */
   public void setStartOfDay(int symbol, long shares, long price) {
     long at = tailRow(symbol);

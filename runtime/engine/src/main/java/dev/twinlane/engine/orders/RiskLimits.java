@@ -57,7 +57,9 @@ final class RiskLimits {
     }
     boolean revised = ledger.fields.followsRevisedRules();
     long market =
-        revised ? marketPrice(symbol, side, quantity, atMarket, alongside) : ledger.prices.last(symbol);
+        revised
+            ? marketPrice(symbol, side, quantity, atMarket, alongside)
+            : ledger.prices.last(symbol);
     if (atMarket && market == 0) {
       return Denial.NO_MARKET_PRICE;
     }

@@ -1,5 +1,6 @@
 package dev.twinlane.engine.sandbox;
 
+import dev.twinlane.api.Strategy;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -10,6 +11,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodNode;
 
@@ -52,6 +55,11 @@ final class ClassHierarchy {
     names.addAll(type.interfaces);
   }
 
+  /** Returns whether a class is the strategy's own, or one that it descends from. */
+  boolean isStrategy(ClassNode type) {
+    return line(program.classes().iterator().next().name).contains(type.name);
+  }
+
   /** Returns the jar's methods that a call may run. */
   List<MethodNode> targets(Program.Member call) {
     return bySignature.getOrDefault(call.name() + call.descriptor(), List.of()).stream()
@@ -61,6 +69,23 @@ final class ClassHierarchy {
                     || line(declared.owner).contains(call.owner()))
         .map(Declared::method)
         .toList();
+  }
+
+  /** Returns whether a call is of a jar's method that only lambdas can implement. */
+  boolean isOnlyLambdas(Program.Member call) {
+    List<MethodNode> targets = targets(call);
+    return !targets.isEmpty()
+        && targets.stream().allMatch(method -> (method.access & Opcodes.ACC_ABSTRACT) != 0);
+  }
+
+  /** Returns whether the JDK or the API may call a method, other than as a strategy's callback. */
+  boolean overridesLibrary(ClassNode type, MethodNode method) {
+    return (method.access & (Opcodes.ACC_STATIC | Opcodes.ACC_PRIVATE)) == 0
+        && line(type.name).stream()
+            .filter(name -> !name.equals(Type.getInternalName(Strategy.class)))
+            .flatMap(name -> platformClass(name).stream())
+            .flatMap(parent -> Arrays.stream(parent.getMethods()))
+            .anyMatch(found -> found.getName().equals(method.name));
   }
 
   /** Returns the member under the name of the JDK's class, unless it is the jar's or the API's. */

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -32,21 +33,33 @@ final class DeterminismCheck {
   private final ClassHierarchy family;
   private final FieldWrites writes;
   private final ToStringCheck spellings;
-  private final Set<MethodNode> calledByDeclare = new HashSet<>();
+  private final Set<MethodNode> calledByDeclare;
+
+  /** Those that run where the strategy's fields and static ones may be set. */
+  private final Set<MethodNode> calledBySetUp;
+
   private final Set<String> problems = new LinkedHashSet<>();
 
-  private DeterminismCheck(Program program) {
+  private DeterminismCheck(Program program, boolean admitting) {
     family = new ClassHierarchy(program);
-    writes = new FieldWrites(program, family);
+    writes = new FieldWrites(program, family, admitting);
     spellings = new ToStringCheck(program, family);
+    calledByDeclare = calledBy(program, type -> "declare");
+    calledBySetUp =
+        calledBy(program, type -> "declare|<clinit>" + (family.isStrategy(type) ? "|<init>" : ""));
+  }
+
+  /** Returns the methods whose names match their class's pattern, and all that those call. */
+  private Set<MethodNode> calledBy(Program program, Function<ClassNode, String> names) {
+    Set<MethodNode> called = new HashSet<>();
     ArrayDeque<MethodNode> next = new ArrayDeque<>();
     program.classes().stream()
-        .flatMap(type -> type.methods.stream())
-        .filter(method -> method.name.equals("declare"))
+        .flatMap(
+            type -> type.methods.stream().filter(method -> method.name.matches(names.apply(type))))
         .forEach(next::add);
     while (!next.isEmpty()) {
       MethodNode method = next.remove();
-      if (calledByDeclare.add(method)) {
+      if (called.add(method)) {
         for (AbstractInsnNode instruction : method.instructions) {
           if (instruction instanceof MethodInsnNode) {
             next.addAll(family.targets(Program.members(instruction).get(0)));
@@ -54,11 +67,15 @@ final class DeterminismCheck {
         }
       }
     }
+    return called;
   }
 
-  /** Returns one line for each problem, with its class, method and line, and the remedy. */
-  static List<String> problems(Program program) {
-    DeterminismCheck check = new DeterminismCheck(program);
+  /**
+   * Returns one line for each problem, with its class, method and line, and the remedy. Code that a
+   * cluster is {@code admitting} must pass more than code that is in a log already.
+   */
+  static List<String> problems(Program program, boolean admitting) {
+    DeterminismCheck check = new DeterminismCheck(program, admitting);
     for (ClassNode type : program.classes()) {
       if ((type.version & 0xffff) > Opcodes.V17) {
         check.problems.add(
@@ -131,6 +148,10 @@ final class DeterminismCheck {
     }
     for (String field : writes.forbidden(method, instruction)) {
       found.add("changes the field " + field + "; keep what changes in state from declare()");
+    }
+    if (calledBySetUp.contains(method) && writes.storesChangingLambda(instruction)) {
+      found.add(
+          "keeps a lambda that changes an array or a list; keep what changes in state from declare()");
     }
     if (instruction.getOpcode() == Opcodes.MONITORENTER) {
       found.add("synchronized " + AllowedJdk.NO_THREADS);

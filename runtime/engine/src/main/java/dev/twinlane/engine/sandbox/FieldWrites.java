@@ -10,7 +10,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -31,6 +30,9 @@ import org.objectweb.asm.tree.analysis.SourceValue;
  * <p>A value's sources are the instructions that read it from a field, and the method's arguments
  * that it may be. Each method is summed up by the sources that it returns and the arguments that it
  * changes, and all are gone over until no summary grows.
+ *
+ * <p>For code that is being admitted it also follows lambdas. Code that is in a log was admitted by
+ * its own release's check, and must still load.
  */
 final class FieldWrites {
   /** The JDK's methods that change an argument, with its place. A receiver is the first. */
@@ -62,7 +64,15 @@ final class FieldWrites {
   private final Map<MethodNode, Set<AbstractInsnNode>> changed = new HashMap<>();
   private final Map<AbstractInsnNode, List<FieldInsnNode>> writes = new HashMap<>();
 
-  FieldWrites(Program program, ClassHierarchy family) {
+  private final boolean followsLambdas;
+
+  /** For each method, the arguments that it may store. */
+  private final Map<MethodNode, Set<AbstractInsnNode>> stored = new HashMap<>();
+
+  private final Set<AbstractInsnNode> storedLambdas = new HashSet<>();
+
+  FieldWrites(Program program, ClassHierarchy family, boolean followsLambdas) {
+    this.followsLambdas = followsLambdas;
     this.family = family;
     for (boolean grew = true; grew; ) {
       grew = false;
@@ -81,6 +91,27 @@ final class FieldWrites {
         .map(field -> field.name)
         .sorted()
         .toList();
+  }
+
+  /** Returns whether an instruction changes what some field holds, rightly or not. */
+  boolean changesAField(AbstractInsnNode instruction) {
+    return !writes.getOrDefault(instruction, List.of()).isEmpty();
+  }
+
+  /** Returns whether an instruction makes a lambda that changes an object, and may be stored. */
+  boolean storesChangingLambda(AbstractInsnNode instruction) {
+    return storedLambdas.contains(instruction)
+        && changedByLambda(instruction).findAny().isPresent();
+  }
+
+  /** Returns places among a lambda's captured values, which its own arguments follow. */
+  private Stream<Integer> changedByLambda(AbstractInsnNode source) {
+    return Program.lambdaBody(source).stream().flatMap(this::changedPlaces);
+  }
+
+  private boolean changesOwnArgument(AbstractInsnNode source) {
+    return source instanceof InvokeDynamicInsnNode lambda
+        && changedByLambda(lambda).anyMatch(place -> place >= Type.getArgumentCount(lambda.desc));
   }
 
   /** Fields may be set only by code that runs again, in the same way, when a replica resumes. */
@@ -115,8 +146,44 @@ final class FieldWrites {
         }
       }
       writes.put(instruction, fields);
+      for (SourceValue value : storedBy(instruction, frames[i])) {
+        for (AbstractInsnNode source : value.insns) {
+          if (source instanceof VarInsnNode) {
+            grew |= stored.computeIfAbsent(method, m -> new HashSet<>()).add(source);
+          } else if (source instanceof InvokeDynamicInsnNode) {
+            storedLambdas.add(source);
+          }
+        }
+      }
     }
     return grew;
+  }
+
+  /** A value that a lambda captures counts as stored. */
+  private List<SourceValue> storedBy(AbstractInsnNode instruction, Frame<SourceValue> before) {
+    int opcode = instruction.getOpcode();
+    if (!followsLambdas) {
+      return List.of();
+    } else if (opcode == Opcodes.PUTFIELD
+        || opcode == Opcodes.PUTSTATIC
+        || opcode == Opcodes.AASTORE) {
+      return top(before, 1);
+    } else if (instruction instanceof InvokeDynamicInsnNode lambda) {
+      return top(before, Type.getArgumentCount(lambda.desc));
+    } else if (instruction instanceof MethodInsnNode call) {
+      List<SourceValue> given = given(call, before);
+      return (call.owner + "." + call.name).matches("java/util/(List\\.(set|add)|Arrays\\.fill)")
+          ? given
+          : summed(Program.members(call).get(0), stored)
+              .map(argument -> given.get(((VarInsnNode) argument).var))
+              .toList();
+    }
+    return List.of();
+  }
+
+  private static List<SourceValue> given(MethodInsnNode call, Frame<SourceValue> before) {
+    int receivers = call.getOpcode() == Opcodes.INVOKESTATIC ? 0 : 1;
+    return top(before, Type.getArgumentCount(call.desc) + receivers);
   }
 
   private List<SourceValue> changedBy(
@@ -134,25 +201,40 @@ final class FieldWrites {
     } else if (opcode >= Opcodes.IASTORE && opcode <= Opcodes.SASTORE) {
       return List.of(top(before, 3).get(0));
     } else if (instruction instanceof MethodInsnNode call) {
-      int count = Type.getArgumentCount(call.desc) + (opcode == Opcodes.INVOKESTATIC ? 0 : 1);
-      return changedBy(new Program.Member(call.owner, call.name, call.desc), top(before, count));
-    } else if (instruction instanceof InvokeDynamicInsnNode lambda
-        && lambda.bsmArgs.length > 1
-        && lambda.bsmArgs[1] instanceof Handle body) {
-      return changedBy(
-          new Program.Member(body.getOwner(), body.getName(), body.getDesc()),
-          top(before, Type.getArgumentCount(lambda.desc)));
+      List<SourceValue> given = given(call, before);
+      if (followsLambdas
+          && given.stream()
+              .flatMap(value -> value.insns.stream())
+              .anyMatch(this::changesOwnArgument)) {
+        // The lambda may be called with anything else that the call is given.
+        return given.stream()
+            .map(
+                value ->
+                    new SourceValue(
+                        1,
+                        value.insns.stream()
+                            .filter(Sources::mayHoldObject)
+                            .collect(Collectors.toSet())))
+            .toList();
+      }
+      return pick(changedPlaces(Program.members(call).get(0)), given);
+    } else if (instruction instanceof InvokeDynamicInsnNode lambda) {
+      return pick(changedByLambda(lambda), top(before, Type.getArgumentCount(lambda.desc)));
     }
     return List.of();
   }
 
-  private List<SourceValue> changedBy(Program.Member call, List<SourceValue> given) {
+  private static List<SourceValue> pick(Stream<Integer> places, List<SourceValue> given) {
+    return places.filter(i -> i < given.size()).map(given::get).toList();
+  }
+
+  private Stream<Integer> changedPlaces(Program.Member call) {
     Stream<Integer> byJdk =
         JDK_WRITERS.entrySet().stream()
             .filter(writer -> writer.getKey().matcher(call.owner() + "." + call.name()).matches())
             .map(Map.Entry::getValue);
     Stream<Integer> byJar = summed(call, changed).map(argument -> ((VarInsnNode) argument).var);
-    return Stream.concat(byJdk, byJar).filter(i -> i < given.size()).map(given::get).toList();
+    return Stream.concat(byJdk, byJar);
   }
 
   private Stream<AbstractInsnNode> summed(
@@ -213,8 +295,9 @@ final class FieldWrites {
       }
       Program.Member call = new Program.Member(node.owner, node.name, node.desc);
       Stream<AbstractInsnNode> sources =
-          node.owner.startsWith("java/")
-                  && !JDK_COPIERS.matcher(node.owner + "." + node.name).matches()
+          (node.owner.startsWith("java/")
+                      && !JDK_COPIERS.matcher(node.owner + "." + node.name).matches())
+                  || (followsLambdas && family.isOnlyLambdas(call))
               ? given.stream().flatMap(value -> value.insns.stream()).filter(Sources::mayHoldObject)
               : summed(call, returned)
                   .flatMap(

@@ -49,7 +49,7 @@ public final class JarCheck {
   /** Returns each reason why a class cannot be deployed, one a line. */
   public List<String> problems(String className) {
     try {
-      new StrategyCode(classes::get).create(className);
+      new StrategyCode(classes::get).admit(className);
       return List.of();
     } catch (BadInputException refusal) {
       List<String> all = everyProblem(className);
@@ -60,7 +60,8 @@ public final class JarCheck {
   /** Loading names only the first few. A class that cannot even be read has none of these. */
   private List<String> everyProblem(String className) {
     try {
-      return DeterminismCheck.problems(new Program(classes::get, className.replace('.', '/')));
+      return DeterminismCheck.problems(
+          new Program(classes::get, className.replace('.', '/')), true);
     } catch (RuntimeException | LinkageError damaged) {
       return List.of();
     }

@@ -8,10 +8,12 @@ import dev.twinlane.api.Strategy;
  */
 final class JarLoader extends ClassLoader {
   final Program program;
+  private final ClassHierarchy family;
 
   JarLoader(Program program) {
     super("strategy", ClassLoader.getPlatformClassLoader());
     this.program = program;
+    family = new ClassHierarchy(program);
     // Both replicas must skip assert statements, whatever flags their JVMs have.
     setDefaultAssertionStatus(false);
   }
@@ -30,7 +32,7 @@ final class JarLoader extends ClassLoader {
     if (!program.has(internalName)) {
       throw new ClassNotFoundException(name);
     }
-    byte[] bytes = Metering.rewrite(program.parse(internalName), program);
+    byte[] bytes = Metering.rewrite(program.parse(internalName), program, family);
     return defineClass(name, bytes, 0, bytes.length);
   }
 }

@@ -1,5 +1,10 @@
 package dev.twinlane.engine.sandbox;
 
+import dev.twinlane.api.LongMap;
+import java.lang.reflect.Array;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +17,8 @@ public final class Meter {
 
   private static final long STEPS_PER_ELEMENT = 4;
   private static final long HEADER_ELEMENTS = 4;
+  private static final long LEAST_WORK = 20_000_000;
+  private static final long WORK_PER_STEP = 4;
   private static final long TOO_DEEP = Long.MIN_VALUE / 2;
   private static final ThreadLocal<Meter> CURRENT = ThreadLocal.withInitial(Meter::new);
 
@@ -24,6 +31,12 @@ public final class Meter {
   private long stepsLeft = EVENT_STEPS;
 
   private int depth;
+
+  /** For what the JDK and the API do for the code, which version 1 of the rules leaves free. */
+  private long workLeft;
+
+  private boolean countsWork;
+  private @Nullable VirtualMachineError swallowed;
 
   private Meter() {}
 
@@ -53,24 +66,94 @@ public final class Meter {
 
   /** Charges a call, and returns the depth to go back to. */
   public int enter() {
+    nest();
+    step();
+    return depth++;
+  }
+
+  private void nest() {
     if (depth >= MAX_DEPTH && stepsLeft >= 0) {
       stepsLeft = TOO_DEEP;
     }
-    step();
+  }
+
+  /** Like {@link #enter}, for a method that only the JDK or the API can call again and again. */
+  public int enterFromLibrary() {
+    if (!countsWork) {
+      return depth;
+    }
+    nest();
+    spend(1);
     return depth++;
+  }
+
+  /** Charges for a pass over some elements. One pass over any amount of state is affordable. */
+  public static void pass(long elements) {
+    current().spend(Math.min(Math.max(0, elements), LEAST_WORK / 2));
+  }
+
+  /** Charges for what a call of the JDK or the API may do with an argument. */
+  public static void passOver(@Nullable Object argument) {
+    if (argument instanceof BigDecimal decimal) {
+      multiply(decimal.unscaledValue().bitLength() + 4L * Math.abs((long) decimal.scale()));
+    } else if (argument instanceof BigInteger integer) {
+      multiply(integer.bitLength());
+    } else if (argument instanceof LongMap map) {
+      pass(map.slots());
+    } else if (argument instanceof String text) {
+      pass(text.length());
+    } else if (argument instanceof List<?> list
+        && !(list.getClass().getClassLoader() instanceof JarLoader)) {
+      pass(list.size());
+    } else if (argument != null && argument.getClass().isArray()) {
+      pass(Array.getLength(argument));
+    }
+  }
+
+  /** Charges for making a number of about so many digits. */
+  public static void grow(int digits) {
+    multiply(4L * Math.abs((long) digits));
+  }
+
+  private static void multiply(long bits) {
+    long words = bits / Long.SIZE + 1;
+    current().spend(words * words);
+  }
+
+  private void spend(long work) {
+    workLeft -= work;
+    if (countsWork && workLeft < 0 && stepsLeft >= 0) {
+      stepsLeft = -1;
+    }
+    check();
+  }
+
+  /** Notes what a handler has caught, so that it cannot hide that the machine has failed. */
+  public void caught(Throwable thrown) {
+    if (thrown instanceof VirtualMachineError error && countsWork) {
+      swallowed = error;
+      stepsLeft = -1;
+    }
   }
 
   public void unwindTo(int outerDepth) {
     depth = outerDepth;
   }
 
-  public void reset(long steps) {
+  /** Begins a callback. {@code countsWork} says whether version 2 of the rules is in force. */
+  public void reset(long steps, boolean countsWork) {
+    this.countsWork = countsWork;
+    workLeft = LEAST_WORK + WORK_PER_STEP * steps;
+    swallowed = null;
     stepsLeft = steps;
     depth = 0;
   }
 
   public void check() {
     if (stepsLeft < 0) {
+      if (swallowed != null) {
+        throw swallowed;
+      }
       throw new BudgetExceeded(
           stepsLeft <= TOO_DEEP ? "more than " + MAX_DEPTH + " nested calls" : "too many steps");
     }

@@ -18,9 +18,9 @@ import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
- * Writes calls to the {@link Meter} into one method. Only a method that loops, catches or may
- * recurse looks the meter up on entry, so straight-line code, as most tick handling is, pays
- * nothing.
+ * Writes calls to the {@link Meter} into one method. Only a method that loops, catches, may recurse
+ * or may be called by a library looks the meter up on entry, so straight-line code, as most tick
+ * handling is, pays nothing.
  */
 final class Metering extends LocalVariablesSorter {
   private static final Type METER = Type.getType(Meter.class);
@@ -28,18 +28,20 @@ final class Metering extends LocalVariablesSorter {
   private static final String STRING = "java/lang/String";
 
   private final boolean holdsMeter;
+  private final boolean costsAStep;
   private final Set<Label> passed = new HashSet<>();
   private final Set<Label> handlers = new HashSet<>();
   private boolean atHandler;
   private int meterSlot;
   private int depthSlot;
 
-  private Metering(MethodNode method, boolean holdsMeter, MethodVisitor next) {
+  private Metering(MethodNode method, boolean costsAStep, boolean calledBack, MethodVisitor next) {
     super(Opcodes.ASM9, method.access, method.desc, next);
-    this.holdsMeter = holdsMeter;
+    this.costsAStep = costsAStep;
+    holdsMeter = costsAStep || calledBack;
   }
 
-  static byte[] rewrite(ClassNode type, Program program) {
+  static byte[] rewrite(ClassNode type, Program program, ClassHierarchy family) {
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
     Iterator<MethodNode> methods = type.methods.iterator();
     type.accept(
@@ -53,6 +55,7 @@ final class Metering extends LocalVariablesSorter {
                 loops(method)
                     || !method.tryCatchBlocks.isEmpty()
                     || program.mayRecurse(type, method),
+                program.isLambdaBody(method) || family.overridesLibrary(type, method),
                 super.visitMethod(access, name, descriptor, signature, exceptions));
           }
         });
@@ -78,7 +81,7 @@ final class Metering extends LocalVariablesSorter {
       call(Opcodes.INVOKESTATIC, "current", "()" + METER.getDescriptor());
       mv.visitInsn(Opcodes.DUP);
       mv.visitVarInsn(Opcodes.ASTORE, meterSlot);
-      call(Opcodes.INVOKEVIRTUAL, "enter", "()I");
+      call(Opcodes.INVOKEVIRTUAL, costsAStep ? "enter" : "enterFromLibrary", "()I");
       mv.visitVarInsn(Opcodes.ISTORE, depthSlot);
     }
   }
@@ -102,6 +105,10 @@ final class Metering extends LocalVariablesSorter {
     if (atHandler) {
       // The calls that the exception ended never returned.
       unwind(Opcodes.ICONST_1);
+      mv.visitInsn(Opcodes.DUP);
+      mv.visitVarInsn(Opcodes.ALOAD, meterSlot);
+      mv.visitInsn(Opcodes.SWAP);
+      call(Opcodes.INVOKEVIRTUAL, "caught", "(Ljava/lang/Throwable;)V");
     }
   }
 
@@ -181,6 +188,8 @@ final class Metering extends LocalVariablesSorter {
       }
       default -> {}
     }
+    LibraryWork.charge(
+        mv, opcode, new Program.Member(owner, name, descriptor), this::newLocalMapping);
     super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
     if (owner.equals(STRING) && descriptor.endsWith(")L" + STRING + ";")) {
       chargeString();

@@ -48,6 +48,11 @@ final class Program {
    */
   private final Map<String, Set<String>> callees = new HashMap<>();
 
+  /** The names and descriptors of the methods that lambdas and method references run. */
+  private final Set<String> lambdaBodies = new HashSet<>();
+
+  private @Nullable List<String> objections;
+
   /** {@code jar} gives a class's bytes by its internal name, or null if it has none. */
   Program(Function<String, byte @Nullable []> jar, String strategyName) {
     this.jar = jar;
@@ -71,10 +76,19 @@ final class Program {
     }
   }
 
+  /** Returns why no cluster may admit it. A fleet may ask hundreds of times. */
+  synchronized List<String> objections() {
+    if (objections == null) {
+      objections = DeterminismCheck.problems(this, true);
+    }
+    return objections;
+  }
+
   boolean has(String name) {
     return reached.containsKey(name) || jar.apply(name) != null;
   }
 
+  /** Returns the classes that it reaches, the strategy's own first. */
   Collection<ClassNode> classes() {
     return reached.values();
   }
@@ -134,6 +148,19 @@ final class Program {
     return !namesState && instruction instanceof LdcInsnNode load && text.equals(load.cst);
   }
 
+  boolean isLambdaBody(MethodNode method) {
+    return lambdaBodies.contains(method.name + method.desc);
+  }
+
+  /** Returns the method that a lambda or a method reference runs, if the instruction makes one. */
+  static Optional<Member> lambdaBody(AbstractInsnNode instruction) {
+    return instruction instanceof InvokeDynamicInsnNode lambda
+            && lambda.bsmArgs.length > 1
+            && lambda.bsmArgs[1] instanceof Handle body
+        ? Optional.of(new Member(body.getOwner(), body.getName(), body.getDesc()))
+        : Optional.empty();
+  }
+
   boolean mayRecurse(ClassNode type, MethodNode method) {
     String start = type.name + "." + method.name + method.desc;
     Set<String> seen = new HashSet<>();
@@ -167,6 +194,7 @@ final class Program {
     String self = type.name + "." + method.name + method.desc;
     addCall(method.name + method.desc, self);
     for (AbstractInsnNode instruction : method.instructions) {
+      lambdaBody(instruction).ifPresent(body -> lambdaBodies.add(body.name() + body.descriptor()));
       // A lambda's body runs when its interface's method is called, not when it is made.
       String caller =
           instruction instanceof InvokeDynamicInsnNode lambda

@@ -26,8 +26,13 @@ public final class StrategyCode {
 
   private final Function<String, byte @Nullable []> classes;
 
-  /** Strategies of one class share its code, so that it is compiled once. */
-  private final Map<String, Class<? extends Strategy>> loaded = new ConcurrentHashMap<>();
+  private final Map<String, Loaded> loaded = new ConcurrentHashMap<>();
+
+  /**
+   * @param shared whether strategies share the class, so that it is compiled once. They do unless
+   *     one could change what a static field holds
+   */
+  private record Loaded(Program program, Class<? extends Strategy> type, boolean shared) {}
 
   /** Throws {@link BadInputException} if the bytes are no jar. Safe for any thread. */
   public StrategyCode(byte[] jar) {
@@ -41,9 +46,33 @@ public final class StrategyCode {
 
   /** Throws {@link BadInputException}, naming the cause, if the class is no usable strategy. */
   public Strategy create(String className) {
-    Meter.current().reset(Meter.EVENT_STEPS);
+    return make(className, false);
+  }
+
+  /** Like {@link #create}, for code that is in no log yet, and so must pass today's whole check. */
+  public Strategy admit(String className) {
+    Strategy strategy = make(className, true);
+    checkAdmissible(strategy);
+    return strategy;
+  }
+
+  /** Throws {@link BadInputException} if a strategy from a jar fails today's whole check. */
+  public static void checkAdmissible(Strategy strategy) {
+    if (strategy.getClass().getClassLoader() instanceof JarLoader jar) {
+      refuse(strategy.getClass().getName(), jar.program.objections());
+    }
+  }
+
+  private Strategy make(String className, boolean countsWork) {
+    Meter.current().reset(Meter.EVENT_STEPS, countsWork);
     try {
-      return loaded.computeIfAbsent(className, this::load).getConstructor().newInstance();
+      Loaded first = loaded.computeIfAbsent(className, this::load);
+      Class<? extends Strategy> type = first.type;
+      if (!first.shared) {
+        Meter.current().reset(Meter.EVENT_STEPS, countsWork);
+        type = initialize(className, new JarLoader(first.program));
+      }
+      return type.getConstructor().newInstance();
     } catch (InvocationTargetException | ExceptionInInitializerError e) {
       MachineErrors.rethrow(e.getCause());
       throw unusable(className, "making one threw " + e.getCause());
@@ -64,12 +93,7 @@ public final class StrategyCode {
    * has no use for a parameter.
    */
   public void checkStarts(Deployment deployment, Map<String, DataSet> data) {
-    Replica replica = Replica.start(deployment, 1, create(deployment.className()), data);
-    replica.memory().free();
-    if (!replica.fault().isEmpty()) {
-      throw new BadInputException(deployment.className() + " does not start: " + replica.fault());
-    }
-    replica.checkParameters();
+    Replica.checkStarts(deployment, admit(deployment.className()), data);
   }
 
   /** Checks a strategy that has no data sets. */
@@ -98,7 +122,7 @@ public final class StrategyCode {
     }
   }
 
-  private Class<? extends Strategy> load(String className) {
+  private Loaded load(String className) {
     Program program = new Program(classes, className.replace('.', '/'));
     if (program.classes().isEmpty()) {
       throw unusable(className, "the jar has no such class");
@@ -108,17 +132,24 @@ public final class StrategyCode {
     if (!Strategy.class.isAssignableFrom(type)) {
       throw unusable(className, "it does not implement " + Strategy.class.getName());
     }
-    List<String> problems = DeterminismCheck.problems(program);
+    refuse(className, DeterminismCheck.problems(program, false));
+    return new Loaded(program, initialize(className, loader), !SharedStatics.mayChange(program));
+  }
+
+  private static void refuse(String className, List<String> problems) {
     if (!problems.isEmpty()) {
       int shown = Math.min(problems.size(), PROBLEMS_SHOWN);
       String more = shown < problems.size() ? " | and " + (problems.size() - shown) + " more" : "";
       throw unusable(className, String.join(" | ", problems.subList(0, shown)) + more);
     }
-    // Left until first use, an initializer's steps would count in different events at each site.
-    for (ClassNode reached : program.classes()) {
+  }
+
+  /** Left until first use, an initializer's steps would count in different events at each site. */
+  private static Class<? extends Strategy> initialize(String className, JarLoader loader) {
+    for (ClassNode reached : loader.program.classes()) {
       find(reached.name.replace('/', '.'), true, loader);
     }
-    return type.asSubclass(Strategy.class);
+    return find(className, true, loader).asSubclass(Strategy.class);
   }
 
   private static Class<?> find(String className, boolean initialize, JarLoader loader) {

@@ -44,6 +44,8 @@ public sealed interface AdminMessage {
               GetValuations.class,
               Valuations.class,
               Prepare.class,
+              GetRoom.class,
+              Room.class,
               Rehearsed.class,
               Latch.class,
               Latched.class,
@@ -163,8 +165,24 @@ public sealed interface AdminMessage {
    * @param rehearse a change to try on the replica too, which is answered with {@link Rehearsed}.
    *     The replica stands still meanwhile, and keeps no trace
    */
-  record Prepare(Deployment deployment, Optional<Entry.Change.Action> rehearse)
-      implements AdminMessage {}
+  record Prepare(Deployment deployment, Optional<Entry.Change.Action> rehearse, Scrutiny scrutiny)
+      implements AdminMessage {
+    /** What the code must pass. */
+    public enum Scrutiny {
+      /** It has run before, and need only load. */
+      LOAD,
+      /** It is new to its strategy, and must pass today's whole check. */
+      ADMIT,
+      /** It must also start, and have a use for each parameter. */
+      START
+    }
+  }
+
+  /** Asks a log node how much its lane holds. */
+  record GetRoom() implements AdminMessage {}
+
+  /** The number of a lane's strategies, and the size of their deployments. */
+  record Room(int strategies, long bytes) implements AdminMessage {}
 
   record Rehearsed(Replica.Rehearsal outcome) implements AdminMessage {}
 

@@ -23,6 +23,7 @@ import dev.twinlane.node.lane.artifact.JarStore;
 import dev.twinlane.node.lane.artifact.NeededArtifacts;
 import dev.twinlane.node.lane.command.CommandNotes;
 import dev.twinlane.node.lane.command.Commands;
+import dev.twinlane.node.lane.command.LaneRoom;
 import dev.twinlane.node.lane.feed.RecordPacking;
 import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.node.lane.peer.PeerLogServer;
@@ -310,6 +311,8 @@ public final class LogLane implements Agent {
           hosted == null
               ? new AdminMessage.Answer("it knows no such strategy", true)
               : hosted.describe());
+    } else if (request instanceof AdminMessage.GetRoom) {
+      AdminMessage.CODEC.send(link, new LaneRoom(state).taken());
     } else if (request instanceof AdminMessage.GetClaims get) {
       AdminMessage.CODEC.send(
           link,

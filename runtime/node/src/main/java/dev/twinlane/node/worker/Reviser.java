@@ -3,6 +3,7 @@ package dev.twinlane.node.worker;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.artifact.Artifacts;
+import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;
@@ -66,14 +67,22 @@ final class Reviser {
     } else if (request.rehearse().isPresent()) {
       errands.add(() -> rehearse(slot, request.rehearse().get(), next, materials, answer));
     } else {
-      background.submit(() -> tryCode(materials), answer);
+      background.submit(() -> tryCode(request, materials), answer);
     }
   }
 
-  private static AdminMessage tryCode(Artifacts materials) {
+  private static AdminMessage tryCode(AdminMessage.Prepare request, Artifacts materials) {
     try {
-      Strategy unused = materials.code().get();
+      Strategy code = materials.code().get();
+      if (request.scrutiny() != AdminMessage.Prepare.Scrutiny.LOAD) {
+        StrategyCode.checkAdmissible(code);
+      }
+      if (request.scrutiny() == AdminMessage.Prepare.Scrutiny.START) {
+        Replica.checkStarts(request.deployment(), code, materials.data());
+      }
       return AdminMessage.Answer.DONE;
+    } catch (OutOfMemoryError noRoom) {
+      return new AdminMessage.Answer("its worker has no memory for it", false);
     } catch (BadInputException refused) {
       return new AdminMessage.Answer(String.valueOf(refused.getMessage()), false);
     }

@@ -1,6 +1,7 @@
 package dev.twinlane.node.lane.command;
 
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.lane.Appender;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
@@ -31,6 +32,16 @@ public final class LaneRoom {
     }
   }
 
+  /** Makes one from what a log node has told, so that a request can be checked whole. */
+  public LaneRoom(AdminMessage.Room taken) {
+    strategies = taken.strategies();
+    bytes = taken.bytes();
+  }
+
+  public AdminMessage.Room taken() {
+    return new AdminMessage.Room(strategies, bytes);
+  }
+
   public void add(Deployment deployment) {
     if (++strategies > MAX_STRATEGIES) {
       throw new BadInputException("a lane holds at most " + MAX_STRATEGIES + " strategies");
@@ -42,7 +53,7 @@ public final class LaneRoom {
     grow(next, strategy.deploymentBytes());
   }
 
-  private void grow(Deployment next, int formerBytes) {
+  public void grow(Deployment next, int formerBytes) {
     int size = next.toBytes().length;
     if (size <= formerBytes) {
       return;

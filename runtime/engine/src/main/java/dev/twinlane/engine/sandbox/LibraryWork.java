@@ -1,0 +1,82 @@
+package dev.twinlane.engine.sandbox;
+
+import java.util.List;
+import java.util.function.ToIntFunction;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+
+/** Writes the charge for a call of the JDK or the API whose time grows with its arguments. */
+final class LibraryWork {
+  private static final Pattern PASSES =
+      Pattern.compile(
+          "java/util/Arrays\\.(?!binarySearch|asList|copyOf).*"
+              + "|java/util/List\\.(contains.*|.*[iI]ndexOf|equals|forEach|sort|toArray|copyOf|replaceAll)"
+              + "|java/lang/String\\.(contains|.*[iI]ndexOf|split|replace.*|matches|toCharArray)"
+              + "|java/lang/System\\.arraycopy|java/math/Big.*\\.(?!<init>).*"
+              + "|dev/twinlane/api/LongMap\\.forEach");
+
+  /** These take the start and the end of a range as their second and third values. */
+  private static final Pattern RANGED =
+      Pattern.compile("java/util/Arrays\\.\\w+\\(\\[(\\w|L[^;]+;)II.*|.*/LongMap\\.forEach\\(JJ.*");
+
+  private static final Pattern GROWS =
+      Pattern.compile("java/math/.*\\.(pow|shiftLeft|setBit|setScale|movePoint.*|divide)");
+
+  private LibraryWork() {}
+
+  /** Leaves the stack as it was. {@code newSlot} finds a local variable that no frame names. */
+  static void charge(
+      MethodVisitor code, int opcode, Program.Member call, ToIntFunction<Type> newSlot) {
+    String name = call.owner() + "." + call.name();
+    if (!PASSES.matcher(name).matches()) {
+      return;
+    }
+    List<Type> types =
+        Stream.concat(
+                Stream.of(Type.getObjectType(call.owner()))
+                    .filter(receiver -> opcode != Opcodes.INVOKESTATIC),
+                Stream.of(Type.getArgumentTypes(call.descriptor())))
+            .toList();
+    int[] slots = types.stream().mapToInt(newSlot).toArray();
+    for (int i = slots.length - 1; i >= 0; i--) {
+      code.visitVarInsn(types.get(i).getOpcode(Opcodes.ISTORE), slots[i]);
+    }
+    if (call.name().equals("arraycopy")) {
+      loadLong(code, types.get(4), slots[4]);
+      meter(code, "pass", "(J)V");
+    } else if (RANGED.matcher(name + call.descriptor()).matches()) {
+      loadLong(code, types.get(2), slots[2]);
+      loadLong(code, types.get(1), slots[1]);
+      code.visitInsn(Opcodes.LSUB);
+      meter(code, "pass", "(J)V");
+    } else {
+      for (int i = 0; i < slots.length; i++) {
+        if (types.get(i).getSort() >= Type.ARRAY) {
+          code.visitVarInsn(Opcodes.ALOAD, slots[i]);
+          meter(code, "passOver", "(Ljava/lang/Object;)V");
+        } else if (types.get(i).equals(Type.INT_TYPE) && GROWS.matcher(name).matches()) {
+          code.visitVarInsn(Opcodes.ILOAD, slots[i]);
+          meter(code, "grow", "(I)V");
+        }
+      }
+    }
+    for (int i = 0; i < slots.length; i++) {
+      code.visitVarInsn(types.get(i).getOpcode(Opcodes.ILOAD), slots[i]);
+    }
+  }
+
+  private static void loadLong(MethodVisitor code, Type type, int slot) {
+    code.visitVarInsn(type.getOpcode(Opcodes.ILOAD), slot);
+    if (type.equals(Type.INT_TYPE)) {
+      code.visitInsn(Opcodes.I2L);
+    }
+  }
+
+  private static void meter(MethodVisitor code, String name, String descriptor) {
+    code.visitMethodInsn(
+        Opcodes.INVOKESTATIC, Type.getInternalName(Meter.class), name, descriptor, false);
+  }
+}
