@@ -38,6 +38,22 @@ class ListingTest {
   @TempDir Path directory;
 
   @Test
+  void digitsAreNoFeedNumberInAMarketWhoseTickersAreDigits() throws Exception {
+    Path market = Files.writeString(directory.resolve("market.toml"), MARKET + "listings = [{ name = '00003' }]");
+    try (LocalCluster cluster = new LocalCluster(directory)) {
+      cluster.configure(LocalCluster.toml(directory) + "market = '" + market + "'").succeeded();
+      cluster.startAll(NODE);
+      cluster.awaitStatus("no strategy is deployed");
+      String deploy =
+          "deploy --class OneLot --name lot --home north" + cluster.jar("lot", "OneLot", ONE_LOT) + " --symbols ";
+      cluster.run(deploy + "00002").refused("is no symbol of the market");
+      cluster.run(deploy + "3").refused("is no symbol of the market");
+      cluster.run(deploy + "00003,#3").succeeded();
+      cluster.await("show lot", "00003,S3");
+    }
+  }
+
+  @Test
   void aNewListingIsTradedByNameAfterTheExchangeAndTheDesksRestart() throws Exception {
     Path market = Files.writeString(directory.resolve("market.toml"), MARKET);
     String toml = LocalCluster.toml(directory) + "market = '" + market + "'";

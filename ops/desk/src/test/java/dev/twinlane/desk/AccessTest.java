@@ -293,7 +293,7 @@ class AccessTest {
   void aListingOfActionsHoldsOnlyTheStartOfALargeRequest() throws Exception {
     send(ann, "POST", "/api/apply", "{\"no\": 1}" + " ".repeat(450_000));
     assertThat(actions().get(0).request()).startsWith("{\"no\": 1}").hasSizeLessThan(1100);
-    assertThat(Files.size(Path.of(desk.config().data()).resolve(ActionLog.FILE))).isGreaterThan(450_000);
+    assertThat(Files.size(desk.config().data().resolve(ActionLog.FILE))).isGreaterThan(450_000);
   }
 
   private void assertRefused(String path, String body, int status, String cause) throws Exception {

@@ -179,6 +179,10 @@ final class Revision {
       Replica.Rehearsal unused = discard();
       old.runner().standAt(position);
       old.runner().fault(step, bug.get());
+      if (action == Entry.Change.Action.RESUME && old.ledger().fields.followsRules(2)) {
+        // Log nodes cannot see that it failed, and hold the pause to be over.
+        old.ledger().restraints.resume();
+      }
       return old;
     }
     Ledger ledger = made.ledger();

@@ -132,7 +132,7 @@ class StrategyCodeTest {
           void a(int n) { java.util.List.of(1).forEach(this::a); } | a(0); | more than 200 nested calls
           public String toString() { return "" + this; } | String s = "" + this; | more than 200 nested calls
           void a(int n) { if (n < 40) java.util.List.of(1, 2).forEach(x -> a(n + 1)); } | a(0); | too many steps
-          LongMap map; public void declare(Setup s) { map = s.map("m", 100); } | for (int i = 0; i < 200_000; i++) map.forEach((k, v) -> {}); | too many steps
+          LongMap map; public void declare(Setup s) { map = s.map("m", 64); } | for (int i = 0; i < 200_000; i++) map.forEach((k, v) -> {}); | too many steps
           final long[] table = new long[1_000_000]; | for (int i = 0; i < 1000; i++) java.util.Arrays.equals(table, table); | too many steps
           '' | long[] a = new long[50_000]; for (int i = 0; i < 40_000; i++) java.util.Arrays.fill(a, 1, 50_000, i); | too many steps
           '' | java.math.BigInteger n = java.math.BigInteger.TEN; while (true) { n = n.multiply(n); } | too many steps

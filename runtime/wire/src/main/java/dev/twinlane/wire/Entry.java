@@ -124,7 +124,13 @@ public sealed interface Entry {
       /** Cancels the orders that are open. */
       CANCEL_ORDERS,
       /** Takes up the deployment, and its start-of-day positions even if they are as before. */
-      SET_POSITIONS
+      SET_POSITIONS,
+      /** Like {@link #REVISE}, and a rollback will return to what it replaces. */
+      UPGRADE,
+      /** An upgrade in place of one that failed. A rollback will return to what ran before both. */
+      UPGRADE_AGAIN,
+      /** Like {@link #REVISE}, and leaves nothing to return to. */
+      ROLLBACK
     }
   }
 

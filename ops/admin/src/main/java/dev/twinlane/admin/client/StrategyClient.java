@@ -252,7 +252,7 @@ public final class StrategyClient {
       throw new BadInputException(
           name + " was latched off as a runaway meanwhile" + AdminMessage.Command.LOOK_AGAIN);
     }
-    return change(now, Entry.Change.Action.RESUME, now.deployment(), who);
+    return change(now, Entry.Change.Action.RESUME, now.inForce(books).deployment(), who);
   }
 
   /**

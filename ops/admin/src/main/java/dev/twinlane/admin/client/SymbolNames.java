@@ -19,13 +19,21 @@ public final class SymbolNames {
   private final int count;
   private final @Nullable HostedVenue venue;
 
+  /** Whether digits alone could be meant as a ticker, as they are in Tokyo or Hong Kong. */
+  private final boolean digitsMayBeAName;
+
   public SymbolNames(@Nullable ClusterConfig config) {
+    this(config, false);
+  }
+
+  private SymbolNames(@Nullable ClusterConfig config, boolean namesAreElsewhere) {
     venue = config == null ? null : HostedVenue.of(config).orElse(null);
     listed = venue == null ? List.of() : venue.symbols();
     count = venue == null ? Ticks.MAX_SYMBOLS : listed.size();
     for (int number = 0; number < listed.size(); number++) {
       numbers.putIfAbsent(listed.get(number), number);
     }
+    digitsMayBeAName = namesAreElsewhere || listed.stream().anyMatch(name -> name.matches("\\d+"));
   }
 
   /** Symbols go by their numbers if the market's file is only on the exchange's host. */
@@ -33,7 +41,7 @@ public final class SymbolNames {
     try {
       return new SymbolNames(config);
     } catch (BadInputException elsewhere) {
-      return new SymbolNames(null);
+      return new SymbolNames(null, true);
     }
   }
 
@@ -45,8 +53,15 @@ public final class SymbolNames {
   public int number(String option, String given) {
     String symbol = given.strip();
     int number = numbers.getOrDefault(symbol, -1);
-    if (number < 0 && symbol.matches("\\d{1,9}")) {
-      number = Integer.parseInt(symbol);
+    if (number < 0 && digitsMayBeAName && symbol.matches("\\d+")) {
+      String cause =
+          venue == null
+              ? "may be a ticker, but the market's file is not on this host"
+              : "is no symbol of the market";
+      throw new BadInputException(
+          "%s: '%s' %s; a feed number is written #%s".formatted(option, symbol, cause, symbol));
+    } else if (number < 0 && symbol.matches("#?\\d{1,9}")) {
+      number = Integer.parseInt(symbol.replace("#", ""));
     }
     if (number < 0 || number >= count) {
       throw new BadInputException(
@@ -74,6 +89,11 @@ public final class SymbolNames {
     return venue == null || number >= listed.size()
         ? Optional.empty()
         : Optional.of(venue.instrument(listed.get(number)));
+  }
+
+  /** Returns what {@link #number} reads as this symbol. */
+  public String spelling(int number) {
+    return number >= listed.size() && digitsMayBeAName ? "#" + number : name(number);
   }
 
   public String name(int number) {

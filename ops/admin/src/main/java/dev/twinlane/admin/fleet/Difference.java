@@ -100,13 +100,8 @@ record Difference(
       // The lane's leader takes this as a repeat, or refuses it.
       return Step.deploying(first, spec.where(), true);
     }
-    return new Step(
-        now,
-        Entry.Change.Action.REVISE,
-        spec.applyTo(running, symbols),
-        worker,
-        spec.where(),
-        false);
+    return Step.changing(
+        now, Entry.Change.Action.REVISE, spec.applyTo(running, symbols), worker, spec.where());
   }
 
   private static <T> T at(Spec spec, Supplier<T> work) {

@@ -47,6 +47,11 @@ public record Edit(
   }
 
   Entry.Change.Action action() {
+    if (rollback) {
+      return Entry.Change.Action.ROLLBACK;
+    } else if (!jar.isEmpty() && positions.isEmpty()) {
+      return Entry.Change.Action.UPGRADE;
+    }
     return positions.isEmpty() ? Entry.Change.Action.REVISE : Entry.Change.Action.SET_POSITIONS;
   }
 

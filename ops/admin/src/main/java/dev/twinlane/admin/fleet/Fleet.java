@@ -109,7 +109,7 @@ public record Fleet(Roster roster, Basis seen, String who) {
       AdminMessage.Description now = described.get(i);
       Deployment next = edit.applyTo(now, roster.symbols);
       next.checkFollows(now.deployment());
-      steps.add(new Step(now, edit.action(), next, chosen.get(i).worker(), "", false));
+      steps.add(Step.changing(now, edit.action(), next, chosen.get(i).worker(), ""));
     }
     return steps;
   }

@@ -92,7 +92,10 @@ public final class Roster {
     return strategy.state() != StrategyState.RETIRED;
   }
 
-  /** Returns strategies with every change so far. Each lane's leader is proven once. */
+  /**
+   * Returns strategies with every change so far that did not fail. Each lane's leader is proven
+   * once.
+   */
   List<AdminMessage.Description> describe(List<Health.StrategyHealth> strategies)
       throws IOException {
     for (Health.StrategyHealth one : strategies) {
@@ -101,7 +104,19 @@ public final class Roster {
       }
     }
     return Parallel.map(
-        strategies, one -> client(one).describe(Objects.requireNonNull(leaders.get(one.lane()))));
+        strategies,
+        one -> {
+          StrategyClient client = client(one);
+          AdminMessage.Description logged =
+              client.describe(Objects.requireNonNull(leaders.get(one.lane())));
+          return isFaulted(one) ? logged.inForce(client.await(logged, any -> true)) : logged;
+        });
+  }
+
+  private boolean isFaulted(Health.StrategyHealth one) {
+    return survey.workers().values().stream()
+        .flatMap(worker -> worker.replicas().stream())
+        .anyMatch(replica -> replica.strategy() == one.number() && !replica.problem().isEmpty());
   }
 
   /** Returns the running fleet, as a file would state it. */

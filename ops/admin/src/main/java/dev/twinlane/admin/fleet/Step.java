@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,23 @@ record Step(
     return new Step(null, Entry.Change.Action.REVISE, first, first.worker(), where, known);
   }
 
+  /** {@code now} has the deployment in force. */
+  static Step changing(
+      AdminMessage.Description now,
+      Entry.Change.Action asked,
+      Deployment next,
+      int worker,
+      String where) {
+    Entry.Change.Action action = asked;
+    if (asked == Entry.Change.Action.UPGRADE
+        || (asked == Entry.Change.Action.REVISE && !next.hasSameCode(now.deployment()))) {
+      // Only a failed upgrade leaves the code in force as the one to return to.
+      boolean again = now.formerCode().equals(Optional.of(now.deployment().code()));
+      action = again ? Entry.Change.Action.UPGRADE_AGAIN : Entry.Change.Action.UPGRADE;
+    }
+    return new Step(now, action, next, worker, where, false);
+  }
+
   Scrutiny scrutiny() {
     if (before == null) {
       return known ? Scrutiny.LOAD : Scrutiny.START;
@@ -49,7 +67,7 @@ record Step(
   /** The same start-of-day positions mean something new on each day, so they always count. */
   boolean changesNothing() {
     return before != null
-        && action == Entry.Change.Action.REVISE
+        && action != Entry.Change.Action.SET_POSITIONS
         && next.isSameAs(before.deployment());
   }
 

@@ -26,7 +26,9 @@ public final class StrategyText {
 
   private static Outcome show(StrategyClient client, RiskHealth risk, SymbolNames symbols)
       throws IOException {
-    AdminMessage.Description now = client.describe();
+    AdminMessage.Description logged = client.describe();
+    AdminMessage.Books books = client.await(logged, any -> true);
+    AdminMessage.Description now = logged.inForce(books);
     Deployment deployment = now.deployment();
     List<String> lines = new ArrayList<>();
     String what = now.changes() == 0 ? "deployed" : "change " + now.changes();
@@ -40,14 +42,17 @@ public final class StrategyText {
       now.formerCode()
           .ifPresent(
               code -> lines.add(line("before", code.className() + " in jar " + code.jarHash())));
-      lines.add(line("symbols", String.join(",", Spec.of(deployment, symbols).symbols())));
+      Spec spec = Spec.of(deployment, symbols);
+      lines.add(line("symbols", String.join(",", spec.symbols())));
+      if (!spec.dropped().isEmpty()) {
+        lines.add(line("dropped", String.join(",", spec.dropped())));
+      }
       lines.add(line("limits", limits(deployment)));
       deployment
           .parameters()
           .forEach((key, value) -> lines.add(line("parameter", key + "=" + value)));
       deployment.data().forEach((key, hash) -> lines.add(line("data", key + " " + hash)));
     }
-    AdminMessage.Books books = client.await(now, any -> true);
     if (!books.problem().isEmpty()) {
       lines.add(line("FAULTED", books.problem()));
       books.trace().lines().forEach(frame -> lines.add(line("", frame.replace("\t", "    "))));

@@ -289,7 +289,7 @@ public final class RestoreCommand extends RolloutCommand {
             act(
                 desk,
                 "/api/reduce-only",
-                new ExposureRoutes.ReduceOnly(spec.name(), true, false, timeoutSeconds),
+                new ExposureRoutes.ReduceOnly(spec.name(), true, false, List.of(), timeoutSeconds),
                 patience().plus(timeout())));
       }
     }

@@ -12,6 +12,7 @@ import dev.twinlane.log.MemberStatus;
 import dev.twinlane.state.snapshot.Snapshots;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -131,13 +132,34 @@ public sealed interface AdminMessage {
       boolean paused,
       String halt,
       Optional<Deployment.Code> formerCode)
-      implements AdminMessage {}
+      implements AdminMessage {
+    /**
+     * Returns it with the deployment in force in a replica that is past it, which after a failed
+     * change is an earlier one. Symbols that such a change added keep their indexes, as dropped.
+     */
+    public Description inForce(Books books) {
+      Deployment running = books.faultedUnder().orElse(deployment);
+      int[] added = Arrays.stream(deployment.symbols()).skip(running.symbols().length).toArray();
+      Deployment kept =
+          running
+              .withWorker(deployment.worker())
+              .with(
+                  draft -> {
+                    Arrays.stream(added).forEach(draft::subscribe);
+                    Arrays.stream(added).forEach(draft::unsubscribe);
+                  });
+      return books.faultedUnder().isEmpty()
+          ? this
+          : new Description(kept, changes, position, operator, paused, halt, formerCode);
+    }
+  }
 
   /**
    * One replica's books.
    *
    * @param problem its fault or contradiction, or empty
    * @param trace the stack trace of its fault, or empty if this worker has none
+   * @param faultedUnder its deployment, if it is faulted
    */
   record Books(
       long position,
@@ -145,7 +167,8 @@ public sealed interface AdminMessage {
       String trace,
       int openOrders,
       List<Holding> holdings,
-      Denials denials)
+      Denials denials,
+      Optional<Deployment> faultedUnder)
       implements AdminMessage {}
 
   /** Asks a worker for a page of {@link Valuations}, of the strategies numbered from here on. */

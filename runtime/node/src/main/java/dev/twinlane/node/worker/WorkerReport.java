@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -119,7 +120,8 @@ final class WorkerReport {
               traces.of(replica),
               replica.openOrderCount(),
               replica.holdings(),
-              replica.denials()));
+              replica.denials(),
+              Optional.of(replica.deployment()).filter(any -> !replica.fault().isEmpty())));
     }
   }
 

@@ -50,7 +50,8 @@ public final class ChangeCheck {
         switch (change.action()) {
           case PAUSE -> true;
           case RESUME -> false;
-          case REVISE, CANCEL_ORDERS, SET_POSITIONS -> before.paused;
+          case REVISE, CANCEL_ORDERS, SET_POSITIONS, UPGRADE, UPGRADE_AGAIN, ROLLBACK ->
+              before.paused;
         };
     histories
         .computeIfAbsent(strategy, unused -> new TreeMap<>())

@@ -46,15 +46,22 @@ public record ChangeHistory(
         change.operator(),
         nowPaused,
         former,
-        codeBefore(change.deployment(), before));
+        switch (change.action()) {
+          case UPGRADE -> Optional.of(before.code());
+          case UPGRADE_AGAIN -> formerCode;
+          case ROLLBACK -> Optional.empty();
+          default -> codeBefore(change.deployment(), before);
+        });
   }
 
-  /** Going back uses the former code up, so that a repeated rollback does not undo itself. */
+  /** An older log does not say which of its changes are upgrades and which are rollbacks. */
   private Optional<Deployment.Code> codeBefore(Deployment next, Deployment before) {
-    if (next.retired() || formerCode.filter(code -> code.runsIn(next)).isPresent()) {
-      return Optional.empty();
+    if (!next.retired() && next.hasSameCode(before)) {
+      return formerCode;
     }
-    return next.hasSameCode(before) ? formerCode : Optional.of(before.code());
+    return next.retired() || formerCode.filter(code -> code.runsIn(next)).isPresent()
+        ? Optional.empty()
+        : Optional.of(before.code());
   }
 
   /** A failed change faults a strategy, so one that has decided something since took it up. */

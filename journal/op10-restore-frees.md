@@ -1,0 +1,12 @@
+# OP10: `restore` freed restrained strategies
+
+Found by the review before this round. Runaway, reduce-only and paused strategies traded freely after `lift --all`.
+
+**Cause.** Only state and timers were carried over.
+
+**Fix.** While all is halted, `restore` pauses each strategy that was paused, latched off or faulted, and makes those reduce-only that were. It
+detaches the saved state last, so a repeat finds and finishes what a killed run left (one part of OP16).
+
+**Test.** `RestoreTest.restraintsComeBackAndTheOldClusterIsRefused`. The first case, `restore-frees-restrained.sh`, now passes.
+
+**Cost.** None. A halt of one strategy is not carried over.

@@ -1,0 +1,12 @@
+# OP12: a restored strategy heard `onReconfigure`
+
+Found by the review before this round. One that starts over there lost the state that had just been restored.
+
+**Cause.** The saved state is a data set, and an ordinary change detached it.
+
+**Fix.** A change that only detaches the saved state calls no hook.
+
+**Test.** `RestoreTest.strategyGoesOnWithItsStateAndTheVenuesPositions`, whose strategy now starts over in that hook. The first case,
+`restore-reconfigures.sh`, now passes.
+
+**Cost.** Version 2 of the rules.

@@ -1,0 +1,11 @@
+# OP5: `restore` reused order IDs
+
+Found by the review before this round. 68 of 1,121 order IDs were used twice after the documented steps.
+
+**Cause.** `configure` keeps the ID of a cluster directory that still exists, and `restore` never compared it with the copy's.
+
+**Fix.** `restore` refuses the copy's own cluster, and says how to make a new one. A dry run may still check a copy there.
+
+**Test.** `RestoreTest.restraintsComeBackAndTheOldClusterIsRefused`. The first case, `restore-reuses-ids.sh`, now passes.
+
+**Cost.** None.

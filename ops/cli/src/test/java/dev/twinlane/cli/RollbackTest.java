@@ -1,0 +1,106 @@
+package dev.twinlane.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.StrategyClient;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Entry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which code is in force, and which a rollback returns to, when changes repeat or fail. */
+@Timeout(300)
+class RollbackTest {
+  private static final String VERSIONS =
+      """
+      import dev.twinlane.api.*;
+      public class First implements Strategy {
+        public void onQuote(Context context, Tick quote) {
+          if (context.position(0) < context.parameters().whole("lot", 0) && context.openOrderCount() == 0) {
+            context.marketOrder(Side.BUY, 0, 1).send();
+          }
+        }
+        public static class Second extends First {}
+        public static class Failing extends First {
+          public void onUpgrade(Context context, OldState old) { throw new IllegalStateException("no"); }
+        }
+      }
+      """;
+
+  @TempDir Path directory;
+  private LocalCluster cluster;
+  private String upgrade = "";
+
+  @BeforeEach
+  void deploy() throws Exception {
+    cluster = new LocalCluster(directory);
+    cluster.startOnDemoMarket();
+    String jar = cluster.jar("versions", "First", VERSIONS);
+    upgrade = "upgrade one" + jar + " --class ";
+    run("deploy --name one --class First --home north --symbols 0" + jar);
+    run("open-market");
+    cluster.awaitStatus("1 of 1");
+  }
+
+  @AfterEach
+  void stopNodes() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void aRollbackUndoesTheLastUpgradeWhateverItsJar() {
+    run(upgrade + "First$Second --param lot=1");
+    run(upgrade + "First$Second --param lot=2");
+    run("set one --max-notional 900000");
+    run("rollback one");
+    assertThat(run("fleet")).contains("First$Second", "\"lot\" = \"1\"");
+    assertThat(run("rollback one")).contains("no earlier code");
+
+    run(upgrade + "First");
+    run(upgrade + "First$Second");
+    run("rollback one");
+    assertThat(run("fleet")).contains("class = \"First\"");
+  }
+
+  @Test
+  void codeThatFailedIsNeitherShownNorReturnedTo() throws Exception {
+    logUnrehearsed(Entry.Change.Action.REVISE);
+    cluster.await("show one", "FAULTED");
+    assertThat(run("show one") + run("fleet")).doesNotContain("class = \"First$Failing", "First$Failing in jar");
+    run(upgrade + "First$Second");
+    run("rollback one");
+    assertThat(run("fleet")).contains("class = \"First\"");
+  }
+
+  @Test
+  void aResumeThatFailsLeavesNoHiddenPause() throws Exception {
+    run("pause one");
+    logUnrehearsed(Entry.Change.Action.RESUME);
+    cluster.await("show one", "FAULTED");
+    run(upgrade + "First$Second --param lot=3");
+    cluster.await("show one", " 3, cost");
+  }
+
+  /** Stands for a change whose dry run passed, on a state that has moved on since. */
+  private void logUnrehearsed(Entry.Change.Action action) throws IOException {
+    Duration patience = Duration.ofSeconds(60);
+    try (Operator operator = new Operator(directory)) {
+      StrategyClient client =
+          StrategyClient.named(operator, operator.surveyWhenLed(patience), "one", patience);
+      AdminMessage.Description now = client.describeLatest();
+      client.change(
+          now, action, now.deployment().with(draft -> draft.className = "First$Failing"), "kim");
+    }
+  }
+
+  private String run(String line) {
+    return cluster.run(line).succeeded();
+  }
+}
