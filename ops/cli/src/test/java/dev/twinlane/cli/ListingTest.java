@@ -20,6 +20,13 @@ class ListingTest {
       symbols = 4
       rates = [{ from = "0s", ticks_per_second = 500, orders_per_second = 20 }]
       """;
+  private static final String RECORDED =
+      """
+      duration = "600s"
+      strategies = [{ kind = "twap", symbols = 1 }]
+      [market]
+      file = "ticks.csv"
+      """;
   private static final String ONE_LOT =
       """
       import dev.twinlane.api.*;
@@ -39,17 +46,24 @@ class ListingTest {
 
   @Test
   void digitsAreNoFeedNumberInAMarketWhoseTickersAreDigits() throws Exception {
-    Path market = Files.writeString(directory.resolve("market.toml"), MARKET + "listings = [{ name = '00003' }]");
+    Path market =
+        Files.writeString(
+            directory.resolve("market.toml"), RECORDED);
+    Files.writeString(
+        directory.resolve("ticks.csv"),
+        "time,symbol,bid,ask\n1700000000000,00003,1,2\n1700000000001,00003,2,3\n1700000000002,00007,1,2\n");
     try (LocalCluster cluster = new LocalCluster(directory)) {
       cluster.configure(LocalCluster.toml(directory) + "market = '" + market + "'").succeeded();
       cluster.startAll(NODE);
       cluster.awaitStatus("no strategy is deployed");
       String deploy =
-          "deploy --class OneLot --name lot --home north" + cluster.jar("lot", "OneLot", ONE_LOT) + " --symbols ";
-      cluster.run(deploy + "00002").refused("is no symbol of the market");
-      cluster.run(deploy + "3").refused("is no symbol of the market");
-      cluster.run(deploy + "00003,#3").succeeded();
-      cluster.await("show lot", "00003,S3");
+          "deploy --class OneLot --name lot --home north"
+              + cluster.jar("lot", "OneLot", ONE_LOT)
+              + " --symbols ";
+      cluster.run(deploy + "00001").refused("is no symbol of the market");
+      cluster.run(deploy + "1").refused("is no symbol of the market");
+      cluster.run(deploy + "#1,00003").succeeded();
+      cluster.await("show lot", "00007,00003");
     }
   }
 

@@ -198,7 +198,7 @@ final class LocalCluster implements AutoCloseable {
     Path classes = Files.createDirectories(directory.resolve(name));
     Path source = Files.writeString(classes.resolve(className + ".java"), code);
     tool("javac", "-proc:none", "-cp", System.getProperty("java.class.path"), source.toString());
-    tool("jar", "cf", classes + ".jar", "-C", classes.toString(), className + ".class");
+    tool("jar", "cf", classes + ".jar", "-C", classes.toString(), ".");
     return " --jar " + classes + ".jar";
   }
 

@@ -73,7 +73,8 @@ class RollbackTest {
   void codeThatFailedIsNeitherShownNorReturnedTo() throws Exception {
     logUnrehearsed(Entry.Change.Action.REVISE);
     cluster.await("show one", "FAULTED");
-    assertThat(run("show one") + run("fleet")).doesNotContain("class = \"First$Failing", "First$Failing in jar");
+    assertThat(run("show one") + run("fleet"))
+        .doesNotContain("class = \"First$Failing", "First$Failing in jar");
     run(upgrade + "First$Second");
     run("rollback one");
     assertThat(run("fleet")).contains("class = \"First\"");

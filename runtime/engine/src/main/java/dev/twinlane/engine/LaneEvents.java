@@ -122,7 +122,8 @@ final class LaneEvents {
   }
 
   /** Tells the strategy of an open or a close only once, though the log may repeat an open. */
-  private void tellSession() {
+  void tellSession() {
+    runner.mayBeDaysBehind = false;
     long open = fields.get(Field.MARKET_OPEN) != 0 ? fields.get(Field.DAY) : 0;
     while (!runner.isFaulted() && !runner.isWaiting() && open != fields.get(Field.TOLD_OPEN)) {
       // One that was faulted through a night hears of the close first.

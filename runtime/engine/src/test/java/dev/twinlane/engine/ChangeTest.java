@@ -335,6 +335,22 @@ class ChangeTest implements Replayer.Listener {
   }
 
   @Test
+  void fixedCodeHearsOfTheNightBeforeItsNextTick() {
+    apply(new Entry.Rules(Entry.Rules.LATEST, 0));
+    apply(new Entry.Session(0, 100, true));
+    tick(70, 11);
+    apply(new Entry.Clock(9_000, 0, 0));
+    apply(new Entry.Session(1, 9_100, false));
+    apply(new Entry.Session(Sequences.first(2), 9_500, true));
+
+    upgrade();
+    tick(70, 12);
+    assertThat(heard).containsSubsequence("second close", "second open");
+    apply(new Entry.Clock(10_000, 0, 0));
+    assertThat(heard).containsOnlyOnce("second close", "second open");
+  }
+
+  @Test
   void aStrategyThatNeverStartedStartsOnceItIsFixed() {
     deployment = deployment.with(draft -> draft.parameters.put("keys", "many"));
     replica = Replica.start(deployment, 1, new First());
