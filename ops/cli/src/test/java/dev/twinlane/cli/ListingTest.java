@@ -46,9 +46,7 @@ class ListingTest {
 
   @Test
   void digitsAreNoFeedNumberInAMarketWhoseTickersAreDigits() throws Exception {
-    Path market =
-        Files.writeString(
-            directory.resolve("market.toml"), RECORDED);
+    Path market = Files.writeString(directory.resolve("market.toml"), RECORDED);
     Files.writeString(
         directory.resolve("ticks.csv"),
         "time,symbol,bid,ask\n1700000000000,00003,1,2\n1700000000001,00003,2,3\n1700000000002,00007,1,2\n");
