@@ -10,6 +10,7 @@ import dev.twinlane.io.DiskFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -68,7 +69,21 @@ public final class DirectoryDisk implements Disk {
 
   @Override
   public DiskFile open(String name) throws IOException {
-    return new ChannelFile(path(name), FileChannel.open(path(name), CREATE, READ, WRITE));
+    Path path = path(name);
+    try {
+      return new ChannelFile(path, FileChannel.open(path, CREATE, READ, WRITE));
+    } catch (FileSystemException refusal) {
+      // A file system that has turned read-only still holds a copy.
+      if (!Files.isRegularFile(path)) {
+        throw refusal;
+      }
+      return new UnwritableFile(readOnly().open(name), refusal);
+    }
+  }
+
+  @Override
+  public Disk readOnly() {
+    return new ReadOnlyDisk(directory);
   }
 
   @Override

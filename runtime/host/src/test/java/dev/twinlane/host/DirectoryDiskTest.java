@@ -34,6 +34,19 @@ class DirectoryDiskTest {
     }
   }
 
+  /** Not even root may write to a program that runs, so that stands in for a read-only mount. */
+  @Test
+  void aFileThatCannotBeWrittenCanStillBeRead() throws IOException {
+    Path program = Files.copy(Path.of("/bin/sh"), directory.resolve("sh"));
+    Process running = new ProcessBuilder(program.toString()).start();
+    try (DiskFile file = DirectoryDisk.archive(directory).openDirect("sh")) {
+      assertThat(file.read(0, Disk.alignedBuffer(Disk.BLOCK_BYTES))).isEqualTo(Disk.BLOCK_BYTES);
+      assertThatThrownBy(() -> file.truncate(0)).isInstanceOf(IOException.class);
+    } finally {
+      running.destroy();
+    }
+  }
+
   @Test
   void listsSortedAndRenamesOverAFile() throws IOException {
     Disk disk = new DirectoryDisk(directory);

@@ -25,6 +25,14 @@ public interface Disk {
   /** Like {@link #open}, but past the page cache: all access is in aligned, whole blocks. */
   DiskFile openDirect(String name) throws IOException;
 
+  /**
+   * Returns a view that never creates what it opens, for files that another thread may move. A disk
+   * on which no two jobs overlap can be its own.
+   */
+  default Disk readOnly() {
+    return this;
+  }
+
   /** Renames atomically, replacing any file named {@code to}. */
   void rename(String from, String to) throws IOException;
 

@@ -2,19 +2,22 @@ package dev.twinlane.trail;
 
 import dev.twinlane.io.Disk;
 import dev.twinlane.log.Batch;
+import dev.twinlane.log.store.StoredLog;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Records;
+import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Ticks;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /**
- * Does all writing of one lane's trail. It blocks. Two background threads call it, one as the log
- * commits and one as segments expire, and never the lane's own.
+ * Does all writing of one lane's trail in one directory. It blocks. Background threads call it, and
+ * never the lane's own.
  */
 final class Archivist {
   private final Disk archive;
@@ -26,18 +29,49 @@ final class Archivist {
   private final BitSet wanted = new BitSet();
   private final MutableDirectBuffer single = new ExpandableArrayBuffer();
 
-  Archivist(Disk archive, int clusterId, int lane, int volumeBytes) {
+  /** Some of the log, which can be read more than once. */
+  interface Batches {
+    void forEach(Taker taker) throws IOException;
+
+    static Batches of(Iterable<Batch> batches) {
+      return taker -> {
+        for (Batch batch : batches) {
+          taker.take(batch);
+        }
+      };
+    }
+
+    /** Returns the sound batches that lie between two positions. */
+    static Batches of(StoredLog log, long first, long last) {
+      return taker ->
+          log.read(
+              first,
+              last,
+              (batch, term) -> {
+                if (batch.lastPosition() <= last) {
+                  taker.take(batch);
+                }
+                return true;
+              });
+    }
+  }
+
+  /** Takes a batch, which is valid only during the call. */
+  interface Taker {
+    void take(Batch batch) throws IOException;
+  }
+
+  /** {@code besideLog} says that the directory is on the data disk. */
+  Archivist(Disk archive, int clusterId, int lane, int volumeBytes, boolean besideLog) {
     this.archive = archive;
     this.lane = lane;
-    current =
-        new TrailWriter(
-            archive, new TrailFileBuilder(TrailFileName.Kind.TRAIL, clusterId, lane), volumeBytes);
-    mending =
-        new TrailWriter(
-            archive, new TrailFileBuilder(TrailFileName.Kind.TRAIL, clusterId, lane), volumeBytes);
-    causes =
-        new TrailWriter(
-            archive, new TrailFileBuilder(TrailFileName.Kind.CAUSES, clusterId, lane), volumeBytes);
+    Function<TrailFileName.Kind, TrailWriter> writer =
+        kind ->
+            new TrailWriter(
+                archive, new TrailFileBuilder(kind, clusterId, lane), volumeBytes, besideLog);
+    current = writer.apply(TrailFileName.Kind.TRAIL);
+    mending = writer.apply(TrailFileName.Kind.TRAIL);
+    causes = writer.apply(TrailFileName.Kind.CAUSES);
   }
 
   /** Returns the last position that any volume covers. */
@@ -57,29 +91,86 @@ final class Archivist {
    * Saves all that only a segment still holds: whatever the volumes lack of it, and the entries in
    * it that caused an intent.
    */
-  synchronized void beforeExpiry(long first, long last, Iterable<Batch> batches)
-      throws IOException {
+  synchronized void beforeExpiry(long first, long last, Batches batches) throws IOException {
     if (!isSoundlyCovered(first, last)) {
-      for (Batch batch : batches) {
-        mending.continueAt(batch.firstPosition());
-        mending.draft.take(batch.buffer(), batch.offset(), batch.length(), batch.lastPosition());
-      }
-      mending.save();
+      mend(batches);
     }
+    saveCauses(first, last, batches);
+  }
+
+  /** Saves the reports and the rare entries of some batches. */
+  synchronized void mend(Batches batches) throws IOException {
+    write(
+        mending,
+        batches,
+        batch ->
+            mending.draft.take(
+                batch.buffer(), batch.offset(), batch.length(), batch.lastPosition()));
+  }
+
+  /** Saves the entries between two positions that caused an intent whose outcome is in a volume. */
+  synchronized void saveCauses(long first, long last, Batches batches) throws IOException {
     findCauses(first, last);
-    for (Batch batch : batches) {
-      causes.continueAt(batch.firstPosition());
-      int from = Math.toIntExact(batch.firstPosition() - first);
-      for (int bit = wanted.nextSetBit(from);
-          bit >= 0 && first + bit <= batch.lastPosition();
-          bit = wanted.nextSetBit(bit + 1)) {
-        if (extract(batch, first + bit, single)) {
-          causes.draft.addEntry(single, 0);
-        }
-      }
-      causes.draft.extendTo(batch.lastPosition());
+    saveWanted(first, batches);
+  }
+
+  /** Like {@link #saveCauses}, but looks for the outcomes in the log itself. */
+  synchronized void saveCauses(long first, long last, Batches batches, Batches following)
+      throws IOException {
+    wanted.clear();
+    Report report = new Report();
+    Taker search =
+        batch -> {
+          DirectBuffer records = batch.buffer();
+          int end = batch.offset() + batch.length();
+          for (int at = batch.offset(); at < end; at += Records.length(records, at)) {
+            if (Records.tag(records, at) == Report.TAG) {
+              report.read(records, Records.body(at), Records.bodyLength(records, at));
+              want(report, first, last);
+            }
+          }
+        };
+    batches.forEach(search);
+    following.forEach(search);
+    saveWanted(first, batches);
+  }
+
+  private void saveWanted(long first, Batches batches) throws IOException {
+    write(
+        causes,
+        batches,
+        batch -> {
+          int from = Math.toIntExact(Math.max(0, batch.firstPosition() - first));
+          for (int bit = wanted.nextSetBit(from);
+              bit >= 0 && first + bit <= batch.lastPosition();
+              bit = wanted.nextSetBit(bit + 1)) {
+            if (extract(batch, first + bit, single)) {
+              causes.draft.addEntry(single, 0);
+            }
+          }
+          causes.draft.extendTo(batch.lastPosition());
+        });
+  }
+
+  private static void write(TrailWriter writer, Batches batches, Taker taker) throws IOException {
+    try {
+      batches.forEach(
+          batch -> {
+            writer.continueAt(batch.firstPosition());
+            taker.take(batch);
+          });
+      writer.save();
+    } catch (IOException | RuntimeException e) {
+      writer.abandon();
+      throw e;
     }
-    causes.save();
+  }
+
+  private void want(Report report, long first, long last) {
+    long cause = OrderIds.position(report.order.id);
+    if (report.type.isOutcome() && first <= cause && cause <= last) {
+      wanted.set(Math.toIntExact(cause - first));
+    }
   }
 
   /** Copies the entry at a position, if there is one. A tick becomes a run of its own. */
@@ -131,10 +222,7 @@ final class Archivist {
           opened.reports(
               first,
               (position, report) -> {
-                long cause = OrderIds.position(report.order.id);
-                if (report.type.isOutcome() && first <= cause && cause <= last) {
-                  wanted.set(Math.toIntExact(cause - first));
-                }
+                want(report, first, last);
                 return true;
               });
         } catch (Pages.Damage useless) {

@@ -9,10 +9,13 @@ import dev.twinlane.wire.Report;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** One search of a shelf for the facts about an intent. */
 final class Search {
@@ -23,10 +26,19 @@ final class Search {
   private final int strategy;
   private final long id;
   private final long position;
-  private final List<Kept> entries = new ArrayList<>();
+  private final NearbyEntries grants;
+  private final NearbyEntries daysAndHalts;
+  private final Origins origins = new Origins();
   private final List<Kept> reports = new ArrayList<>();
   private final List<Kept> cause = new ArrayList<>();
   private final List<Span> covered = new ArrayList<>();
+
+  /** The version in force at the position, or else the first, which still gives the name. */
+  private @Nullable Kept version;
+
+  /** The last entry taken. A damaged volume makes the search go back. */
+  private long taken;
+
   private long endTimeNs;
   private boolean overtaken;
   private boolean cut;
@@ -36,6 +48,8 @@ final class Search {
     this.strategy = strategy;
     this.id = id;
     this.position = OrderIds.position(id);
+    grants = new NearbyEntries(position);
+    daysAndHalts = new NearbyEntries(position);
   }
 
   Trail.Facts run() throws IOException {
@@ -52,7 +66,12 @@ final class Search {
     if (position > 0 && cause.isEmpty()) {
       findCause();
     }
-    return new Trail.Facts(entries, reports, cause, covered, endTimeNs, overtaken, cut);
+    List<Kept> entries =
+        Stream.of(Stream.ofNullable(version), grants.stream(), daysAndHalts.stream())
+            .flatMap(some -> some)
+            .toList();
+    return new Trail.Facts(
+        entries, origins.all(), reports, cause, covered, endTimeNs, overtaken, cut);
   }
 
   private void search(TrailFileName spine, long from) throws IOException {
@@ -92,11 +111,26 @@ final class Search {
   }
 
   private void onEntry(long timeNs, DirectBuffer buffer, int record) {
-    Entry entry = Records.entry(buffer, record);
-    if (StrategyHistory.strategyOf(entry) == strategy || DayIndex.takes(entry)) {
-      entries.add(kept(timeNs, buffer, record));
+    long at = Records.position(buffer, record);
+    if (at <= taken) {
+      return;
     }
-    if (Records.position(buffer, record) == position) {
+    taken = at;
+    Entry entry = Records.entry(buffer, record);
+    if (DayIndex.takes(entry)) {
+      daysAndHalts.add(kept(timeNs, buffer, record));
+    } else if (StrategyHistory.strategyOf(entry) == strategy) {
+      StrategyHistory.Version next = StrategyHistory.Version.of(at, timeNs, entry);
+      if (entry instanceof Entry.Grant) {
+        grants.add(kept(timeNs, buffer, record));
+      } else if (next != null && at <= position) {
+        origins.add(next, Objects.requireNonNull(StrategyHistory.deploymentOf(entry)));
+        version = kept(timeNs, buffer, record);
+      } else if (next != null && version == null) {
+        version = kept(timeNs, buffer, record);
+      }
+    }
+    if (at == position) {
       cause.add(kept(timeNs, buffer, record));
     }
   }

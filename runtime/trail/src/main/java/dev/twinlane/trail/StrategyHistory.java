@@ -4,7 +4,6 @@ import dev.twinlane.io.Site;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Report;
-import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -14,12 +13,40 @@ import org.jspecify.annotations.Nullable;
 public final class StrategyHistory {
 
   /**
-   * What a strategy was from a position on.
+   * What a strategy was from a position on. It leaves out the symbols and parameters, which can be
+   * large.
    *
    * @param number the change that made it so, or 0 for the deployment
    */
   public record Version(
-      long position, long timeNs, long number, String operator, Deployment deployment) {}
+      long position,
+      long timeNs,
+      long number,
+      String operator,
+      String name,
+      String jarHash,
+      long outboxIntents) {
+    /** Returns the version that an entry starts, or null. */
+    static @Nullable Version of(long position, long timeNs, Entry entry) {
+      Deployment made = deploymentOf(entry);
+      if (made == null) {
+        return null;
+      }
+      long number = entry instanceof Entry.Change change ? change.number() : 0;
+      String operator =
+          entry instanceof Entry.Change change
+              ? change.operator()
+              : ((Entry.Deploy) entry).operator();
+      return new Version(
+          position,
+          timeNs,
+          number,
+          operator,
+          made.name(),
+          made.jarHash(),
+          made.limits().outboxIntents());
+    }
+  }
 
   /** A right to emit. */
   public record Grant(long epoch, long timeNs, Site site) {}
@@ -37,18 +64,22 @@ public final class StrategyHistory {
     return entry instanceof Entry.Grant grant ? grant.strategy() : -1;
   }
 
-  public void add(long position, long timeNs, Entry entry) {
-    if (entry instanceof Entry.Grant grant) {
-      grants.put(position, new Grant(position, timeNs, grant.site()));
-    } else if (entry instanceof Entry.Deploy first) {
-      versions.put(
-          position, new Version(position, timeNs, 0, first.operator(), first.deployment()));
-    } else if (entry instanceof Entry.Change next
+  /** Returns the deployment of the version that an entry starts, or null. */
+  public static @Nullable Deployment deploymentOf(Entry entry) {
+    if (entry instanceof Entry.Change next
         && next.action() != Entry.Change.Action.PAUSE
         && next.action() != Entry.Change.Action.CANCEL_ORDERS) {
-      versions.put(
-          position,
-          new Version(position, timeNs, next.number(), next.operator(), next.deployment()));
+      return next.deployment();
+    }
+    return entry instanceof Entry.Deploy first ? first.deployment() : null;
+  }
+
+  public void add(long position, long timeNs, Entry entry) {
+    Version version = Version.of(position, timeNs, entry);
+    if (version != null) {
+      versions.put(position, version);
+    } else if (entry instanceof Entry.Grant grant) {
+      grants.put(position, new Grant(position, timeNs, grant.site()));
     }
   }
 
@@ -58,16 +89,9 @@ public final class StrategyHistory {
     return found == null ? null : found.getValue();
   }
 
-  /** Returns the versions up to a position, newest first. */
-  public Collection<Version> versionsBackFrom(long position) {
-    return versions.headMap(position, true).descendingMap().values();
-  }
-
   /** Returns its name, which never changes, or its number if no version is known. */
   public String name(int strategy) {
-    return versions.isEmpty()
-        ? "strategy " + strategy
-        : versions.firstEntry().getValue().deployment().name();
+    return versions.isEmpty() ? "strategy " + strategy : versions.firstEntry().getValue().name();
   }
 
   public @Nullable Grant grant(long epoch) {

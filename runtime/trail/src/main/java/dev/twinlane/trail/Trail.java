@@ -29,13 +29,23 @@ public interface Trail {
   /** One log record's body, with the time as a {@link Visitor} gets it. */
   record Kept(long position, long timeNs, byte[] body) {}
 
+  /**
+   * The version from which on a setting kept its value, as far as one site knows.
+   *
+   * @param setting its name in {@link Origins#settingsOf}
+   * @param differedAt the position of the last version without that value, or 0
+   */
+  record Since(
+      String setting, long position, long timeNs, long number, String operator, long differedAt) {}
+
   /** The positions from {@code first} to {@code last}. */
   record Span(long first, long last) {}
 
   /**
    * What one site holds about an intent.
    *
-   * @param entries its strategy's deployment, changes and grants, and the lane's halts and sessions
+   * @param entries its strategy's version at the time, and the grants, halts and sessions near it
+   * @param origins since when each setting of that version had held
    * @param reports the reports that name it, as intent or as root order
    * @param cause the entry at its position, if that is still held
    * @param covered the parts of the log that were searched
@@ -45,6 +55,7 @@ public interface Trail {
    */
   record Facts(
       List<Kept> entries,
+      List<Since> origins,
       List<Kept> reports,
       List<Kept> cause,
       List<Span> covered,

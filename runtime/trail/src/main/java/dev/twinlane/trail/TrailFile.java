@@ -1,5 +1,6 @@
 package dev.twinlane.trail;
 
+import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
@@ -60,9 +61,13 @@ final class TrailFile implements Closeable {
   }
 
   TrailFile open(TrailFileName.Shelved shelved) throws IOException {
+    return open(shelved.disk(), shelved.spine().name());
+  }
+
+  TrailFile open(Disk disk, String name) throws IOException {
     close();
     pages.forget();
-    file = shelved.disk().open(shelved.spine().name());
+    file = disk.readOnly().open(name);
     try {
       read(0, header, 0, HEADER_BYTES);
     } catch (IOException e) {

@@ -1,10 +1,13 @@
 package dev.twinlane.trail;
 
 import dev.twinlane.io.Disk;
+import dev.twinlane.io.DiskFile;
+import dev.twinlane.log.store.Span;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -38,6 +41,12 @@ record TrailFileName(
     String path() {
       return disk + "/" + spine.name();
     }
+
+    long bytes() throws IOException {
+      try (DiskFile file = disk.readOnly().open(spine.name())) {
+        return file.size();
+      }
+    }
   }
 
   private static final Pattern NAME =
@@ -48,24 +57,37 @@ record TrailFileName(
   /** Lists one kind of a lane's volumes by their first position, the longest first. */
   static List<Shelved> list(List<Disk> disks, int lane, Kind kind) throws IOException {
     List<Shelved> found = new ArrayList<>();
-    Matcher parts = NAME.matcher("");
     for (Disk disk : disks) {
       for (String name : disk.list()) {
-        if (name.endsWith(kind.suffix) && parts.reset(name).matches() && number(parts, 1) == lane) {
-          long first = number(parts, 2);
-          long last = number(parts, 3);
-          int entries = (int) number(parts, 6);
-          TrailFileName spine =
-              new TrailFileName(
-                  kind, lane, first, last, number(parts, 4), number(parts, 5), entries);
-          found.add(new Shelved(disk, spine));
-        }
+        parse(name, lane, kind).ifPresent(spine -> found.add(new Shelved(disk, spine)));
       }
     }
     found.sort(
         Comparator.<Shelved>comparingLong(volume -> volume.spine.first)
             .thenComparingLong(volume -> -volume.spine.last));
     return found;
+  }
+
+  /** Reads a file's name, if that is a volume of the lane and kind. */
+  static Optional<TrailFileName> parse(String name, int lane, Kind kind) {
+    Matcher parts = name.endsWith(kind.suffix) ? NAME.matcher(name) : null;
+    if (parts == null || !parts.matches() || number(parts, 1) != lane) {
+      return Optional.empty();
+    }
+    int entries = (int) number(parts, 6);
+    return Optional.of(
+        new TrailFileName(
+            kind,
+            lane,
+            number(parts, 2),
+            number(parts, 3),
+            number(parts, 4),
+            number(parts, 5),
+            entries));
+  }
+
+  Span span() {
+    return new Span(first, last);
   }
 
   String name() {

@@ -32,6 +32,8 @@ public final class TrailKeeper {
 
   private final Environment environment;
   private final Archivist archivist;
+  final TrailRescue rescue;
+  final TrailShelf shelf;
   private final Background background;
   private final int segmentBytes;
   private final int pieceBytes;
@@ -49,7 +51,10 @@ public final class TrailKeeper {
     this.segmentBytes = segmentBytes;
     int volumeBytes = Math.max(Pages.PAGE_BYTES, Math.min(MAX_VOLUME_BYTES, segmentBytes / 16));
     pieceBytes = volumeBytes / 2;
-    archivist = new Archivist(environment.archive(), clusterId, lane, volumeBytes);
+    archivist = new Archivist(environment.archive(), clusterId, lane, volumeBytes, false);
+    rescue =
+        new TrailRescue(environment.disk(), environment.archive(), clusterId, lane, volumeBytes);
+    shelf = new TrailShelf(environment.disk(), environment.archive(), clusterId, lane, archivist);
     background = environment.bulkBackground("lane" + lane + "-trail");
     filling = new Piece();
     other = new Piece();
@@ -92,13 +97,19 @@ public final class TrailKeeper {
 
   /** Saves what must outlast a segment. It blocks, so it is for a background thread. */
   public void beforeExpiry(long first, long last, Iterable<Batch> batches) throws IOException {
-    archivist.beforeExpiry(first, last, batches);
+    archivist.beforeExpiry(first, last, Archivist.Batches.of(batches));
+  }
+
+  /** Like {@link #beforeExpiry}, but saves to the data disk. */
+  public void beforeDrop(long first, long last, Iterable<Batch> batches, boolean archived)
+      throws IOException {
+    rescue.save(first, last, Archivist.Batches.of(batches), archived);
   }
 
   /** Returns whether more can be read at once. */
   private boolean catchUp(ReplicatedLog log) {
     if (filling.last + 1 < log.firstPosition()) {
-      // The gap is filled as its segments expire, or else only the other site ever held it.
+      // The mirror fills the gap, from this site's archive or from the other site.
       stopReading();
       if (filling.last >= filling.first && !save()) {
         return false;
@@ -181,8 +192,8 @@ public final class TrailKeeper {
       failure = "";
       try {
         archivist.add(records, length, first, last);
-      } catch (IOException e) {
-        // Trading need not stop: no segment expires until what it holds is saved.
+      } catch (IOException | RuntimeException e) {
+        // Trading need not stop: no segment goes until what it holds is saved.
         failure = "the audit trail cannot be written: " + e.getMessage();
       }
     }

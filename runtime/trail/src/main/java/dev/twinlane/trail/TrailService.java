@@ -52,7 +52,7 @@ public final class TrailService implements LinkHandler {
         return trail.part(read.query());
       }
       return new TrailMessage.Failed("that is not a request");
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
       return new TrailMessage.Failed("its files cannot be read: " + e);
     }
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A directory of a {@link FakeVolume}. */
@@ -114,8 +115,11 @@ public final class FakeDisk implements Disk {
     return volume.space();
   }
 
-  long usedBytes() {
-    return files.values().stream().mapToLong(Inode::size).sum();
+  long usedBytes(Predicate<String> counted) {
+    return files.entrySet().stream()
+        .filter(file -> counted.test(file.getKey()))
+        .mapToLong(file -> file.getValue().size())
+        .sum();
   }
 
   void losePower() {

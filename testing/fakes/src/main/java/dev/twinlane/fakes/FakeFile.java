@@ -24,6 +24,7 @@ final class FakeFile implements DiskFile {
   @Override
   public int read(long position, ByteBuffer into) throws IOException {
     enter(position, into);
+    volume.beforeRead();
     return unreadable.read(position, into);
   }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -18,8 +19,10 @@ public final class FakeVolume {
   private final RandomGenerator random;
   private final Host host;
   private boolean failingSyncs;
+  private boolean failingReads;
   private long capacityBytes = Long.MAX_VALUE;
   private long foreignBytes;
+  private Predicate<String> counted = name -> true;
 
   public FakeVolume(long seed) {
     this(new SplittableRandom(seed), new Host() {});
@@ -42,7 +45,7 @@ public final class FakeVolume {
   }
 
   public long usedBytes() {
-    return directories.values().stream().mapToLong(FakeDisk::usedBytes).sum();
+    return directories.values().stream().mapToLong(directory -> directory.usedBytes(counted)).sum();
   }
 
   /** Keeps a random part of the unsynced sectors and directory changes, and drops the rest. */
@@ -73,6 +76,11 @@ public final class FakeVolume {
     failingSyncs = fail;
   }
 
+  /** While set, every read of a file throws, as on a server that has lost its storage. */
+  public void failReads(boolean fail) {
+    failingReads = fail;
+  }
+
   /** Makes writes throw where they would take the volume past this size. */
   public void setCapacityBytes(long bytes) {
     capacityBytes = bytes;
@@ -81,6 +89,11 @@ public final class FakeVolume {
   /** Lets another program's files take this much of the capacity. */
   public void setForeignBytes(long bytes) {
     foreignBytes = bytes;
+  }
+
+  /** Lets the files with such names take none of the capacity, as if they lay elsewhere. */
+  public void exempt(Predicate<String> names) {
+    counted = names.negate();
   }
 
   RandomGenerator random() {
@@ -94,6 +107,12 @@ public final class FakeVolume {
   Disk.Space space() {
     long totalBytes = capacityBytes == Long.MAX_VALUE ? USUAL_BYTES : capacityBytes;
     return new Disk.Space(totalBytes, Math.max(0, totalBytes - usedBytes() - foreignBytes));
+  }
+
+  void beforeRead() throws IOException {
+    if (failingReads) {
+      throw new Fault("Stale file handle");
+    }
   }
 
   void reserve(long bytes) throws IOException {

@@ -127,6 +127,7 @@ class LastStartScriptsTest {
   }
 
   private static void shrinkDisks(Script script) {
+    script.giveTheTrailItsOwnRoom();
     LOGS.forEach(log -> script.node(log).data().setCapacityBytes(DISK_BYTES));
   }
 

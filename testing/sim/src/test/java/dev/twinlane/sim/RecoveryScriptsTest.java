@@ -256,7 +256,7 @@ class RecoveryScriptsTest {
     }
   }
 
-  private static List<Order> reports(Trail trail, Report.Type type) throws IOException {
+  static List<Order> reports(Trail trail, Report.Type type) throws IOException {
     List<Order> found = new ArrayList<>();
     var query = new Trail.Query(1, new int[0], 0, Long.MAX_VALUE, Trail.Query.bit(type));
     while (query.position() != Trail.END) {

@@ -72,6 +72,7 @@ class RetentionScriptsTest {
   @Seeds
   void survivorIsTrustedAloneBeforeAFullArchiveDropsWhatItsTwinNeeds(long seed) {
     Script script = onSmallDisks(setting(seed));
+    script.giveTheTrailItsOwnRoom();
     List.of(NORTH_LOG, SOUTH_LOG)
         .forEach(log -> script.node(log).archive().setCapacityBytes(DISK_BYTES));
     script.powerOff(OUTAGE_MS, SOUTH_WORKER);
@@ -212,6 +213,7 @@ class RetentionScriptsTest {
   @Seeds
   void rebuildFindsItsLogThoughBothDisksAreFull(long seed) {
     Script script = onSmallDisks(setting(seed));
+    script.giveTheTrailItsOwnRoom();
     script.powerOff(3000, NORTH_WORKER, SOUTH_WORKER);
     script.command(new Entry.Rebuild(0));
     for (String log : List.of(NORTH_LOG, SOUTH_LOG)) {
@@ -256,6 +258,7 @@ class RetentionScriptsTest {
     setting.snapshotIntervalMs = Integer.MAX_VALUE;
     setting.marketNs = 45 * SECOND_NS;
     Script script = new Script(setting);
+    script.giveTheTrailItsOwnRoom();
     for (String log : List.of(NORTH_LOG, SOUTH_LOG)) {
       script.node(log).archive().setCapacityBytes(script.node(log).archive().usedBytes() + 1);
       script.node(log).data().setCapacityBytes(DISK_BYTES);

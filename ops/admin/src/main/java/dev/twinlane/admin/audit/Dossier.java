@@ -24,6 +24,7 @@ final class Dossier {
   record Logged(long position, Report report) {}
 
   final StrategyHistory register = new StrategyHistory();
+  final SettingsInForce settings = new SettingsInForce();
   final DayIndex almanac = new DayIndex();
   final Set<String> silentSites = new TreeSet<>();
   private final Set<Logged> reports =
@@ -41,6 +42,7 @@ final class Dossier {
     for (Trail.Facts facts : answers.given().values()) {
       facts.cause().forEach(entry -> dossier.cause = entry);
       dossier.overtaken |= facts.overtaken();
+      dossier.settings.add(facts);
     }
     long root =
         dossier.reports.stream().mapToLong(at -> at.report.order.rootId).min().orElse(order.id());

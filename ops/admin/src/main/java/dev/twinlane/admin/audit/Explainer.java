@@ -2,8 +2,8 @@ package dev.twinlane.admin.audit;
 
 import dev.twinlane.admin.audit.Dossier.Logged;
 import dev.twinlane.trail.DayIndex;
+import dev.twinlane.trail.Origins;
 import dev.twinlane.trail.StrategyHistory;
-import dev.twinlane.trail.StrategyHistory.Version;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -17,10 +17,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +32,7 @@ final class Explainer {
   private final IntFunction<String> symbols;
   private final EntryView view;
   private final List<Logged> reports;
-  private final @Nullable Version version;
+  private final @Nullable Deployment version;
 
   Explainer(OrderIds.Parts id, Dossier dossier, IntFunction<String> symbols) {
     this.id = id;
@@ -44,7 +42,7 @@ final class Explainer {
     register = dossier.register;
     view = new EntryView(id.clusterId(), id.lane(), symbols);
     reports = dossier.reports();
-    version = register.versionAt(position);
+    version = dossier.settings.deployment();
   }
 
   Explanation explain() throws UnknownOrderException {
@@ -78,10 +76,12 @@ final class Explainer {
             own == null ? null : Spelling.time(own.order.causeTimeNs),
             cause == null ? null : view.of(position, cause.body())),
         outcome == null ? null : emitter(outcome.epoch),
-        version == null ? null : code(version.deployment()),
-        settings(Deployment::parameters),
-        settings(Deployment::data),
-        settings(deployment -> Map.of("limits", EntryView.components(deployment.limits()))).stream()
+        version == null ? null : code(version),
+        settings(Origins.PARAMETER, Deployment::parameters),
+        settings(Origins.DATA, Deployment::data),
+        settings(
+                "", deployment -> Map.of(Origins.LIMITS, EntryView.components(deployment.limits())))
+            .stream()
             .findAny()
             .orElse(null),
         reports.isEmpty() ? null : life(),
@@ -113,8 +113,7 @@ final class Explainer {
       return Report.strategy(buffer, 0) == id.strategy();
     } else if (body[0] == Ticks.TAG) {
       int symbol = Ticks.symbol(buffer.getLong(Ticks.at(0, 0)));
-      return version == null
-          || Arrays.stream(version.deployment().symbols()).anyMatch(s -> s == symbol);
+      return version == null || Arrays.stream(version.symbols()).anyMatch(s -> s == symbol);
     }
     Entry entry = Entry.CODEC.fromBytes(body);
     return !(entry instanceof Entry.Lease
@@ -151,34 +150,23 @@ final class Explainer {
   }
 
   private Explanation.Code code(Deployment deployment) {
-    return new Explanation.Code(
-        deployment.className(),
-        deployment.jarHash(),
-        origin(earlier -> earlier.hasSameCode(deployment)));
+    return new Explanation.Code(deployment.className(), deployment.jarHash(), origin(Origins.CODE));
   }
 
-  private List<Explanation.Setting> settings(Function<Deployment, Map<String, String>> part) {
+  private List<Explanation.Setting> settings(
+      String prefix, Function<Deployment, Map<String, String>> part) {
     List<Explanation.Setting> settings = new ArrayList<>();
     if (version != null) {
-      part.apply(version.deployment())
+      part.apply(version)
           .forEach(
               (name, value) ->
-                  settings.add(
-                      new Explanation.Setting(
-                          name, value, origin(then -> value.equals(part.apply(then).get(name))))));
+                  settings.add(new Explanation.Setting(name, value, origin(prefix + name))));
     }
     return settings;
   }
 
-  /** Returns the earliest version since which something has held without a break. */
-  private Explanation.Origin origin(Predicate<Deployment> holds) {
-    Version since = Objects.requireNonNull(version);
-    for (Version earlier : register.versionsBackFrom(position)) {
-      if (!holds.test(earlier.deployment())) {
-        break;
-      }
-      since = earlier;
-    }
+  private Explanation.Origin origin(String setting) {
+    Trail.Since since = dossier.settings.since(setting);
     return new Explanation.Origin(
         since.number(), since.operator(), since.position(), Spelling.time(since.timeNs()));
   }

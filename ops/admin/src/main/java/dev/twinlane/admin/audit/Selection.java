@@ -180,7 +180,7 @@ public final class Selection {
     }
     Set<Long> recent = seen.computeIfAbsent(report.order.strategy, first -> new LinkedHashSet<>());
     StrategyHistory.Version version = register.versionAt(Long.MAX_VALUE);
-    if (version != null && recent.size() > 2L * version.deployment().limits().outboxIntents()) {
+    if (version != null && recent.size() > 2L * version.outboxIntents()) {
       recent.remove(recent.iterator().next());
     }
     return !recent.add(report.order.id);
@@ -210,7 +210,7 @@ public final class Selection {
       report.epoch,
       grant == null ? null : grant.site().label(),
       version == null ? null : version.number(),
-      version == null ? null : version.deployment().jarHash(),
+      version == null ? null : version.jarHash(),
       lane.almanac.dayAt(order.causeTimeNs)
     };
   }

@@ -48,7 +48,20 @@ public final class Maintenance {
 
   /** Returns once the node can be stopped. If the others could not do without it, nothing moves. */
   public void begin(Duration timeout) throws IOException {
-    await(Cover::withoutIt, DOUBT, "the cluster cannot do without " + node + " now");
+    String refusal = "the cluster cannot do without " + node + " now";
+    Cover before = look();
+    for (String endpoint : before.keepers()) {
+      if (!before.survey().unreachable().containsKey(endpoint)) {
+        operator.ask(
+            endpoint,
+            AdminMessage.SERVICE,
+            AdminMessage.CODEC,
+            new AdminMessage.ReadBack(),
+            timeout);
+      }
+    }
+    await(Cover::unread, timeout, refusal);
+    await(Cover::withoutIt, DOUBT, refusal);
     operator.command(entries(true), Basis.now(operator), timeout);
     await(
         cover -> tell(true, cover).stillOnIt(),

@@ -3,6 +3,7 @@ package dev.twinlane.admin.health;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.store.Span;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.node.admin.Retention;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link Survey} says of the snapshots, files and log that each site keeps. */
 final class Copies {
@@ -34,6 +36,15 @@ final class Copies {
     return "";
   }
 
+  /** Says what part of the audit trail only the other site may have, or returns empty. */
+  static String lackingTrail(Retention kept) {
+    List<Span> spans = kept.lackingTrail();
+    return spans.isEmpty()
+        ? ""
+        : "lacks the audit trail of positions "
+            + Alert.some(spans.stream().map(at -> at.first() + " to " + at.last()).toList(), ", ");
+  }
+
   /** Returns why one site alone could start a strategy again, or empty if both could. */
   static String single(Topology topology, Survey survey, int lane, StrategyStatus strategy) {
     return Arrays.stream(Site.values())
@@ -47,20 +58,22 @@ final class Copies {
   /** Of several alerts about one holder, that of the lane with the least time left comes first. */
   static List<Alert> alerts(Survey survey) {
     List<Alert> alerts = new ArrayList<>();
+    WitnessRoom room = WitnessRoom.of(survey);
     Comparator<LaneStatus> byTimeLeft =
         (a, b) -> Long.compareUnsigned(a.retention().secondsLeft(), b.retention().secondsLeft());
     survey.lanes().entrySet().stream()
         .sorted(Map.Entry.comparingByValue(byTimeLeft))
-        .forEach(lane -> check(lane.getKey(), lane.getValue(), alerts));
+        .forEach(lane -> check(lane.getKey(), lane.getValue(), room, alerts));
     return alerts;
   }
 
-  private static void check(String endpoint, LaneStatus view, List<Alert> alerts) {
+  private static void check(
+      String endpoint, LaneStatus view, @Nullable WitnessRoom room, List<Alert> alerts) {
     Retention kept = view.retention();
     for (Retention.Holder holder : kept.holders()) {
       String text =
           "%s, and holds the log of %s from position %d; %s"
-              .formatted(holder.reason(), endpoint, holder.position(), outlook(kept, holder));
+              .formatted(holder.reason(), endpoint, holder.position(), outlook(view, holder, room));
       alerts.add(Alert.of(AlertKind.LOG_HELD, holder.name(), text));
     }
     if (!kept.filling().isEmpty()) {
@@ -75,6 +88,10 @@ final class Copies {
       String text = "it lacks a jar or data set of " + names(view, kept.lackingFiles());
       alerts.add(Alert.of(AlertKind.FILE_MISSING, Names.nodeOf(endpoint), text));
     }
+    if (!kept.lackingTrail().isEmpty()) {
+      String text = endpoint + " " + lackingTrail(kept);
+      alerts.add(Alert.of(AlertKind.FILE_MISSING, Names.nodeOf(endpoint), text));
+    }
   }
 
   private static String names(LaneStatus view, List<Integer> numbers) {
@@ -87,8 +104,21 @@ final class Copies {
         ", ");
   }
 
-  private static String outlook(Retention kept, Retention.Holder holder) {
-    long seconds = kept.secondsLeft();
+  private static String outlook(
+      LaneStatus view, Retention.Holder holder, @Nullable WitnessRoom room) {
+    long seconds = view.retention().secondsLeft();
+    String keepers = "the disk and the archive have";
+    boolean witnessFills =
+        view.goneSite().isEmpty()
+            && view.member().troubles().stream()
+                .anyMatch(trouble -> Names.isLogNode(trouble.peer()));
+    if (witnessFills
+        && room != null
+        && room.limitedBy().equals(Names.WITNESS)
+        && room.lastsSeconds() != null) {
+      seconds = room.lastsSeconds();
+      keepers = "the witness has";
+    }
     if (holder.lost()) {
       return "no time is left: the archive no longer reaches back there";
     } else if (seconds < 0) {
@@ -98,6 +128,6 @@ final class Copies {
         seconds < 120
             ? seconds + " s"
             : seconds < 7200 ? seconds / 60 + " minutes" : seconds / 3600 + " hours";
-    return "the disk and the archive have room for " + left + " more";
+    return keepers + " room for " + left + " more";
   }
 }

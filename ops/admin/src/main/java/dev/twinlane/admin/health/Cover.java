@@ -13,8 +13,13 @@ import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +32,30 @@ public record Cover(Topology topology, String node, Survey survey) {
     return node.equals(Names.WITNESS)
         ? IntStream.range(0, topology.lanes()).boxed().toList()
         : ClusterConfig.endpointsOf(topology, node).stream().map(Names::laneOf).toList();
+  }
+
+  /** Returns the endpoints whose copies the node's absence leans on. */
+  public List<String> keepers() {
+    if (Names.workerOf(node) > 0) {
+      return List.of();
+    }
+    return lanes(topology, node).stream()
+        .flatMap(
+            lane -> Stream.of(Site.values()).map(site -> topology.logNodes().endpoint(site, lane)))
+        .filter(endpoint -> !Names.nodeOf(endpoint).equals(node))
+        .toList();
+  }
+
+  /** Is any of the {@link #keepers} still reading its log back? */
+  public List<String> unread() {
+    return keepers().stream()
+        .filter(survey.lanes()::containsKey)
+        .flatMap(
+            endpoint ->
+                Objects.requireNonNull(survey.lanes().get(endpoint)).member().troubles().stream()
+                    .filter(trouble -> trouble.kind() == Trouble.Kind.LOG_UNREAD)
+                    .map(trouble -> endpoint + ": " + trouble.text()))
+        .toList();
   }
 
   /** Could the others carry all of the node's work? */
@@ -45,12 +74,16 @@ public record Cover(Topology topology, String node, Survey survey) {
     List<String> obstacles = new ArrayList<>();
     Site other = Names.siteOf(node).map(Site::other).orElse(null);
     for (int lane : lanes(topology, node)) {
+      Map<String, MemberStatus> others = new TreeMap<>();
       for (String member : members(lane)) {
         if (!member.equals(node)) {
-          checkMember(member, lane, matters, obstacles);
+          checkMember(member, lane, matters, obstacles).ifPresent(own -> others.put(member, own));
         }
       }
       LaneStatus view = view(lane, obstacles);
+      if (view != null) {
+        RemainingWay.obstacle(others, view.shortestAgeNs()).ifPresent(obstacles::add);
+      }
       if (view != null && other != null) {
         checkCopies(other, lane, obstacles);
         if (Names.isLogNode(node) && holdsOnlyCopy(lane)) {
@@ -172,11 +205,18 @@ public record Cover(Topology topology, String node, Survey survey) {
     return own != null && own.member().holdsOnlyCopy();
   }
 
-  /** A site must hold all that it needs to start the node's strategies, suspended ones too. */
+  /**
+   * A site must hold all that it needs to start the node's strategies, suspended ones too, and all
+   * of a log node's audit trail.
+   */
   private void checkCopies(Site site, int lane, List<String> obstacles) {
     int worker = Names.workerOf(node);
-    LaneStatus view = survey.lanes().get(topology.logNodes().endpoint(site, lane));
+    String endpoint = topology.logNodes().endpoint(site, lane);
+    LaneStatus view = survey.lanes().get(endpoint);
     if (view != null) {
+      if (worker == 0 && !view.retention().lackingTrail().isEmpty()) {
+        obstacles.add(endpoint + " " + Copies.lackingTrail(view.retention()));
+      }
       view.strategies().stream()
           .filter(strategy -> worker == 0 || strategy.worker() == worker)
           .map(strategy -> Copies.lacking(topology, survey, site, lane, strategy))
@@ -219,21 +259,22 @@ public record Cover(Topology topology, String node, Survey survey) {
     };
   }
 
-  private void checkMember(
+  /** Returns its status, if it answered. */
+  private Optional<MemberStatus> checkMember(
       String member, int lane, Predicate<Trouble> matters, List<String> obstacles) {
     String endpoint = Names.endpoint(member, lane);
     MemberStatus status;
     if (member.equals(Names.WITNESS)) {
       if (survey.witness() == null) {
         obstacles.add(silence(member));
-        return;
+        return Optional.empty();
       }
       status = survey.witness().lanes().get(lane);
     } else {
       LaneStatus view = survey.lanes().get(endpoint);
       if (view == null) {
         obstacles.add(silence(endpoint));
-        return;
+        return Optional.empty();
       } else if (!view.hasInputs()) {
         obstacles.add(endpoint + " does not hear the exchange");
       }
@@ -245,6 +286,7 @@ public record Cover(Topology topology, String node, Survey survey) {
     status.troubles().stream()
         .filter(matters)
         .forEach(trouble -> obstacles.add(endpoint + ": " + trouble.text()));
+    return Optional.of(status);
   }
 
   private void checkLeader(Site site, int lane, List<String> obstacles) {

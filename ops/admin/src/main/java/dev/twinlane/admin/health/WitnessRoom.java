@@ -1,6 +1,7 @@
 package dev.twinlane.admin.health;
 
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.io.Names;
 import dev.twinlane.log.MemberStatus;
 import java.util.HashMap;
 import java.util.Locale;
@@ -9,24 +10,43 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How long the witness could keep the cluster trading if a site were down from now on.
+ * How long the cluster could trade if a site were down from now on. The witness and the other site
+ * must both keep all of the log meanwhile.
  *
- * @param roomBytes what it would still take, by its disk and its quota
+ * @param roomBytes what the witness would still take, by its disk and its quota
  * @param lastsSeconds at the pace at which the log now grows; null while it does not
  * @param lastsAtBusiestSeconds at the highest pace that the running log nodes have seen
+ * @param limitedBy the node whose room would end first
  */
 public record WitnessRoom(
-    long roomBytes, @Nullable Long lastsSeconds, @Nullable Long lastsAtBusiestSeconds) {
+    long roomBytes,
+    @Nullable Long lastsSeconds,
+    @Nullable Long lastsAtBusiestSeconds,
+    String limitedBy) {
+
   /** Returns null if the witness did not answer. */
   static @Nullable WitnessRoom of(Survey survey) {
     if (survey.witness() == null) {
       return null;
     }
     long roomBytes = survey.witness().lanes().get(0).growth().roomBytes();
-    return new WitnessRoom(
-        roomBytes,
-        seconds(roomBytes, survey, MemberStatus.Growth::bytesPerSecond),
-        seconds(roomBytes, survey, MemberStatus.Growth::busiestBytesPerSecond));
+    long pace = pace(survey, MemberStatus.Growth::bytesPerSecond);
+    long busiest = pace(survey, MemberStatus.Growth::busiestBytesPerSecond);
+    if (pace == 0) {
+      return new WitnessRoom(
+          roomBytes, null, busiest == 0 ? null : roomBytes / busiest, Names.WITNESS);
+    }
+    long seconds = roomBytes / pace;
+    String limitedBy = Names.WITNESS;
+    for (var lane : survey.lanes().entrySet()) {
+      long left = lane.getValue().retention().secondsLeft();
+      if (left >= 0 && left < seconds) {
+        seconds = left;
+        limitedBy = Names.nodeOf(lane.getKey());
+      }
+    }
+    long atBusiest = (long) ((double) seconds * (double) pace / (double) Math.max(pace, busiest));
+    return new WitnessRoom(roomBytes, seconds, atBusiest, limitedBy);
   }
 
   /** Rounds a time down to one unit. */
@@ -44,17 +64,16 @@ public record WitnessRoom(
     if (lastsSeconds == null || lastsAtBusiestSeconds == null) {
       return room;
     }
-    return "%s: with a site down, %s at the present pace and %s at the busiest seen"
-        .formatted(room, roughly(lastsSeconds), roughly(lastsAtBusiestSeconds));
+    String limit = limitedBy.equals(Names.WITNESS) ? "" : ", since " + limitedBy + " has less room";
+    return "%s: with a site down, %s at the present pace and %s at the busiest seen%s"
+        .formatted(room, roughly(lastsSeconds), roughly(lastsAtBusiestSeconds), limit);
   }
 
-  private static @Nullable Long seconds(
-      long roomBytes, Survey survey, ToLongFunction<MemberStatus.Growth> rate) {
+  private static long pace(Survey survey, ToLongFunction<MemberStatus.Growth> rate) {
     Map<Integer, Long> byLane = new HashMap<>();
     for (var lane : survey.lanes().values()) {
       byLane.merge(lane.member().lane(), rate.applyAsLong(lane.member().growth()), Math::max);
     }
-    long bytesPerSecond = byLane.values().stream().mapToLong(Long::longValue).sum();
-    return bytesPerSecond == 0 ? null : roomBytes / bytesPerSecond;
+    return byLane.values().stream().mapToLong(Long::longValue).sum();
   }
 }

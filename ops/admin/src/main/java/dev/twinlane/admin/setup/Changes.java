@@ -107,6 +107,9 @@ final class Changes {
           ? file.own(node).refusal("port", cause)
           : file.top.refusal("base_port", cause);
     }
+    if (node.equals(Names.EXCHANGE) && movesArchive(node)) {
+      throw file.refusal(node, "the exchange's archive" + FIXED + ": it holds the older journal");
+    }
     if (node.equals(Names.EXCHANGE) && losesDisk(node)) {
       throw file.refusal(
           node, "the exchange's host and data" + FIXED + ": it holds the only journal");
@@ -125,7 +128,7 @@ final class Changes {
               other
                   + " and "
                   + node
-                  + " hold each other's copies; change the host or data of one, and of the other once the cluster is whole again");
+                  + " hold each other's copies; change the host, data or archive of one, and of the other once the cluster is whole again");
         }
       }
     }
@@ -139,7 +142,13 @@ final class Changes {
   }
 
   private boolean losesDisk(String node) {
-    return moved(node) || !before.node(node).data().equals(after.node(node).data());
+    return moved(node)
+        || !before.node(node).data().equals(after.node(node).data())
+        || (Names.isLogNode(node) && movesArchive(node));
+  }
+
+  private boolean movesArchive(String node) {
+    return !before.node(node).archive().equals(after.node(node).archive());
   }
 
   private boolean moved(String node) {

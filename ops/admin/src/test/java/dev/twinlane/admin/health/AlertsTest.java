@@ -158,6 +158,7 @@ class AlertsTest {
               List.of(),
               List.of(),
               Retention.NONE,
+              Long.MAX_VALUE,
               List.of(),
               all));
     }

@@ -121,6 +121,7 @@ class HealthTest {
             List.of(),
             List.of(),
             Retention.NONE,
+            Long.MAX_VALUE,
             List.of(),
             List.of()));
     Health health = Health.of(ONE_LANE, new Survey(lanes, Map.of(), null, Map.of()));
@@ -256,6 +257,7 @@ class HealthTest {
         List.of(),
         List.of(),
         Retention.NONE,
+        Long.MAX_VALUE,
         List.of(),
         List.of(strategies));
   }

@@ -171,6 +171,8 @@ class SetupTest {
           logs = [ | logs = ["a", | 8: the number of log nodes cannot change
           7000 | 7001 | 3: exchange listens at port 7000
           "x" | "y" | 16: the exchange's host and data cannot change
+          /srv/archive | /srv/other | 16: the exchange's archive cannot change
+          "/fast" | "/fast"~archive = "/new"~[nodes."south.log2"]~archive = "/new" | 11: north.log2 and south.log2 hold each other's
           host = "x" | host = "x"~closes = true | 18: the market cannot change
           1", | 9", | 11: north.log and south.log hold each other's copies
           "/fast" | "/new"~[nodes.witness]~data = "/new" | 8: witness and north.log2 hold each other's

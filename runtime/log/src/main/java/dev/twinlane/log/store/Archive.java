@@ -10,11 +10,15 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes segments out of the log. The witness deletes them, and a site archives them. */
 public final class Archive {
+  /** A site that returns may ask again for entries that it has, but did not know as committed. */
+  private static final long SERVED_BELOW_FLOOR = 1 << 20;
+
   private final Environment environment;
   private final LogStore store;
 
@@ -22,10 +26,12 @@ public final class Archive {
   private final Background background;
 
   private final @Nullable ArchiveKeeper keeper;
+  private final ArchiveWindow window;
 
   Archive(Environment environment, LogStore store, @Nullable Policy policy) throws IOException {
     this.environment = environment;
     this.store = store;
+    window = new ArchiveWindow(store);
     if (policy == null) {
       background = store.upkeep;
       keeper = null;
@@ -42,13 +48,43 @@ public final class Archive {
     return Math.min(totalBytes / 4, 4 * DiskReserve.MAX_BYTES);
   }
 
+  /** Returns how often to look for what an archive of so many files has lost: 1 to 30 s. */
+  public static long lookIntervalNs(int files) {
+    return TimeUnit.MILLISECONDS.toNanos(Math.min(30_000, 1_000 + files / 2));
+  }
+
   /**
-   * Returns whether the oldest segment lies wholly below a position, and not past the floor: what
-   * the other site still lacks may have no other copy once the witness has to skip it.
+   * Returns whether the oldest segment lies wholly below a position, and may leave the log. What
+   * the other site lacks leaves only a site that is short of room, and only for an archive that
+   * takes it.
    */
   public boolean oldestMayGo(long keepFrom) {
     Segments segments = store.segments;
-    return segments.count() > 1 && segments.lastOf(0) < Math.min(keepFrom, store.floor() + 1);
+    if (segments.count() < 2 || segments.lastOf(0) >= keepFrom) {
+      return false;
+    }
+    return segments.lastOf(0) <= store.shared()
+        || (keeper != null
+            && segments.lastOf(0) <= Math.min(store.commit(), store.durable())
+            && store.bytes() > store.reserve.roomBytes() / store.limits.lanesPerDisk / 2
+            && keeper.takesMore(environment.nowNs()));
+  }
+
+  /** See {@link LogStore#servedFrom}. */
+  long servedFrom(long floor) {
+    if (keeper == null || floor + 1 >= store.first()) {
+      return store.first();
+    }
+    long readable = Math.max(keeper.oldestPosition(), window.unreadable() + 1);
+    return Math.min(store.first(), Math.max(readable, floor + 1 - SERVED_BELOW_FLOOR));
+  }
+
+  /** Like {@link BatchCursor#peek}, but from {@link LogStore#servedFrom} on. */
+  public @Nullable BatchView peekForPeer(BatchCursor cursor) {
+    long position = cursor.position();
+    return position < store.first() && position >= store.servedFrom()
+        ? window.peek(position)
+        : cursor.peek();
   }
 
   public void removeOldest() {
@@ -91,6 +127,9 @@ public final class Archive {
   public void poll(long nowNs) {
     if (keeper != null) {
       keeper.poll(nowNs);
+    }
+    if (store.floor() + 1 >= store.first()) {
+      window.clear();
     }
   }
 

@@ -26,6 +26,7 @@ final class ArchiveIndex {
   private final ArrayDeque<Item> items = new ArrayDeque<>();
   private long bytes;
   private long lostThrough;
+  private int files;
 
   /** Reads the directory into a new index. It blocks, and this one must not change meanwhile. */
   ArchiveIndex reread(Disk archive, long retentionMs, long wallClockMs, long nowNs)
@@ -33,7 +34,9 @@ final class ArchiveIndex {
     Map<ArchivedSegment, Item> known = new HashMap<>();
     items.forEach(item -> known.put(item.segment, item));
     ArchiveIndex fresh = new ArchiveIndex();
-    List<ArchivedSegment> found = ArchivedSegment.list(archive);
+    List<String> names = archive.list();
+    fresh.files = names.size();
+    List<ArchivedSegment> found = ArchivedSegment.among(names);
     long laterMs = wallClockMs;
     long ageMs = 0;
     for (int i = found.size() - 1; i >= 0; i--) {
@@ -65,6 +68,11 @@ final class ArchiveIndex {
 
   long bytes() {
     return bytes;
+  }
+
+  /** Returns how many files of any kind the directory had when it was read. */
+  int files() {
+    return files;
   }
 
   @Nullable Item oldest() {

@@ -7,11 +7,12 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.log.Trouble;
 import dev.twinlane.log.store.ArchiveIndex.Item;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +23,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A segment expires at the end of the retention, or sooner if the archive would pass its limit
  * or run short of room. What the archive does not take waits on the data disk, and is dropped once
- * it holds more of that disk than is left for the log. None of this befalls a segment that the
- * owner cannot replace: the data disk runs low instead.
+ * it holds more of that disk than is left for the log. Either way the owner first saves what it
+ * keeps for good. None of this befalls a segment that the owner cannot replace, or that the other
+ * site lacks: the data disk runs low instead.
  */
 final class ArchiveKeeper {
-  private static final long MAX_REREAD_INTERVAL_MS = 60_000;
+
   private static final long MEASURE_INTERVAL_NS = 250_000_000;
   private static final long RETRY_NS = 500_000_000;
   private static final long PATIENCE_NS = 5_000_000_000L;
@@ -39,7 +41,9 @@ final class ArchiveKeeper {
   private final Archive.Policy policy;
   private final Background background;
   private final Disk archive;
-  private final ArrayDeque<Item> waiting = new ArrayDeque<>();
+  private final SegmentDropper dropper;
+  private final Queue<Item> waiting =
+      new PriorityQueue<>(Comparator.comparingLong(item -> item.segment().first()));
   private ArchiveIndex index = new ArchiveIndex();
   private Disk.Space space = new Disk.Space(0, 0);
 
@@ -47,6 +51,10 @@ final class ArchiveKeeper {
   private final List<Span> earlier = new ArrayList<>();
 
   private long lostThrough;
+
+  /** The end of the segment that is being deleted, or 0. It counts again if that fails. */
+  private long deletingThrough;
+
   private long waitingBytes;
   private long unbrokenFrom = 1;
   private long unbrokenThrough;
@@ -68,6 +76,7 @@ final class ArchiveKeeper {
     this.policy = policy;
     this.background = background;
     this.archive = environment.archive();
+    dropper = new SegmentDropper(environment, store, policy.owner());
     ArchivedSegment.list(archive).forEach(this::expect);
     for (ArchivedSegment unmoved : ArchivedSegment.list(store.disk)) {
       expect(unmoved);
@@ -92,12 +101,18 @@ final class ArchiveKeeper {
 
   long oldestPosition() {
     long first = store.first();
-    return unbrokenThrough + 1 >= first ? Math.min(unbrokenFrom, first) : first;
+    long from = Math.max(unbrokenFrom, deletingThrough + 1);
+    return unbrokenThrough + 1 >= first ? Math.min(from, first) : first;
+  }
+
+  /** Returns whether a segment that left the log now would soon leave the data disk too. */
+  boolean takesMore(long nowNs) {
+    return waiting.isEmpty() || !stuck(nowNs);
   }
 
   /** Returns what is archived after {@code unreadable} and before the last gap, oldest first. */
   List<Span> spansBeforeGap(long unreadable) {
-    long from = Math.max(lostThrough, unreadable) + 1;
+    long from = Math.max(Math.max(lostThrough, deletingThrough), unreadable) + 1;
     long end = oldestPosition();
     return Stream.concat(earlier.stream(), Stream.of(new Span(unbrokenFrom, unbrokenThrough)))
         .map(span -> new Span(Math.max(from, span.first()), span.last()))
@@ -133,10 +148,14 @@ final class ArchiveKeeper {
     if (!busy) {
       startJob(nowNs);
     }
-    // This needs nothing of the archive, whose thread may hang on a server that does not answer.
-    while (waitingBytes > store.reserve.roomBytes() && stuck(nowNs) && mayGo(waiting.element())) {
-      drop();
+    if (crowdsDataDisk(nowNs) && mayGo(waiting.element())) {
+      Item item = waiting.element();
+      dropper.offer(item.segment(), () -> drop(item));
     }
+  }
+
+  private boolean crowdsDataDisk(long nowNs) {
+    return waitingBytes > store.reserve.roomBytes() && stuck(nowNs);
   }
 
   /** Returns whether the archive fails, or a segment has waited for longer than a move takes. */
@@ -145,17 +164,15 @@ final class ArchiveKeeper {
   }
 
   private boolean mayGo(Item item) {
-    return item.segment().last() < policy.owner().irreplaceableFrom();
+    return item.segment().last() <= store.shared()
+        && item.segment().last() < policy.owner().irreplaceableFrom();
   }
 
   private void startJob(long nowNs) {
     Item oldest = index.oldest();
     Item next = waiting.peek();
-    long nextBytes = next == null ? 0 : next.bytes();
-    // A lane with nothing to add gives way later, or a busy one would push out all its history.
-    boolean shortOfRoom =
-        space.freeBytes() < (next == null ? marginBytes() / 4 * 3 : marginBytes() + nextBytes);
-    boolean crowded = shortOfRoom || index.bytes() + nextBytes > policy.limitBytes();
+    boolean shortOfRoom = shortOfRoom();
+    boolean crowded = crowded();
     if (nowNs >= rereadAtNs) {
       reread(nowNs);
     } else if (oldest != null
@@ -164,6 +181,7 @@ final class ArchiveKeeper {
       expire(oldest, shortOfRoom && !due(oldest, nowNs));
     } else if (next != null
         && indexed
+        && !dropper.busy()
         && nowNs >= moveAtNs
         && (oldest == null || (mayGo(oldest) ? !shortOfRoom : !crowded))) {
       move(next);
@@ -172,8 +190,23 @@ final class ArchiveKeeper {
     }
   }
 
+  /** A lane with nothing to add gives way later, or a busy one would push out all its history. */
+  private boolean shortOfRoom() {
+    return space.freeBytes()
+        < (waiting.isEmpty() ? marginBytes() / 4 * 3 : marginBytes() + nextBytes());
+  }
+
+  private boolean crowded() {
+    return shortOfRoom() || index.bytes() + nextBytes() > policy.limitBytes();
+  }
+
+  private long nextBytes() {
+    return waiting.isEmpty() ? 0 : waiting.element().bytes();
+  }
+
   private boolean due(Item item, long nowNs) {
     return TimeUnit.NANOSECONDS.toMillis(nowNs - item.sinceNs()) >= policy.retentionMs()
+        && item.segment().last() <= store.shared()
         && item.segment().last() < policy.owner().neededFrom();
   }
 
@@ -184,8 +217,11 @@ final class ArchiveKeeper {
   private void reread(long nowNs) {
     ArchiveIndex old = index;
     long wallClockMs = environment.wallClockMs();
-    long intervalMs = Math.min(policy.retentionMs() / 4, MAX_REREAD_INTERVAL_MS);
-    rereadAtNs = nowNs + Math.max(RETRY_NS, intervalMs * 1_000_000);
+    long intervalNs =
+        Math.min(
+            TimeUnit.MILLISECONDS.toNanos(policy.retentionMs() / 4),
+            Archive.lookIntervalNs(old.files()));
+    rereadAtNs = nowNs + Math.max(RETRY_NS, intervalNs);
     run(
         () -> old.reread(archive, policy.retentionMs(), wallClockMs, nowNs),
         fresh -> {
@@ -215,60 +251,85 @@ final class ArchiveKeeper {
             index.add(new Item(item.segment(), item.bytes(), environment.nowNs()));
             failure = "";
           } else {
-            waiting.addFirst(item);
-            waitingBytes += item.bytes();
+            take(item);
             moveAtNs = environment.nowNs() + RETRY_NS;
           }
         });
   }
 
+  /** The segment counts until it is saved, which may fail. It is hidden before it is deleted. */
   private void expire(Item item, boolean early) {
-    ArchivedSegment segment = item.segment();
-    // Otherwise newer segments would be dropped, whose orders the trail may not even have yet.
-    boolean atAnyCost = early && 2 * waitingBytes >= store.reserve.roomBytes();
-    lose(segment.last());
+    // Otherwise newer segments would be dropped, which replicas are more likely to need.
+    boolean urgent = early && 2 * waitingBytes >= store.reserve.roomBytes();
     run(
-        () -> saveAndDelete(segment, atAnyCost),
-        flaw -> {
-          if (flaw == null) {
+        () -> save(item.segment(), urgent),
+        damaged -> {
+          if (damaged == null) {
+            expireAtNs = environment.nowNs() + RETRY_NS;
+          } else if ((crowded() && mayGo(item)) || due(item, environment.nowNs())) {
+            delete(item.segment(), early, damaged);
+          }
+        });
+  }
+
+  /** Returns whether the segment is damaged. */
+  private boolean save(ArchivedSegment segment, boolean urgent) throws IOException {
+    if (!archive.exists(segment.name())) {
+      return false;
+    }
+    try (DiskFile file = archive.openDirect(segment.name())) {
+      var scanner = new SegmentScanner(store.limits.transferBytes);
+      ArchivedBatches batches = new ArchivedBatches(segment, file, scanner);
+      try {
+        policy.owner().beforeExpiry(segment.first(), segment.last(), batches);
+      } catch (IOException e) {
+        if (!urgent) {
+          throw e;
+        }
+        policy.owner().beforeDrop(segment.first(), segment.last(), batches, true);
+      }
+      return batches.damaged();
+    }
+  }
+
+  private void delete(ArchivedSegment segment, boolean early, boolean damaged) {
+    deletingThrough = segment.last();
+    run(
+        () -> {
+          archive.delete(segment.name());
+          return true;
+        },
+        deleted -> {
+          deletingThrough = 0;
+          if (deleted == null) {
             expireAtNs = environment.nowNs() + RETRY_NS;
             return;
           }
+          lose(segment.last());
           index.removeOldest();
           policy.owner().onExpired(segment.last());
-          if (!flaw.isEmpty()) {
-            environment.alarm(segment.name() + flaw + "; the other site's copy has the rest");
+          if (damaged) {
+            environment.alarm(
+                segment.name()
+                    + " was damaged when it expired; the other site's copy has the rest");
           }
           if (early) {
             showLoss(
                 "its archive is full: the log up to position " + segment.last() + " went early");
           }
+          run(this::syncArchive, synced -> {});
         });
   }
 
-  /** Returns what of the segment could not be saved for good, or an empty string. */
-  private String saveAndDelete(ArchivedSegment segment, boolean atAnyCost) throws IOException {
-    String flaw = "";
-    if (archive.exists(segment.name())) {
-      try (DiskFile file = archive.openDirect(segment.name())) {
-        var scanner = new SegmentScanner(store.limits.transferBytes);
-        ArchivedBatches batches = new ArchivedBatches(segment, file, scanner);
-        policy.owner().beforeExpiry(segment.first(), segment.last(), batches);
-        flaw = batches.damaged() ? " was damaged when it expired" : "";
-      } catch (IOException e) {
-        if (!atAnyCost) {
-          throw e;
-        }
-        flaw = " expired before the audit trail had room for its causes";
-      }
-    }
-    archive.delete(segment.name());
+  private boolean syncArchive() throws IOException {
     archive.sync();
-    return flaw;
+    return true;
   }
 
-  private void drop() {
-    Item item = waiting.remove();
+  private void drop(Item item) {
+    if (!mayGo(item) || !waiting.remove(item)) {
+      return;
+    }
     waitingBytes -= item.bytes();
     lose(item.segment().last());
     store.archive.delete(item.segment().name());
@@ -322,7 +383,7 @@ final class ArchiveKeeper {
       } finally {
         after = archive.space();
       }
-    } catch (IOException | UncheckedIOException e) {
+    } catch (IOException | RuntimeException e) {
       problem = "its archive fails: " + e.getMessage();
     }
     return new Outcome<>(result, problem, after);

@@ -14,12 +14,19 @@ public final class ArchivedLog {
   private static final int TRANSFERS_A_LOAD = 4;
 
   private static final long RETRY_NS = 500_000_000L;
+  private static final long PATIENCE_NS = 2_000_000_000L;
 
   private final LogStore store;
   private final LongFunction<LogReader> liveReaders;
 
   /** The highest archived position that turned out to be damaged or missing. */
   private long unreadable;
+
+  /** Since when a read has been asked for and none has succeeded, or 0. */
+  private long waitingSinceNs;
+
+  private long retryAtNs;
+  private int loads;
 
   public ArchivedLog(LogStore store, LongFunction<LogReader> liveReaders) {
     this.store = store;
@@ -41,7 +48,15 @@ public final class ArchivedLog {
         || spansBeforeGap().stream().anyMatch(span -> span.holds(position));
   }
 
-  /** Opens a reader that turns to the archive whenever the live log no longer has its place. */
+  private boolean failing() {
+    return waitingSinceNs != 0 && store.archive.nowNs() - waitingSinceNs > PATIENCE_NS;
+  }
+
+  /**
+   * Opens a reader that turns to the archive whenever the live log no longer has its place. While
+   * the archive fails or hangs, it says that it is trimmed, so that the other site is asked, and
+   * goes on trying.
+   */
   public LogReader reader(long position) {
     return new Reader(position);
   }
@@ -51,7 +66,6 @@ public final class ArchivedLog {
     private final ArrayDeque<byte[]> loaded = new ArrayDeque<>();
     private LogReader live;
     private long position;
-    private long retryAtNs;
     private boolean loading;
     private boolean closed;
 
@@ -81,8 +95,11 @@ public final class ArchivedLog {
       if (batch == null
           && live.trimmed()
           && holds(position)
-          && store.archive.nowNs() >= retryAtNs) {
+          && store.archive.nowNs() >= retryAtNs
+          && (loads == 0 || !failing())) {
         loading = true;
+        loads++;
+        waitingSinceNs = waitingSinceNs == 0 ? store.archive.nowNs() : waitingSinceNs;
         int bytes = TRANSFERS_A_LOAD * store.limits.transferBytes;
         store.archive.fetch(position, store.commit(), bytes, this::onLoaded);
       }
@@ -91,6 +108,8 @@ public final class ArchivedLog {
 
     private void onLoaded(Optional<List<byte[]>> found) {
       loading = false;
+      loads--;
+      waitingSinceNs = found.isEmpty() ? waitingSinceNs : 0;
       if (found.isEmpty()) {
         retryAtNs = store.archive.nowNs() + RETRY_NS;
       } else if (found.get().isEmpty()) {
@@ -102,7 +121,7 @@ public final class ArchivedLog {
 
     @Override
     public boolean trimmed() {
-      return !loading && loaded.isEmpty() && live.trimmed() && !holds(position);
+      return loaded.isEmpty() && live.trimmed() && (failing() || (!loading && !holds(position)));
     }
 
     @Override

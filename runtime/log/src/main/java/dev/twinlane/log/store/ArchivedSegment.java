@@ -23,8 +23,12 @@ public record ArchivedSegment(String name, long first, long last) {
 
   /** Returns the archived segments in a directory, oldest first. */
   public static List<ArchivedSegment> list(Disk disk) throws IOException {
+    return among(disk.list());
+  }
+
+  static List<ArchivedSegment> among(List<String> names) {
     List<ArchivedSegment> found = new ArrayList<>();
-    for (String name : disk.list()) {
+    for (String name : names) {
       Matcher parts = NAME.matcher(name);
       if (parts.matches()) {
         found.add(

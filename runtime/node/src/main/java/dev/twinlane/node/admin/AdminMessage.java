@@ -54,7 +54,8 @@ public sealed interface AdminMessage {
               GetInventories.class,
               Inventories.class,
               GetClaims.class,
-              Claims.class));
+              Claims.class,
+              ReadBack.class));
 
   /**
    * Answered by a {@link LaneStatus}, {@link WorkerStatus} or {@link WitnessStatus}.
@@ -246,6 +247,9 @@ public sealed interface AdminMessage {
    */
   record StandAside(boolean aside) implements AdminMessage {}
 
+  /** Has a log node's lane check its copies, since another member is about to be stopped. */
+  record ReadBack() implements AdminMessage {}
+
   /**
    * The answer to a request.
    *
@@ -268,6 +272,7 @@ public sealed interface AdminMessage {
    * @param halt why the lane is halted, or empty
    * @param drainedWorkers those that are {@code handedOver}, or kept idle by some {@code
    *     maintenance}
+   * @param shortestAgeNs the least time for which the intents of any of its strategies last
    */
   record LaneStatus(
       MemberStatus member,
@@ -286,6 +291,7 @@ public sealed interface AdminMessage {
       List<Entry.Maintenance> maintenance,
       List<Integer> retiredWorkers,
       Retention retention,
+      long shortestAgeNs,
       List<WorkerPath> paths,
       List<StrategyStatus> strategies)
       implements AdminMessage {
@@ -307,6 +313,7 @@ public sealed interface AdminMessage {
           maintenance,
           retiredWorkers,
           retention,
+          shortestAgeNs,
           paths,
           all);
     }

@@ -1,5 +1,6 @@
 package dev.twinlane.node.admin;
 
+import dev.twinlane.log.store.Span;
 import java.util.List;
 
 /**
@@ -12,15 +13,17 @@ import java.util.List;
  * @param secondsLeft for how long there is room for what they keep, at the present rate, or -1 if
  *     that is not known
  * @param filling the strategies for which the data disk is low, since only its log can rebuild them
+ * @param lackingTrail the positions whose audit trail only the other site may have
  */
 public record Retention(
     List<Integer> unrestorable,
     List<Integer> lackingFiles,
     List<Holder> holders,
     long secondsLeft,
-    List<Integer> filling) {
+    List<Integer> filling,
+    List<Span> lackingTrail) {
   public static final Retention NONE =
-      new Retention(List.of(), List.of(), List.of(), -1, List.of());
+      new Retention(List.of(), List.of(), List.of(), -1, List.of(), List.of());
 
   /**
    * A worker or a strategy that keeps the log from being trimmed.

@@ -54,6 +54,7 @@ final class LaneReport {
             state.absences.maintenance(),
             List.copyOf(state.retired),
             from == 0 ? retention.report(state, nowNs) : Retention.NONE,
+            shortestAgeNs(all),
             from == 0 ? new EmissionReport(state, seats, nowNs).paths() : List.of(),
             all.subList(from, to).stream()
                 .map(h -> strategy(h, state, seats, present, nowNs))
@@ -61,6 +62,15 @@ final class LaneReport {
     return to == all.size()
         ? status
         : new AdminMessage.Part(AdminMessage.CODEC.toBytes(status), to);
+  }
+
+  private static long shortestAgeNs(List<StrategyRecord> strategies) {
+    return strategies.stream()
+        .map(StrategyRecord::current)
+        .filter(deployment -> !deployment.retired())
+        .mapToLong(deployment -> deployment.limits().maxAgeNs())
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private static List<String> workers(BiPredicate<Site, Integer> wanted, int count) {

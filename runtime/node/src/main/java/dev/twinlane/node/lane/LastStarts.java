@@ -125,6 +125,6 @@ final class LastStarts {
   }
 
   private boolean runs(StrategyRecord hosted, Site site, long nowNs) {
-    return seats.at(site, hosted.worker()).able(hosted.strategy(), nowNs);
+    return Presence.runs(seats, hosted, site, nowNs);
   }
 }

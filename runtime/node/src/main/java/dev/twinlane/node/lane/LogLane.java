@@ -35,6 +35,7 @@ import dev.twinlane.node.link.DataMessage;
 import dev.twinlane.node.link.JarClient;
 import dev.twinlane.node.link.Streaming;
 import dev.twinlane.trail.TrailKeeper;
+import dev.twinlane.trail.TrailMirror;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
@@ -60,6 +61,7 @@ public final class LogLane implements Agent {
   private final PeerLog peerLog;
   private final PeerLogServer peerLogServer;
   private final TrailKeeper trail;
+  private final TrailMirror mirror;
   private final JarStore jars;
   private final DataStore data;
   private final NeededArtifacts artifacts;
@@ -124,7 +126,9 @@ public final class LogLane implements Agent {
     peerLog =
         new PeerLog(environment, Names.endpoint(peer, lane), log, this::safeFrom, bytesPerSecond);
     peerLogServer = new PeerLogServer(log, this::safeFrom, this::neededAnywhere);
-    retention = new LogRetention(environment, topology, site, lane, log, peerLog, seats, artifacts);
+    mirror = new TrailMirror(environment, trail, log, peer, lane, bytesPerSecond);
+    retention =
+        new LogRetention(environment, topology, site, lane, log, peerLog, seats, artifacts, mirror);
     trimmer = new Trimmer(environment, log, retention);
     opening = new OpeningPreparation(log);
     controls = new WorkerControls(site, log, peerLog, retention, this::onWorkerFrame);
@@ -181,6 +185,7 @@ public final class LogLane implements Agent {
       retention.measure(state, nowNs);
       trimmer.poll(state, nowNs);
       deadlineNs = Math.min(deadlineNs, trail.poll(log, state.position, nowNs));
+      deadlineNs = Math.min(deadlineNs, mirror.poll(nowNs));
     }
     if (fitness.caughtUp()) {
       sweeper.poll(state, jars, data, nowNs);
@@ -322,6 +327,12 @@ public final class LogLane implements Agent {
       halts.onRequest(latch, leadership != null, answer -> AdminMessage.CODEC.send(link, answer));
     } else if (request instanceof AdminMessage.Vouch) {
       AdminMessage.CODEC.send(link, new AdminMessage.Answer(log.vouch(), false));
+    } else if (request instanceof AdminMessage.ReadBack) {
+      log.readBack();
+      jars.lookAgain();
+      data.lookAgain();
+      mirror.lookAgain();
+      AdminMessage.CODEC.send(link, AdminMessage.Answer.DONE);
     } else if (request instanceof AdminMessage.StandAside wish) {
       fitness.aside = wish.aside();
       AdminMessage.CODEC.send(link, AdminMessage.Answer.DONE);
@@ -460,6 +471,12 @@ public final class LogLane implements Agent {
     @Override
     public void beforeExpiry(long first, long last, Iterable<Batch> batches) throws IOException {
       trail.beforeExpiry(first, last, batches);
+    }
+
+    @Override
+    public void beforeDrop(long first, long last, Iterable<Batch> batches, boolean archived)
+        throws IOException {
+      trail.beforeDrop(first, last, batches, archived);
     }
   }
 }

@@ -11,6 +11,7 @@ import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.state.snapshot.SnapshotCopies;
 import dev.twinlane.state.snapshot.Snapshots;
+import dev.twinlane.trail.TrailMirror;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayDeque;
@@ -42,6 +43,7 @@ final class LogRetention {
   private final ReplicatedLog log;
   private final WorkerHealth seats;
   private final NeededArtifacts artifacts;
+  private final TrailMirror mirror;
   private final LogRoom room;
   private final LastStarts lastStarts;
   private final LoneTrust loneTrust;
@@ -76,7 +78,9 @@ final class LogRetention {
       ReplicatedLog log,
       PeerLog peerLog,
       WorkerHealth seats,
-      NeededArtifacts artifacts) {
+      NeededArtifacts artifacts,
+      TrailMirror mirror) {
+    this.mirror = mirror;
     this.artifacts = artifacts;
     this.environment = environment;
     this.here = here;
@@ -138,9 +142,9 @@ final class LogRetention {
     return oldest != null && nowNs - oldest.atNs >= overdueNs ? oldest.position : 0;
   }
 
-  /** Returns whether a strategy's host at a site runs no replica that could emit. */
+  /** Returns whether a strategy's host at a site runs no replica that keeps up. */
   boolean absent(StrategyRecord hosted, Site site) {
-    return !seats.at(site, hosted.worker()).able(hosted.strategy(), environment.nowNs());
+    return !Presence.runs(seats, hosted, site, environment.nowNs());
   }
 
   /** Returns whether a worker would try for ever to load a strategy that was abandoned. */
@@ -236,7 +240,8 @@ final class LogRetention {
             .limit(MAX_HOLDERS)
             .toList(),
         room.secondsLeft(state.keepFrom()),
-        filling(state, nowNs));
+        filling(state, nowNs),
+        mirror.lacking());
   }
 
   /** Returns the strategies whose last starts keep a data disk that is low from being trimmed. */
@@ -259,7 +264,11 @@ final class LogRetention {
     for (Site suspect : List.of(site, site.other())) {
       if (suspect != state.gone && absent(hosted, suspect)) {
         String worker = Names.worker(suspect, hosted.worker());
-        return new Retention.Holder(worker, "it runs no replica of " + strategy, position, lost);
+        String reason =
+            Presence.leftBehind(seats, hosted, suspect, environment.nowNs())
+                ? "it is far behind with " + strategy
+                : "it runs no replica of " + strategy;
+        return new Retention.Holder(worker, reason, position, lost);
       }
     }
     if (!hosted.agreement.suspended().isEmpty()) {

@@ -56,7 +56,8 @@ final class LogRoom {
   /** Returns for how long a position can be kept if the log grows as it does, or -1 if unknown. */
   long secondsLeft(long position) {
     long dataBytes = Math.max(0, (log.dataRoomBytes() / lanes - storedBytes) / 2);
-    double roomBytes = archiveBytes(position) + (double) dataBytes;
+    // The two may be one disk, so only the larger is sure.
+    double roomBytes = Math.max(archiveBytes(position), (double) dataBytes);
     return grownBytes == 0 ? -1 : (long) (roomBytes * grownNs / grownBytes / 1e9);
   }
 }

@@ -91,7 +91,7 @@ public final class DataIntake implements Agent {
   }
 
   /** A full disk or memory ends the transfer, not the node. */
-  private String store(ByteBuffer piece, long end) throws IOException {
+  private String store(ByteBuffer piece, long end) {
     String refusal = MISMATCH;
     try {
       if (received == 0) {
@@ -110,7 +110,11 @@ public final class DataIntake implements Agent {
     } catch (IOException | OutOfMemoryError e) {
       refusal = "it cannot be stored: " + e.getMessage();
     }
-    destination.abandon();
+    try {
+      destination.abandon();
+    } catch (IOException readOnly) {
+      // The next transfer starts afresh.
+    }
     return refusal;
   }
 

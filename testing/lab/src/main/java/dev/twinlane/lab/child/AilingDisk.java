@@ -9,6 +9,11 @@ import java.util.List;
 /** A disk that can be slow, stall, be full or break its word. */
 record AilingDisk(Disk real, DiskHabits habits) implements Disk {
   @Override
+  public Disk readOnly() {
+    return real.readOnly();
+  }
+
+  @Override
   public List<String> list() throws IOException {
     return real.list();
   }

@@ -37,7 +37,7 @@ public final class DataStore extends FileStore implements LinkHandler {
 
   public DataStore(
       Environment environment, String peerEndpoint, long bytesPerSecond, ArtifactSweeper sweeper) {
-    super(environment, "data", ArtifactFinder.DATA_PREFIX, sweeper);
+    super(environment, "data", ArtifactFinder.DATA_PREFIX, 0, sweeper);
     intake = new DataIntake(environment, background, bytesPerSecond, new Incoming());
     peer = new DataClient(environment, peerEndpoint, intake);
     try {
@@ -110,8 +110,16 @@ public final class DataStore extends FileStore implements LinkHandler {
     }
   }
 
-  /** Returns the frame's length, or 0 if the file has no such piece. */
-  private int read(DataMessage.Get get, UnsafeBuffer frame) throws IOException {
+  /** Returns the frame's length, or 0 if the file has no such piece or cannot be read. */
+  private int read(DataMessage.Get get, UnsafeBuffer frame) {
+    try {
+      return readPiece(get, frame);
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  private int readPiece(DataMessage.Get get, UnsafeBuffer frame) throws IOException {
     String name = ArtifactFinder.DATA_PREFIX + get.hash();
     if (!disk.exists(name)) {
       return 0;
@@ -126,13 +134,6 @@ public final class DataStore extends FileStore implements LinkHandler {
               ByteBuffer.wrap(frame.byteArray(), PieceFrame.CONTENT_AT, DataMessage.PIECE_BYTES)
                   .slice());
       return PieceFrame.putHeader(frame, get.hash(), file.size(), get.offset(), length);
-    }
-  }
-
-  /** The file stays until a sound copy, from the other site or an operator, replaces it. */
-  private void lose(String hash) {
-    if (stored.remove(hash)) {
-      need(hash);
     }
   }
 
@@ -169,8 +170,7 @@ public final class DataStore extends FileStore implements LinkHandler {
 
     @Override
     public void onArrived(String hash) {
-      stored.add(hash);
-      peer.forget(hash);
+      onStored(hash);
     }
   }
 }

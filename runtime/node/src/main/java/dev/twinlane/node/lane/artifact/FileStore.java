@@ -4,9 +4,12 @@ import dev.twinlane.io.Agent;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
+import dev.twinlane.log.store.Archive;
 import dev.twinlane.node.link.ArtifactClient;
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** Files of one kind that entries name by hash. Those that it lacks come from the other site. */
 abstract class FileStore implements Agent, ArtifactSweeper.Shelf {
@@ -16,13 +19,29 @@ abstract class FileStore implements Agent, ArtifactSweeper.Shelf {
   final Background background;
   final ArtifactSweeper sweeper;
   final Set<String> stored = new HashSet<>();
+  private final Environment environment;
   private final String prefix;
+  private final FileCheck check;
 
-  FileStore(Environment environment, String thread, String prefix, ArtifactSweeper sweeper) {
+  /** What was stored and then found missing or damaged, until a sound copy is here again. */
+  private final Set<String> lost = new HashSet<>();
+
+  private long lookAtNs;
+  private boolean looking;
+  private boolean newPass;
+
+  FileStore(
+      Environment environment,
+      String thread,
+      String prefix,
+      int contentAt,
+      ArtifactSweeper sweeper) {
+    this.environment = environment;
     // Not the data disk: a log counts as recovered before it knows which files it has to get back.
     disk = environment.archive();
     background = environment.bulkBackground(thread);
     this.prefix = prefix;
+    check = new FileCheck(disk, prefix, contentAt);
     this.sweeper = sweeper;
   }
 
@@ -31,7 +50,47 @@ abstract class FileStore implements Agent, ArtifactSweeper.Shelf {
 
   @Override
   public final long poll(long nowNs) {
+    if (!looking && nowNs >= lookAtNs) {
+      looking = true;
+      boolean anew = newPass || !lost.isEmpty();
+      newPass = false;
+      background.submit(() -> check.look(anew), this::onLooked);
+    }
     return peer().poll(nowNs);
+  }
+
+  /** Has the files looked at now, and read back. */
+  public final void lookAgain() {
+    lookAtNs = 0;
+    newPass = true;
+  }
+
+  /** Files are written on the thread that looks, so all that is stored was there by then. */
+  private void onLooked(FileCheck.Findings found) {
+    looking = false;
+    lookAtNs = newPass ? 0 : environment.nowNs() + Archive.lookIntervalNs(found.files());
+    for (String hash : new TreeSet<>(stored)) {
+      if (!found.present().contains(hash) || found.spoiled().contains(hash)) {
+        environment.alarm(
+            prefix + hash + " is missing or damaged; fetching it from the other site");
+        lose(hash);
+      }
+    }
+    found.sound().stream().filter(lost::contains).forEach(this::onStored);
+  }
+
+  final void onStored(String hash) {
+    stored.add(hash);
+    lost.remove(hash);
+    peer().forget(hash);
+  }
+
+  /** The file stays until a sound copy, from the other site or an operator, replaces it. */
+  final void lose(String hash) {
+    if (stored.remove(hash)) {
+      lost.add(hash);
+      need(hash);
+    }
   }
 
   public final boolean has(String hash) {
@@ -55,8 +114,12 @@ abstract class FileStore implements Agent, ArtifactSweeper.Shelf {
     stored.remove(hash);
     background.submit(
         () -> {
-          disk.delete(prefix + hash);
-          disk.sync();
+          try {
+            disk.delete(prefix + hash);
+            disk.sync();
+          } catch (IOException readOnly) {
+            // The next start finds it again.
+          }
           return hash;
         },
         deleted -> {});

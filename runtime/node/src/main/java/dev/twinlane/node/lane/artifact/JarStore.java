@@ -13,6 +13,11 @@ import dev.twinlane.node.link.ArtifactClient;
 import dev.twinlane.node.link.JarClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -21,16 +26,23 @@ import org.agrona.DirectBuffer;
 public final class JarStore extends FileStore implements LinkHandler {
   private static final String PREFIX = ArtifactFinder.JAR_PREFIX;
 
+  /** Fetched jars wait in memory, and an archive may hang. The others are asked for again. */
+  private static final int MAX_FETCHED_WRITES = 8;
+
   private final JarClient peer;
+
+  /** Who has asked for a jar that is not here, by its hash. */
+  private final Map<String, Set<Link>> askers = new HashMap<>();
+
   private int reads;
   private int writes;
 
   public JarStore(Environment environment, String peerEndpoint, ArtifactSweeper sweeper) {
-    super(environment, "jars", PREFIX, sweeper);
-    peer = new JarClient(environment, peerEndpoint, (hash, jar) -> put(jar, refusal -> {}));
+    super(environment, "jars", PREFIX, Integer.BYTES, sweeper);
+    peer = new JarClient(environment, peerEndpoint, this::onFetched);
     try {
       for (String name : disk.list()) {
-        if (name.startsWith(PREFIX) && SmallFiles.read(disk, name).isPresent()) {
+        if (name.startsWith(PREFIX) && read(name).isPresent()) {
           stored.add(name.substring(PREFIX.length()));
         }
       }
@@ -66,12 +78,38 @@ public final class JarStore extends FileStore implements LinkHandler {
         written -> {
           writes--;
           if (written.refusal.isEmpty()) {
-            stored.add(written.hash);
-            peer.forget(written.hash);
+            onStored(written.hash);
             sweeper.onUploaded(written.hash);
           }
           done.accept(written.refusal);
         });
+  }
+
+  private void await(String hash, Link asker) {
+    askers.computeIfAbsent(hash, first -> new LinkedHashSet<>()).add(asker);
+  }
+
+  /** A worker gets the jar even if this site's archive cannot store it. */
+  private void onFetched(String hash, byte[] jar) {
+    for (Link asker : Objects.requireNonNullElse(askers.remove(hash), Set.<Link>of())) {
+      JarClient.CODEC.send(asker, new JarClient.Jar(jar));
+    }
+    if (writes < MAX_FETCHED_WRITES) {
+      put(jar, refusal -> {});
+    }
+  }
+
+  @Override
+  public void onClose(Link link) {
+    askers.values().removeIf(links -> links.remove(link) && links.isEmpty());
+  }
+
+  private Optional<byte[]> read(String name) {
+    try {
+      return SmallFiles.read(disk, name);
+    } catch (IOException e) {
+      return Optional.empty();
+    }
   }
 
   private record Written(String hash, String refusal) {}
@@ -84,18 +122,21 @@ public final class JarStore extends FileStore implements LinkHandler {
     if (Names.workerOf(link.peer()) > 0) {
       // A snapshot may need one that the log has since replaced.
       need(get.hash());
+      if (!has(get.hash())) {
+        await(get.hash(), link);
+      }
     }
     if (has(get.hash()) && reads < MAX_READS && link.backlogBytes() < AdminMessage.MAX_JAR_BYTES) {
       reads++;
       background.submit(
-          () -> SmallFiles.read(disk, PREFIX + get.hash()),
+          () -> read(PREFIX + get.hash()),
           jar -> {
             reads--;
             if (jar.isPresent()) {
               JarClient.CODEC.send(link, new JarClient.Jar(jar.get()));
             } else {
-              stored.remove(get.hash());
-              need(get.hash());
+              lose(get.hash());
+              await(get.hash(), link);
             }
           });
     }

@@ -117,6 +117,9 @@ public final class PeerLog implements LogReader.Source, Agent {
       extent = null;
       spans = List.of();
     }
+    while (extent == null && !reading && !queue.isEmpty()) {
+      queue.remove().queued = false; // This site's own archive may answer again.
+    }
     if (nowNs >= askAtNs) {
       askAtNs = nowNs + ASK_EVERY_NS;
       send(new PeerLogMessage.GetExtent(ownSafeFrom.getAsLong()));
@@ -204,7 +207,7 @@ public final class PeerLog implements LogReader.Source, Agent {
       Batch batch = fetched.isEmpty() ? local.next() : fetched.remove();
       if (batch != null) {
         position = batch.lastPosition() + 1;
-      } else if (local.trimmed() && position >= oldestPosition()) {
+      } else if (known() && local.trimmed() && position >= oldestPosition()) {
         if (!everQueued) {
           environment.note("reading the log from position " + position + " from the other site");
         }

@@ -1,0 +1,45 @@
+package dev.twinlane.admin.health;
+
+import dev.twinlane.log.MemberStatus;
+import dev.twinlane.log.timing.Delay;
+import java.util.Map;
+import java.util.Optional;
+
+/** Whether orders would still be in time if a lane had to commit without one of its members. */
+final class RemainingWay {
+  private RemainingWay() {}
+
+  /**
+   * Returns why they would not, going by the delays that the two other members measure.
+   *
+   * @param others those members by their nodes' names
+   * @param shortestAgeNs the least time for which a strategy's intents last
+   */
+  static Optional<String> obstacle(Map<String, MemberStatus> others, long shortestAgeNs) {
+    long inputNs = Long.MAX_VALUE;
+    long diskNs = 0;
+    long linkNs = 0;
+    for (MemberStatus member : others.values()) {
+      for (Delay delay : member.delays()) {
+        switch (delay.part()) {
+          case INPUT -> inputNs = Math.min(inputNs, delay.meanNs());
+          case DISK -> diskNs = Math.max(diskNs, delay.meanNs());
+          case LINK ->
+              linkNs = Math.max(linkNs, others.containsKey(delay.peer()) ? delay.meanNs() : 0);
+          case PROCESS, DELIVERY -> {}
+        }
+      }
+    }
+    long wayNs = (inputNs == Long.MAX_VALUE ? 0 : inputNs) + diskNs + linkNs;
+    // These are means, and the workers need some of the time too.
+    if (others.size() < 2 || wayNs <= shortestAgeNs / 3 * 2) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "by way of %s alone an order would take %d ms, and intents that last %d ms would expire"
+            .formatted(
+                String.join(" and ", others.keySet()),
+                wayNs / 1_000_000,
+                shortestAgeNs / 1_000_000));
+  }
+}

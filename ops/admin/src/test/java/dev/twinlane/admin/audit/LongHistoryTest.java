@@ -1,0 +1,42 @@
+package dev.twinlane.admin.audit;
+
+import static dev.twinlane.wire.Report.Type.ACCEPTED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.twinlane.trail.StoredTrail;
+import dev.twinlane.trail.Trail;
+import dev.twinlane.trail.TrailMessage;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Order;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An answer does not grow with the number of changes that a strategy has had. */
+class LongHistoryTest extends AuditFixture {
+  @Test
+  void answerHoldsOneVersionAndStillTellsSinceWhenEachSettingHeld() throws IOException {
+    String large = "7".repeat(20_000);
+    for (int change = 1; change <= 60; change++) {
+      revise(change, change < 30 ? "a1" : "b2", large + (change == 10 || change > 50 ? "x" : ""));
+    }
+    Order order = order(lane.ticks(9), 0);
+    log(ACCEPTED, order, 100);
+    revise(61, "c3", large);
+    lane.settle();
+
+    Trail trail = new StoredTrail(List.of(data, archive), ScriptedLane.CLUSTER, 0);
+    assertThat(TrailMessage.CODEC.toBytes(new TrailMessage.Found(trail.about(0, order.id))).length)
+        .isLessThan(2 * large.length());
+    Explanation story = explain(order, data, archive);
+    assertThat(story.code().set().change()).isEqualTo(30);
+    assertThat(story.parameters())
+        .extracting(Explanation.Setting::name, setting -> setting.set().change())
+        .containsExactly(tuple("lot", 51L), tuple("width", 0L));
+  }
+
+  private void revise(int number, String jar, String lot) {
+    lane.add(new Entry.Change(Entry.Change.Action.REVISE, deployment(jar, lot), number, "lee"));
+  }
+}

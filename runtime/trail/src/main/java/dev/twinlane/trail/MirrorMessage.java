@@ -1,0 +1,44 @@
+package dev.twinlane.trail;
+
+import dev.twinlane.io.Codec;
+import dev.twinlane.log.store.Span;
+import dev.twinlane.trail.TrailFileName.Kind;
+import java.util.List;
+
+/** What a {@link TrailMirror} and the other site's {@link MirrorServer} say to each other. */
+sealed interface MirrorMessage {
+  Codec<MirrorMessage> CODEC =
+      new Codec<>(
+          MirrorMessage.class, 16, List.of(GetGaps.class, Gaps.class, Get.class, Piece.class));
+
+  /** Answered by {@link Gaps}, unless the site does not know them yet. */
+  record GetGaps() implements MirrorMessage {}
+
+  /**
+   * What a site can supply neither from volumes nor from its log.
+   *
+   * @param archived what its archive keeps the whole trail of
+   * @param shelved what it has both kinds of volume of, on either disk
+   */
+  record Gaps(List<Span> trail, List<Span> causes, List<Span> archived, List<Span> shelved)
+      implements MirrorMessage {
+    static final Gaps NONE = new Gaps(List.of(), List.of(), List.of(), List.of());
+
+    Positions of(Kind kind) {
+      return Positions.of((kind == Kind.TRAIL ? trail : causes).stream());
+    }
+  }
+
+  /**
+   * Asks for a {@link Piece}. A link has one such request at a time.
+   *
+   * @param offset 0 for the volume that holds the span's first position, or else where to go on in
+   *     the one last chosen
+   */
+  record Get(Kind kind, Span span, long offset) implements MirrorMessage {}
+
+  /** Part of a volume. The name is empty if there is none to give. */
+  record Piece(String name, long totalBytes, byte[] bytes) implements MirrorMessage {
+    static final Piece NONE = new Piece("", 0, new byte[0]);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.twinlane.trail;
+
+import dev.twinlane.io.Disk;
+import dev.twinlane.log.store.StoredLog;
+import dev.twinlane.trail.TrailFileName.Kind;
+import dev.twinlane.trail.TrailFileName.Shelved;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Keeps on the data disk the trail of the segments that the archive does not take. It blocks, and
+ * reads the archive only for a segment that lies there. {@link TrailShelf} moves the volumes there
+ * once it can.
+ */
+final class TrailRescue {
+  private final Disk data;
+  private final int lane;
+  private final Archivist archivist;
+  private final StoredLog recentLog;
+  private final StoredLog wholeLog;
+
+  /** What the volumes in this site's archive cover. */
+  volatile Positions archivedHere = Positions.NONE;
+
+  /** What the other site has just said that its archive keeps the whole trail of. */
+  volatile Positions archivedThere = Positions.NONE;
+
+  /** What it has just said that its volumes cover, on either of its disks. */
+  volatile Positions shelvedThere = Positions.NONE;
+
+  TrailRescue(Disk data, Disk archive, int clusterId, int lane, int volumeBytes) {
+    this.data = data;
+    this.lane = lane;
+    archivist = new Archivist(data, clusterId, lane, volumeBytes, true);
+    recentLog = new StoredLog(List.of(data.readOnly()), lane);
+    wholeLog = new StoredLog(List.of(data.readOnly(), archive.readOnly()), lane);
+  }
+
+  /** Stops counting on the other site, which has fallen silent. */
+  void forgetPeer() {
+    archivedThere = Positions.NONE;
+    shelvedThere = Positions.NONE;
+  }
+
+  /** Throws unless what a segment holds of the trail is now safe without it. */
+  synchronized void save(long first, long last, Archivist.Batches batches, boolean archived)
+      throws IOException {
+    StoredLog log = archived ? wholeLog : recentLog;
+    try {
+      if (!archivedHere.covers(first, last)) {
+        archivist.mend(batches);
+      }
+      log.refresh();
+      long length = last - first + 1;
+      archivist.saveCauses(
+          first, last, batches, Archivist.Batches.of(log, last + 1, last + length));
+    } catch (IOException e) {
+      if (!archivedThere.plus(shelvedThere).covers(first, last)) {
+        throw e;
+      }
+    } finally {
+      shed();
+    }
+  }
+
+  /**
+   * A second copy of the trail is not worth a log without room, and is fetched again later. Only
+   * the other site's archive counts, or each site could delete its copy on the other's word.
+   */
+  private void shed() throws IOException {
+    for (Kind kind : Kind.values()) {
+      for (Shelved volume : TrailFileName.list(List.of(data), lane, kind)) {
+        Disk.Space space = data.space();
+        if (space.freeBytes() >= space.totalBytes() / 4) {
+          return;
+        } else if (archivedThere.covers(volume.spine().first(), volume.spine().last())) {
+          data.delete(volume.spine().name());
+        }
+      }
+    }
+  }
+}

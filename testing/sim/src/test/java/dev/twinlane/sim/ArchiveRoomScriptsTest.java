@@ -1,0 +1,203 @@
+package dev.twinlane.sim;
+
+import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import static dev.twinlane.fakes.World.SECOND_NS;
+import static dev.twinlane.sim.Script.NORTH_LOG;
+import static dev.twinlane.sim.Script.NORTH_WORKER;
+import static dev.twinlane.sim.Script.SOUTH_LOG;
+import static dev.twinlane.sim.Script.SOUTH_WORKER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.admin.health.WitnessRoom;
+import dev.twinlane.fakes.FakeVolume;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Trading lasts for as long as the archives have room, and what is in them counts. */
+class ArchiveRoomScriptsTest {
+  private static final List<String> LOGS = List.of(NORTH_LOG, SOUTH_LOG);
+  private static final long DISK_BYTES = 768 << 10;
+
+  @Seeds
+  void survivorTradesOnWhileItsArchiveAndTheWitnessHaveRoom(long seed) {
+    Script script = onSmallDisks(setting(seed));
+    script.powerOff(60_000, NORTH_LOG, NORTH_WORKER);
+    script.runMs(20_000);
+
+    assertThat(ordersIn(script, 2000)).as("orders 20 s after North died").isGreaterThan(100);
+  }
+
+  @Seeds
+  void siteThatReturnsGetsAllOfItsLogFromTheOtherSitesArchive(long seed) {
+    Script script = onSmallDisks(setting(seed));
+    long lastHeld = script.lane(NORTH_LOG).member().lastPosition();
+    script.node(NORTH_LOG).pauseFor(15 * SECOND_NS);
+    script.runMs(14_000);
+    assertThat(script.lane(SOUTH_LOG).member().firstPosition()).isGreaterThan(lastHeld + 1000);
+    script.finish();
+
+    assertThat(script.node(NORTH_LOG).notes()).noneMatch(note -> note.contains("starting again"));
+  }
+
+  @Seeds
+  void witnessKeepsWhatTheSurvivorArchivesAlone(long seed) {
+    Script script = onSmallDisks(setting(seed));
+    long lastHeld = script.lane(NORTH_LOG).member().lastPosition();
+    script.powerOff(18_000, NORTH_LOG, NORTH_WORKER);
+    script.runMs(12_000);
+    script.node(SOUTH_LOG).crash();
+    script.runMs(4000);
+
+    var witness =
+        (AdminMessage.WitnessStatus) script.ask(Names.WITNESS, new AdminMessage.GetStatus(false));
+    assertThat(script.lane(SOUTH_LOG).member().firstPosition()).isGreaterThan(lastHeld + 1000);
+    assertThat(witness.lanes().get(0).firstPosition()).isLessThan(lastHeld + 1000);
+  }
+
+  @Test
+  void fullArchiveGivesUpNothingThatTheAbsentSiteLacks() {
+    Script script = onSmallDisks(setting(1));
+    FakeVolume archive = script.node(SOUTH_LOG).archive();
+    archive.setCapacityBytes(archive.usedBytes() + DISK_BYTES);
+    script.node(NORTH_LOG).pauseFor(25 * SECOND_NS);
+    script.runMs(24_000);
+    archive.setCapacityBytes(1L << 30);
+    script.finish();
+
+    assertThat(script.node(NORTH_LOG).notes()).noneMatch(note -> note.contains("starting again"));
+  }
+
+  @Test
+  void siteWhoseLogFilledItsDiskFreesItOnceTheOtherHasRoom() {
+    Script script = onSmallDisks(setting(1));
+    script.node(SOUTH_LOG).data().setCapacityBytes(1L << 30);
+    FakeVolume archive = script.node(NORTH_LOG).archive();
+    archive.setCapacityBytes(archive.usedBytes() + 1);
+    script.node(NORTH_LOG).pauseFor(15 * SECOND_NS);
+    script.runMs(15_000 + 20_000);
+
+    assertThat(script.lane(NORTH_LOG).member().lastPosition())
+        .isGreaterThan(script.lane(SOUTH_LOG).member().lastPosition() - 1000);
+  }
+
+  @Seeds
+  void oneStuckReplicaCostsNoMoreThanADeadWorker(long seed) {
+    Script script = onSmallDisks(setting(seed));
+    LOGS.stream()
+        .map(log -> script.node(log).archive())
+        .forEach(archive -> archive.setCapacityBytes(archive.usedBytes() + (2 << 20)));
+    script.giveTheTrailItsOwnRoom();
+    script.stage.checks.replicas().slow(Site.NORTH, 1, 100 * MILLISECOND_NS);
+    script.runMs(25_000);
+
+    assertThat(ordersIn(script, 2000)).as("orders of all four strategies").isGreaterThan(100);
+  }
+
+  @Seeds
+  void segmentThatFailedToExpireStillCounts(long seed) {
+    Setting setting = setting(seed);
+    setting.snapshotIntervalMs = Integer.MAX_VALUE;
+    Script script = new Script(setting);
+    shrinkDisks(script);
+    script.powerOff(60_000, SOUTH_WORKER);
+    script.runMs(8000);
+    FakeVolume archive = script.node(SOUTH_LOG).archive();
+    List<String> before = segmentsInSouthsArchive(script);
+    assertThat(before).anyMatch(name -> name.startsWith("lane0-at1-to"));
+
+    script.node(SOUTH_LOG).data().setCapacityBytes(1L << 30);
+    script.runMs(300);
+    archive.setCapacityBytes(1L << 30);
+    archive.setForeignBytes(1L << 30);
+    script.runMs(700);
+    archive.setForeignBytes(0);
+    script.runMs(3000);
+
+    assertThat(segmentsInSouthsArchive(script)).containsAll(before);
+    assertThat(script.lane(SOUTH_LOG).retention().unrestorable()).isEmpty();
+  }
+
+  @Seeds
+  void siteThatCouldStoreNothingMoreLearnsThatItsLogMayGo(long seed) {
+    Setting setting = setting(seed + 1);
+    setting.workers = 2;
+    setting.marketNs = 60 * SECOND_NS;
+    Script script = onSmallDisks(setting);
+    fillArchives(script);
+    script.node(SOUTH_LOG).data().setCapacityBytes(2 * DISK_BYTES);
+    script.powerOff(40_000, NORTH_WORKER, SOUTH_WORKER);
+    script.runMs(40_000);
+
+    script.finish();
+  }
+
+  @Test
+  void laneWhoseTicksPauseForMinutesStopsNoLogNode() {
+    Setting setting = setting(7);
+    setting.workers = 2;
+    setting.marketNs = 150 * SECOND_NS;
+    setting.snapshotIntervalMs = Integer.MAX_VALUE;
+    Script script = new Script(setting);
+    shrinkDisks(script);
+    fillArchives(script);
+    List<FakeVolume> disks =
+        List.of(script.node(NORTH_WORKER).data(), script.node(SOUTH_WORKER).data());
+    disks.forEach(disk -> disk.setCapacityBytes(disk.usedBytes() + 1));
+    script.runMs(120_000);
+    disks.forEach(disk -> disk.setCapacityBytes(1L << 30));
+    script.powerOff(100, NORTH_WORKER, SOUTH_WORKER);
+
+    script.finish();
+    assertThat(script.count("stopped by its disk")).isZero();
+  }
+
+  @Test
+  void forecastForASiteThatIsDownUsesTheSmallestRoom() {
+    Script script = onSmallDisks(setting(1));
+    script.node(SOUTH_LOG).archive().setCapacityBytes(4 << 20);
+    script.runMs(3000);
+
+    WitnessRoom room = script.health().witness();
+    assertThat(room.limitedBy()).isEqualTo(SOUTH_LOG);
+    assertThat(room.lastsSeconds()).isBetween(10L, 120L);
+  }
+
+  private static void fillArchives(Script script) {
+    script.giveTheTrailItsOwnRoom();
+    LOGS.stream()
+        .map(log -> script.node(log).archive())
+        .forEach(archive -> archive.setCapacityBytes(archive.usedBytes() + 1));
+  }
+
+  private static List<String> segmentsInSouthsArchive(Script script) {
+    return script.firstLane(SOUTH_LOG).archive().sizes().keySet().stream()
+        .filter(name -> name.contains(".archive"))
+        .toList();
+  }
+
+  private static int ordersIn(Script script, long durationMs) {
+    long fromNs = script.nowNs();
+    script.runMs(durationMs);
+    return script.tap.sentSince(fromNs).size();
+  }
+
+  private static Setting setting(long seed) {
+    Setting setting = Setting.northTrades(seed);
+    setting.marketNs = 40 * SECOND_NS;
+    return setting;
+  }
+
+  private static Script onSmallDisks(Setting setting) {
+    Script script = new Script(setting);
+    script.runUntil(() -> script.count("log trimmed") > 0);
+    shrinkDisks(script);
+    return script;
+  }
+
+  private static void shrinkDisks(Script script) {
+    LOGS.forEach(log -> script.node(log).data().setCapacityBytes(DISK_BYTES));
+  }
+}
