@@ -15,6 +15,7 @@ enum Column {
       "(local|receive|recv)time(stamp)?|tsrecv"),
   DATE("date|day|tradedate"),
   SYMBOL("symbol|ticker|sym|symroot|ric|instrument|pair|security", "(instrument|product|symbol)id"),
+  SUFFIX("(sym|symbol|ticker)?suffix|shareclass"),
   KIND("kind|type|eventtype|ticktype|event|action"),
   SIDE("side|bookside"),
   BID("(best)?bid(price|px)?(0|00|1)?|bids0price"),
@@ -23,7 +24,8 @@ enum Column {
   ASK_SIZE(
       "(best)?(ask|offer|ofr)(size|siz|sz|amount|qty|quantity|volume|vol)(0|00|1)?|asks0amount"),
   PRICE("(trade|last)?(price|px)|last"),
-  SIZE("(trade|last)?(size|sz|qty|quantity|shares)", "(trade|last)?(volume|vol)", "amount");
+  SIZE("(trade|last)?(size|sz|qty|quantity|shares)", "(trade|last)?(volume|vol)", "amount"),
+  TOTAL("(total|cum|cumulative|acc|accumulated|day|daily)(volume|vol|qty|quantity)|acvol");
 
   private static final Pattern DECORATION = Pattern.compile("\\([^()]*\\)|[^\\p{L}\\p{N}]");
 

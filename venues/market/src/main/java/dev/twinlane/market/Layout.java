@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -18,9 +19,16 @@ final class Layout {
   private static final Pattern OF_DEPTH =
       Pattern.compile("updatetype|(first|last|final)updateid|(book|price)?level|operation");
 
+  private static final Pattern OF_CONTRACT =
+      Pattern.compile(
+          "strike(price|px)?|(expiry|expiration|maturity)(date|dt)?|(contract|delivery)month"
+              + "|putcall|callput|cpflag|opt(ion)?type|series|isin|cusip");
+
   private final int[] places = new int[Column.values().length];
   private final int width;
   private final int action;
+  private final List<String> headings;
+  private final Set<Column> given;
 
   /**
    * Throws {@link MalformedException} if a column is missing or in doubt.
@@ -31,6 +39,8 @@ final class Layout {
     width = headings.size();
     action = headings.stream().map(Column::plain).toList().indexOf("action");
     Map<Column, String> chosen = chosen(options);
+    this.headings = List.copyOf(headings);
+    given = chosen.keySet();
     Arrays.fill(places, ABSENT);
     chosen.forEach((column, name) -> places[column.ordinal()] = named(column, name, headings));
     List<String> free =
@@ -71,6 +81,33 @@ final class Layout {
   /** Returns the column headed "action" even if it is to be ignored, or {@link #ABSENT}. */
   int action() {
     return action;
+  }
+
+  /** Returns whether the user has said where a column is, or that there is none. */
+  boolean isGiven(Column column) {
+    return given.contains(column);
+  }
+
+  /** Returns a column's heading, or nothing if it is absent or has none. */
+  String heading(Column column) {
+    return has(column) ? heading(of(column)) : "";
+  }
+
+  String heading(int place) {
+    return headings.get(place);
+  }
+
+  /** Returns the unread columns that may tell apart the instruments which share a symbol. */
+  int[] contractTerms() {
+    return IntStream.range(0, isGiven(Column.SUFFIX) && !has(Column.SUFFIX) ? 0 : width)
+        .filter(place -> OF_CONTRACT.matcher(Column.plain(heading(place))).matches())
+        .filter(place -> Arrays.stream(places).noneMatch(read -> read == place))
+        .toArray();
+  }
+
+  /** Returns a column's cell in one of a file's first rows, or nothing. */
+  String cell(List<String> row, Column column) {
+    return has(column) && of(column) < row.size() ? row.get(of(column)) : "";
   }
 
   boolean hasQuotes() {
@@ -142,6 +179,7 @@ final class Layout {
                 h -> h.equals("issnapshot") || (!hasQuotes() && OF_DEPTH.matcher(h).matches())),
         BOOK_CHANGES);
     require(Column.TIME, true);
+    require(Column.SYMBOL, has(Column.SUFFIX));
     require(Column.PRICE, !hasQuotes());
     require(Column.BID, has(Column.ASK) && !chosen.containsKey(Column.BID));
     require(Column.ASK, has(Column.BID) && !chosen.containsKey(Column.ASK));

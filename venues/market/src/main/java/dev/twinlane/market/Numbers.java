@@ -23,7 +23,13 @@ final class Numbers {
   Numbers(FileOptions options, char separator, Layout layout, List<List<String>> rows) {
     List<Integer> places =
         Stream.of(
-                Column.BID, Column.BID_SIZE, Column.ASK, Column.ASK_SIZE, Column.PRICE, Column.SIZE)
+                Column.BID,
+                Column.BID_SIZE,
+                Column.ASK,
+                Column.ASK_SIZE,
+                Column.PRICE,
+                Column.SIZE,
+                Column.TOTAL)
             .filter(layout::has)
             .map(layout::of)
             .toList();
@@ -80,10 +86,19 @@ final class Numbers {
           "that could be thousands or decimals, so give "
               + FileOptions.advice("decimal-mark", "."));
     }
-    boolean comma = mark == UNKNOWN ? !WITH_POINT.matcher(text).matches() : mark == ',';
-    if (!(comma ? WITH_COMMA : WITH_POINT).matcher(text).matches()) {
+    double number = guess(text);
+    if (Double.isNaN(number)) {
       String example = mark == ',' ? "1234,5" : "1234.5";
       throw row.refusal(cell, what, "it must be a number of 0 or more, such as " + example);
+    }
+    return number;
+  }
+
+  /** Returns the number that a text most likely spells, or NaN. */
+  double guess(String text) {
+    boolean comma = mark == UNKNOWN ? !WITH_POINT.matcher(text).matches() : mark == ',';
+    if (!(comma ? WITH_COMMA : WITH_POINT).matcher(text).matches()) {
+      return Double.NaN;
     }
     return Double.parseDouble(
         text.replaceAll(comma ? "[.'\\h\\p{Sc}]" : "[,'\\h\\p{Sc}]", "").replace(',', '.'));

@@ -18,7 +18,7 @@ final class QuoteReader implements TextFile.Table {
   private static final int MAX_SYMBOL_CHARS = 64;
 
   /** After so long without a row, the market counts as closed. */
-  private static final long LAPSE_NS = 3600 * Times.SECOND_NS;
+  static final long LAPSE_NS = 3600 * Times.SECOND_NS;
 
   private static final double NO_NEWS = -1;
   private static final Pattern NO_NUMBER = Pattern.compile("[0.,]*");
@@ -43,6 +43,8 @@ final class QuoteReader implements TextFile.Table {
   private final Numbers numbers;
   private final Times times;
   private final PriceScale prices;
+  private final Trades trades;
+  private final int[] contractTerms;
   private final boolean oneSideARow;
   private final TickSink sink;
   private final Consumer<String> notes;
@@ -67,6 +69,8 @@ final class QuoteReader implements TextFile.Table {
     neededWidth = layout.neededWidth();
     times = new Times(layout, options);
     prices = new PriceScale(options.priceScale());
+    trades = new Trades(layout, numbers, firstRows, notes);
+    contractTerms = layout.contractTerms();
     oneSideARow = hasOneSideARow(firstRows);
     if (oneSideARow) {
       notes.accept("The rows give one side each, so zeros for the other side are no news.");
@@ -78,7 +82,9 @@ final class QuoteReader implements TextFile.Table {
     }
     noteIfUnsized(Column.BID, Column.BID_SIZE);
     noteIfUnsized(Column.ASK, Column.ASK_SIZE);
-    noteIfUnsized(Column.PRICE, Column.SIZE);
+    if (!trades.isSized()) {
+      noteIfUnsized(Column.PRICE, Column.SIZE);
+    }
   }
 
   /** Returns whether a symbol more often turns from one side alone to the other than has both. */
@@ -86,22 +92,19 @@ final class QuoteReader implements TextFile.Table {
     Map<String, Boolean> lastWasBid = new HashMap<>();
     int balance = 0;
     for (List<String> row : rows) {
-      boolean bid = !NO_NUMBER.matcher(cell(row, Column.BID)).matches();
-      boolean ask = !NO_NUMBER.matcher(cell(row, Column.ASK)).matches();
+      boolean bid = !NO_NUMBER.matcher(layout.cell(row, Column.BID)).matches();
+      boolean ask = !NO_NUMBER.matcher(layout.cell(row, Column.ASK)).matches();
       boolean zeroed =
-          !cell(row, bid ? Column.ASK : Column.BID).isEmpty()
-              || !cell(row, bid ? Column.ASK_SIZE : Column.BID_SIZE).isEmpty();
+          !layout.cell(row, bid ? Column.ASK : Column.BID).isEmpty()
+              || !layout.cell(row, bid ? Column.ASK_SIZE : Column.BID_SIZE).isEmpty();
       if (bid && ask) {
         balance--;
       } else if ((bid || ask) && zeroed) {
-        balance += Objects.equals(lastWasBid.put(cell(row, Column.SYMBOL), bid), ask) ? 1 : 0;
+        balance +=
+            Objects.equals(lastWasBid.put(layout.cell(row, Column.SYMBOL), bid), ask) ? 1 : 0;
       }
     }
     return balance > 0;
-  }
-
-  private String cell(List<String> row, Column column) {
-    return layout.has(column) && layout.of(column) < row.size() ? row.get(layout.of(column)) : "";
   }
 
   private void noteIfUnsized(Column price, Column size) {
@@ -133,10 +136,14 @@ final class QuoteReader implements TextFile.Table {
     if (!sink.wants(top.book.symbol)) {
       return;
     }
+    checkContract(row);
     if (isFilled(row, Column.PRICE)) {
       readPrice(row);
-    } else {
-      checkUnsized(row, Column.PRICE, Column.SIZE);
+    } else if (layout.has(Column.PRICE)) {
+      if (trades.hasSize(row)) {
+        checkUnsized(row, Column.PRICE, Column.SIZE);
+      }
+      trades.pass(row, top.last);
     }
     readQuotes(row);
   }
@@ -190,14 +197,36 @@ final class QuoteReader implements TextFile.Table {
   }
 
   private void findSymbol(Row row, int cell) {
-    if (!row.holds(cell, top.spelling)) {
-      String symbol = row.text(cell);
+    boolean suffixed = isFilled(row, Column.SUFFIX) && !row.isEmpty(cell);
+    if (suffixed || !row.holds(cell, top.spelling)) {
+      String symbol = row.text(cell) + (suffixed ? "." + row.text(layout.of(Column.SUFFIX)) : "");
       Top known = tops.get(symbol);
       top =
           known != null
               ? known
               : tops.computeIfAbsent(
                   Normalizer.normalize(symbol, Form.NFC), s -> newTop(s, row, cell));
+    }
+  }
+
+  /** The prices of two contracts must not pass for one's. */
+  private void checkContract(Row row) {
+    for (int i = 0; i < contractTerms.length; i++) {
+      int cell = contractTerms[i];
+      if (cell >= row.size() || row.isEmpty(cell)) {
+        continue;
+      } else if (top.terms[i].length == 0) {
+        top.terms[i] = row.text(cell).toCharArray();
+      } else if (!row.holds(cell, top.terms[i])) {
+        throw row.refusal(
+            cell,
+            Row.printable(layout.heading(cell)),
+            "an earlier row of the symbol has another, so these are two instruments. Add it to their names with %s, or name a column that tells all apart with %s. If they are one, give %s"
+                .formatted(
+                    Layout.advice(Column.SUFFIX, "" + (cell + 1)),
+                    Layout.advice(Column.SYMBOL, "HEADING"),
+                    Layout.advice(Column.SUFFIX, "")));
+      }
     }
   }
 
@@ -219,15 +248,20 @@ final class QuoteReader implements TextFile.Table {
       return;
     }
     long price = price(row, Column.PRICE);
-    double size = size(row, Column.SIZE);
     if (given != Meaning.TRADE) {
       hasQuoted = true;
-      top.book.set(timeNs, given == Meaning.BID ? TickKind.BID : TickKind.ASK, price, size);
-    } else if (size == 0) {
-      notes.accept("Trades of size 0 are left out.");
-    } else if (price == 0) {
+      top.book.set(
+          timeNs,
+          given == Meaning.BID ? TickKind.BID : TickKind.ASK,
+          price,
+          size(row, Column.SIZE));
+      return;
+    }
+    boolean quoted = isFilled(row, Column.BID) || isFilled(row, Column.ASK);
+    double size = trades.traded(row, timeNs, price, quoted, top.last);
+    if (size > 0 && price == 0) {
       throw row.refusal(layout.of(Column.PRICE), "price", "a trade needs one of 0.0001 or more");
-    } else {
+    } else if (size > 0) {
       sink.onTick(timeNs, top.book.symbol, TickKind.TRADE, price, size);
     }
   }
@@ -306,6 +340,8 @@ final class QuoteReader implements TextFile.Table {
   private final class Top {
     final char[] spelling;
     final TopOfBook book;
+    final Trades.Last last = new Trades.Last();
+    final char[][] terms = new char[contractTerms.length][0];
 
     Top(String name, int symbol) {
       spelling = name.toCharArray();

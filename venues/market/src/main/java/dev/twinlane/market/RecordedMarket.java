@@ -93,4 +93,17 @@ public final class RecordedMarket implements Market {
   private long place(long tick) {
     return tick < count ? tick : tick % count;
   }
+
+  /** Returns a number that all but surely differs if any name, or any tick that is played, does. */
+  public long digest() {
+    long digest = count;
+    for (String symbol : symbols) {
+      digest = symbol.chars().asLongStream().reduce(Dice.roll(digest, symbol.length()), Dice::roll);
+    }
+    for (long tick = 0; tick < count; tick++) {
+      long timeNs = timeNs(tick);
+      digest = Dice.roll(Dice.roll(Dice.roll(digest, timeNs), firstWord(tick, timeNs)), size(tick));
+    }
+    return digest;
+  }
 }

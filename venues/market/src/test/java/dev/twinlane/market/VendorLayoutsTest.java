@@ -109,4 +109,68 @@ class VendorLayoutsTest {
   private RecordedMarket read(String content, FileOptions options) throws IOException {
     return MarketFile.read(Files.writeString(directory.resolve("X.csv"), content), options);
   }
+
+  @Test
+  void shareClassesAreSymbolsOfTheirOwn() throws IOException {
+    String rows = "time,sym_root,sym_suffix,price,size\n9:30,Z,B,4,1\n9:30,Z,A,600,1\n9:30,Z,,7,1";
+
+    assertThat(ticks(rows))
+        .containsExactly("0 Z.B TRADE 1 40000", "0 Z.A TRADE 1 6000000", "0 Z TRADE 1 70000");
+  }
+
+  @Test
+  void contractsThatShareASymbolAreRefusedUntilTheyAreToldApart() throws IOException {
+    String rows = "time,symbol,strike,price,size\n9:30,Z,50,4,1\n9:30,Z,55,2,1";
+
+    assertThatThrownBy(() -> ticks(rows)).hasMessageContainingAll("line 3", "strike", "suffix=3");
+    assertThat(read(rows, column("suffix", "3")).symbols()).containsExactly("Z.50", "Z.55");
+    assertThat(read(rows, column("suffix", "")).symbols()).containsExactly("Z");
+  }
+
+  @Test
+  void aLastPriceBesideTheQuotesIsATradeOnlyWhenItChanges() throws IOException {
+    String rows =
+        "time,bid,ask,last,last_size\n9:30,2,3,9,1\n9:30,2,3,9,1\n9:30,2,3,3,5\n9:30,2,3,3,5";
+
+    assertThat(trades(rows)).containsExactly("0 X TRADE 5 30000");
+    assertThat(read(rows, FileOptions.NONE).notes()).anyMatch(note -> note.contains("last trade"));
+    assertThat(trades("time,bid,ask,price\n9:30,2,3,9\n9:30,2,3,9")).isEmpty();
+    assertThat(trades("time,bid,ask,last\n9:30,2,3,\n9:30,2,3,3\n9:30,2,3,\n9:30,2,3,3"))
+        .hasSize(2);
+    assertThat(trades("time,bid,ask,price,size\n9:30,2,3,3,1\n9:30,2,3,3,1")).hasSize(2);
+  }
+
+  @Test
+  void aRunningVolumeTradesWhatItRisesBy() throws IOException {
+    String rows =
+        "time,bid,ask,last,%s\n9:30,2,3,3,500\n9:30,2,3,3,500\n9:30,2,3,3,502\n9:30,2,3,2,509";
+
+    for (String heading : List.of("volume", "cum_volume")) {
+      assertThat(trades(rows.formatted(heading)))
+          .containsExactly("0 X TRADE 2 30000", "0 X TRADE 7 20000");
+    }
+    assertThat(trades("time,bid,ask,last,volume\n9:30,2,3,,0\n9:30,2,3,3,4"))
+        .containsExactly("0 X TRADE 4 30000");
+  }
+
+  @Test
+  void aVolumeThatMayBeEitherIsRefusedUntilItIsNamed() throws IOException {
+    StringBuilder rising = new StringBuilder("time,price,volume");
+    for (int total = 100; total < 110; total++) {
+      rising.append("\n9:30,3,").append(total);
+    }
+    String rows = rising.toString();
+
+    assertThatThrownBy(() -> ticks(rows)).hasMessageContainingAll("size=3", "total=3");
+    assertThat(read(rows, column("size", "3")).size(0)).isEqualTo(100);
+    assertThat(read(rows, column("total", "3")).size(0)).isEqualTo(1);
+  }
+
+  private List<String> trades(String rows) throws IOException {
+    return ticks(rows).stream().filter(tick -> tick.contains("TRADE")).toList();
+  }
+
+  private static FileOptions column(String role, String heading) {
+    return new FileOptions(Map.of(role, heading), "", "", "", 0, 0, List.of());
+  }
 }

@@ -1,0 +1,160 @@
+package dev.twinlane.market;
+
+import dev.twinlane.io.MalformedException;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Says how much a row with a trade's price has traded. Many files are snapshots, whose every row
+ * repeats the last trade beside the quotes, and whose volume counts from the start of the day.
+ */
+final class Trades {
+  /** Sizes that rise so often, and never fall, are hardly those of single trades. */
+  private static final int TELLING_RISES = 8;
+
+  private static final Set<String> VOLUME = Set.of("volume", "vol");
+  private static final double UNKNOWN = -1;
+
+  /** What a symbol's earlier rows said. */
+  static final class Last {
+    private boolean seen;
+    private long price = -1;
+    private double size;
+    private double total = UNKNOWN;
+    private long timeNs;
+
+    /** Notes a row without a trade, so the next that has one repeats nothing. */
+    void pass() {
+      seen = true;
+      price = -1;
+    }
+  }
+
+  private final Layout layout;
+  private final Numbers numbers;
+  private final Consumer<String> notes;
+  private final boolean repeats;
+  private final int sizeCell;
+  private final int totalCell;
+
+  Trades(Layout layout, Numbers numbers, List<List<String>> firstRows, Consumer<String> notes) {
+    this.layout = layout;
+    this.numbers = numbers;
+    this.notes = notes;
+    boolean snapshots = layout.hasQuotes() && !layout.has(Column.KIND);
+    boolean last = Column.plain(layout.heading(Column.PRICE)).startsWith("last");
+    boolean running = isRunning(firstRows, snapshots && last);
+    sizeCell = running ? Layout.ABSENT : layout.of(Column.SIZE);
+    repeats = snapshots && (last || sizeCell == Layout.ABSENT);
+    totalCell =
+        running
+            ? layout.of(Column.SIZE)
+            : repeats || sizeCell == Layout.ABSENT ? layout.of(Column.TOTAL) : Layout.ABSENT;
+    if (totalCell != Layout.ABSENT) {
+      notes.accept(
+          "The volume is read as a running total, so each rise is one trade at the row's price."
+              + (running
+                  ? " If it is each trade's size, give " + adviceFor(Column.SIZE) + "."
+                  : ""));
+    }
+  }
+
+  boolean isSized() {
+    return sizeCell != Layout.ABSENT || totalCell != Layout.ABSENT;
+  }
+
+  /** Returns whether a row has a size that only a price could explain. */
+  boolean hasSize(Row row) {
+    return sizeCell != Layout.ABSENT && !row.isEmpty(sizeCell) && size(row) > 0;
+  }
+
+  /** Notes a row without a trade's price. Before the first trade, a total may stand beside it. */
+  void pass(Row row, Last last) {
+    last.pass();
+    if (totalCell != Layout.ABSENT && last.total == UNKNOWN && !row.isEmpty(totalCell)) {
+      last.total = numbers.read(row, totalCell, "volume");
+    }
+  }
+
+  /** Returns the size of the row's own trade, or 0 if it has none. */
+  double traded(Row row, long timeNs, long price, boolean quoted, Last last) {
+    double size = size(row);
+    boolean old = !last.seen || (price == last.price && size == last.size);
+    last.seen = true;
+    last.price = price;
+    last.size = size;
+    if (totalCell != Layout.ABSENT) {
+      double rise = rise(row, timeNs, last);
+      return rise > 0 && sizeCell != Layout.ABSENT ? size : rise;
+    } else if (size == 0) {
+      notes.accept("Trades of size 0 are left out.");
+    } else if (repeats && quoted && (old || price == 0)) {
+      notes.accept(
+          "The price beside the quotes is that of the last trade, so it counts as a trade only when it or its size changes.");
+      return 0;
+    }
+    return size;
+  }
+
+  private double size(Row row) {
+    return sizeCell == Layout.ABSENT ? TickSink.UNLIMITED : numbers.read(row, sizeCell, "size");
+  }
+
+  /** What traded before a symbol's first row, or the first of a new count, has no known price. */
+  private double rise(Row row, long timeNs, Last last) {
+    double total = numbers.read(row, totalCell, "volume");
+    double before = last.total;
+    boolean paused = timeNs - last.timeNs > QuoteReader.LAPSE_NS;
+    last.total = total;
+    last.timeNs = timeNs;
+    if (total < before && !paused && totalCell == layout.of(Column.SIZE)) {
+      throw row.refusal(totalCell, "volume", "it has fallen, so " + choice());
+    }
+    return before == UNKNOWN || total <= before
+        ? 0
+        : BigDecimal.valueOf(total).subtract(BigDecimal.valueOf(before)).doubleValue();
+  }
+
+  /** Returns whether the column that was taken for the size is a running total. */
+  private boolean isRunning(List<List<String>> rows, boolean expected) {
+    if (!layout.has(Column.PRICE)
+        || layout.isGiven(Column.SIZE)
+        || layout.has(Column.TOTAL)
+        || !VOLUME.contains(Column.plain(layout.heading(Column.SIZE)))) {
+      return false;
+    }
+    Map<String, Double> before = new HashMap<>();
+    int rises = 0;
+    int falls = 0;
+    for (List<String> row : rows) {
+      double volume = numbers.guess(layout.cell(row, Column.SIZE));
+      if (volume > 0) {
+        Double earlier =
+            before.put(
+                layout.cell(row, Column.SYMBOL) + "\n" + layout.cell(row, Column.SUFFIX), volume);
+        rises += earlier != null && volume > earlier ? 1 : 0;
+        falls += earlier != null && volume < earlier ? 1 : 0;
+      }
+    }
+    boolean rising = rises >= TELLING_RISES * falls;
+    if (expected) {
+      return rising;
+    } else if (rising && rises >= TELLING_RISES) {
+      throw new MalformedException("the volume keeps rising, so " + choice());
+    }
+    return false;
+  }
+
+  private String choice() {
+    return "say what it is: for each trade's size give %s, and for a running total %s"
+        .formatted(adviceFor(Column.SIZE), adviceFor(Column.TOTAL));
+  }
+
+  private String adviceFor(Column column) {
+    return Layout.advice(column, "" + (layout.of(Column.SIZE) + 1));
+  }
+}
