@@ -59,7 +59,12 @@ public final class Exchange implements Agent {
 
   /** Starts an exchange, reading the market's file if it has one. */
   public Exchange(Environment environment, ExchangeConfig config) {
-    this(environment, config, Feed.warmed(config), Observer.NONE);
+    this(environment, config, config.loadMarket());
+  }
+
+  /** Starts an exchange whose market is loaded. */
+  public Exchange(Environment environment, ExchangeConfig config, Market market) {
+    this(environment, config, Feed.warmed(config, market), Observer.NONE);
   }
 
   /** Starts an exchange from its journal, or with a new one. {@code market} is the config's. */

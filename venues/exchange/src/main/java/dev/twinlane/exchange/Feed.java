@@ -61,11 +61,8 @@ final class Feed {
         new Subscribers(() -> new StreamMessage.Heartbeat(source, life, publishedNs, published));
   }
 
-  /**
-   * Loads the market, and runs its first ticks past a throwaway matcher to have the code compiled.
-   */
-  static Market warmed(ExchangeConfig config) {
-    Market market = config.loadMarket();
+  /** Runs the market's first ticks past a throwaway matcher to have the code compiled. */
+  static Market warmed(ExchangeConfig config, Market market) {
     int symbols = market.symbolCount();
     Matcher matcher = new Matcher(config, symbols, new Ledger(symbols), (kind, event) -> {});
     TickRun run = new TickRun(market);

@@ -2,7 +2,7 @@ package dev.twinlane.lab.scenario;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.admin.setup.ClusterToml;
-import dev.twinlane.server.Json;
+import dev.twinlane.exchange.hosted.SimulatedExchange;
 import dev.twinlane.wire.Settings;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,6 +11,6 @@ import java.util.List;
 public final class ScenarioMarkets implements ClusterToml.Markets {
   @Override
   public JsonNode load(Path file, boolean closes, Settings settings) {
-    return Json.tree(Scenario.load(file).exchange(closes, settings, List.of()));
+    return SimulatedExchange.settings(Scenario.load(file).exchange(closes, settings, List.of()));
   }
 }

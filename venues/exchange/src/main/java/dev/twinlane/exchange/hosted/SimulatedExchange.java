@@ -10,7 +10,9 @@ import dev.twinlane.io.Agent;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Names;
+import dev.twinlane.market.Market;
 import dev.twinlane.market.MarketConfig;
+import dev.twinlane.market.RecordedMarket;
 import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.server.HostedVenue;
 import dev.twinlane.server.Json;
@@ -21,9 +23,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
-/** The simulated exchange, as a cluster's nodes and its operator's tools see it. */
-public record SimulatedExchange(ExchangeConfig config) implements HostedVenue {
+/**
+ * The simulated exchange, as a cluster's nodes and its operator's tools see it.
+ *
+ * @param pinned null for a generated market, and in what earlier releases configured
+ */
+public record SimulatedExchange(ExchangeConfig config, @Nullable PinnedFile pinned)
+    implements HostedVenue {
+  private static final String PINNED = "pinnedFile";
   private static final long LOOK_EVERY_NS = 20_000_000;
   private static final ExchangeControl GET_STATUS = new ExchangeControl.GetStatus(false);
 
@@ -39,9 +48,21 @@ public record SimulatedExchange(ExchangeConfig config) implements HostedVenue {
           options.putIfAbsent("timeZone", options.textNode(""));
         }
       }
+      String place = ClusterFiles.CONFIG_FILE + ", exchange";
+      JsonNode pinned = stored instanceof ObjectNode all ? all.remove(PINNED) : null;
       return new SimulatedExchange(
-          Json.read(stored, ClusterFiles.CONFIG_FILE + ", exchange", ExchangeConfig.class));
+          Json.read(stored, place, ExchangeConfig.class),
+          pinned == null ? null : Json.read(pinned, place, PinnedFile.class));
     }
+  }
+
+  /** Returns its part of {@code cluster.json}, for which it reads the market's file, if any. */
+  public static JsonNode settings(ExchangeConfig config) {
+    ObjectNode settings = (ObjectNode) Json.tree(config);
+    if (config.market().file() != null && config.loadMarket() instanceof RecordedMarket recorded) {
+      settings.set(PINNED, Json.tree(PinnedFile.of(recorded)));
+    }
+    return settings;
   }
 
   public static ExchangeControl ask(Client client, ExchangeControl request, Duration timeout)
@@ -52,12 +73,20 @@ public record SimulatedExchange(ExchangeConfig config) implements HostedVenue {
 
   @Override
   public Agent start(Environment environment) {
-    return new Exchange(environment, config);
+    Market market = config.loadMarket();
+    if (pinned != null
+        && market instanceof RecordedMarket recorded
+        && !pinned.equals(PinnedFile.of(recorded))) {
+      throw new BadInputException(
+          config.market().file()
+              + " is not the file that this cluster was configured with; put that back, or make a new cluster");
+    }
+    return new Exchange(environment, config, market);
   }
 
   @Override
   public List<String> symbols() {
-    return config.loadMarket().symbols();
+    return pinned == null ? config.loadMarket().symbols() : pinned.symbols();
   }
 
   @Override
@@ -75,7 +104,9 @@ public record SimulatedExchange(ExchangeConfig config) implements HostedVenue {
 
   @Override
   public boolean canBecome(HostedVenue next) {
-    return next instanceof SimulatedExchange other && config.hasSameMarket(other.config);
+    return next instanceof SimulatedExchange other
+        && config.hasSameMarket(other.config)
+        && (pinned == null || pinned.equals(other.pinned));
   }
 
   @Override
