@@ -118,8 +118,22 @@ final class TrailCommands {
           throw stopped;
         }
         err.println("twinlane: reading this machine's files, as " + Failures.reason(stopped));
-        return readFiles(here, cluster.directory);
+        int exitCode;
+        try {
+          exitCode = readFiles(here, cluster.directory);
+        } catch (BadInputException unknown) {
+          if (isIncomplete(stopped)) {
+            throw stopped;
+          }
+          throw unknown;
+        }
+        return isIncomplete(stopped) ? 1 : exitCode;
       }
+    }
+
+    /** If the running nodes lack part of the record, this machine's files may lack it too. */
+    private static boolean isIncomplete(IOException failure) {
+      return Failures.reason(failure).contains("INCOMPLETE");
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +64,75 @@ class ListingTest {
       cluster.run(deploy + "#1,00003").succeeded();
       cluster.await("show lot", "00007,00003");
     }
+  }
+
+  @Test
+  void aMarketFileThatIsReplacedGivesNoSymbolAnotherName() throws Exception {
+    Path market = Files.writeString(directory.resolve("market.toml"), RECORDED);
+    String rows = "time,symbol,bid,ask\n9:30:00,%1$s,1,2\n9:30:01,%1$s,2,3\n9:30:02,%2$s,1,2\n";
+    Path ticks = Files.writeString(directory.resolve("ticks.csv"), rows.formatted("AAA", "BBB"));
+    String toml = LocalCluster.toml(directory) + "market = '" + market + "'";
+    try (LocalCluster cluster = new LocalCluster(directory)) {
+      cluster.configure(toml).succeeded();
+      Files.writeString(ticks, rows.formatted("BBB", "AAA"));
+
+      cluster.configure(toml).refused("the market cannot change");
+      cluster.start(NODE, "exchange");
+      until(
+          () ->
+              Files.readString(cluster.output("exchange"))
+                  .contains("is not the file that this cluster was configured with"));
+    }
+  }
+
+  @Test
+  void aDroppedSymbolIsValuedAtTheMarketOrSaidToBeOld() throws Exception {
+    Path market = Files.writeString(directory.resolve("market.toml"), MARKET);
+    try (LocalCluster cluster = new LocalCluster(directory)) {
+      cluster.configure(LocalCluster.toml(directory) + "market = '" + market + "'").succeeded();
+      cluster.startAll(NODE);
+      cluster.awaitStatus("no strategy is deployed");
+      String deploy =
+          "deploy --class OneLot --symbols S0,S1" + cluster.jar("lot", "OneLot", ONE_LOT);
+      cluster.run(deploy + " --name early --home north").succeeded();
+      cluster.run(deploy + " --name late --home south").succeeded();
+      cluster.run("open-market").succeeded();
+      cluster.await("inspect early log", "S0 ticks");
+      cluster.await("inspect late log", "S0 ticks");
+      until(
+          () ->
+              cluster.run("positions").out().lines().filter(line -> line.contains(" S0 ")).count()
+                  == 2);
+      cluster.run("subscribe early --drop S0").succeeded();
+      String frozen = cell(cluster.run("positions early"), "early +S0", 4);
+
+      until(() -> !cell(cluster.run("exposure"), "S0", 4).equals(frozen));
+      Outcome both = cluster.run("positions");
+      assertThat(cell(both, "early +S0", 4)).isEqualTo(cell(both, "late +S0", 4));
+      assertThat(both.succeeded()).doesNotContain("OLD PRICE");
+
+      cluster.run("subscribe late --drop S0").succeeded();
+      cluster.await("positions", "OLD PRICE: no holder gets the ticks of S0");
+      assertThat(cluster.run("exposure").out())
+          .contains("INCOMPLETE: no holder gets the ticks of S0");
+    }
+  }
+
+  private static void until(Callable<Boolean> condition) throws Exception {
+    for (int look = 0; !condition.call(); look++) {
+      assertThat(look).as("looks").isLessThan(300);
+      Thread.sleep(200);
+    }
+  }
+
+  private static String cell(Outcome listing, String rowStart, int column) {
+    return listing
+        .out()
+        .lines()
+        .filter(line -> line.matches(rowStart + " .*"))
+        .findFirst()
+        .orElseThrow()
+        .split(" +", -1)[column];
   }
 
   @Test

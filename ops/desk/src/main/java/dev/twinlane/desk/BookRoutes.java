@@ -15,6 +15,8 @@ import dev.twinlane.wire.OrderIds;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Strategies, their positions and their open orders, as the workers have them now. */
 final class BookRoutes {
@@ -73,21 +75,30 @@ final class BookRoutes {
     SymbolNames symbols = desk.symbols();
     Listing listing =
         new Listing("strategy symbol quantity cost mark realizedPnl unrealizedPnl", stock.gaps());
+    Marks marks = new Marks(stock.inventories().values());
+    Set<String> old = new TreeSet<>();
     for (Inventory inventory : stock.inventories().values()) {
       for (Inventory.Marked position : inventory.positions()) {
         Holding held = position.holding();
-        boolean priced = position.mark() != 0;
+        long mark = marks.of(position);
+        boolean priced = mark != 0;
+        if (marks.isOld(position)) {
+          old.add(symbols.name(held.symbolId()));
+        }
         listing.add(
             inventory.name(),
             symbols.name(held.symbolId()),
             held.quantity(),
             Listing.money(held.cost()),
-            priced ? Listing.money(position.mark()) : null,
+            priced ? Listing.money(mark) : null,
             Listing.money(held.realizedPnl()),
-            priced ? Listing.money(held.unrealizedPnl(position.mark())) : null);
+            priced ? Listing.money(held.unrealizedPnl(mark)) : null);
       }
     }
-    return listing.reply("positions", Map.of("ageMs", stock.ageMs()));
+    Map<String, Object> more = Map.of("ageMs", stock.ageMs(), "oldMarks", old);
+    return old.isEmpty()
+        ? listing.reply("positions", more)
+        : listing.reply("positions", more, "OLD PRICE: " + Marks.describeOld(old));
   }
 
   private Reply orders(Request request) {

@@ -3,8 +3,6 @@ package dev.twinlane.desk;
 import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.SymbolNames;
-import dev.twinlane.admin.health.Health.StrategyHealth;
-import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.desk.Stocktaking.Stock;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
@@ -19,13 +17,12 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.TreeSet;
 
 /** What the firm is exposed to, and the state in which strategies may only shrink that. */
 public final class ExposureRoutes {
@@ -36,8 +33,8 @@ public final class ExposureRoutes {
   public record ReduceOnly(
       String strategy, boolean on, boolean cancelOrders, List<Long> seen, int timeoutSeconds) {}
 
-  /** One strategy's position in a symbol. The mark of one that is not {@code live} may be old. */
-  private record Share(long quantity, long mark, boolean live) {}
+  /** One strategy's position in a symbol. */
+  private record Share(long quantity, long mark) {}
 
   private final Desk desk;
   private final Stocktaking stocktaking;
@@ -94,23 +91,27 @@ public final class ExposureRoutes {
     Stock stock = stocktaking.of(request.text("strategy"), request.flag("fresh"));
     SymbolNames symbols = desk.symbols();
     Map<String, List<Share>> bySymbol = new TreeMap<>();
-    Set<String> retired =
-        stock.strategies().stream()
-            .filter(one -> one.state() == StrategyState.RETIRED)
-            .map(StrategyHealth::name)
-            .collect(Collectors.toSet());
+    Marks marks = new Marks(stock.inventories().values());
+    Set<String> old = new TreeSet<>();
     for (Inventory inventory : stock.inventories().values()) {
       for (Inventory.Marked held : inventory.positions()) {
         if (held.holding().quantity() != 0) {
+          String symbol = symbols.name(held.holding().symbolId());
           bySymbol
-              .computeIfAbsent(symbols.name(held.holding().symbolId()), unused -> new ArrayList<>())
-              .add(
-                  new Share(
-                      held.holding().quantity(), held.mark(), !retired.contains(inventory.name())));
+              .computeIfAbsent(symbol, unused -> new ArrayList<>())
+              .add(new Share(held.holding().quantity(), marks.of(held)));
+          if (marks.isOld(held)) {
+            old.add(symbol);
+          }
         }
       }
     }
-    Listing listing = new Listing("symbol net long short mark netValue strategies", stock.gaps());
+    Listing listing =
+        new Listing(
+            "symbol net long short mark netValue strategies", new ArrayList<>(stock.gaps()));
+    if (!old.isEmpty()) {
+      listing.gaps().add(Marks.describeOld(old));
+    }
     bySymbol.forEach((symbol, shares) -> addExposure(listing, symbol, shares));
     return listing.reply("symbols", Map.of("ageMs", stock.ageMs()));
   }
@@ -121,7 +122,7 @@ public final class ExposureRoutes {
     BigDecimal mark =
         shares.stream()
             .filter(share -> share.mark != 0)
-            .max(Comparator.comparing(Share::live))
+            .findFirst()
             .map(share -> Listing.money(share.mark))
             .orElse(null);
     listing.add(

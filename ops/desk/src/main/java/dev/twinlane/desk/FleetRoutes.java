@@ -122,7 +122,8 @@ public record FleetRoutes(Desk desk) {
             routes.add(
                 change(
                     action,
-                    (fleet, body) -> fleet.revise(edit(body), body.dataBytes, body.dryRun, done))));
+                    (fleet, body) ->
+                        fleet.revise(edit(body).as(action), body.dataBytes, body.dryRun, done))));
     routes.add(
         steer("pause", (steering, body) -> steering.pause(body.strategy, body.cancelOrders)));
     routes.add(
@@ -166,10 +167,11 @@ public record FleetRoutes(Desk desk) {
   private Response plan(Request request) throws IOException {
     Change body = Json.parse(request.body(), Change.class);
     Fleet fleet = fleet(body, request.user().name());
+    String action = request.text("action");
     Plan plan =
         body.target == null
-            ? fleet.plan(edit(body))
-            : fleet.plan(body.target, request.text("action").equals("deploy"));
+            ? fleet.plan(REVISIONS.containsKey(action) ? edit(body).as(action) : edit(body))
+            : fleet.plan(body.target, action.equals("deploy"));
     return json(plan);
   }
 

@@ -7,28 +7,40 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** Another process's directory. Nothing in it is created or changed. */
 public final class ReadOnlyDisk implements Disk {
   private final Path directory;
 
+  private final Map<String, String> aliases;
+
   public ReadOnlyDisk(Path directory) {
+    this(directory, Map.of());
+  }
+
+  /** Shows further names, each for one of the directory's files. */
+  public ReadOnlyDisk(Path directory, Map<String, String> aliases) {
     this.directory = directory;
+    this.aliases = aliases;
   }
 
   @Override
   public List<String> list() throws IOException {
-    return DirectoryDisk.list(directory);
+    return Stream.concat(DirectoryDisk.list(directory).stream(), aliases.keySet().stream())
+        .sorted()
+        .toList();
   }
 
   @Override
   public boolean exists(String name) {
-    return Files.exists(directory.resolve(name));
+    return Files.exists(file(name));
   }
 
   @Override
   public DiskFile open(String name) throws IOException {
-    return new ChannelFile(directory.resolve(name), FileChannel.open(directory.resolve(name)));
+    return new ChannelFile(file(name), FileChannel.open(file(name)));
   }
 
   @Override
@@ -38,7 +50,7 @@ public final class ReadOnlyDisk implements Disk {
 
   @Override
   public long modifiedMs(String name) throws IOException {
-    return Files.getLastModifiedTime(directory.resolve(name)).toMillis();
+    return Files.getLastModifiedTime(file(name)).toMillis();
   }
 
   @Override
@@ -69,6 +81,10 @@ public final class ReadOnlyDisk implements Disk {
   @Override
   public String toString() {
     return directory.toString();
+  }
+
+  private Path file(String name) {
+    return directory.resolve(aliases.getOrDefault(name, name));
   }
 
   private IOException refusal() {

@@ -28,6 +28,8 @@ final class TrailFiles {
 
   private TrailFileName.@Nullable Shelved found;
 
+  private long end;
+
   TrailFiles(List<Disk> disks, int clusterId, int lane) {
     this.disks = disks;
     this.clusterId = clusterId;
@@ -40,13 +42,15 @@ final class TrailFiles {
     volumes = new ArrayList<>(TrailFileName.list(disks, lane, TrailFileName.Kind.TRAIL));
     arrange();
     log.refresh();
+    end =
+        Math.max(
+            volumes.isEmpty() ? 0 : lastOf(farthest[volumes.size() - 1]), log.commitPosition());
     draft.start(1);
   }
 
-  /** Returns the last position that is held in any form. */
+  /** Returns the last position that some file is meant to hold, even a damaged one. */
   long end() {
-    long shelved = volumes.isEmpty() ? 0 : lastOf(farthest[volumes.size() - 1]);
-    return Math.max(shelved, log.commitPosition());
+    return end;
   }
 
   /** Returns the volume that covers a position, or else the next that is held, or null. */

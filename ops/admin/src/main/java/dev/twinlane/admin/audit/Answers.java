@@ -5,6 +5,7 @@ import dev.twinlane.trail.Trail;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.ToLongFunction;
 
 /**
  * What a lane's sites say to one question. Both are asked, since either may have a gap or be cut
@@ -25,9 +28,52 @@ import java.util.concurrent.TimeUnit;
  */
 record Answers<T>(Map<Trail, T> given, List<String> missing) {
   private static final long GRACE_MS = 700;
+  private static final long PATIENCE_NS = 2_000_000_000L;
 
   interface Question<T> {
     T ask(Trail trail) throws IOException;
+  }
+
+  /**
+   * Like {@link #gather}, but asks again for a while if the answers end before {@link #due}. A
+   * node's files trail its memory by a moment, and a busy node may take the next question.
+   */
+  static <T> Answers<T> gatherCurrent(
+      List<Trail> trails, Question<T> question, ToLongFunction<T> end) throws IOException {
+    long deadlineNs = System.nanoTime() + PATIENCE_NS;
+    while (true) {
+      Answers<T> answers = gather(trails, question);
+      if (answers.end(end) >= answers.due(trails) || System.nanoTime() > deadlineNs) {
+        return answers;
+      }
+      LockSupport.parkNanos(PATIENCE_NS / 20);
+    }
+  }
+
+  long end(ToLongFunction<T> end) {
+    return given.values().stream().mapToLong(end).max().orElse(0);
+  }
+
+  /**
+   * Returns the position that the answers must reach to stand for a site that was further on and
+   * gave none, or 0 if there is no such site.
+   */
+  long due(List<Trail> asked) {
+    long farthest = committed(asked);
+    return committed(given.keySet()) < farthest ? farthest : 0;
+  }
+
+  /** Says why answers that end before {@link #due} cannot be relied on. */
+  String behind(int lane) {
+    return "only a log node that is behind answered for lane %d (%s)"
+        .formatted(lane, String.join("; ", missing));
+  }
+
+  private static long committed(Collection<Trail> trails) {
+    return trails.stream()
+        .mapToLong(trail -> trail instanceof Surveyed node ? node.committed() : 0)
+        .max()
+        .orElse(0);
   }
 
   /** Throws unless some site answers. */

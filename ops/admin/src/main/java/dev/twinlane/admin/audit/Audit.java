@@ -3,11 +3,13 @@ package dev.twinlane.admin.audit;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.trail.StoredTrail;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,9 +40,12 @@ public final class Audit {
       for (Site site : Site.values()) {
         String endpoint = topology.logNodes().endpoint(site, lane);
         String silence = survey.lane(lane).isPresent() ? survey.unreachable().get(endpoint) : null;
+        LaneStatus status = survey.lanes().get(endpoint);
         lanes
             .computeIfAbsent(lane, first -> new ArrayList<>())
-            .add(new RemoteTrail(operator, endpoint, silence));
+            .add(
+                new RemoteTrail(
+                    operator, endpoint, silence, status == null ? 0 : status.position()));
       }
     }
     Audit audit = new Audit(topology.clusterId(), lanes, symbols);
@@ -56,7 +61,15 @@ public final class Audit {
         .lanes()
         .forEach(
             (lane, disks) -> lanes.put(lane, List.of(new StoredTrail(disks, clusterId, lane))));
-    return new Audit(clusterId, lanes, symbols);
+    Map<Integer, Path> empty = directories.emptyLanes();
+    empty
+        .keySet()
+        .forEach(lane -> lanes.put(lane, List.of(new StoredTrail(List.of(), clusterId, lane))));
+    Audit audit = new Audit(clusterId, lanes, symbols);
+    audit.doubts =
+        lane ->
+            Optional.ofNullable(empty.get(lane)).map(at -> at + " holds no record of lane " + lane);
+    return audit;
   }
 
   /** Throws {@link UnknownOrderException} if the record shows no sign of the order. */

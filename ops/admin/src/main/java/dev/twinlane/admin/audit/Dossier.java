@@ -38,7 +38,7 @@ final class Dossier {
 
   static Dossier gather(List<Trail> trails, OrderIds.Parts order) throws IOException {
     Dossier dossier = new Dossier();
-    var answers = dossier.ask(trails, order.strategy(), order.id());
+    var answers = dossier.ask(trails, order, order.id());
     for (Trail.Facts facts : answers.given().values()) {
       facts.cause().forEach(entry -> dossier.cause = entry);
       dossier.overtaken |= facts.overtaken();
@@ -47,7 +47,7 @@ final class Dossier {
     long root =
         dossier.reports.stream().mapToLong(at -> at.report.order.rootId).min().orElse(order.id());
     if (root != order.id()) {
-      dossier.ask(List.copyOf(answers.given().keySet()), order.strategy(), root);
+      dossier.ask(List.copyOf(answers.given().keySet()), order, root);
     }
     return dossier;
   }
@@ -84,8 +84,13 @@ final class Dossier {
     return gaps;
   }
 
-  private Answers<Trail.Facts> ask(List<Trail> trails, int strategy, long id) throws IOException {
-    var answers = Answers.gather(trails, trail -> trail.about(strategy, id));
+  private Answers<Trail.Facts> ask(List<Trail> trails, OrderIds.Parts order, long id)
+      throws IOException {
+    var answers =
+        Answers.gatherCurrent(trails, trail -> trail.about(order.strategy(), id), Dossier::endOf);
+    if (answers.end(Dossier::endOf) < answers.due(trails)) {
+      throw new IOException("INCOMPLETE: " + answers.behind(order.lane()));
+    }
     silentSites.addAll(answers.missing());
     for (Trail.Facts facts : answers.given().values()) {
       for (Kept kept : facts.entries()) {
@@ -103,5 +108,9 @@ final class Dossier {
       cut |= facts.cut();
     }
     return answers;
+  }
+
+  private static long endOf(Trail.Facts facts) {
+    return facts.covered().stream().mapToLong(Span::last).max().orElse(0);
   }
 }

@@ -36,11 +36,15 @@ final class LaneReader {
   LaneReader(int lane, List<Trail> sites, Optional<String> doubt) throws IOException {
     this.lane = lane;
     this.doubt = doubt;
-    Map<Trail, Long> ends =
-        Answers.gather(sites, trail -> trail.read(REGISTERS, (time, buffer, at) -> {}).end())
-            .given();
-    trails = new ArrayList<>(ends.keySet());
-    end = ends.values().stream().mapToLong(last -> last).max().orElse(0);
+    Answers<Long> ends =
+        Answers.gatherCurrent(
+            sites, trail -> trail.read(REGISTERS, (time, buffer, at) -> {}).end(), last -> last);
+    trails = new ArrayList<>(ends.given().keySet());
+    end = ends.end(last -> last);
+    if (end < ends.due(sites)) {
+      gaps.add(new Trail.Span(end + 1, ends.due(sites)));
+      this.doubt = Optional.of(ends.behind(lane));
+    }
     read(
         REGISTERS,
         (timeNs, buffer, record) -> {

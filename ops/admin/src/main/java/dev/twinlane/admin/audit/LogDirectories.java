@@ -7,6 +7,7 @@ import dev.twinlane.io.Disk;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.server.NodeDirectories;
+import dev.twinlane.trail.StandIns;
 import dev.twinlane.trail.StoredTrail;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,11 +31,13 @@ public final class LogDirectories {
   private static final int MAX_DEPTH = 3;
 
   private static final Pattern LANE_FILE =
-      Pattern.compile("lane(\\d{1,2})-.*\\.(log|archive|trail|causes)1");
+      Pattern.compile("lane(\\d{1,2})-.*\\.(log|archive|trail|causes|stand-in)1");
+  private static final Pattern LANE_DIRECTORY = Pattern.compile("lane(\\d{1,2})");
 
   private final Map<Integer, List<Disk>> lanes = new TreeMap<>();
   private final Map<Integer, Path> clusters = new TreeMap<>();
   private final Set<Path> seen = new HashSet<>();
+  private final Map<Path, Integer> bare = new TreeMap<>();
 
   /** Throws {@link BadInputException} if they hold no log, or they are of different clusters. */
   public LogDirectories(List<Path> roots) throws IOException {
@@ -54,6 +57,23 @@ public final class LogDirectories {
   /** Returns each lane's directories, opened only for reading. */
   public Map<Integer, List<Disk>> lanes() {
     return lanes;
+  }
+
+  /**
+   * Returns, by lane, a log node's directory for each lane of which nothing at all is here. A
+   * worker's are told from those by having no neighbour that holds a log.
+   */
+  public Map<Integer, Path> emptyLanes() {
+    Map<Integer, Path> empty = new TreeMap<>();
+    bare.forEach(
+        (directory, lane) -> {
+          if (!lanes.containsKey(lane)
+              && seen.stream()
+                  .anyMatch(other -> directory.resolveSibling(other.getFileName()).equals(other))) {
+            empty.put(lane, directory);
+          }
+        });
+    return empty;
   }
 
   /** Returns the cluster's ID, or -1 for segments that were copied away from their node's mark. */
@@ -100,13 +120,16 @@ public final class LogDirectories {
         }
       }
     }
-    if (!here.isEmpty() && seen.add(directory.toRealPath())) {
+    Matcher named = LANE_DIRECTORY.matcher(String.valueOf(directory.getFileName()));
+    if (here.isEmpty() && named.matches()) {
+      bare.put(directory.toRealPath(), Integer.parseInt(named.group(1)));
+    } else if (!here.isEmpty() && seen.add(directory.toRealPath())) {
       add(directory, here);
     }
   }
 
   private void add(Path directory, Set<Integer> itsLanes) throws IOException {
-    Disk disk = new ReadOnlyDisk(directory);
+    Disk disk = new ReadOnlyDisk(directory, StandIns.needed(new ReadOnlyDisk(directory)));
     Path node = directory.toRealPath().resolve("..").normalize();
     OptionalInt owner = NodeDirectories.clusterOf(new ReadOnlyDisk(node));
     for (int lane : itsLanes) {

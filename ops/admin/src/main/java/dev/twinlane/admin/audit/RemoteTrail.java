@@ -1,7 +1,6 @@
 package dev.twinlane.admin.audit;
 
 import dev.twinlane.admin.client.Operator;
-import dev.twinlane.trail.Trail;
 import dev.twinlane.trail.TrailMessage;
 import java.io.IOException;
 import java.time.Duration;
@@ -12,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param silence why it is not worth waiting for, or null
  */
-record RemoteTrail(Operator operator, String endpoint, @Nullable String silence) implements Trail {
+record RemoteTrail(Operator operator, String endpoint, @Nullable String silence, long committed)
+    implements Surveyed {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   @Override

@@ -47,6 +47,13 @@ public record Verification(String verdict, List<Lane> lanes, List<Inspection.Fla
           new Lane(
               number, log, StoredTrail.verify(lane.getValue(), number, log.first(), flaws::add)));
     }
+    directories
+        .emptyLanes()
+        .forEach(
+            (lane, at) ->
+                flaws.add(
+                    new Inspection.Flaw(
+                        at.toString(), 0, "it holds no record of lane " + lane, false)));
     boolean damaged = flaws.stream().anyMatch(flaw -> !flaw.torn());
     return new Verification(damaged ? DAMAGED : flaws.isEmpty() ? SOUND : TORN, lanes, flaws);
   }

@@ -1,5 +1,7 @@
 package dev.twinlane.admin.fleet;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.api.Prices;
 import dev.twinlane.io.BadInputException;
@@ -12,16 +14,19 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A change to some running strategies. A part that is empty changes nothing.
+ * A change to some running strategies. A part that is empty changes nothing, but for {@code
+ * positions}.
  *
  * @param strategy names or patterns, with commas between
  * @param jar the SHA-256 of new code
  * @param limits by {@link Limit#key}
  * @param add symbols to subscribe to
  * @param data the SHA-256 of each data set to attach
- * @param positions start-of-day positions, each as {@code AAPL=-300@187.25}
+ * @param positions start-of-day positions, each as {@code AAPL=-300@187.25}, in place of all
+ *     earlier ones, or null to leave those
  * @param rollback whether to go back to the code before the last upgrade
  */
 public record Edit(
@@ -35,7 +40,7 @@ public record Edit(
     List<String> drop,
     Map<String, String> data,
     List<String> detach,
-    List<String> positions,
+    @JsonSetter(nulls = Nulls.SET, contentNulls = Nulls.FAIL) @Nullable List<String> positions,
     boolean rollback) {
   private static final Pattern POSITION =
       Pattern.compile("(.+)=([-+]?\\d{1,10})@(\\d{1,9}(?:\\.\\d{1,4})?)");
@@ -46,13 +51,50 @@ public record Edit(
     data = Map.copyOf(Objects.requireNonNullElse(data, Map.of()));
   }
 
+  /**
+   * Returns this as the operator's action of that name means it. Throws {@link BadInputException}
+   * if it lacks the action's own part, or has one that the record would file under a wrong name.
+   */
+  public Edit as(String action) {
+    boolean newCode = !jar.isEmpty() || !className.isEmpty();
+    boolean setsPositions = action.equals("set-positions");
+    require(
+        !setsPositions || positions != null,
+        "set-positions needs positions; an empty list zeroes all");
+    require(
+        setsPositions || positions == null || positions.isEmpty(),
+        "only set-positions takes positions");
+    require(newCode || !action.equals("upgrade"), "upgrade needs a jar or a className");
+    require(!newCode || action.equals("upgrade"), "only upgrade takes a jar or a className");
+    require(!rollback || action.equals("rollback"), "only rollback goes back to earlier code");
+    return new Edit(
+        strategy,
+        jar,
+        className,
+        parameters,
+        unset,
+        limits,
+        add,
+        drop,
+        data,
+        detach,
+        setsPositions ? positions : null,
+        action.equals("rollback"));
+  }
+
+  private static void require(boolean condition, String cause) {
+    if (!condition) {
+      throw new BadInputException(cause);
+    }
+  }
+
   Entry.Change.Action action() {
     if (rollback) {
       return Entry.Change.Action.ROLLBACK;
-    } else if (!jar.isEmpty() && positions.isEmpty()) {
+    } else if (!jar.isEmpty() && positions == null) {
       return Entry.Change.Action.UPGRADE;
     }
-    return positions.isEmpty() ? Entry.Change.Action.REVISE : Entry.Change.Action.SET_POSITIONS;
+    return positions == null ? Entry.Change.Action.REVISE : Entry.Change.Action.SET_POSITIONS;
   }
 
   Deployment applyTo(AdminMessage.Description now, SymbolNames symbols) {
@@ -71,7 +113,7 @@ public record Edit(
                   draft.data.putAll(data);
                   Arrays.stream(symbols.numbers("--add", add)).forEach(draft::subscribe);
                   Arrays.stream(symbols.numbers("--drop", drop)).forEach(draft::unsubscribe);
-                  if (!positions.isEmpty()) {
+                  if (positions != null) {
                     draft.carry(
                         positions.stream()
                             .map(text -> parse(text, symbols))

@@ -3,9 +3,11 @@ package dev.twinlane.desk.http;
 import dev.twinlane.admin.client.Users;
 import dev.twinlane.host.Failures;
 import java.io.IOException;
+import java.net.StandardSocketOptions;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.ByteBuffer;
+import java.nio.channels.NetworkChannel;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,8 +22,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.eclipse.jetty.http.HttpCookie;
 import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpHeaderValue;
+import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.handler.ErrorHandler;
@@ -270,18 +276,38 @@ public final class Dispatcher extends Handler.Abstract {
       }
     }
 
-    /** A body that fails is not closed, or the client would take the part for the whole. */
+    /**
+     * A body that fails is not closed, or the client would take the part for the whole. So it goes
+     * in chunks even to a client that closes the connection. HTTP/1.0 has none, so until the body
+     * is whole, whatever ends the connection resets it.
+     */
     private void stream(Response answer) throws IOException {
       describe(answer);
+      if (request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_0) {
+        resetOnClose(true);
+      } else {
+        response.getHeaders().put(HttpHeader.TRANSFER_ENCODING, HttpHeaderValue.CHUNKED);
+      }
       try {
         answer.body().writeTo(Content.Sink.asOutputStream(response));
       } catch (IOException e) {
         if (response.isCommitted()) {
           throw e;
         }
+        response.getHeaders().remove(HttpHeader.TRANSFER_ENCODING);
+        resetOnClose(false);
         throw new Refusal(503, Failures.reason(e));
       }
+      resetOnClose(false);
       done.succeeded();
+    }
+
+    private void resetOnClose(boolean reset) throws IOException {
+      Object transport = connection.getEndPoint();
+      while (transport instanceof EndPoint layer) {
+        transport = layer.getTransport();
+      }
+      ((NetworkChannel) transport).setOption(StandardSocketOptions.SO_LINGER, reset ? 0 : -1);
     }
 
     void send(Response answer) {

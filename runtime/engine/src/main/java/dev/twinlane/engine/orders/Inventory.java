@@ -21,8 +21,12 @@ public record Inventory(
     List<Open> orders,
     List<UnevenLeg> uneven,
     long groupsForgotten) {
-  /** A holding, and the price of its symbol's last tick, or 0. */
-  public record Marked(Holding holding, long mark) {}
+  /**
+   * A holding, and the price of the last tick that the strategy got in its symbol, or 0.
+   *
+   * @param frozen whether it gets no more, having dropped the symbol or retired
+   */
+  public record Marked(Holding holding, long mark, boolean frozen) {}
 
   /**
    * An open order.
@@ -46,7 +50,9 @@ public record Inventory(
     for (int symbol = 0; symbol < holdings.size(); symbol++) {
       Holding held = holdings.get(symbol);
       if (held.quantity() != 0 || held.realizedPnl() != 0) {
-        positions.add(new Marked(held, replica.ledger().prices.last(symbol)));
+        boolean frozen =
+            replica.deployment().retired() || !replica.subscription().isSubscribed(symbol);
+        positions.add(new Marked(held, replica.ledger().prices.last(symbol), frozen));
       }
     }
     List<Open> orders = new ArrayList<>();
