@@ -9,7 +9,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
-GROUPS = ("takeover", "commit", "others")
+GROUPS = ("takeover", "commit", "commands", "others")
 
 
 class CatalogError(Exception):

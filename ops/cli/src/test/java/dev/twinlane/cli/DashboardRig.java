@@ -118,9 +118,13 @@ abstract class DashboardRig {
   }
 
   void confirm(String verb, String outcome) {
+    confirm(verb, outcome, "Close");
+  }
+
+  void confirm(String verb, String outcome, String dismissal) {
     button(verb).click();
     awaitText("dialog [role=status]", outcome);
-    button("Close").click();
+    button(dismissal).click();
   }
 
   void press(String... keys) {

@@ -180,6 +180,7 @@ class DashboardTest extends DashboardRig {
     awaitText("#trading", "3 reduce-only");
     button("End reduce-only for all strategies").click();
     confirm("End reduce-only", "no longer");
+    assertThat(page.locator("#trading")).not().containsText("reduce-only");
     awaitText("#trading", "3 of 3");
   }
 

@@ -97,15 +97,13 @@ final class LocalCluster implements AutoCloseable {
     assertThat(outcome.out()).as("%s%s", outcome.err(), lastWords()).contains(text);
   }
 
-  /** Returns the first status that calls no part slow, which any may be for a moment. */
-  Outcome statusWithNoSlowPart() throws InterruptedException {
-    long startNs = System.nanoTime();
+  /**
+   * Returns one status, without the alert that calls a part slow, which any may be for a moment.
+   */
+  Outcome statusWithNoSlowPart() {
     Outcome status = run("status");
-    while (status.out().contains("PartSlow") && System.nanoTime() - startNs < PATIENCE.toNanos()) {
-      Thread.sleep(300);
-      status = run("status");
-    }
-    return status;
+    String rest = status.out().replaceAll("(?m)^ALERT .*\\bPartSlow\\b.*\\n", "");
+    return new Outcome(status.exitCode(), rest, status.err());
   }
 
   private boolean isStarting(String node) {

@@ -14,7 +14,6 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Report;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -43,7 +42,7 @@ public final class CancelledRoutes {
    * A listing holds until its strategies' counts change. Reading the trail is slow, and pages ask
    * often.
    */
-  private record Known(Map<String, Mishaps> pending, int limit, Reply reply) {}
+  private record Known(Map<String, Mishaps> pending, int limit, boolean oldest, Reply reply) {}
 
   private final Desk desk;
   private @Nullable Known last;
@@ -54,7 +53,7 @@ public final class CancelledRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.report("/api/unacknowledged", this::list, "strategy", "limit", "fresh"),
+        Route.report("/api/unacknowledged", this::list, "strategy", "limit", "oldest", "fresh"),
         Route.action("/api/acknowledge", Acknowledge.class, this::acknowledge)
             .withBodyOfUpTo(MAX_BODY_BYTES));
   }
@@ -63,52 +62,75 @@ public final class CancelledRoutes {
     int limit = OrderRows.limit(request);
     Survey survey = desk.views().view(request.flag("fresh")).survey();
     String name = request.text("strategy").isEmpty() ? Entry.Halt.ALL : request.text("strategy");
-    Map<String, Mishaps> pending = new TreeMap<>();
+    boolean oldest = request.flag("oldest");
+    Map<String, StrategyStatus> statuses = new TreeMap<>();
     pending(survey, name)
         .values()
-        .forEach(lane -> lane.forEach(one -> pending.put(one.name(), one.mishaps())));
+        .forEach(lane -> lane.forEach(one -> statuses.put(one.name(), one)));
+    Map<String, Mishaps> pending = new TreeMap<>();
+    statuses.forEach((strategy, status) -> pending.put(strategy, status.mishaps()));
     boolean sure =
         IntStream.range(0, desk.config().topology().lanes())
             .allMatch(lane -> survey.doubt(lane).isEmpty());
-    if (sure && last != null && last.limit == limit && last.pending.equals(pending)) {
+    if (sure
+        && last != null
+        && last.limit == limit
+        && last.oldest == oldest
+        && last.pending.equals(pending)) {
       return last.reply;
     }
     long total = pending.values().stream().mapToLong(Mishaps::unacknowledged).sum();
-    OrderRows rows = newest(survey, pending, (int) Math.min(limit, total));
+    int wanted = (int) Math.min(limit, total);
+    Audit audit = Audit.of(desk.operator(), survey, desk.symbols()::name);
+    Map<String, Object> more = new TreeMap<>(Map.of("total", total));
+    OrderRows rows;
+    if (oldest || wanted == total) {
+      var first =
+          new OldestUnacknowledged(
+              select(audit, pending, oldestCauseNs(pending)), statuses, wanted);
+      rows = first.rows;
+      more.put("seen", first.seen);
+    } else {
+      rows = newest(audit, pending, wanted);
+    }
     Reply reply =
         rows.listing()
             .reply(
                 "orders",
-                Map.of("total", total),
-                "The last %d of %d that nobody has acknowledged.".formatted(rows.size(), total));
-    last =
-        reply.good() && rows.size() == Math.min(limit, total)
-            ? new Known(pending, limit, reply)
-            : null;
+                more,
+                "The %s %d of %d that nobody has acknowledged."
+                    .formatted(oldest ? "first" : "last", rows.size(), total));
+    last = reply.good() && rows.size() == wanted ? new Known(pending, limit, oldest, reply) : null;
     return reply;
   }
 
   /** Looks back ever further, since the oldest may be weeks old and the newest suffice. */
-  private OrderRows newest(Survey survey, Map<String, Mishaps> pending, int wanted)
+  private static OrderRows newest(Audit audit, Map<String, Mishaps> pending, int wanted)
       throws IOException {
-    long latestNs = pending.values().stream().mapToLong(Mishaps::lastCancelledNs).max().orElse(0);
-    long oldestNs = pending.values().stream().mapToLong(Mishaps::oldestCauseNs).min().orElse(0);
-    Audit audit = Audit.of(desk.operator(), survey, desk.symbols()::name);
+    long oldestNs = oldestCauseNs(pending);
     for (long spanNs = FIRST_SPAN_NS; ; spanNs *= 8) {
-      long fromNs = Math.max(oldestNs, latestNs - spanNs);
-      // No intent is cancelled before its cause, but log time may trail a tick's by a moment.
-      Filter filter =
-          new Filter(
-              List.of(Report.Type.CANCELLED_UNSENT),
-              List.of(),
-              fromNs,
-              latestNs + FIRST_SPAN_NS,
-              0);
-      OrderRows rows = read(audit.select(filter, true), pending, wanted);
+      long fromNs = Math.max(oldestNs, latestNs(pending) - spanNs);
+      OrderRows rows = read(select(audit, pending, fromNs), pending, wanted);
       if (rows.size() == wanted || fromNs == oldestNs) {
         return rows;
       }
     }
+  }
+
+  private static Selection select(Audit audit, Map<String, Mishaps> pending, long fromNs)
+      throws IOException {
+    // No intent is cancelled before its cause, but log time may trail a tick's by a moment.
+    long toNs = latestNs(pending) + FIRST_SPAN_NS;
+    return audit.select(
+        new Filter(List.of(Report.Type.CANCELLED_UNSENT), List.of(), fromNs, toNs, 0), true);
+  }
+
+  private static long latestNs(Map<String, Mishaps> pending) {
+    return pending.values().stream().mapToLong(Mishaps::lastCancelledNs).max().orElse(0);
+  }
+
+  private static long oldestCauseNs(Map<String, Mishaps> pending) {
+    return pending.values().stream().mapToLong(Mishaps::oldestCauseNs).min().orElse(0);
   }
 
   /** A strategy's unacknowledged intents are its last in the log. */
@@ -119,9 +141,7 @@ public final class CancelledRoutes {
     selection.read(
         row -> {
           Mishaps mishaps = pending.get(rows.strategy(row));
-          if (mishaps != null
-              && !Instant.parse(rows.causeTime(row))
-                  .isBefore(Instant.EPOCH.plusNanos(mishaps.oldestCauseNs()))) {
+          if (mishaps != null && !rows.isOlder(row, mishaps.oldestCauseNs())) {
             Deque<@Nullable Object[]> own =
                 latest.computeIfAbsent(rows.strategy(row), name -> new ArrayDeque<>());
             own.add(row);

@@ -2,6 +2,7 @@ package dev.twinlane.desk;
 
 import dev.twinlane.admin.audit.Selection;
 import dev.twinlane.desk.http.Request;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -39,8 +40,12 @@ final class OrderRows {
     return (int) request.number("limit", 1, MAX_ROWS, 100);
   }
 
-  String causeTime(@Nullable Object[] row) {
+  private String causeTime(@Nullable Object[] row) {
     return String.valueOf(row[places[0]]);
+  }
+
+  boolean isOlder(@Nullable Object[] row, long causeNs) {
+    return Instant.parse(causeTime(row)).isBefore(Instant.EPOCH.plusNanos(causeNs));
   }
 
   String strategy(@Nullable Object[] row) {

@@ -19,6 +19,9 @@ public final class FakeDisk implements Disk {
   private final Map<String, Inode> durable = new TreeMap<>();
   private final List<Change> unsynced = new ArrayList<>();
 
+  private final Map<String, Long> damages = new TreeMap<>();
+  private long restores;
+
   FakeDisk(FakeVolume volume) {
     this.volume = volume;
   }
@@ -30,13 +33,20 @@ public final class FakeDisk implements Disk {
     return sizes;
   }
 
+  /** Returns how often a file was damaged, wiped or replaced behind its owner's back. */
+  public long harms(String name) {
+    return restores + damages.getOrDefault(name, 0L);
+  }
+
   /** Damages a file behind its owner's back. */
   public void flipBit(String name, int position, int bit) {
+    damages.merge(name, 1L, Long::sum);
     Objects.requireNonNull(files.get(name), name).flipBit(position, bit);
   }
 
   /** Makes reads fail in the block that holds a position, until all of it is written anew. */
   public void makeUnreadable(String name, int position) {
+    damages.merge(name, 1L, Long::sum);
     Objects.requireNonNull(files.get(name), name).makeUnreadable(position);
   }
 
@@ -135,6 +145,7 @@ public final class FakeDisk implements Disk {
   }
 
   void restore(FakeDisk backup) {
+    restores++;
     unsynced.clear();
     durable.clear();
     backup.files.forEach((name, inode) -> durable.put(name, inode.copy()));

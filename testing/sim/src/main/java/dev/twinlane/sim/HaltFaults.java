@@ -1,5 +1,6 @@
 package dev.twinlane.sim;
 
+import dev.twinlane.fakes.FakeDisk;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -57,16 +58,29 @@ final class HaltFaults {
           AdminMessage.Latched latched = (AdminMessage.Latched) reply;
           if (latched.stage() == AdminMessage.HaltStage.LATCHED && latched.problem().isEmpty()) {
             stage.events.log(endpoint, "halt latched ahead of the log");
-            stage.checks.facts().halts().confirmed(endpoint, halt);
+            stage.checks.facts().halts().confirmed(endpoint, diskOf(endpoint), halt);
           }
         });
   }
 
-  /** The nodes that got the halt may not have known the strategy, or may have lost their disks. */
+  private FakeDisk diskOf(String endpoint) {
+    return stage.cluster.endpoints(stage.world.node(Names.nodeOf(endpoint))).stream()
+        .filter(one -> one.name().equals(endpoint))
+        .findAny()
+        .orElseThrow()
+        .disk();
+  }
+
+  /**
+   * The nodes that got the halt may not have known the strategy, or may have lost their disks. Only
+   * then is it given again: any other must reach the log by itself, or the trial never settles.
+   */
   private void lift(int lane, Entry.Halt halt, Runnable ended) {
     LogFacts facts = stage.checks.facts();
     if (!facts.halts().isLogged(lane, halt)) {
-      latch(Names.endpoint(Names.logNode(stage.dice.pick(List.of(Site.values()))), lane), halt);
+      if (!facts.halts().isKept(halt)) {
+        latch(Names.endpoint(Names.logNode(stage.dice.pick(List.of(Site.values()))), lane), halt);
+      }
       stage.world.after(2 * stage.plan.timeoutNs(), () -> lift(lane, halt, ended));
       return;
     }

@@ -183,6 +183,30 @@ class HaltScriptsTest {
     liftAndFinish(script);
   }
 
+  @Test
+  void aHaltOfAllHidesNoOtherAndEndsAlone() {
+    Script script = script(1);
+    halt(script, "juggler-1", false, EVERY_NODE);
+    script.runMs(200);
+    halt(script, ALL, false, EVERY_NODE);
+    script.runMs(200);
+    assertThat(script.lane(SOUTH_LOG).strategies())
+        .extracting(one -> one.strategy() + " under " + one.halts().size())
+        .containsExactlyInAnyOrder("0 under 1", "1 under 2", "2 under 1", "3 under 1");
+
+    script.command(new Entry.EndHalts(ALL, List.of(2L), "bob"));
+    long fromNs = script.nowNs();
+    script.runMs(1000);
+    assertThat(trading(script, fromNs)).containsExactly(0, 2, 3);
+    assertThat(script.lane(SOUTH_LOG).strategies().stream().flatMap(one -> one.halts().stream()))
+        .extracting(Entry.Halt::id)
+        .containsExactly(1L);
+
+    script.command(new Entry.EndHalts("juggler-1", List.of(1L), "ann"));
+    script.awaitTradingFrom(Site.NORTH);
+    script.finish();
+  }
+
   @Seeds
   void haltsInQuickSuccessionCancelNoLaterHedge(long seed) {
     Script script = script(seed);

@@ -45,6 +45,11 @@ public final class Selection {
     void take(@Nullable Object[] cells) throws IOException;
   }
 
+  /** Likewise, with the position of the row's report in its lane's log. */
+  public interface PlacedRows {
+    void take(long position, @Nullable Object[] cells) throws IOException;
+  }
+
   private final int clusterId;
   private final List<LaneReader> lanes;
   private final Filter filter;
@@ -124,6 +129,10 @@ public final class Selection {
 
   /** Passes on each row. */
   public void read(Rows rows) throws IOException {
+    readPlaced((position, cells) -> rows.take(cells));
+  }
+
+  public void readPlaced(PlacedRows rows) throws IOException {
     Report report = new Report();
     int types = filter.types().stream().mapToInt(Trail.Query::bit).sum();
     for (LaneReader lane : lanes) {
@@ -145,6 +154,7 @@ public final class Selection {
             StrategyHistory register = lane.register(report.order.strategy);
             if (!register.isVoid(position, report) && !repeats(report, register, cancelled)) {
               rows.take(
+                  position,
                   filter.isFills()
                       ? fill(lane, register, position, report)
                       : order(lane, register, report));

@@ -56,7 +56,9 @@ final class NodeAlerts {
       add(
           AlertKind.SITE_CANNOT_BE_LOST,
           site.label(),
-          survey.lost(site.other()) ? "the other site is lost" : Alert.some(obstacles, "; "));
+          survey.lost(site.other())
+              ? "the other site " + (survey.isLed(topology.lanes()) ? "is lost" : "is out of reach")
+              : Alert.some(obstacles, "; "));
     }
   }
 

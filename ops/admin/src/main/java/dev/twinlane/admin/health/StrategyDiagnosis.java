@@ -11,7 +11,9 @@ import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
 import dev.twinlane.node.admin.WorkerPath;
 import dev.twinlane.wire.Topology;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
@@ -46,7 +48,7 @@ final class StrategyDiagnosis {
         status.strategy(),
         status.name(),
         verdict.state,
-        verdict.detail,
+        detail(verdict, status, risk),
         lane,
         status.worker(),
         status.movingTo(),
@@ -66,6 +68,24 @@ final class StrategyDiagnosis {
         stopped,
         waiting,
         risk);
+  }
+
+  /** A strategy has one state, so its detail names whatever else would keep it from trading. */
+  private String detail(Verdict verdict, StrategyStatus status, RiskHealth risk) {
+    List<String> others = new ArrayList<>(risk.restraints());
+    if (!status.suspended().isEmpty()) {
+      others.add(StrategyState.SUSPENDED.label());
+    }
+    if (problems.containsKey(status.strategy())) {
+      others.add(StrategyState.FAULTED.label());
+    }
+    others.remove(verdict.state.label());
+    if (others.isEmpty() || verdict.state == StrategyState.RETIRED) {
+      return verdict.detail;
+    }
+    return (verdict.detail.isEmpty() ? "" : verdict.detail + "; ")
+        + "also "
+        + String.join(", ", others);
   }
 
   private Verdict judge(

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -64,7 +65,9 @@ class OperatorTest extends ScriptedNodes {
     assertThatThrownBy(() -> operator.deploy(new byte[1], deployments, Duration.ofMillis(300)))
         .isInstanceOf(IOException.class);
     assertThat(heard).doesNotContain("north.log/1 Command");
-    serve("south.log/1", request -> Answer.DONE);
+    Answer follower = new Answer("not the leader", true);
+    serve(
+        "south.log/1", request -> request instanceof AdminMessage.Command ? follower : Answer.DONE);
     operator.deploy(new byte[1], deployments, PATIENCE);
     assertThat(heard)
         .containsSubsequence("north.log/1 PutJar", "south.log/1 PutJar", "north.log/1 Command");
@@ -128,6 +131,46 @@ class OperatorTest extends ScriptedNodes {
     assertThatThrownBy(new StrategyClient(operator, none, 0, 1, 1, PATIENCE)::rebuild)
         .hasMessageContainingAll("nothing was done", "no memory");
     assertThat(heard).doesNotContain("north.log/1 Command");
+  }
+
+  @Test
+  void aHaltThatIsLiftedAtOnceIsNotTakenForAnOldOne() throws Exception {
+    var lifted = new AdminMessage.Latched(AdminMessage.HaltStage.LIFTED, true, true, false, "");
+    serve("south.log/0", request -> lifted);
+    serve("south.log/1", request -> lifted);
+
+    HaltOutcome outcome = operator.halt(Entry.Halt.ALL, false, "ann", "", PATIENCE);
+    assertThat(outcome.logged()).isTrue();
+    assertThat(outcome.liftedSince()).isTrue();
+  }
+
+  @Test
+  void whatOneLaneWouldRefuseIsLoggedInNone() throws Exception {
+    List<AdminMessage> taken = new CopyOnWriteArrayList<>();
+    serve("south.log/0", request -> taken.add(request) ? Answer.DONE : null);
+    serve("south.log/1", request -> new Answer("it was begun meanwhile", false));
+    Entry undo = new Entry.ReduceOnly(Entry.Halt.ALL, false, false, "ann");
+
+    assertThatThrownBy(() -> operator.commandAllLanes(undo, new Basis(List.of(7L, 9L)), PATIENCE))
+        .isInstanceOf(BadInputException.class);
+    assertThat(taken)
+        .isNotEmpty()
+        .allMatch(
+            one -> one instanceof AdminMessage.Command asked && asked.trial() && asked.seen() == 7);
+  }
+
+  @Test
+  void everyCopyOfACommandHasItsId() throws Exception {
+    List<Long> ids = new CopyOnWriteArrayList<>();
+    serve(
+        "south.log/0",
+        request -> {
+          ids.add(((AdminMessage.Command) request).id());
+          return ids.size() == 1 ? new Answer("busy", true) : Answer.DONE;
+        });
+    operator.command(0, REBUILD, PATIENCE);
+    operator.command(0, REBUILD, PATIENCE);
+    assertThat(ids.get(0)).isEqualTo(ids.get(1)).isNotEqualTo(ids.get(ids.size() - 1));
   }
 
   private static UnaryOperator<AdminMessage> describing(long changes, Answer toCommands) {

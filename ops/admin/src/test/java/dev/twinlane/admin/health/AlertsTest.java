@@ -116,7 +116,7 @@ class AlertsTest {
 
   @Test
   void mishapsOutlastTheirMomentByLogTime() {
-    mishaps = Mishaps.NONE.withMismatch(1).withCancellation(1, 1, 1);
+    mishaps = Mishaps.NONE.withMismatch(1).withCancellation(1, 1, 1, 1);
     logTimeNs = StrategyAlerts.RECENT_NS;
     assertThat(alerts()).containsExactly("HashMismatch s0", "IntentsCancelledUnsent s0");
     logTimeNs++;

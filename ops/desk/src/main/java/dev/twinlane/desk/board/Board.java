@@ -53,6 +53,7 @@ public record Board(
       int lane,
       String leader,
       boolean cutOff,
+      boolean marketOpen,
       @Nullable Long term,
       @Nullable Long position,
       @Nullable Integer strategies,
@@ -116,11 +117,12 @@ public record Board(
     }
     LaneStatus view = survey.lane(lane).orElse(null);
     return view == null
-        ? new Lane(lane, "", true, null, null, null, "")
+        ? new Lane(lane, "", true, false, null, null, null, "")
         : new Lane(
             lane,
             leader,
             survey.mayBeLedUnseen(topology, lane),
+            view.marketOpen(),
             view.member().term(),
             view.position(),
             view.strategies().size(),

@@ -14,37 +14,48 @@ import java.util.Map;
  *
  * @param state {@code up}, {@code behind} while it answers but cannot do its share, or {@code down}
  */
-public record Node(String name, String state, String detail, boolean handedOver) {
+public record Node(
+    String name, String state, String detail, boolean handedOver, boolean maintenance) {
+  private record Condition(String state, String detail) {}
+
   static Node of(String name, Settings settings, Health health) {
-    boolean handedOver = health.drained().contains(name);
+    Condition condition = condition(name, settings, health);
+    return new Node(
+        name,
+        condition.state,
+        condition.detail,
+        health.handedOver().contains(name),
+        health.maintenance().contains(name));
+  }
+
+  private static Condition condition(String name, Settings settings, Health health) {
     List<String> silences = lanesOf(name, health.unreachable());
     if (!silences.isEmpty()) {
-      return new Node(name, "down", silences.get(0), handedOver);
+      return new Condition("down", silences.get(0));
     } else if (Names.workerOf(name) == 0) {
-      return member(name, health.members().getOrDefault(name, List.of()));
+      return member(health.members().getOrDefault(name, List.of()));
     }
     List<WorkerHealth> lanes = lanesOf(name, health.workers());
     int loading = lanes.stream().mapToInt(WorkerHealth::loading).sum();
     long lagNs = lanes.stream().mapToLong(WorkerHealth::lagNs).max().orElse(0);
     if (loading > 0) {
-      return new Node(name, "behind", "loading " + loading, handedOver);
+      return new Condition("behind", "loading " + loading);
     } else if (lagNs > settings.readyLagNs()) {
-      return new Node(
-          name, "behind", String.format(Locale.ROOT, "%.1f s behind", lagNs / 1e9), handedOver);
+      return new Condition("behind", String.format(Locale.ROOT, "%.1f s behind", lagNs / 1e9));
     }
     int emitting = lanes.stream().mapToInt(WorkerHealth::emitting).sum();
     int replicas = lanes.stream().mapToInt(WorkerHealth::replicas).sum();
-    return new Node(name, "up", "emits " + emitting + "/" + replicas, handedOver);
+    return new Condition("up", "emits " + emitting + "/" + replicas);
   }
 
-  private static Node member(String name, List<MemberStatus> lanes) {
+  private static Condition member(List<MemberStatus> lanes) {
     for (MemberStatus lane : lanes) {
       if (!lane.waiting().isEmpty()) {
-        return new Node(name, "behind", lane.waiting(), false);
+        return new Condition("behind", lane.waiting());
       }
     }
     long led = lanes.stream().filter(lane -> lane.role().equals("leader")).count();
-    return new Node(name, "up", "leads " + led + "/" + lanes.size(), false);
+    return new Condition("up", "leads " + led + "/" + lanes.size());
   }
 
   private static <T> List<T> lanesOf(String node, Map<String, T> byEndpoint) {

@@ -2,6 +2,7 @@ package dev.twinlane.desk.board;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.twinlane.admin.health.Health.StrategyHealth;
+import dev.twinlane.admin.health.RiskHealth;
 import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.api.Prices;
 import dev.twinlane.engine.orders.Valuation;
@@ -22,6 +23,8 @@ public record Row(
     String name,
     StrategyState state,
     String detail,
+    List<String> restraints,
+    List<RiskHealth.Halt> halts,
     int lane,
     int worker,
     String home,
@@ -50,6 +53,8 @@ public record Row(
         health.name(),
         health.state(),
         health.detail(),
+        health.risk().restraints(),
+        health.risk().halts(),
         health.lane(),
         health.worker(),
         health.home(),

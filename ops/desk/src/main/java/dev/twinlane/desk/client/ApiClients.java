@@ -55,6 +55,12 @@ public final class ApiClients implements Closeable {
     }
   }
 
+  ApiClients(List<ApiClient> desks, Optional<ApiClient> local, int lanes) {
+    this.desks.addAll(desks);
+    this.local = local;
+    this.lanes = lanes;
+  }
+
   /** Runs a call on a thread that does not keep the process alive. */
   static void spawn(Runnable call) {
     Thread thread = new Thread(call, "api");
@@ -73,9 +79,22 @@ public final class ApiClients implements Closeable {
 
   /**
    * Returns the desk that reaches most of the cluster, or with none in reach the way that needs
-   * none.
+   * none. An action that it cannot record goes on to the next best.
    */
   public ApiClient best() throws IOException {
+    return new Detour(this, bestOfAll());
+  }
+
+  /** Returns the other ways, which stay this object's to close. */
+  Optional<ApiClients> without(ApiClient way) {
+    List<ApiClient> others = desks.stream().filter(desk -> !desk.equals(way)).toList();
+    Optional<ApiClient> direct = local.filter(one -> !one.equals(way));
+    return others.isEmpty() && direct.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new ApiClients(others, direct, lanes));
+  }
+
+  private ApiClient bestOfAll() throws IOException {
     BlockingQueue<Probe> answers = new LinkedBlockingQueue<>();
     desks.forEach(client -> spawn(() -> answers.add(probe(client))));
     long endNs = System.nanoTime() + PROBE.toNanos() * (local.isPresent() ? 1 : 5);

@@ -32,6 +32,9 @@ public final class ActionLog {
   public static final String FILE = "actions.jsonl";
   public static final String STARTED = "started";
 
+  /** How the answer begins when an action was not even started. Another desk may do it. */
+  public static final String UNRECORDED = "not done, since it cannot be recorded: ";
+
   /** How long an urgent action's answer waits for its record. */
   private static final long PATIENCE_MS = 1000;
 
@@ -134,7 +137,7 @@ public final class ActionLog {
       try {
         append(asked);
       } catch (IOException e) {
-        throw new IOException("not done, since it cannot be recorded: " + Failures.reason(e), e);
+        throw new IOException(UNRECORDED + Failures.reason(e), e);
       }
     }
     try {

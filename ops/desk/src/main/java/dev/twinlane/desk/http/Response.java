@@ -41,7 +41,7 @@ public record Response(
         status, contentType, bytes.length, out -> out.write(bytes), good, List.of());
   }
 
-  static Response problem(int status, String reason) throws IOException {
+  public static Response problem(int status, String reason) throws IOException {
     return of(status, JSON, Json.compact(new Problem(reason)), false);
   }
 

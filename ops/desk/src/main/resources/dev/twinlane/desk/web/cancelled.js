@@ -20,13 +20,22 @@ export function cancelledPanel(board, confirm) {
   const concerned = board.strategies.filter((strategy) => strategy.unacknowledged > 0);
   const total = concerned.reduce((sum, strategy) => sum + strategy.unacknowledged, 0);
   if (total === 0) return null;
-  const seen = Object.fromEntries(concerned.map((one) => [one.name, one.cancelledUnsent]));
-  const show = ({ orders, gaps }) => [
-    table(COLUMNS, orders.toReversed(), gaps, "The audit trail does not have them yet."),
-    orders.length < total &&
+  const all = {
+    count: total,
+    seen: Object.fromEntries(concerned.map((one) => [one.name, one.cancelledUnsent])),
+  };
+  // The counts come with the rows, so that the button acknowledges exactly those.
+  const show = ({ orders, seen, gaps }) => [
+    table(COLUMNS, orders, gaps, "The audit trail does not have them yet."),
+    h(
+      "div",
+      { class: "heading" },
       note(
-        `These are the newest ${orders.length}. twinlane cancelled --unacknowledged --limit N lists more.`,
+        orders.length < total &&
+          `These are the first ${orders.length}. The next are listed once they are acknowledged.`,
       ),
+      actionButton(confirm, acknowledge({ count: orders.length, seen }, all), "Acknowledge…"),
+    ),
   ];
   return panel(
     "cancelled",
@@ -34,7 +43,7 @@ export function cancelledPanel(board, confirm) {
       "warning",
       `${counted(total, "intent")} cancelled unsent, of ${counted(concerned.length, "strategy", "strategies")}`,
     ),
-    actionButton(confirm, acknowledge({ total, seen }), "Acknowledge…"),
-    h(Live, { path: "/api/unacknowledged", show }),
+    null,
+    h(Live, { path: "/api/unacknowledged?oldest=true", show }),
   );
 }

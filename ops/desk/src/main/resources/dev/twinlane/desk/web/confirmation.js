@@ -8,6 +8,7 @@ import { line, otherDesks } from "./parts.js";
 const SLOW_MS = 1000;
 
 function failureText(failure, board) {
+  if (typeof failure === "string") return line("bad", failure);
   if (failure instanceof Refusal) {
     return line(
       "bad",
@@ -18,19 +19,29 @@ function failureText(failure, board) {
 }
 
 export class Confirmation extends Component {
-  state = { busy: false, slow: false, outcome: null, failure: null };
+  state = { busy: false, slow: false, outcome: null, failure: null, body: undefined };
 
   componentDidMount() {
     this.base.showModal();
     // A stray Enter must not confirm.
     this.base.querySelector(".dismiss").focus();
+    this.#readForm();
+  }
+
+  /** The way by the other desk takes along what has been filled in. */
+  #readForm() {
+    const body = this.props.action.body(new FormData(this.base.querySelector("form")));
+    this.setState({ body });
+    return body;
   }
 
   async #submit(event) {
     event.preventDefault();
     if (this.state.busy) return;
     const { action, board } = this.props;
-    const body = action.body(new FormData(event.target));
+    const body = this.#readForm();
+    const objection = action.objection?.(body);
+    if (objection) return this.setState({ failure: objection });
     this.setState({ busy: true, slow: false, failure: null });
     const timer = setTimeout(() => this.setState({ slow: true }), SLOW_MS);
     try {
@@ -44,15 +55,16 @@ export class Confirmation extends Component {
   }
 
   /** Returns the way by the other desk, whenever this one may not get the action done. */
-  #detour({ action, board, silent }, { busy, slow, failure }) {
-    const unanswered = failure && !(failure instanceof Refusal && failure.status < 500);
+  #detour({ action, board, silent }, { busy, slow, failure, body }) {
+    const unanswered =
+      failure instanceof Error && !(failure instanceof Refusal && failure.status < 500);
     if (!silent && !unanswered && !(busy && slow && action.elsewhere)) return null;
     const why = silent ? `${board.desk} is silent. ` : "Or ask the other site: ";
     return h(
       "p",
       { class: "detour", role: "alert" },
       why,
-      action.elsewhere?.(board) ?? otherDesks(board),
+      action.elsewhere?.(board, body) ?? otherDesks(board),
     );
   }
 
@@ -64,7 +76,7 @@ export class Confirmation extends Component {
       { id: "confirmation", "aria-labelledby": "question", onClose },
       h(
         "form",
-        { onSubmit: (event) => this.#submit(event) },
+        { onSubmit: (event) => this.#submit(event), onInput: () => this.#readForm() },
         h("h2", { id: "question" }, action.title, asking && "?"),
         asking && this.#detour(this.props, this.state),
         asking && [h("p", null, action.effect), action.fields?.()],

@@ -1,10 +1,10 @@
 // The views that open over the page: one strategy, and the whole firm's exposure.
 import { Component, h } from "./preact.js";
 import { endReduceOnly, halt, lift, pause, reduceOnly, resume } from "./actions.js";
-import { capital, plain, profit } from "./format.js";
+import { TYPED, capital, plain, profit } from "./format.js";
 import { eventList } from "./lists.js";
 import { Live, count, money, price, shares, table, text, time } from "./listing.js";
-import { actionButton, note } from "./parts.js";
+import { actionButton, badge, line, note } from "./parts.js";
 import { stateBadge } from "./strategies.js";
 
 const SYMBOL = text("Symbol", "symbol");
@@ -65,7 +65,7 @@ class Sheet extends Component {
     this.base.showModal();
   }
 
-  render({ title, buttons, onClose, children }) {
+  render({ title, buttons, problem, onClose, children }) {
     const close = h("button", { autofocus: true, onClick: () => this.base.close() }, "Close view");
     return h(
       "dialog",
@@ -76,31 +76,38 @@ class Sheet extends Component {
         h("h2", { id: "details-title" }, title),
         h("div", { class: "controls" }, buttons, close),
       ),
-      children,
+      problem && line("bad", `Not live: ${problem} What you see is old.`),
+      h("div", { class: problem ? "stale" : "" }, children),
     );
   }
 }
 
 const part = (id, title, ...content) => h("section", { id }, h("h3", null, title), ...content);
 
-function buttons({ name, state }, board, confirm) {
+/** Each restraint has a button of its own, whichever of them gives the state its name. */
+function buttons({ name, state, restraints }, board, confirm) {
   const button = (action, words, attributes) =>
     actionButton(confirm, action(name, board), words, attributes);
+  const is = (restraint) => restraints.includes(restraint);
   return (
     state !== "retired" && [
-      state === "reduce-only"
+      is("reduce-only")
         ? button(endReduceOnly, "End reduce-only…")
         : button(reduceOnly, "Reduce only…"),
-      state !== "paused" && button(pause, "Pause…"),
-      ["paused", "faulted", "runaway"].includes(state) && button(resume, "Resume…"),
-      state === "halted" ? button(lift, "Lift…") : button(halt, "Halt…", { class: "danger" }),
+      !is("paused") && button(pause, "Pause…"),
+      (is("paused") || is("runaway") || state === "faulted") && button(resume, "Resume…"),
+      is("halted") && button(lift, "Lift…"),
+      button(halt, "Halt…", { class: "danger" }),
     ]
   );
 }
 
 /** An event names only a few strategies, so those of its workers and of its lane's leader count too. */
-function concerns({ name, lane, worker }, { source, kind, text }) {
+function concerns({ name, lane, worker }, { source, kind, text: full }) {
+  const [text] = full.split(TYPED);
   const ours = source.endsWith(`/${lane}`);
+  const restrained = text.match(/\b(?:halt|reduce-only) of (\S+)/)?.[1];
+  if (restrained) return restrained === name || (restrained === "*" && ours);
   const hosts = new RegExp(`\\.worker${worker}\\b`);
   const several = /^(granted |recalled )?\d+ strategies/.test(text);
   return (
@@ -112,7 +119,7 @@ function concerns({ name, lane, worker }, { source, kind, text }) {
   );
 }
 
-export function strategyDetails(strategy, board, confirm, onClose) {
+export function strategyDetails(strategy, board, problem, confirm, onClose) {
   const { name, detail, emitter, away, worker, lane, dayPnl } = strategy;
   const live = (path, show, everyMs) =>
     h(Live, { path: `${path}strategy=${encodeURIComponent(name)}`, show, everyMs });
@@ -121,8 +128,20 @@ export function strategyDetails(strategy, board, confirm, onClose) {
     : "nowhere";
   return h(
     Sheet,
-    { key: name, title: h("bdi", null, name), buttons: buttons(strategy, board, confirm), onClose },
-    h("p", null, stateBadge(strategy), " ", h("bdi", { class: "soft" }, plain(detail))),
+    {
+      key: name,
+      title: h("bdi", null, name),
+      buttons: buttons(strategy, board, confirm),
+      problem,
+      onClose,
+    },
+    h(
+      "p",
+      { id: "state" },
+      problem ? badge("unknown", `was ${strategy.state}`) : stateBadge(strategy),
+      " ",
+      h("bdi", { class: "soft" }, plain(detail)),
+    ),
     note(`Lane ${lane} · emits from ${from} · P&L today ${profit(dayPnl)}`),
     h(
       "div",
@@ -177,11 +196,11 @@ export function strategyDetails(strategy, board, confirm, onClose) {
   );
 }
 
-export function exposureDetails(onClose) {
+export function exposureDetails(problem, onClose) {
   const bySize = (a, b) => Math.abs(b.netValue ?? 0) - Math.abs(a.netValue ?? 0);
   return h(
     Sheet,
-    { title: "The firm's exposure", onClose },
+    { title: "The firm's exposure", problem, onClose },
     part(
       "unhedged",
       "Linked groups with a leg missing",

@@ -43,9 +43,17 @@ export function tally(strategies, key) {
 
 const JAVA_FAILURE = /\b(?:[a-z]\w*\.)*(?:[\w$]+\$)?([A-Z]\w*?)(?:Exception|Error)\b/g;
 
-/** Puts the name of a Java exception into words: "an error (illegal state)". */
-export const plain = (text) =>
+/** Where a halt's reason begins. From there on the words are an operator's own. */
+export const TYPED = /\bby [^:]{1,64}: /;
+
+const inWords = (text) =>
   text.replace(
     JAVA_FAILURE,
     (all, kind) => `an error (${kind.replace(/(?<=[a-z])(?=[A-Z])/g, " ").toLowerCase()})`,
   );
+
+/** Puts the name of a Java exception into words: "an error (illegal state)". */
+export function plain(text) {
+  const end = text.match(TYPED)?.index ?? text.length;
+  return inWords(text.slice(0, end)) + text.slice(end);
+}

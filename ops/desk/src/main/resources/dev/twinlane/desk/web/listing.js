@@ -1,10 +1,13 @@
 // Tables of what the desk's listings answer, kept up to date while they are on the page.
 import { Component, h } from "./preact.js";
 import { Feed, Refusal } from "./api.js";
-import { NONE, plain, preciseClock, profit, signed, whole } from "./format.js";
+import { NONE, duration, plain, preciseClock, profit, signed, whole } from "./format.js";
 import { line, note } from "./parts.js";
 
 const MAX_ROWS = 200;
+
+/** An answer may take long, but the last one must not pass for the present meanwhile. */
+const OVERDUE_MS = 4000;
 const PRICE = new Intl.NumberFormat("en-US", {
   minimumFractionDigits: 2,
   maximumFractionDigits: 4,
@@ -49,6 +52,7 @@ export function table(columns, rows, gaps, none) {
 export class Live extends Component {
   componentWillMount() {
     const { path, everyMs = 2000 } = this.props;
+    this.staleMs = everyMs + OVERDUE_MS;
     this.feed = new Feed(path, () => this.forceUpdate(), { everyMs, patienceMs: 30_000 });
   }
 
@@ -61,6 +65,10 @@ export class Live extends Component {
     const why = failure instanceof Refusal ? plain(failure.message) : "the desk does not answer";
     return [
       failure && line("bad", `Not live: ${why}.`),
+      !failure &&
+        value &&
+        this.feed.ageMs > this.staleMs &&
+        line("unknown", `This is ${duration(this.feed.ageMs)} old.`),
       value ? show(value) : !failure && note("Loading…"),
     ];
   }

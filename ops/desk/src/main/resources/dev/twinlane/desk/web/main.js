@@ -9,6 +9,7 @@ import {
   linkedHalt,
   reduceOnly,
   signOut,
+  under,
 } from "./actions.js";
 import { cancelledPanel } from "./cancelled.js";
 import { charts } from "./charts.js";
@@ -66,7 +67,7 @@ function current(feed) {
 }
 
 function header(board, ageMs, problem, confirm) {
-  const any = (state) => board?.strategies.some((strategy) => strategy.state === state);
+  const any = (restraint) => board && under(restraint, null, board).length > 0;
   const freshness = problem ? badge("bad", "Not live") : badge("good", "Live");
   const silent = problem ? [] : (board?.silentDesks ?? []);
   return h(
@@ -86,7 +87,7 @@ function header(board, ageMs, problem, confirm) {
       h("span", { id: "user", class: "soft" }, board && `${board.user}, ${board.role}`),
       board && actionButton(setPending, signOut, "Sign out…", { class: "plain" }),
       board && h("button", { class: "view", onClick: () => open(EXPOSURE) }, "Exposure"),
-      any("reduce-only") && actionButton(confirm, endReduceOnly(null), "End reduce-only…"),
+      any("reduce-only") && actionButton(confirm, endReduceOnly(null, board), "End reduce-only…"),
       actionButton(confirm, reduceOnly(null), "Reduce only…"),
       any("halted") && actionButton(confirm, lift(null, board), "Lift all halts…"),
       actionButton(confirm, halt(null), "Halt all…", { class: "danger" }),
@@ -104,10 +105,10 @@ function header(board, ageMs, problem, confirm) {
   );
 }
 
-function details(board, confirm) {
-  if (opened === EXPOSURE) return exposureDetails(() => open(null));
+function details(board, problem, confirm) {
+  if (opened === EXPOSURE) return exposureDetails(problem, () => open(null));
   const strategy = board.strategies.find(({ number }) => number === opened);
-  return strategy && strategyDetails(strategy, board, confirm, () => open(null));
+  return strategy && strategyDetails(strategy, board, problem, confirm, () => open(null));
 }
 
 function panels(board, stale, confirm) {
@@ -151,7 +152,7 @@ function drawPage() {
     [
       header(board, ageMs, problem, confirm),
       board && panels(board, problem !== null, confirm),
-      board && details(board, confirm),
+      board && details(board, problem, confirm),
       board &&
         pending &&
         h(Confirmation, {

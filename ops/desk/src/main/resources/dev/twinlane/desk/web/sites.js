@@ -1,6 +1,6 @@
 // Where things run: the sites and their links as a diagram, each site's nodes, and the lanes.
 import { h } from "./preact.js";
-import { handover, siteGone, takeBack } from "./actions.js";
+import { endMaintenance, handover, siteGone, takeBack } from "./actions.js";
 import { NONE, capital, counted, plain, whole } from "./format.js";
 import { actionButton, badge, panel } from "./parts.js";
 
@@ -22,54 +22,72 @@ function link({ from, to, state }) {
   );
 }
 
-function place(name, down) {
+export const silent = ({ nodes }) => nodes.every((node) => node.state === "down");
+
+/** Whether nodes that are silent here may be at work: they could lead a lane, or others hear them. */
+export const mayLiveUnseen = ({ lanes, links }) =>
+  lanes.some((lane) => lane.cutOff) ||
+  links.some(({ from, to, state }) => from === "north" && to === "south" && state === "up");
+
+function place(name, down, unsure) {
   const [x, y] = PLACES[name];
   return h(
     "g",
     { class: `place ${name} ${down ? "down" : ""}` },
     h("rect", { x: x - 52, y: y - 13, width: 104, height: 26, rx: 6 }),
-    h("text", { x, y }, down ? `✕ ${capital(name)}` : capital(name)),
+    h("text", { x, y }, down ? `${unsure ? "?" : "✕"} ${capital(name)}` : capital(name)),
   );
 }
 
 function diagram(board) {
+  const links = board.links.map(link);
+  const unsure = mayLiveUnseen(board);
   return h(
     "svg",
     { viewBox: "0 0 420 124", role: "group", "aria-label": "Links" },
-    board.links.map(link),
-    board.sites.map((site) =>
-      place(
-        site.name,
-        site.nodes.every((node) => node.state === "down"),
-      ),
-    ),
+    links,
+    board.sites.map((site) => place(site.name, silent(site), unsure)),
     place("exchange", false),
-    place("witness", board.witness.state === "down"),
+    place("witness", board.witness.state === "down", unsure),
   );
 }
 
-function node({ name, state, detail, handedOver }, confirm) {
+const inMaintenance = ({ name, maintenance }, board, confirm) =>
+  maintenance && [
+    badge("stopped", "in maintenance"),
+    actionButton(confirm, endMaintenance(name, board), "End…"),
+  ];
+
+function node(one, wholeSite, board, confirm) {
+  const { name, state, detail, handedOver } = one;
   const shortName = name.slice(name.indexOf(".") + 1);
   return h(
     "li",
     { key: name, title: `${name}: ${plain(detail)}` },
     badge(NODE_TONES[state], shortName),
     h("span", { class: "soft" }, state === "down" ? "unreachable" : plain(detail)),
-    handedOver && actionButton(confirm, takeBack(name), "Undo…"),
+    handedOver &&
+      !wholeSite && [
+        badge("stopped", "handed over"),
+        actionButton(confirm, takeBack(name, board), "Undo…"),
+      ],
+    inMaintenance(one, board, confirm),
   );
 }
 
-function siteButton({ name, nodes, handedOver, gone, obstacles }, confirm) {
+function siteButton({ name, nodes, handedOver, gone, obstacles }, board, confirm) {
   if (gone) return badge("stopped", "declared gone");
   if (nodes.some((one) => one.name.includes(".log") && one.state === "down")) {
-    return actionButton(confirm, siteGone(name), "Declare gone…");
+    return mayLiveUnseen(board)
+      ? badge("unknown", "out of reach")
+      : actionButton(confirm, siteGone(name, board), "Declare gone…");
   }
   return handedOver
-    ? actionButton(confirm, takeBack(name), "Undo…")
+    ? actionButton(confirm, takeBack(name, board), "Undo…")
     : actionButton(confirm, handover(name, obstacles[0] && plain(obstacles[0])), "Hand over…");
 }
 
-function site(place, confirm) {
+function site(place, board, confirm) {
   const { name, nodes, handedOver } = place;
   return h(
     "div",
@@ -79,12 +97,12 @@ function site(place, confirm) {
       { class: "heading" },
       h("h3", null, capital(name)),
       handedOver && badge("stopped", "handed over"),
-      siteButton(place, confirm),
+      siteButton(place, board, confirm),
     ),
     h(
       "ul",
       null,
-      nodes.map((one) => node(one, handedOver ? null : confirm)),
+      nodes.map((one) => node(one, handedOver, board, confirm)),
     ),
   );
 }
@@ -93,9 +111,11 @@ export function sites(board, confirm) {
   const both = h(
     "div",
     { class: "sites" },
-    board.sites.map((one) => site(one, confirm)),
+    board.sites.map((one) => site(one, board, confirm)),
   );
-  return panel("sites", "Sites and links", null, diagram(board), both);
+  const witness = inMaintenance(board.witness, board, confirm);
+  const aside = witness && h("span", null, "Witness ", witness);
+  return panel("sites", "Sites and links", aside, diagram(board), both);
 }
 
 function lane({ lane, leader, term, position, strategies, halt }) {

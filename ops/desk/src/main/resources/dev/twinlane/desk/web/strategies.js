@@ -140,9 +140,36 @@ function row(strategy, { board, confirm, open }) {
   );
 }
 
+const pageTop = (element) => element.getBoundingClientRect().top + scrollY;
+
 export class StrategyTable extends Component {
   state = { search: "", filter: "All strategies", column: COLUMNS[1], direction: 1, page: 0 };
   #listed = [];
+
+  #top = null;
+  #watcher = new ResizeObserver(() => this.#holdStill());
+
+  componentDidMount() {
+    this.#watcher.observe(document.querySelector("header"));
+    this.#watcher.observe(this.base.parentElement);
+  }
+
+  componentWillUnmount() {
+    this.#watcher.disconnect();
+  }
+
+  /** While the pointer is on the rows, they stay put although panels above them come and go. */
+  #holdStill() {
+    this.base.style.top = "";
+    if (this.#top !== null) this.base.style.top = `${this.#top - pageTop(this.base)}px`;
+  }
+
+  #point(atRows) {
+    this.#top = atRows ? pageTop(this.base) : null;
+    // A page that got shorter would scroll.
+    document.body.style.minHeight = atRows ? `${document.documentElement.scrollHeight}px` : "";
+    this.#holdStill();
+  }
 
   #choose(choice) {
     this.setState({ page: 0, ...choice });
@@ -226,6 +253,10 @@ export class StrategyTable extends Component {
       COLUMNS.map((column) => this.#heading(column)),
       h("td"),
     );
+    const pointer = {
+      onPointerEnter: () => this.#point(true),
+      onPointerLeave: () => this.#point(false),
+    };
     return panel(
       "strategies",
       "Strategies",
@@ -233,7 +264,7 @@ export class StrategyTable extends Component {
       h(
         "div",
         { class: "sheet" },
-        h("table", null, h("thead", null, head), h("tbody", null, rows)),
+        h("table", null, h("thead", null, head), h("tbody", pointer, rows)),
       ),
       listed.length === 0 &&
         note(strategies.length ? "No strategy matches." : "No strategy is known."),

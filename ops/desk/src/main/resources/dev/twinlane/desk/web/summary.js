@@ -2,6 +2,7 @@
 import { h } from "./preact.js";
 import { NONE, capital, counted, duration, plain, profit, short, tally, whole } from "./format.js";
 import { badge, note, otherDesks } from "./parts.js";
+import { mayLiveUnseen, silent } from "./sites.js";
 
 const RECENT_POINTS = 10;
 
@@ -18,7 +19,10 @@ function tile(id, tone, title, figure, ...details) {
 
 function trading(board, stale) {
   const live = board.strategies.filter((strategy) => strategy.state !== "retired");
-  const active = live.filter((strategy) => strategy.state === "trading");
+  const active = live.filter(
+    ({ state, lane }) =>
+      state === "trading" || (state === "reduce-only" && board.lanes[lane].marketOpen),
+  );
   const bySite = tally(active, "emitter");
   const shares = board.sites.map(({ name }) => [name, bySite.get(name) ?? 0]);
   const idle = [...tally(live, "state")].filter(([state]) => state !== "trading");
@@ -53,13 +57,15 @@ function trading(board, stale) {
   );
 }
 
-const lost = ({ nodes }) => nodes.every((node) => node.state === "down");
-
-function siteLoss({ name, nodes, obstacles, obstacleCount }, otherLost, stale) {
+function siteLoss({ name, nodes, obstacles, obstacleCount }, otherLost, board, stale) {
   const [id, title] = [`lose-${name}`, `Can ${capital(name)} be lost now?`];
   if (stale)
     return tile(id, "unknown", title, badge("unknown", "Unknown"), note("The page is not live."));
-  if (!otherLost && lost({ nodes })) {
+  if (board.sites.some(silent) && mayLiveUnseen(board)) {
+    const why = "One site is out of this desk's reach, and may be trading. ";
+    return tile(id, "unknown", title, badge("unknown", "Unknown"), note(why, otherDesks(board)));
+  }
+  if (!otherLost && silent({ nodes })) {
     return tile(
       id,
       "warning",
@@ -115,7 +121,9 @@ function pnl({ strategies, lanes, day }) {
 }
 
 export function summary(board, points, stale) {
-  const losses = board.sites.map((site, i) => siteLoss(site, lost(board.sites[1 - i]), stale));
+  const losses = board.sites.map((site, i) =>
+    siteLoss(site, silent(board.sites[1 - i]), board, stale),
+  );
   return h(
     "div",
     { class: "tiles" },

@@ -10,27 +10,51 @@ import dev.twinlane.io.Since;
  * @param lastCancelledNs when an intent was last cancelled unsent
  * @param unacknowledged how many of those intents no operator has acknowledged. They are the latest
  * @param oldestCauseNs no such intent has an earlier cause
+ * @param runPosition where the first cancellation stands since none was left unacknowledged, or 0
+ * @param runIntents how many were cancelled from there on
  */
 public record Mishaps(
     long mismatches,
     long lastMismatchNs,
     long lastCancelledNs,
     @Since(2) long unacknowledged,
-    @Since(2) long oldestCauseNs) {
-  public static final Mishaps NONE = new Mishaps(0, 0, 0, 0, 0);
+    @Since(2) long oldestCauseNs,
+    @Since(3) long runPosition,
+    @Since(3) long runIntents) {
+  public static final Mishaps NONE = new Mishaps(0, 0, 0, 0, 0, 0, 0);
 
-  public Mishaps withMismatch(long timeNs) {
-    return new Mishaps(mismatches + 1, timeNs, lastCancelledNs, unacknowledged, oldestCauseNs);
+  public Mishaps {
+    runIntents = Math.max(runIntents, unacknowledged);
   }
 
-  public Mishaps withCancellation(long timeNs, int intents, long causeNs) {
-    long oldestNs = unacknowledged == 0 ? causeNs : Math.min(oldestCauseNs, causeNs);
-    return new Mishaps(mismatches, lastMismatchNs, timeNs, unacknowledged + intents, oldestNs);
+  public Mishaps withMismatch(long timeNs) {
+    return new Mishaps(
+        mismatches + 1,
+        timeNs,
+        lastCancelledNs,
+        unacknowledged,
+        oldestCauseNs,
+        runPosition,
+        runIntents);
+  }
+
+  public Mishaps withCancellation(long position, long timeNs, int intents, long causeNs) {
+    return unacknowledged == 0
+        ? new Mishaps(mismatches, lastMismatchNs, timeNs, intents, causeNs, position, intents)
+        : new Mishaps(
+            mismatches,
+            lastMismatchNs,
+            timeNs,
+            unacknowledged + intents,
+            Math.min(oldestCauseNs, causeNs),
+            runPosition,
+            runIntents + intents);
   }
 
   /** Acknowledges all but the latest {@code unseen}. */
   public Mishaps acknowledgedBut(long unseen) {
     long left = Math.max(0, Math.min(unacknowledged, unseen));
-    return new Mishaps(mismatches, lastMismatchNs, lastCancelledNs, left, oldestCauseNs);
+    return new Mishaps(
+        mismatches, lastMismatchNs, lastCancelledNs, left, oldestCauseNs, runPosition, runIntents);
   }
 }

@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
  * disk, and only the log can take one away.
  */
 public final class PendingHalts {
-  private static final String FILE = "halts";
+  public static final String FILE = "halts";
   private static final int MOST = 4096;
   private static final Codec<Stored> CODEC = new Codec<>(Stored.class, 1, List.of(Stored.class));
   private static final Pattern OPERATOR = Pattern.compile("\\P{C}{1,64}");

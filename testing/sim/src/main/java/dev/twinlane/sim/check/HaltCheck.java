@@ -2,6 +2,8 @@ package dev.twinlane.sim.check;
 
 import static dev.twinlane.sim.Events.violation;
 
+import dev.twinlane.fakes.FakeDisk;
+import dev.twinlane.node.admin.PendingHalts;
 import dev.twinlane.sim.Events;
 import dev.twinlane.sim.Plan;
 import dev.twinlane.wire.Deployment;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 
@@ -21,16 +24,6 @@ import java.util.stream.Stream;
  */
 public final class HaltCheck {
   private static final long NEVER = Long.MAX_VALUE;
-
-  private static final List<String> DISK_HARMS =
-      List.of(
-          "fault: wiped disk",
-          "fault: old disk",
-          "fault: flipped bits",
-          "fault: read errors",
-          "fault: site declared gone",
-          "fault: worker that never returns",
-          "lost with the status's leave");
 
   private final Plan plan;
   private final Events events;
@@ -42,8 +35,8 @@ public final class HaltCheck {
     final long id;
     final Deployment strategy;
 
-    /** By worker, how many disks had been harmed when it confirmed. */
-    final Map<String, Long> confirmed = new HashMap<>();
+    /** By the endpoints that confirmed it, whether their files of halts are as they left them. */
+    final Map<String, BooleanSupplier> confirmed = new HashMap<>();
 
     long loggedNs = NEVER;
     long loggedAt = NEVER;
@@ -67,9 +60,18 @@ public final class HaltCheck {
         .forEach(deployment -> halts.add(new Halt(order.id(), deployment)));
   }
 
-  /** A worker says that the halt is on its disk. */
-  public void confirmed(String endpoint, Entry.Halt order) {
-    withId(order.id()).forEach(halt -> halt.confirmed.put(endpoint, disksHarmed()));
+  /** A node says that the halt is on its disk. */
+  public void confirmed(String endpoint, FakeDisk disk, Entry.Halt order) {
+    long harms = disk.harms(PendingHalts.FILE);
+    withId(order.id())
+        .forEach(
+            halt -> halt.confirmed.put(endpoint, () -> disk.harms(PendingHalts.FILE) == harms));
+  }
+
+  /** Returns whether some node has confirmed a halt, and has no excuse for losing it. */
+  public boolean isKept(Entry.Halt order) {
+    return withId(order.id())
+        .anyMatch(halt -> halt.confirmed.keySet().stream().anyMatch(node -> keeps(halt, node)));
   }
 
   public boolean isLogged(int lane, Entry.Halt order) {
@@ -107,7 +109,7 @@ public final class HaltCheck {
     if (holding(order)
         .anyMatch(
             halt ->
-                halt.confirmed.getOrDefault(endpoint, -1L) == disksHarmed()
+                keeps(halt, endpoint)
                     || events.nowNs() - leaseNs.applyAsLong(halt.strategy.lane())
                         > halt.loggedNs)) {
       throw violation("halt:", endpoint, "sends", OrderCheck.describe(order));
@@ -131,7 +133,8 @@ public final class HaltCheck {
   }
 
   /** Until the log holds a halt, it is only as safe as the disks that do. */
-  private long disksHarmed() {
-    return DISK_HARMS.stream().mapToLong(harm -> events.counts().getOrDefault(harm, 0L)).sum();
+  private static boolean keeps(Halt halt, String endpoint) {
+    BooleanSupplier unharmed = halt.confirmed.get(endpoint);
+    return unharmed != null && unharmed.getAsBoolean();
   }
 }

@@ -230,7 +230,8 @@ public final class LaneState {
     } else if (report.epoch == hosted.right.epoch() && !fromExchange) {
       if (!hosted.right.hasCancelled(report.order.id)) {
         hosted.right = hosted.right.withCancelled(report.order.id, intents, report.sequence);
-        hosted.mishaps = hosted.mishaps.withCancellation(timeNs, intents, report.order.causeTimeNs);
+        hosted.mishaps =
+            hosted.mishaps.withCancellation(position, timeNs, intents, report.order.causeTimeNs);
       }
       listener.onCancelled(hosted, report.order.id);
     }

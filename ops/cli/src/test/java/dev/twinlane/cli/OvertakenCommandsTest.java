@@ -1,0 +1,155 @@
+package dev.twinlane.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.admin.client.Basis;
+import dev.twinlane.admin.client.Users;
+import dev.twinlane.admin.fleet.Fleet;
+import dev.twinlane.admin.fleet.Plan;
+import dev.twinlane.desk.Desk;
+import dev.twinlane.desk.FleetRoutes;
+import dev.twinlane.desk.http.Response;
+import dev.twinlane.desk.http.Route;
+import dev.twinlane.desk.http.Router;
+import dev.twinlane.host.Console;
+import dev.twinlane.io.Names;
+import dev.twinlane.server.Json;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Commands that another operator's overtakes, on real processes. */
+@Timeout(300)
+class OvertakenCommandsTest {
+  private static final String NODE = "node --print-command";
+  private static final String DEPLOY =
+      "deploy --jar "
+          + LocalCluster.JAR
+          + " --class dev.twinlane.examples.MarketMaker --home north --symbols 0,1 --name ";
+
+  @TempDir Path directory;
+  private LocalCluster cluster;
+  private Desk desk;
+  private Router router;
+
+  @Test
+  void aCommandUndoesNothingThatItsOperatorHadNotSeen() throws Exception {
+    try (LocalCluster started = new LocalCluster(directory);
+        Console console = new Console(new PrintStream(OutputStream.nullOutputStream()))) {
+      cluster = started;
+      cluster.startOnDemoMarket();
+      cluster.run(DEPLOY + "a").succeeded();
+      cluster.run(DEPLOY + "b --max-notional 500000").succeeded();
+      try (Desk opened = new Desk(directory, Names.OPERATOR, console)) {
+        desk = opened;
+        router = desk.router();
+        applyDoesOnlyWhatItsPlanShowed();
+        resumeEndsNoLaterPauseOrRunaway();
+        liftingThatWaitsForAMajorityLeavesALaterHalt();
+        haltsAreLiftedOneByOne();
+      }
+    }
+  }
+
+  private void applyDoesOnlyWhatItsPlanShowed() throws IOException {
+    Fleet.Target fleet =
+        read(
+            router.answer(Users.operator("ann"), Route.GET, URI.create("/api/fleet"), new byte[0]),
+            Fleet.Target.class);
+    var apply =
+        new FleetRoutes.Change(new Fleet.Target(fleet.strategies(), true), null, false, 0, 60);
+
+    Plan plan = read(post("/api/uploads/plan?action=apply", apply), Plan.class);
+    cluster.run("set b --max-notional 1000 --operator bob").succeeded();
+    refused(post("/api/apply", apply.basedOn(plan)), "b was changed meanwhile by bob");
+
+    plan = read(post("/api/uploads/plan?action=apply", apply), Plan.class);
+    cluster.run(DEPLOY + "c --operator bob").succeeded();
+    refused(post("/api/apply", apply.basedOn(plan)), "c was deployed meanwhile by bob");
+    assertThat(cluster.run("show b c").succeeded())
+        .contains("notional 1000,")
+        .doesNotContain("retired");
+
+    plan = read(post("/api/uploads/plan?action=apply", apply), Plan.class);
+    assertThat(post("/api/apply", apply.basedOn(plan)).text())
+        .contains("b is as listed", "c is retired");
+  }
+
+  private void resumeEndsNoLaterPauseOrRunaway() throws Exception {
+    cluster.run("pause a").succeeded();
+    List<Long> seen = Basis.now(desk.operator()).positions();
+    cluster.run("pause a --operator bob").succeeded();
+    refused(post("/api/resume", Map.of("strategy", "a", "seen", seen)), "changed meanwhile by bob");
+
+    cluster.run("set b --max-notional 1 --runaway-denials 1").succeeded();
+    cluster.run("open-market").succeeded();
+    cluster.await("show b", "latched off");
+    cluster.run("pause b").succeeded();
+    seen = Basis.now(desk.operator()).positions();
+    refused(
+        post("/api/resume", Map.of("strategy", "b", "seen", seen, "restraints", List.of("paused"))),
+        "latched off as a runaway meanwhile");
+  }
+
+  private void liftingThatWaitsForAMajorityLeavesALaterHalt() throws Exception {
+    cluster.run("halt a --reason first").succeeded();
+    cluster.stop("witness");
+    cluster.stop("south.log");
+    cluster.awaitStatus("lane 0: no leader");
+    cluster.awaitStatus("lane 1: no leader");
+
+    // This desk looks at the cluster only for a request, and a lifting does so when it waits.
+    CountDownLatch waiting = new CountDownLatch(1);
+    desk.views().onView(view -> waiting.countDown());
+    var lifting =
+        new FutureTask<>(() -> post("/api/lift", Map.of("strategy", "a", "timeoutSeconds", 120)));
+    new Thread(lifting).start();
+    waiting.await();
+    cluster.await("halt --all --reason second --timeout 1", "Halted at north.log");
+    cluster.start(NODE, "witness");
+    cluster.start(NODE, "south.log");
+
+    assertThat(lifting.get().text())
+        .contains("Lifted the halt of a, by admin: first")
+        .doesNotContain("Lifted the halt of a, by admin: second");
+    cluster.await("show a", "second (halt of all");
+    assertThat(cluster.run("show a").out()).doesNotContain("first");
+  }
+
+  private void haltsAreLiftedOneByOne() throws InterruptedException {
+    cluster.await("halt b --reason own", "The log holds");
+    Matcher id = Pattern.compile("halt of all, ID (\\w+)").matcher(cluster.run("status").out());
+    assertThat(id.find()).isTrue();
+    cluster.run("lift --all --halt nonsense").refused("is not a halt's ID");
+    cluster.run("lift --all --halt 1").refused("no such halt stands");
+    assertThat(cluster.run("lift --all --halt " + id.group(1)).succeeded())
+        .contains("by admin: second", "STILL HALTED, under another halt: b, by admin: own");
+    assertThat(cluster.run("show a").out()).doesNotContain("HALTED");
+    assertThat(cluster.run("show b").out()).contains("halted, paused, runaway");
+  }
+
+  private Response post(String target, Object body) throws IOException {
+    return router.answer(Users.operator("ann"), Route.POST, URI.create(target), Json.compact(body));
+  }
+
+  private static <T> T read(Response response, Class<T> type) {
+    return Json.parse(response.text().getBytes(StandardCharsets.UTF_8), type);
+  }
+
+  private static void refused(Response response, String cause) {
+    assertThat(response.text()).contains(cause);
+    assertThat(response.status()).isEqualTo(400);
+  }
+}
