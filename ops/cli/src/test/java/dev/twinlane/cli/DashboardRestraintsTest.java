@@ -118,12 +118,15 @@ class DashboardRestraintsTest extends DashboardRig {
   }
 
   private void rowsStayUnderThePointerWhenIntentsAreCancelled() {
+    // From here on only maker-10 has intents cancelled, however busy the machine is.
+    cluster.run("set * --max-age-ms 60000").succeeded();
     cluster.run("acknowledge --all").succeeded();
+    assertThat(page.locator("#cancelled")).hasCount(0);
     Locator halt = button("Halt maker-10");
     halt.hover();
     BoundingBox aimedAt = halt.boundingBox();
     cluster.run("set maker-10 --max-age-ms 1 --param orders_per_second=0:200").succeeded();
-    awaitText("#cancelled", "maker-10");
+    awaitText("#cancelled tbody", "maker-10");
     page.mouse().click(aimedAt.x + aimedAt.width / 2, aimedAt.y + aimedAt.height / 2);
     assertThat(page.locator("dialog h2")).hasText("Halt maker-10?");
     button("Go back").click();

@@ -108,6 +108,20 @@ abstract class DashboardRig {
     }
   }
 
+  /** Waits until no order rests, and the workers have had an answer to all that they decided. */
+  void awaitNothingUnderWay() throws Exception {
+    while (exchange().restingOrders() > 0
+        || !cluster
+            .run("orders --json")
+            .out()
+            .matches("(?s).*\"orders\" : \\[ ].*\"gaps\" : \\[ ].*")
+        || operator.survey(PATIENCE).workers().values().stream()
+            .flatMap(worker -> worker.replicas().stream())
+            .anyMatch(replica -> replica.outbox() > 0)) {
+      Thread.sleep(100);
+    }
+  }
+
   ExchangeControl.Status exchange() throws IOException {
     return (ExchangeControl.Status)
         SimulatedExchange.ask(operator::ask, new ExchangeControl.GetStatus(false), PATIENCE);

@@ -275,12 +275,9 @@ class DashboardTest extends DashboardRig {
     press("Escape");
     awaitText("#trading", "3 halted");
 
-    while (exchange().restingOrders() > 0) {
-      Thread.sleep(100);
-    }
-    Thread.sleep(1000);
+    awaitNothingUnderWay();
     long reports = exchange().nextReportSequence();
-    Thread.sleep(2000);
+    Thread.sleep(2000); // a longer wait could only show more
     assertThat(exchange().nextReportSequence()).as("reports while halted").isEqualTo(reports);
   }
 

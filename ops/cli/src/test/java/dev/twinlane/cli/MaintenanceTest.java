@@ -63,6 +63,7 @@ class MaintenanceTest {
     restart("south.worker1", "north.log");
     restart("witness", "north.log");
     restart("north.log", "witness");
+    aWorkerStaysInMaintenanceWhenItsLogNodeComesOut();
     replaceSouthLog();
     cluster.run("maintenance begin exchange").refused("nothing can stand in");
 
@@ -98,6 +99,14 @@ class MaintenanceTest {
     cluster.powerOff(node);
     cluster.start(NODE, node);
     cluster.run("maintenance end " + node).succeeded();
+  }
+
+  private void aWorkerStaysInMaintenanceWhenItsLogNodeComesOut() {
+    cluster.run("maintenance begin north.worker1").succeeded();
+    cluster.run("maintenance begin north.log").succeeded();
+    cluster.run("maintenance end north.log").succeeded();
+    assertThat(cluster.run("status").out()).contains("drained  north.worker1", "0 from north");
+    cluster.run("maintenance end north.worker1").succeeded();
   }
 
   /** North dials South, so it must learn the new address. Then the old machine comes back. */

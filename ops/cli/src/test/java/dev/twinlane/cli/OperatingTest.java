@@ -2,10 +2,13 @@ package dev.twinlane.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,10 +105,9 @@ class OperatingTest {
 
     CompletableFuture<Outcome> audit =
         CompletableFuture.supplyAsync(() -> cluster.run("lab audit DIR/market.toml --out DIR/out"));
-    while (!Files.exists(directory.resolve("out/open-ns.txt")) && !audit.isDone()) {
+    while (!hasWatchedFor(Duration.ofSeconds(3)) && !audit.isDone()) {
       Thread.sleep(100);
     }
-    Thread.sleep(3000);
     cluster.powerOff("north.log");
     cluster.powerOff("north.worker1");
 
@@ -118,6 +120,18 @@ class OperatingTest {
     assertThat(directory.resolve("out/report.json"))
         .content()
         .containsPattern("\"bytes_between_sites\" : [1-9]\\d{5,}");
+  }
+
+  /** Returns whether the audit has seen North trade for so long, and has copied hashes of it. */
+  private boolean hasWatchedFor(Duration time) throws IOException {
+    Path looks = directory.resolve("out/status.csv");
+    File[] hashes = directory.resolve("out/hash-logs").toFile().listFiles();
+    return Files.exists(looks)
+        && hashes != null
+        && Stream.of(hashes).anyMatch(f -> f.getName().startsWith("north") && f.length() > 0)
+        && Files.readAllLines(looks).stream()
+            .filter(row -> row.contains(",north.worker1/"))
+            .anyMatch(row -> Long.parseLong(row.split(",", 2)[0]) > time.toNanos());
   }
 
   private void init(String market) throws IOException {

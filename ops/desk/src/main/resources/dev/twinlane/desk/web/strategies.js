@@ -147,11 +147,11 @@ export class StrategyTable extends Component {
   #listed = [];
 
   #top = null;
-  #watcher = new ResizeObserver(() => this.#holdStill());
+  // It must act before the browser looks again at what is under the pointer. News of a resize is later.
+  #watcher = new MutationObserver(() => this.#holdStill());
 
   componentDidMount() {
-    this.#watcher.observe(document.querySelector("header"));
-    this.#watcher.observe(this.base.parentElement);
+    this.#watcher.observe(document.body, { childList: true, characterData: true, subtree: true });
   }
 
   componentWillUnmount() {
