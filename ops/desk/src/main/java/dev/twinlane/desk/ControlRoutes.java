@@ -1,7 +1,6 @@
 package dev.twinlane.desk;
 
 import dev.twinlane.admin.client.Basis;
-import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.desk.http.Reply;
@@ -9,13 +8,13 @@ import dev.twinlane.desk.http.Route;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
-import dev.twinlane.log.Trouble;
-import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The actions on a whole site, or on one of its workers. */
@@ -123,41 +122,24 @@ public record ControlRoutes(Desk desk) {
     Basis seen = Basis.of(desk.operator(), body.seen);
     // Each lane judges for itself, so one could log what another refuses. All are looked at first.
     long startNs = System.nanoTime();
-    for (String doubt = doubt(site); !doubt.isEmpty(); doubt = doubt(site)) {
+    Topology topology = desk.config().topology();
+    Absence absence = Absence.of(site, topology, desk.survey());
+    while (!absence.doubt().isEmpty()) {
       if (System.nanoTime() - startNs > timeout.toNanos()
           || Thread.currentThread().isInterrupted()) {
-        throw new IOException("nothing is declared, since " + doubt);
+        throw new IOException("nothing is declared, since " + absence.doubt());
       }
+      absence = Absence.of(site, topology, desk.survey());
     }
-    desk.operator().commandAllLanes(new Entry.SiteGone(site), seen, timeout);
+    Map<Integer, List<Entry>> byLane = new TreeMap<>();
+    absence.lanes().forEach(lane -> byLane.put(lane, List.of(new Entry.SiteGone(site))));
+    desk.operator().command(byLane, seen, timeout);
     return Reply.message(
         site.label()
-            + " is declared gone. When it returns, it is rebuilt from "
+            + " is declared gone"
+            + (byLane.size() == topology.lanes() ? "" : " in lanes " + absence.lanes() + " only")
+            + ". When it returns, it is rebuilt from "
             + site.other().label()
             + ".");
-  }
-
-  /**
-   * Returns why a site is not yet known to be out of touch, or nothing. Throws if it is at work.
-   */
-  private String doubt(Site site) {
-    Topology topology = desk.config().topology();
-    Survey survey = desk.survey();
-    String doubt = "";
-    for (int lane = 0; lane < topology.lanes(); lane++) {
-      String node = topology.logNodes().name(site, lane);
-      String other = topology.logNodes().endpoint(site.other(), lane);
-      LaneStatus own = survey.lanes().get(Names.endpoint(node, lane));
-      LaneStatus survivor = survey.lanes().get(other);
-      boolean heard =
-          survivor != null && !survivor.member().troubles().contains(Trouble.outOfTouch(node));
-      if (own != null && (heard || own.member().role().equals("leader"))) {
-        throw new BadInputException(
-            site.label() + " is not gone: " + node + " takes part in lane " + lane);
-      } else if (survivor == null || heard) {
-        doubt = other + (heard ? " is still in touch with " + node : " does not answer");
-      }
-    }
-    return doubt;
   }
 }

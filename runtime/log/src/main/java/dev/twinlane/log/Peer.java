@@ -79,6 +79,11 @@ public final class Peer implements LinkHandler {
     return inTouch() && !has(Flags.RECOVERING);
   }
 
+  /** Returns whether the peer is active, and its disk takes batches. */
+  boolean stores() {
+    return canVote() && !has(Flags.NO_ROOM);
+  }
+
   /** Returns whether the peer is active, and its disk could save a vote. */
   boolean canVote() {
     return active() && !has(Flags.STALLED);

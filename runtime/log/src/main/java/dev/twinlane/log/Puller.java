@@ -14,6 +14,7 @@ final class Puller {
   private final long[] restUntilNs = new long[2];
   private @Nullable Peer source;
   private boolean wanted;
+  private boolean lacksRoom;
   private long id;
   private long from;
 
@@ -23,6 +24,11 @@ final class Puller {
   Puller(Member member) {
     this.member = member;
     this.store = member.store;
+  }
+
+  /** Returns whether there was no room for the last answer. */
+  boolean lacksRoom() {
+    return lacksRoom;
   }
 
   void poll(boolean wantMore) {
@@ -55,7 +61,8 @@ final class Puller {
     if (wanted && member.leader == null && shipment.isAheadOf(store)) {
       member.follower.forget();
       member.skipTo(shipment);
-      agreed = member.canStore(shipment) ? store.adopt(shipment) : LogStore.MISMATCH;
+      lacksRoom = !member.canStore(shipment);
+      agreed = lacksRoom ? LogStore.MISMATCH : store.adopt(shipment);
       store.commit(Math.min(agreed, shipment.commit()));
       store.raiseFloor(shipment.floor());
       if (member.site != null && peer.site != null) {

@@ -207,7 +207,8 @@ final class Recovery {
       return "";
     } else if (verdict.unsound() || member.generations.superseded()) {
       return "the disk is not current: it was found old, empty or damaged, so both other members must answer";
-    } else if (behind()) {
+    } else if (behind() && !member.puller.lacksRoom()) {
+      // A full member is always behind, and only a leader that it elects can free it.
       return "another member has a better log, which this one must get first";
     }
     return member

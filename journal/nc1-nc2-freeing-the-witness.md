@@ -1,0 +1,13 @@
+# NC1, NC2: a full witness could not be freed
+
+Found by the tester of the core. In both, nothing traded and no command helped.
+
+| | How it showed | Cause | Fix |
+|---|---|---|---|
+| NC1 | `site-gone` was refused while any log node of the site answered, even with a hung disk. | One answer stood for the whole site, and answering stood for storing. | `Absence` judges each lane. A node counts as absent if its disk is stalled, or is full and it has fallen behind. The declaration ends when it stores the log again. |
+| NC2 | A site was away, and the full witness rebooted. `vouch` was refused. | The witness had to fetch the better log first, and had no room for it. Only a leader can free it, and that needs its vote. | A member that has no room for what it fetches can be vouched for. |
+
+**Test.** `AbsenceTest`; in `LastingFaultsTest`, `siteWhoseDiskHangsCanBeDeclaredGone` and `fullWitnessThatRebootsWhileASiteIsAwayCanBeVouchedFor`, which both
+fail before the fix.
+
+**Cost.** A site can be gone in some lanes only. The command says in which.

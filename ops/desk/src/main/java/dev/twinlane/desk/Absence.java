@@ -1,0 +1,73 @@
+package dev.twinlane.desk;
+
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.log.MemberStatus;
+import dev.twinlane.log.Trouble;
+import dev.twinlane.wire.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Where a site can be declared gone.
+ *
+ * @param lanes those in which its log node is out of touch, or stores nothing
+ * @param doubt why that is not yet known of some lane, or empty
+ */
+record Absence(List<Integer> lanes, String doubt) {
+  static Absence of(Site site, Topology topology, Survey survey) {
+    Map<String, MemberStatus> members = new TreeMap<>();
+    survey.lanes().forEach((endpoint, lane) -> members.put(endpoint, lane.member()));
+    return of(site, topology, members);
+  }
+
+  /**
+   * Throws if the site is at work in every lane.
+   *
+   * @param members those that answered, by endpoint
+   */
+  static Absence of(Site site, Topology topology, Map<String, MemberStatus> members) {
+    List<Integer> lanes = new ArrayList<>();
+    String doubt = "";
+    String atWork = "";
+    for (int lane = 0; lane < topology.lanes(); lane++) {
+      String node = topology.logNodes().name(site, lane);
+      String other = topology.logNodes().endpoint(site.other(), lane);
+      MemberStatus own = members.get(Names.endpoint(node, lane));
+      MemberStatus survivor = members.get(other);
+      boolean heard = survivor != null && !survivor.troubles().contains(Trouble.outOfTouch(node));
+      if (own != null && survivor != null && storesNothing(own, survivor)) {
+        lanes.add(lane);
+      } else if (own != null && (heard || leads(own))) {
+        atWork = atWork.isEmpty() ? node + " takes part in lane " + lane : atWork;
+      } else if (survivor == null || heard) {
+        doubt = other + (heard ? " is still in touch with " + node : " does not answer");
+      } else {
+        lanes.add(lane);
+      }
+    }
+    if (lanes.isEmpty() && doubt.isEmpty()) {
+      throw new BadInputException(site.label() + " is not gone: " + atWork);
+    }
+    return new Absence(lanes, doubt);
+  }
+
+  private static boolean storesNothing(MemberStatus own, MemberStatus survivor) {
+    return !leads(own)
+        && (has(own, Trouble.Kind.DISK_STALLED)
+            || (has(own, Trouble.Kind.DISK_FULL)
+                && own.lastPosition() < survivor.commitPosition()));
+  }
+
+  private static boolean leads(MemberStatus member) {
+    return member.role().equals("leader");
+  }
+
+  private static boolean has(MemberStatus member, Trouble.Kind kind) {
+    return member.troubles().stream().anyMatch(trouble -> trouble.kind() == kind);
+  }
+}
