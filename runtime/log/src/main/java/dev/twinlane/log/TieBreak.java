@@ -1,13 +1,12 @@
 package dev.twinlane.log;
 
-import dev.twinlane.io.Background;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.SmallFiles;
 import dev.twinlane.log.frame.Flags;
-import dev.twinlane.log.store.Jobs;
+import dev.twinlane.log.store.PatientWrites;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +40,7 @@ final class TieBreak {
   private final Environment environment;
   private final List<Member> lanes;
   private final long timeoutNs;
-  private final Background background;
+  private final PatientWrites writes;
   private long graceEndsNs;
   private @Nullable Site chosen;
   private Stored saved;
@@ -65,7 +64,7 @@ final class TieBreak {
     this.environment = environment;
     this.lanes = lanes;
     this.timeoutNs = timeoutNs;
-    this.background = environment.background(FILE);
+    this.writes = new PatientWrites(environment, environment.background(FILE));
     this.graceEndsNs = environment.nowNs() + START_GRACE_NS;
     saved =
         SmallFiles.read(environment.disk(), FILE)
@@ -85,6 +84,7 @@ final class TieBreak {
   }
 
   void poll(long nowNs) {
+    writes.poll(nowNs);
     Rift.Stage stage = watch(nowNs);
     if (chosen != null) {
       review(chosen, stage, nowNs);
@@ -264,8 +264,7 @@ final class TieBreak {
     }
     writing = true;
     saved = latest;
-    Jobs.submit(
-        background,
+    writes.submit(
         () -> SmallFiles.write(environment.disk(), FILE, CODEC.toBytes(latest)),
         () -> {
           writing = false;

@@ -81,6 +81,36 @@ class FullDiskTest {
     cluster.await(() -> cluster.committed() > committed + 2_000);
   }
 
+  @Test
+  void witnessOutlastsAProgramThatKeepsItsDiskFullWhileItStoresBatches() {
+    Cluster cluster = Cluster.running(1);
+    cluster.node(NORTH).crashSilently();
+    outlastAFullDisk(cluster, () -> {});
+    long committed = cluster.committed();
+    cluster.await(() -> cluster.committed() > committed + 1_000);
+  }
+
+  @Test
+  void witnessSavesItsTieBreakOnceItHasRoom() {
+    Cluster cluster = Cluster.running(1);
+    outlastAFullDisk(cluster, () -> cluster.network.cut(Cluster.NORTH, Cluster.SOUTH));
+    cluster.await(() -> cluster.witness.disk().sizes().containsKey("tie-break"));
+    long committed = cluster.committed();
+    cluster.await(() -> cluster.committed() > committed + 1_000);
+  }
+
+  /** Another program takes every byte that the witness frees, for three seconds. */
+  private static void outlastAFullDisk(Cluster cluster, Runnable meanwhile) {
+    FakeNode witness = cluster.world.node(Cluster.WITNESS);
+    witness.data().setCapacityBytes(8 * CAPACITY_BYTES);
+    cluster.runMs(500);
+    witness.data().setForeignBytes(8 * CAPACITY_BYTES);
+    meanwhile.run();
+    cluster.runMs(3_000);
+    assertThat(witness.failure()).isEmpty();
+    witness.data().setForeignBytes(0);
+  }
+
   private static Cluster onSmallDisks() {
     Cluster cluster = new Cluster(1, 1);
     for (Site site : Site.values()) {

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Runs writes that cannot be given up, and repeats each for as long as it finds no room. */
-final class PatientWrites {
+public final class PatientWrites {
   private static final long RETRY_NS = 100_000_000;
   private static final long ALARM_EVERY_NS = 60_000_000_000L;
 
@@ -19,7 +19,7 @@ final class PatientWrites {
   private long retryAtNs;
   private long alarmAtNs = Long.MIN_VALUE;
 
-  PatientWrites(Environment environment, Background background) {
+  public PatientWrites(Environment environment, Background background) {
     this.environment = environment;
     this.background = background;
   }
@@ -29,12 +29,29 @@ final class PatientWrites {
     return new Attempts(write);
   }
 
+  /** Runs {@code action} until it finds room, and then {@code done} on the agent's thread. */
+  public void submit(Jobs.Action action, Runnable done) {
+    background.submit(
+        patient(
+            new Job() {
+              @Override
+              public void run() throws IOException {
+                action.run();
+              }
+
+              @Override
+              public void done() {
+                done.run();
+              }
+            }));
+  }
+
   /** Returns whether a write has found no room, and has not succeeded since. */
   boolean lacksRoom() {
     return failing > 0;
   }
 
-  void poll(long nowNs) {
+  public void poll(long nowNs) {
     if (!resting.isEmpty() && nowNs >= retryAtNs) {
       resting.forEach(background::submit);
       resting.clear();
