@@ -169,7 +169,7 @@ class RecoveryTest {
   }
 
   @Test
-  void h11DamageFoundByALaterReadIsRepaired() {
+  void h11DamageFoundByALaterReadIsRepaired() throws IOException {
     cluster.runMs(1_000);
     northDisk.flipBit(Cluster.segments(northDisk).get(2), 200, 1);
     northDisk.delete(Cluster.segments(northDisk).get(4));

@@ -38,6 +38,15 @@ public final class FakeDisk implements Disk {
     return restores + damages.getOrDefault(name, 0L);
   }
 
+  /** Deletes the files whose names start so, behind their owner's back. */
+  public void deleteAll(String prefix) {
+    for (String name : List.copyOf(files.keySet())) {
+      if (name.startsWith(prefix)) {
+        apply(new Change(name, null));
+      }
+    }
+  }
+
   /** Damages a file behind its owner's back. */
   public void flipBit(String name, int position, int bit) {
     damages.merge(name, 1L, Long::sum);
@@ -63,16 +72,16 @@ public final class FakeDisk implements Disk {
   }
 
   @Override
-  public DiskFile open(String name) {
+  public DiskFile open(String name) throws IOException {
     return open(name, false);
   }
 
   @Override
-  public DiskFile openDirect(String name) {
+  public DiskFile openDirect(String name) throws IOException {
     return open(name, true);
   }
 
-  private DiskFile open(String name, boolean direct) {
+  private DiskFile open(String name, boolean direct) throws IOException {
     if (name.isEmpty() || name.contains("/")) {
       throw new IllegalArgumentException("'" + name + "' is not a name in a flat directory");
     }
@@ -98,7 +107,7 @@ public final class FakeDisk implements Disk {
   }
 
   @Override
-  public void delete(String name) {
+  public void delete(String name) throws IOException {
     if (exists(name)) {
       change(name, null);
     }
@@ -162,8 +171,12 @@ public final class FakeDisk implements Disk {
     return inode;
   }
 
-  private void change(String name, @Nullable Inode inode) {
-    Change change = new Change(name, inode);
+  private void change(String name, @Nullable Inode inode) throws IOException {
+    volume.beforeWrite();
+    apply(new Change(name, inode));
+  }
+
+  private void apply(Change change) {
     change.applyTo(files);
     unsynced.add(change);
   }

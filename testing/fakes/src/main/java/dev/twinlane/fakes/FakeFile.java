@@ -53,6 +53,7 @@ final class FakeFile implements DiskFile {
   @Override
   public void truncate(long size) throws IOException {
     enter();
+    volume.beforeWrite();
     if (size < inode.size()) {
       inode.shrink((int) size);
     }

@@ -20,6 +20,7 @@ public final class FakeVolume {
   private final Host host;
   private boolean failingSyncs;
   private boolean failingReads;
+  private boolean readOnly;
   private long capacityBytes = Long.MAX_VALUE;
   private long foreignBytes;
   private Predicate<String> counted = name -> true;
@@ -81,6 +82,11 @@ public final class FakeVolume {
     failingReads = fail;
   }
 
+  /** While set, no file can be made, changed, renamed or deleted. */
+  public void setReadOnly(boolean on) {
+    readOnly = on;
+  }
+
   /** Makes writes throw where they would take the volume past this size. */
   public void setCapacityBytes(long bytes) {
     capacityBytes = bytes;
@@ -115,7 +121,14 @@ public final class FakeVolume {
     }
   }
 
+  void beforeWrite() throws IOException {
+    if (readOnly) {
+      throw new Fault("Read-only file system");
+    }
+  }
+
   void reserve(long bytes) throws IOException {
+    beforeWrite();
     if (bytes > 0 && capacityBytes != Long.MAX_VALUE && bytes > space().freeBytes()) {
       throw new Fault("No space left on device");
     }

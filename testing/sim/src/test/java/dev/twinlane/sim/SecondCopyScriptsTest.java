@@ -51,7 +51,7 @@ class SecondCopyScriptsTest {
     Script script = afterTrims(1);
     FakeVolume archive = script.node(SOUTH_LOG).archive();
     FakeDisk files = script.firstLane(SOUTH_LOG).archive();
-    files.list().stream().filter(name -> name.startsWith("lane0-")).forEach(files::delete);
+    files.deleteAll("lane0-");
     archive.setCapacityBytes(archive.usedBytes());
     script.runMs(3000);
     assertThat(ifLost(script, NORTH_LOG)).anyMatch(why -> why.contains("lacks the audit trail"));
@@ -69,7 +69,7 @@ class SecondCopyScriptsTest {
     Script script = afterTrims(1);
     for (String log : LOGS) {
       FakeDisk files = script.firstLane(log).archive();
-      files.list().stream().filter(name -> name.startsWith("lane0-")).forEach(files::delete);
+      files.deleteAll("lane0-");
     }
     script.runMs(3000);
 
@@ -115,7 +115,7 @@ class SecondCopyScriptsTest {
   }
 
   @Test
-  void jarThatVanishesOrRotsUnderARunningNodeIsFetchedAgain() {
+  void jarThatVanishesOrRotsUnderARunningNodeIsFetchedAgain() throws IOException {
     Script script = new Script(setting(1));
     FakeDisk files = script.firstLane(SOUTH_LOG).archive();
     String jar = files.list().stream().filter(name -> name.startsWith("jar")).findAny().get();

@@ -183,9 +183,7 @@ class RestartTest {
     rig.node.data().restore(older);
     rig.node.restart();
     rig.node.crash();
-    rig.exchange.archive().list().stream()
-        .filter(name -> name.startsWith(MIRROR))
-        .forEach(rig.exchange.archive()::delete);
+    rig.exchange.archive().deleteAll(MIRROR);
     rig.node.restart();
 
     assertThat(rig.status().source()).isEqualTo(before.source());

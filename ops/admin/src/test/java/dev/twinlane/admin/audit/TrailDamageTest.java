@@ -114,7 +114,7 @@ class TrailDamageTest extends AuditFixture {
     assertThat(flaws())
         .extracting(Inspection.Flaw::what)
         .anyMatch(what -> what.contains("no file before it"));
-    archive.list().forEach(archive::delete);
+    archive.deleteAll("");
     assertThat(flaws())
         .extracting(Inspection.Flaw::what)
         .anyMatch(what -> what.contains("ends in term 9"));
