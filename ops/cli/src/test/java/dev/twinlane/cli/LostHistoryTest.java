@@ -42,7 +42,14 @@ class LostHistoryTest {
       cluster.awaitStatus("LaneHalted");
 
       for (String command :
-          List.of("positions", "orders", "strategies", "cancelled", "export", "export fills")) {
+          List.of(
+              "positions",
+              "orders",
+              "strategies",
+              "cancelled",
+              "export",
+              "export fills",
+              "show maker")) {
         Outcome outcome = cluster.run(command);
         assertThat(outcome.out() + outcome.err())
             .as(command)

@@ -1,5 +1,6 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.client.Aged;
 import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
@@ -11,6 +12,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.InsightMessage;
 import dev.twinlane.node.admin.InsightMessage.Notes;
+import dev.twinlane.wire.Settings;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -23,6 +25,8 @@ import java.util.function.IntFunction;
 record InsightRoutes(Desk desk) {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
+  private record Seen<T>(T reading, List<String> gaps) {}
+
   List<Route> routes() {
     return List.of(
         Route.report("/api/log", this::log, "strategy"),
@@ -31,8 +35,9 @@ record InsightRoutes(Desk desk) {
   }
 
   private Reply log(Request request) throws IOException {
-    Notes notes = ask(request, InsightMessage.GetNotes::new, Notes.class);
-    Listing listing = new Listing("time position text", List.of());
+    Seen<Notes> seen = ask(request, InsightMessage.GetNotes::new, Notes.class);
+    Notes notes = seen.reading;
+    Listing listing = new Listing("time position text", seen.gaps);
     notes
         .lines()
         .forEach(
@@ -43,8 +48,9 @@ record InsightRoutes(Desk desk) {
   }
 
   private Reply gauges(Request request) throws IOException {
-    Notes notes = ask(request, InsightMessage.GetNotes::new, Notes.class);
-    Listing listing = new Listing("name value", List.of());
+    Seen<Notes> seen = ask(request, InsightMessage.GetNotes::new, Notes.class);
+    Notes notes = seen.reading;
+    Listing listing = new Listing("name value", seen.gaps);
     for (Gauges.Reading gauge : notes.gauges()) {
       listing.add(
           gauge.name(),
@@ -59,12 +65,13 @@ record InsightRoutes(Desk desk) {
     if (from > 0 && name.isEmpty()) {
       throw new BadInputException("from needs the name of a piece of state");
     }
-    InsightMessage.State state =
+    Seen<InsightMessage.State> seen =
         ask(
             request,
             strategy -> new InsightMessage.GetState(strategy, name, from),
             InsightMessage.State.class);
-    Listing listing = new Listing("name value", List.of());
+    InsightMessage.State state = seen.reading;
+    Listing listing = new Listing("name value", seen.gaps);
     state.dump().values().forEach(value -> listing.add(value.place(), number(value.number())));
     List<String> footer =
         new ArrayList<>(
@@ -88,12 +95,14 @@ record InsightRoutes(Desk desk) {
   }
 
   /** Asks the emitter, which is the surest to be up to date, and else its twin. */
-  private <T> T ask(Request request, IntFunction<InsightMessage> question, Class<T> expected)
-      throws IOException {
+  private <T extends InsightMessage.Reading> Seen<T> ask(
+      Request request, IntFunction<InsightMessage> question, Class<T> expected) throws IOException {
     View view = desk.views().fresh();
     StrategyHealth strategy = view.strategy(request.text("strategy"), desk.config().topology());
     Site first = strategy.emitter().equals(Site.SOUTH.label()) ? Site.SOUTH : Site.NORTH;
     List<String> failures = new ArrayList<>();
+    Settings settings = desk.config().topology().settings();
+    Aged<T> best = null;
     for (Site site : List.of(first, first.other())) {
       String endpoint = Names.endpoint(Names.worker(site, strategy.worker()), strategy.lane());
       try {
@@ -106,15 +115,24 @@ record InsightRoutes(Desk desk) {
                     question.apply(strategy.number()),
                     PATIENCE);
         if (!(answer instanceof InsightMessage.Refusal refusal)) {
-          return expected.cast(answer);
+          T reading = expected.cast(answer);
+          Aged<T> aged = Aged.of(reading, reading.age(), view.survey(), strategy.lane());
+          best = best == null ? aged : Aged.fresher(best, aged);
+          if (!best.isOld(settings)) {
+            break;
+          }
         } else if (refusal.wrong()) {
           throw new BadInputException(strategy.name() + ": " + refusal.cause());
+        } else {
+          failures.add(endpoint + ": " + refusal.cause());
         }
-        failures.add(endpoint + ": " + refusal.cause());
       } catch (IOException silent) {
         failures.add(String.valueOf(silent.getMessage()));
       }
     }
-    throw new IOException(String.join("; ", failures));
+    if (best == null) {
+      throw new IOException(String.join("; ", failures));
+    }
+    return new Seen<>(best.value(), best.gaps(settings, strategy.name()));
   }
 }

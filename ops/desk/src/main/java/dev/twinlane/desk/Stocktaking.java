@@ -1,14 +1,18 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.client.Aged;
 import dev.twinlane.admin.client.Appraisal;
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.health.Alert;
 import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.admin.health.StatusText;
 import dev.twinlane.desk.http.Refusal;
 import dev.twinlane.engine.orders.Inventory;
+import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -18,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** Every strategy's positions and open orders, gathered at most once for each {@link View}. */
 final class Stocktaking {
   private static final Duration PATIENCE = Duration.ofSeconds(4);
-  private static final long OLD_NS = 5_000_000_000L;
 
   /**
    * Some strategies, and what is known of them.
@@ -33,7 +36,7 @@ final class Stocktaking {
       long ageMs,
       List<String> gaps) {}
 
-  private record Taken(View view, Map<Integer, Inventory> inventories) {}
+  private record Taken(View view, Map<Integer, Aged<Inventory>> inventories) {}
 
   private final Desk desk;
   private @Nullable Taken last;
@@ -50,8 +53,12 @@ final class Stocktaking {
             .filter(one -> name.isEmpty() || one.name().equals(name))
             .toList();
     // The workers know their own strategies, though no log node may be there to list them.
-    Map<Integer, Inventory> inventories = new TreeMap<>(taken.inventories);
-    inventories.values().removeIf(one -> !name.isEmpty() && !one.name().equals(name));
+    List<Aged<Inventory>> aged =
+        taken.inventories.values().stream()
+            .filter(one -> name.isEmpty() || one.value().name().equals(name))
+            .toList();
+    Map<Integer, Inventory> inventories = new TreeMap<>();
+    aged.forEach(one -> inventories.put(one.value().valuation().strategy(), one.value()));
     Survey survey = taken.view.survey();
     Topology topology = desk.config().topology();
     List<String> gaps = new ArrayList<>();
@@ -64,15 +71,19 @@ final class Stocktaking {
           || (inventories.isEmpty() && chosen.stream().allMatch(one -> one.lane() == here))) {
         survey.doubt(lane).ifPresent(gaps::add);
       }
-      long ageNs = held ? Appraisal.ageNs(topology.settings(), survey, lane) : 0;
+      List<Aged<Inventory>> inLane =
+          aged.stream().filter(one -> one.value().lane() == here).toList();
+      long ageNs = inLane.stream().mapToLong(Aged::ageNs).max().orElse(0);
       oldestNs = Math.max(oldestNs, ageNs);
-      if (held && (ageNs > OLD_NS || !survey.hasLeader(lane))) {
+      if (held && !survey.hasLeader(lane)) {
         gaps.add(
             String.format(
                 Locale.ROOT,
                 "the rows of lane %d are the workers' last view, %.1f s old",
                 lane,
                 ageNs / 1e9));
+      } else {
+        gaps.addAll(behind(inLane, topology.settings()));
       }
     }
     if (chosen.isEmpty() && !name.isEmpty() && gaps.isEmpty()) {
@@ -90,6 +101,15 @@ final class Stocktaking {
           "the replicas differ, and these may be the wrong one's: " + StatusText.names(disputed));
     }
     return new Stock(chosen, inventories, oldestNs / 1_000_000, gaps);
+  }
+
+  private static List<String> behind(List<Aged<Inventory>> all, Settings settings) {
+    List<Aged<Inventory>> old = all.stream().filter(one -> one.isOld(settings)).toList();
+    String names = Alert.some(old.stream().map(one -> one.value().name()).sorted().toList(), ", ");
+    return old.stream()
+        .max(Comparator.comparingLong(Aged::ageNs))
+        .map(oldest -> oldest.gaps(settings, names))
+        .orElse(List.of());
   }
 
   private synchronized Taken take(View view) {

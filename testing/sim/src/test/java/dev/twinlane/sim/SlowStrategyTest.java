@@ -100,4 +100,26 @@ class SlowStrategyTest {
         .map(AdminMessage.ReplicaStatus::strategy)
         .toList();
   }
+
+  @Seeds
+  void booksOfAStuckReplicaAreAsOldAsItIs(long seed) {
+    Script script = slowed(seed, 100 * MILLISECOND_NS, Site.NORTH);
+    script.runMs(3000);
+    var page =
+        (AdminMessage.Inventories)
+            script.ask(
+                script.firstLane(NORTH_WORKER).name(), new AdminMessage.GetInventories(SLOW));
+    assertThat(page.inventories().get(0).valuation().strategy()).isEqualTo(SLOW);
+    assertThat(page.ages().get(0).ns(0)).isGreaterThan(2 * SECOND_NS);
+  }
+
+  @Seeds
+  void workerWhoseReplicasAreAllStuckReportsTheirLag(long seed) {
+    Script script = slowed(seed, 100 * MILLISECOND_NS, Site.NORTH);
+    for (int strategy = 0; strategy < Setting.KINDS.size(); strategy++) {
+      script.stage.checks.replicas().slow(Site.NORTH, strategy, 100 * MILLISECOND_NS);
+    }
+    script.runMs(5000);
+    assertThat(script.worker(NORTH_WORKER).lagNs()).isGreaterThan(2 * SECOND_NS);
+  }
 }

@@ -14,67 +14,115 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.ToIntBiFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers every strategy's position and profit from the workers. */
 public final class Appraisal {
+  /** One page of a worker's answer. */
+  private record Page<T>(List<T> items, List<AdminMessage.Age> ages, int next) {}
+
   private Appraisal() {}
 
   /**
-   * Returns valuations by strategy number. A strategy is left out if it has no caught-up replica on
-   * the worker that was asked, or if that one does not answer within {@code timeout} in all.
+   * Returns valuations by strategy number. A strategy is left out if no replica that is up to date
+   * answers within {@code timeout} in all.
    */
   public static Map<Integer, Valuation> gather(Operator operator, Survey survey, Duration timeout) {
-    Map<Integer, Valuation> valuations = new HashMap<>();
-    page(
-        operator,
-        survey,
-        timeout,
-        AdminMessage.GetValuations::new,
-        answer -> {
-          Valuations page =
-              answer instanceof Valuations given
-                  ? given
-                  : new Valuations(List.of(), Valuations.END);
-          page.valuations().forEach(valuation -> valuations.put(valuation.strategy(), valuation));
-          return page.next();
-        });
-    return valuations;
+    Map<Integer, Aged<Valuation>> all =
+        freshest(
+            operator,
+            survey,
+            timeout,
+            AdminMessage.GetValuations::new,
+            answer ->
+                answer instanceof Valuations page
+                    ? new Page<>(page.valuations(), page.ages(), page.next())
+                    : null,
+            Valuation::strategy);
+    all.values().removeIf(one -> one.isOld(operator.config().topology().settings()));
+    return all.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, one -> one.getValue().value()));
   }
 
-  /** Likewise, with each position and open order. */
-  public static Map<Integer, Inventory> inventories(
+  /** Likewise, with each position and open order. Old ones are included. */
+  public static Map<Integer, Aged<Inventory>> inventories(
       Operator operator, Survey survey, Duration timeout) {
-    Map<Integer, Inventory> inventories = new HashMap<>();
-    page(
+    return freshest(
         operator,
         survey,
         timeout,
         AdminMessage.GetInventories::new,
-        answer -> {
-          Inventories page =
-              answer instanceof Inventories given
-                  ? given
-                  : new Inventories(List.of(), Valuations.END);
-          page.inventories().forEach(one -> inventories.put(one.valuation().strategy(), one));
-          return page.next();
-        });
-    return inventories;
+        answer ->
+            answer instanceof Inventories page
+                ? new Page<>(page.inventories(), page.ages(), page.next())
+                : null,
+        one -> one.valuation().strategy());
   }
 
-  /** {@code take} gets each answer, and returns the number to ask from next. */
-  private static void page(
+  /**
+   * Asks one of each pair of twins, and then the others that could make up for an old or a missing
+   * replica.
+   */
+  private static <T> Map<Integer, Aged<T>> freshest(
       Operator operator,
       Survey survey,
       Duration timeout,
       IntFunction<AdminMessage> question,
-      ToIntFunction<AdminMessage> take) {
+      Function<AdminMessage, @Nullable Page<T>> read,
+      ToIntFunction<T> strategy) {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
+    Settings settings = operator.config().topology().settings();
+    Map<Integer, Aged<T>> found = new HashMap<>();
+    ToIntBiFunction<String, AdminMessage> take =
+        (endpoint, answer) -> {
+          Page<T> page = read.apply(answer);
+          if (page == null) {
+            return Valuations.END;
+          }
+          for (int i = 0; i < page.items.size(); i++) {
+            T item = page.items.get(i);
+            found.merge(
+                strategy.applyAsInt(item),
+                Aged.of(item, page.ages.get(i), survey, Names.laneOf(endpoint)),
+                Aged::fresher);
+          }
+          return page.next;
+        };
+    List<String> first = sources(settings, survey);
+    page(operator, first, deadlineNs, question, take);
+    IntPredicate wanting =
+        number -> {
+          Aged<T> one = found.get(number);
+          return one == null || one.isOld(settings);
+        };
+    List<String> twins =
+        survey.workers().entrySet().stream()
+            .filter(worker -> !first.contains(worker.getKey()))
+            .filter(
+                worker ->
+                    worker.getValue().replicas().stream()
+                        .anyMatch(replica -> wanting.test(replica.strategy())))
+            .map(Map.Entry::getKey)
+            .toList();
+    page(operator, twins, deadlineNs, question, take);
+    return found;
+  }
+
+  /** {@code take} gets each worker and its answer, and returns the number to ask from next. */
+  private static void page(
+      Operator operator,
+      List<String> workers,
+      long deadlineNs,
+      IntFunction<AdminMessage> question,
+      ToIntBiFunction<String, AdminMessage> take) {
     Map<String, Integer> next = new HashMap<>();
-    sources(operator.config().topology().settings(), survey).forEach(name -> next.put(name, 0));
+    workers.forEach(name -> next.put(name, 0));
     while (!next.isEmpty() && System.nanoTime() < deadlineNs) {
       Duration left = Duration.ofNanos(deadlineNs - System.nanoTime());
       Map<String, Calls.Call> asked = new HashMap<>();
@@ -82,18 +130,11 @@ public final class Appraisal {
           (endpoint, from) ->
               asked.put(endpoint, operator.start(endpoint, question.apply(from), left)));
       next.clear();
-      asked.forEach((endpoint, call) -> next.put(endpoint, await(call, take)));
+      asked.forEach(
+          (endpoint, call) ->
+              next.put(endpoint, await(call, answer -> take.applyAsInt(endpoint, answer))));
       next.values().removeIf(from -> from == Valuations.END);
     }
-  }
-
-  /** Returns how far the furthest behind of the workers that speak for a lane is. */
-  public static long ageNs(Settings settings, Survey survey, int lane) {
-    return sources(settings, survey).stream()
-        .filter(endpoint -> Names.laneOf(endpoint) == lane)
-        .mapToLong(endpoint -> Objects.requireNonNull(survey.workers().get(endpoint)).lagNs())
-        .max()
-        .orElse(0);
   }
 
   /** Picks one of each pair of twins: an up-to-date one, and if both are, the one not emitting. */

@@ -12,6 +12,7 @@ import dev.twinlane.node.lane.command.LaneRoom;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,12 +20,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The steps by which an operator deploys or changes one strategy. Each is safe to repeat, and
@@ -151,17 +155,31 @@ public final class StrategyClient {
   }
 
   /** Tries a change on the present state, at the site that is not emitting if that is ready. */
-  public Replica.Rehearsal rehearse(Entry.Change.Action action, Deployment next)
+  public Aged<Replica.Rehearsal> rehearse(Entry.Change.Action action, Deployment next)
       throws IOException {
     Duration patience = patience(next.stateBytes());
-    return operator
-        .insist(
-            someWorkers(),
+    List<String> endpoints = new ArrayList<>(someWorkers());
+    if (action == Entry.Change.Action.SET_POSITIONS) {
+      // Its outcome shows today's fills. Other rehearsals need not hold up the emitter for that.
+      Map<String, Long> lateNs = new HashMap<>();
+      endpoints.forEach(
+          endpoint ->
+              lateNs.put(
+                  endpoint,
+                  glance(endpoint)
+                      .filter(books -> books.isOld(settings()))
+                      .map(Aged::ageNs)
+                      .orElse(0L)));
+      endpoints.sort(Comparator.comparing(lateNs::get));
+    }
+    AdminMessage.Rehearsed tried =
+        operator.insist(
+            endpoints,
             new AdminMessage.Prepare(next, Optional.of(action), Scrutiny.LOAD),
             AdminMessage.Rehearsed.class,
             patience,
-            patience)
-        .outcome();
+            patience);
+    return Aged.of(tried.outcome(), tried.age(), survey, lane);
   }
 
   /** Commits a deployment or a change. */
@@ -219,12 +237,7 @@ public final class StrategyClient {
 
   private void requireReplica(Site site) throws IOException {
     try {
-      operator.insist(
-          List.of(Names.endpoint(Names.worker(site, worker), lane)),
-          new AdminMessage.Describe(strategy),
-          AdminMessage.Books.class,
-          ATTEMPT,
-          Duration.ZERO);
+      booksAt(Names.endpoint(Names.worker(site, worker), lane));
     } catch (IOException e) {
       throw new IOException(
           "nothing was done, since a rebuild would stop trading until the replica at "
@@ -243,7 +256,11 @@ public final class StrategyClient {
     if (now.deployment().retired()) {
       throw new BadInputException(name + " is retired");
     }
-    AdminMessage.Books books = await(now, any -> true);
+    // A replica that is behind may have yet to meet the fault, and so cannot say that there is
+    // none.
+    long askedNs = survey.lane(lane).map(AdminMessage.LaneStatus::timeNs).orElse(0L);
+    AdminMessage.Books books =
+        await(now, any -> now.paused() || needsReset(any) || any.age().hasReached(askedNs));
     if (!now.paused() && !needsReset(books)) {
       return now;
     }
@@ -285,7 +302,7 @@ public final class StrategyClient {
   }
 
   private AdminMessage.Description requireFlat(AdminMessage.Description now) throws IOException {
-    String held = held(await(now, books -> true));
+    String held = held(freshest(now).value());
     if (!held.isEmpty()) {
       throw new BadInputException(now.deployment().name() + " holds " + held + CLOSE_FIRST);
     }
@@ -308,6 +325,48 @@ public final class StrategyClient {
               + CLOSE_FIRST);
     }
     return now;
+  }
+
+  /** Returns the books of a replica that is past a description, and up to date if either is. */
+  public Aged<AdminMessage.Books> freshest(AdminMessage.Description after) throws IOException {
+    Aged<AdminMessage.Books> first = aged(await(after, any -> true));
+    return !first.isOld(settings())
+        ? first
+        : someWorkers().stream()
+            .flatMap(endpoint -> glance(endpoint).stream())
+            .filter(other -> other.value().position() >= after.position())
+            .reduce(first, Aged::fresher);
+  }
+
+  /** Returns why the freshest replica's answer may not be what the exchange has. */
+  public List<String> gaps(Aged<?> answer, String name) {
+    return Stream.concat(survey.doubt(lane).stream(), answer.gaps(settings(), name).stream())
+        .toList();
+  }
+
+  private Optional<Aged<AdminMessage.Books>> glance(String endpoint) {
+    try {
+      return Optional.of(aged(booksAt(endpoint)));
+    } catch (IOException silent) {
+      return Optional.empty();
+    }
+  }
+
+  private AdminMessage.Books booksAt(String endpoint) throws IOException {
+    return operator.insist(
+        List.of(endpoint),
+        new AdminMessage.Describe(strategy),
+        AdminMessage.Books.class,
+        ATTEMPT,
+        Duration.ZERO);
+  }
+
+  private Aged<AdminMessage.Books> aged(AdminMessage.Books books) {
+    return Aged.of(books, books.age(), survey, lane);
+  }
+
+  private Settings settings() {
+    return operator.config().topology().settings();
   }
 
   private String held(AdminMessage.Books books) {

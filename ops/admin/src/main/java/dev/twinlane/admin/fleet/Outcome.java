@@ -44,6 +44,11 @@ public record Outcome(List<String> lines, boolean good) {
             false);
   }
 
+  Outcome lacking(List<String> gaps) {
+    List<String> marks = gaps.stream().map(gap -> "INCOMPLETE: " + gap).toList();
+    return join(List.of(this, new Outcome(marks, gaps.isEmpty())));
+  }
+
   Outcome followedBy(List<Holding> holdings, SymbolNames symbols) {
     return join(List.of(this, new Outcome(StrategyText.holdings(holdings, symbols), true)));
   }

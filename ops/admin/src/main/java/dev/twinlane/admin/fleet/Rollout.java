@@ -1,5 +1,6 @@
 package dev.twinlane.admin.fleet;
 
+import dev.twinlane.admin.client.Aged;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.health.Health;
@@ -46,6 +47,9 @@ final class Rollout {
     if (steps.size() > 1) {
       checkRoom();
     }
+    if (Growth.isIn(steps)) {
+      Growth.checkRoom(roster.layout(), steps);
+    }
     return Outcome.join(Parallel.map(steps, step -> rehearse(step, dataBytes)));
   }
 
@@ -85,7 +89,8 @@ final class Rollout {
       if (step.before() == null) {
         return Outcome.join(List.of());
       }
-      Replica.Rehearsal rehearsal = client.rehearse(step.action(), step.next());
+      Aged<Replica.Rehearsal> tried = client.rehearse(step.action(), step.next());
+      Replica.Rehearsal rehearsal = tried.value();
       if (!rehearsal.problem().isEmpty()) {
         throw new BadInputException(
             step.name() + " is unchanged, since in a dry run " + rehearsal.problem());
@@ -101,7 +106,8 @@ final class Rollout {
                   passed,
                   Outcome.of(
                       flat ? "That leaves no position." : "With today's fills, that gives:")))
-          .followedBy(rehearsal.holdings(), roster.symbols);
+          .followedBy(rehearsal.holdings(), roster.symbols)
+          .lacking(client.gaps(tried, step.name()));
     } catch (BadInputException refused) {
       throw Difference.refusal(step.where(), String.valueOf(refused.getMessage()));
     }

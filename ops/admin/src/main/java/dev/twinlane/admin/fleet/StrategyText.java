@@ -1,5 +1,6 @@
 package dev.twinlane.admin.fleet;
 
+import dev.twinlane.admin.client.Aged;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.client.SymbolNames;
@@ -27,7 +28,8 @@ public final class StrategyText {
   private static Outcome show(StrategyClient client, RiskHealth risk, SymbolNames symbols)
       throws IOException {
     AdminMessage.Description logged = client.describe();
-    AdminMessage.Books books = client.await(logged, any -> true);
+    Aged<AdminMessage.Books> freshest = client.freshest(logged);
+    AdminMessage.Books books = freshest.value();
     AdminMessage.Description now = logged.inForce(books);
     Deployment deployment = now.deployment();
     List<String> lines = new ArrayList<>();
@@ -59,7 +61,9 @@ public final class StrategyText {
     }
     lines.add(line("denied", books.denials().describe()));
     lines.add(line("orders", books.openOrders() + " open at position " + books.position()));
-    return new Outcome(lines, true).followedBy(books.holdings(), symbols);
+    return new Outcome(lines, true)
+        .followedBy(books.holdings(), symbols)
+        .lacking(client.gaps(freshest, deployment.name()));
   }
 
   private static String limits(Deployment deployment) {

@@ -12,6 +12,7 @@ import dev.twinlane.server.ClusterConfig;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,8 @@ public record Layout(int lanes, List<Pair> pairs, List<Tenant> tenants) {
   /**
    * The workers of one number, one at each site.
    *
-   * @param roomBytes how much state the smaller can hold; without limit if neither has said
+   * @param roomBytes how much state the smaller can hold beside its data sets; without limit if
+   *     neither has said
    * @param silent one of them that does not answer, or empty. A site that is gone is left out.
    */
   public record Pair(int number, long roomBytes, String silent, boolean retired) {}
@@ -97,6 +99,7 @@ public record Layout(int lanes, List<Pair> pairs, List<Tenant> tenants) {
   private static Pair pair(
       int number, ClusterConfig config, Survey survey, List<LaneStatus> views) {
     long roomBytes = Long.MAX_VALUE;
+    Map<Site, Long> dataBytes = new EnumMap<>(Site.class);
     String silent = "";
     for (LaneStatus view : views) {
       for (Site site : Site.values()) {
@@ -104,7 +107,13 @@ public record Layout(int lanes, List<Pair> pairs, List<Tenant> tenants) {
         WorkerStatus status = survey.workers().get(Names.endpoint(node, view.member().lane()));
         if (status != null) {
           long usable = (long) (Math.max(0, status.memoryBytes() - RUNTIME_BYTES) * STATE_SHARE);
-          roomBytes = Math.min(roomBytes, usable / workersBeside(node, config));
+          roomBytes =
+              Math.min(
+                  roomBytes,
+                  Math.max(
+                      0,
+                      usable / workersBeside(node, config)
+                          - dataBytes.merge(site, status.dataBytes(), Long::sum)));
         } else if (!view.goneSite().equals(site.label())) {
           silent = node;
         }

@@ -68,10 +68,25 @@ public final class Planner {
     Pair pair = layout.pair(worker);
     if (pair.retired()) {
       throw new BadInputException("worker " + worker + " is retired; drain --undo opens it again");
-    } else if (!fits(pair, bytes)) {
-      String free = size(Math.max(0, pair.roomBytes() - usedBytes[worker]));
+    }
+    requireFit(pair, name + " needs " + size(bytes), bytes);
+  }
+
+  /** Requires that the workers which hold a strategy have room for it to grow, and counts that. */
+  public void grow(Tenant tenant, long bytes) {
+    for (int worker : new int[] {tenant.worker(), tenant.movingTo()}) {
+      if (worker != 0 && bytes > 0) {
+        requireFit(layout.pair(worker), tenant.name() + " needs " + size(bytes) + " more", bytes);
+        usedBytes[worker] += bytes;
+      }
+    }
+  }
+
+  private void requireFit(Pair pair, String need, long bytes) {
+    if (!fits(pair, bytes)) {
+      String free = size(Math.max(0, pair.roomBytes() - usedBytes[pair.number()]));
       throw new BadInputException(
-          name + " needs " + size(bytes) + ", and worker " + worker + " has " + free + " free");
+          need + ", and worker " + pair.number() + " has " + free + " free");
     }
   }
 

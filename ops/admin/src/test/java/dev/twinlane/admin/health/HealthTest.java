@@ -145,7 +145,7 @@ class HealthTest {
     lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
     var replica =
         new ReplicaStatus(0, 9, 0, 0, 0, true, false, 0, "it threw", Map.of(), Denials.NONE, "");
-    var worker = new WorkerStatus(9, 0, 0, 0, 0, 0, null, List.of(replica));
+    var worker = new WorkerStatus(9, 0, 0, 0, 0, 0, 0, null, List.of(replica));
 
     assertOnly(StrategyState.FAULTED, Map.of("north.worker1/0", worker));
   }
@@ -180,7 +180,7 @@ class HealthTest {
     lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
     var replica =
         new ReplicaStatus(0, 9, 0, 0, 0, true, true, 1_300_000_000, "", Map.of(), Denials.NONE, "");
-    var worker = new WorkerStatus(9, 0, 0, 0, 0, 0, null, List.of(replica));
+    var worker = new WorkerStatus(9, 0, 0, 0, 0, 0, 0, null, List.of(replica));
     Health health =
         Health.of(ONE_LANE, new Survey(lanes, Map.of("north.worker1/0", worker), null, Map.of()));
 

@@ -113,4 +113,14 @@ class PlannerTest {
   private Planner planner() {
     return new Planner(new Layout(1, pairs, tenants));
   }
+
+  @Test
+  void strategiesThatGrowMustFitTogether() {
+    host(1, 10, 0);
+    host(1, 10, 0);
+    Planner planner = planner();
+    planner.grow(tenants.get(0), 50 * GB);
+    assertThatThrownBy(() -> planner.grow(tenants.get(1), 50 * GB))
+        .hasMessage("s1 needs 50.0 GB more, and worker 1 has 30.0 GB free");
+  }
 }

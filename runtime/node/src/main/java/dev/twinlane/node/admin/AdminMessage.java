@@ -85,8 +85,9 @@ public sealed interface AdminMessage {
   /** Answered by a worker's {@link Inventories} of some strategies, from a number on. */
   record GetInventories(int from) implements AdminMessage {}
 
-  /** {@code next} is the number to ask from for the rest, or {@link Valuations#END}. */
-  record Inventories(List<Inventory> inventories, int next) implements AdminMessage {}
+  /** See {@link Valuations}. */
+  record Inventories(List<Inventory> inventories, List<Age> ages, int next)
+      implements AdminMessage {}
 
   /** Stores a jar durably at a log node's lane. Both sites need it before it is deployed. */
   record PutJar(byte[] jar) implements AdminMessage {}
@@ -156,6 +157,23 @@ public sealed interface AdminMessage {
   }
 
   /**
+   * How old a replica's answer is.
+   *
+   * @param reachedNs its log time, or 0 if it has seen none since it was deployed
+   * @param clockNs the exchange's clock as its worker knows it
+   */
+  record Age(long reachedNs, long clockNs) {
+    /** A worker that has never heard the exchange cannot tell, so the lane's time counts too. */
+    public long ns(long laneTimeNs) {
+      return reachedNs == 0 ? 0 : Math.max(0, Math.max(clockNs, laneTimeNs) - reachedNs);
+    }
+
+    public boolean hasReached(long laneTimeNs) {
+      return reachedNs == 0 || reachedNs >= laneTimeNs;
+    }
+  }
+
+  /**
    * One replica's books.
    *
    * @param problem its fault or contradiction, or empty
@@ -164,6 +182,7 @@ public sealed interface AdminMessage {
    */
   record Books(
       long position,
+      Age age,
       String problem,
       String trace,
       int openOrders,
@@ -176,9 +195,12 @@ public sealed interface AdminMessage {
   record GetValuations(int from) implements AdminMessage {}
 
   /**
-   * The valuations of caught-up replicas. {@code next} starts the next page, or is {@link #END}.
+   * The valuations of replicas that have once caught up.
+   *
+   * @param ages one for each valuation
+   * @param next starts the next page, or is {@link #END}
    */
-  record Valuations(List<Valuation> valuations, int next) implements AdminMessage {
+  record Valuations(List<Valuation> valuations, List<Age> ages, int next) implements AdminMessage {
     public static final int END = -1;
   }
 
@@ -208,7 +230,7 @@ public sealed interface AdminMessage {
   /** The number of a lane's strategies, and the size of their deployments. */
   record Room(int strategies, long bytes) implements AdminMessage {}
 
-  record Rehearsed(Replica.Rehearsal outcome) implements AdminMessage {}
+  record Rehearsed(Replica.Rehearsal outcome, Age age) implements AdminMessage {}
 
   /**
    * Has a worker or a log node obey a halt at once. It needs no leader.
@@ -378,12 +400,14 @@ public sealed interface AdminMessage {
   /**
    * One lane at one worker. Counters start with the process.
    *
-   * @param lagNs how far its replicas are behind the exchange's clock, but for those behind alone
+   * @param lagNs how far its replicas are behind the exchange's clock, but for those behind alone,
+   *     unless all are
    * @param longestStepNs the longest that replaying a few entries has taken in the last one to two
    *     seconds, by the clock: with the saving of memory for a snapshot, page faults and
    *     collections
    * @param loading how many of its strategies have no caught-up replica yet
    * @param memoryBytes all the memory of its machine or container
+   * @param dataBytes the data sets that this lane holds
    */
   record WorkerStatus(
       long position,
@@ -392,12 +416,21 @@ public sealed interface AdminMessage {
       long deliveries,
       int loading,
       long memoryBytes,
+      long dataBytes,
       Snapshots.Counts snapshots,
       List<ReplicaStatus> replicas)
       implements AdminMessage {
     public WorkerStatus with(int allLoading, List<ReplicaStatus> all) {
       return new WorkerStatus(
-          position, lagNs, longestStepNs, deliveries, allLoading, memoryBytes, snapshots, all);
+          position,
+          lagNs,
+          longestStepNs,
+          deliveries,
+          allLoading,
+          memoryBytes,
+          dataBytes,
+          snapshots,
+          all);
     }
   }
 

@@ -17,11 +17,20 @@ public sealed interface InsightMessage {
           16,
           List.of(GetNotes.class, Notes.class, GetState.class, State.class, Refusal.class));
 
+  /** What was read from a replica. */
+  sealed interface Reading extends InsightMessage {
+    AdminMessage.Age age();
+  }
+
   record GetNotes(int strategy) implements InsightMessage {}
 
   /** What a strategy has logged and set its gauges to, as of {@code position}. */
-  record Notes(long position, List<StrategyLog.Line> lines, List<Gauges.Reading> gauges)
-      implements InsightMessage {}
+  record Notes(
+      long position,
+      AdminMessage.Age age,
+      List<StrategyLog.Line> lines,
+      List<Gauges.Reading> gauges)
+      implements Reading {}
 
   /** See {@link StateDump#of}. */
   record GetState(int strategy, String name, long from) implements InsightMessage {
@@ -32,7 +41,7 @@ public sealed interface InsightMessage {
     }
   }
 
-  record State(long position, StateDump dump) implements InsightMessage {}
+  record State(long position, AdminMessage.Age age, StateDump dump) implements Reading {}
 
   /** {@code wrong} says that the request is at fault, so that the twin would refuse it too. */
   record Refusal(String cause, boolean wrong) implements InsightMessage {}

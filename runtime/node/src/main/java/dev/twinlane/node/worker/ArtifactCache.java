@@ -139,6 +139,10 @@ final class ArtifactCache implements Agent {
         : new Artifacts(() -> jar.createWarm(deployment, sets), sets);
   }
 
+  long dataBytes() {
+    return data.values().stream().mapToLong(held -> held.content.bytes()).sum();
+  }
+
   /** Returns why a data set that a deployment names could lately not be loaded, or empty. */
   String refusal(Deployment deployment) {
     return deployment.data().values().stream()

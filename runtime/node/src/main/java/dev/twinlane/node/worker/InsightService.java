@@ -34,7 +34,11 @@ final class InsightService implements LinkHandler {
           link,
           get.strategy(),
           one ->
-              new InsightMessage.Notes(one.position(), one.log().lines(), one.gauges().readings()));
+              new InsightMessage.Notes(
+                  one.position(),
+                  WorkerReport.age(one, replicas::exchangeTimeNs),
+                  one.log().lines(),
+                  one.gauges().readings()));
     } else if (request instanceof InsightMessage.GetState get) {
       answer(link, get.strategy(), one -> state(one, get));
     } else {
@@ -42,10 +46,12 @@ final class InsightService implements LinkHandler {
     }
   }
 
-  private static InsightMessage state(Replica replica, InsightMessage.GetState get) {
+  private InsightMessage state(Replica replica, InsightMessage.GetState get) {
     try {
       return new InsightMessage.State(
-          replica.position(), StateDump.of(replica.state(), get.name(), get.from()));
+          replica.position(),
+          WorkerReport.age(replica, replicas::exchangeTimeNs),
+          StateDump.of(replica.state(), get.name(), get.from()));
     } catch (BadInputException wrong) {
       return new InsightMessage.Refusal(String.valueOf(wrong.getMessage()), true);
     }
@@ -53,7 +59,7 @@ final class InsightService implements LinkHandler {
 
   private void answer(Link link, int strategy, Function<Replica, InsightMessage> look) {
     ReplicaSlot slot = replicas.find(strategy);
-    if (slot == null || slot.lent() || !slot.hasReplica()) {
+    if (slot == null || !slot.mayAnswer()) {
       InsightMessage.CODEC.send(
           link, new InsightMessage.Refusal("it has no replica at hand", false));
     } else if (slot.busy()) {

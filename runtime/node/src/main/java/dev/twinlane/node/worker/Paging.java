@@ -6,9 +6,9 @@ import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.node.admin.AdminMessage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 
 /** Reports on a few replicas at a time, so that an operator's question never holds up replay. */
@@ -18,6 +18,10 @@ final class Paging {
 
   /** What a strategy costs besides its symbols, and what each row of a list does. */
   private static final int ROW_SYMBOLS = 8;
+
+  private interface Page<T> {
+    void accept(List<T> items, List<AdminMessage.Age> ages, int next);
+  }
 
   private Paging() {}
 
@@ -35,50 +39,57 @@ final class Paging {
     return slots.subList(low, slots.size());
   }
 
-  static void valuations(List<ReplicaSlot> slots, int from, Consumer<AdminMessage> done) {
+  static void valuations(
+      List<ReplicaSlot> slots, int from, LongSupplier exchangeTimeNs, Consumer<AdminMessage> done) {
     make(
         slots,
         from,
+        exchangeTimeNs,
         Valuation::of,
         any -> 1,
-        (List<Valuation> page, Integer next) ->
-            done.accept(new AdminMessage.Valuations(page, next)));
+        (List<Valuation> page, List<AdminMessage.Age> ages, int next) ->
+            done.accept(new AdminMessage.Valuations(page, ages, next)));
   }
 
-  static void inventories(List<ReplicaSlot> slots, int from, Consumer<AdminMessage> done) {
+  static void inventories(
+      List<ReplicaSlot> slots, int from, LongSupplier exchangeTimeNs, Consumer<AdminMessage> done) {
     make(
         slots,
         from,
+        exchangeTimeNs,
         Inventory::of,
         one -> 1 + one.positions().size() + one.orders().size(),
-        (List<Inventory> page, Integer next) ->
-            done.accept(new AdminMessage.Inventories(page, next)));
+        (List<Inventory> page, List<AdminMessage.Age> ages, int next) ->
+            done.accept(new AdminMessage.Inventories(page, ages, next)));
   }
 
   private static <T> void make(
       List<ReplicaSlot> slots,
       int from,
+      LongSupplier exchangeTimeNs,
       Function<Replica, T> read,
       ToIntFunction<T> rows,
-      BiConsumer<List<T>, Integer> done) {
+      Page<T> done) {
+    List<AdminMessage.Age> ages = new ArrayList<>();
     List<T> page = new ArrayList<>();
     int symbols = 0;
     for (ReplicaSlot slot : from(slots, from)) {
-      if (!slot.serving() || slot.lent()) {
+      if (!slot.serving() || !slot.mayAnswer()) {
         continue;
       }
       if (slot.busy() && page.isEmpty()) {
-        slot.whenStill(() -> make(slots, slot.strategy(), read, rows, done));
+        slot.whenStill(() -> make(slots, slot.strategy(), exchangeTimeNs, read, rows, done));
         return;
       } else if (slot.busy() || symbols >= MAX_SYMBOLS) {
-        done.accept(page, slot.strategy());
+        done.accept(page, ages, slot.strategy());
         return;
       }
       Replica replica = slot.replica();
       T item = read.apply(replica);
       page.add(item);
+      ages.add(WorkerReport.age(replica, exchangeTimeNs));
       symbols += ROW_SYMBOLS * rows.applyAsInt(item) + replica.deployment().symbols().length;
     }
-    done.accept(page, AdminMessage.Valuations.END);
+    done.accept(page, ages, AdminMessage.Valuations.END);
   }
 }

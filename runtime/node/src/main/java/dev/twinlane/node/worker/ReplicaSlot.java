@@ -253,6 +253,11 @@ final class ReplicaSlot {
     return lent() || (task != null && task.inTurn());
   }
 
+  /** Returns whether it has a replica that may be read, at once or after its turn. */
+  boolean mayAnswer() {
+    return hasReplica() && !lent() && !condemned;
+  }
+
   boolean lent() {
     return state == State.LENT;
   }

@@ -87,7 +87,8 @@ final class Replicas implements Agent {
     replay = new Replay(environment, seat.logEndpoint(topology), settings, hooks, events);
     hashes = new HashPublisher(seat.site(), means.proposer());
     faultTraces = new FaultTraces(environment, background);
-    reviser = new Reviser(environment, artifacts, background, this::onReturned);
+    reviser =
+        new Reviser(environment, artifacts, background, this::exchangeTimeNs, this::onReturned);
   }
 
   /** Returns the slots, by strategy number. */
@@ -113,6 +114,14 @@ final class Replicas implements Agent {
 
   Snapshots snapshots() {
     return snapshots;
+  }
+
+  long exchangeTimeNs() {
+    return means.venue().arrivalTimeNs(environment.nowNs());
+  }
+
+  long dataBytes() {
+    return artifacts.dataBytes();
   }
 
   long memoryBytes() {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ final class Reviser {
   private final Environment environment;
   private final ArtifactCache library;
   private final Background background;
+  private final LongSupplier exchangeTimeNs;
   private final BiConsumer<ReplicaSlot, Replica> returned;
 
   private final Reservations reservations = new Reservations();
@@ -38,7 +40,9 @@ final class Reviser {
       Environment environment,
       ArtifactCache library,
       Background background,
+      LongSupplier exchangeTimeNs,
       BiConsumer<ReplicaSlot, Replica> returned) {
+    this.exchangeTimeNs = exchangeTimeNs;
     this.environment = environment;
     this.library = library;
     this.background = background;
@@ -139,7 +143,7 @@ final class Reviser {
       Deployment next,
       Artifacts materials,
       Consumer<AdminMessage> answer) {
-    if (slot == null || !slot.serving()) {
+    if (slot == null || !slot.serving() || slot.condemned) {
       answer.accept(new AdminMessage.Answer("its replica is not ready", true));
       return true;
     }
@@ -153,13 +157,14 @@ final class Reviser {
       answer.accept(new AdminMessage.Answer(String.valueOf(refused.getMessage()), false));
       return true;
     }
+    AdminMessage.Age age = WorkerReport.age(replica, exchangeTimeNs);
     Consumer<Replica.Rehearsal> ended =
         outcome -> {
           returned.accept(slot, replica);
           boolean fits = !outcome.problem().isEmpty() || reserveGrowth(slot, next);
           answer.accept(
               new AdminMessage.Rehearsed(
-                  fits ? outcome : new Replica.Rehearsal(noRoomToGrow(next), "", List.of())));
+                  fits ? outcome : new Replica.Rehearsal(noRoomToGrow(next), "", List.of()), age));
         };
     slot.holdReplay();
     lend(

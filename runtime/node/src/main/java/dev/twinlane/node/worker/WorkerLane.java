@@ -75,14 +75,17 @@ public final class WorkerLane implements Agent {
   private void onRequest(Link link, AdminMessage request) {
     Consumer<AdminMessage> answer = message -> AdminMessage.CODEC.send(link, message);
     if (request instanceof AdminMessage.GetStatus get) {
-      long exchangeTimeNs = venue.arrivalTimeNs(means.environment().nowNs());
-      WorkerReport.make(replicas, get, exchangeTimeNs, answer);
+      WorkerReport.make(replicas, get, replicas.exchangeTimeNs(), answer);
     } else if (request instanceof AdminMessage.GetValuations get) {
-      Paging.valuations(replicas.slots(), get.from(), answer);
+      Paging.valuations(replicas.slots(), get.from(), replicas::exchangeTimeNs, answer);
     } else if (request instanceof AdminMessage.GetInventories get) {
-      Paging.inventories(replicas.slots(), get.from(), answer);
+      Paging.inventories(replicas.slots(), get.from(), replicas::exchangeTimeNs, answer);
     } else if (request instanceof AdminMessage.Describe describe) {
-      WorkerReport.books(replicas.find(describe.strategy()), replicas.faultTraces(), answer);
+      WorkerReport.books(
+          replicas.find(describe.strategy()),
+          replicas.faultTraces(),
+          replicas::exchangeTimeNs,
+          answer);
     } else if (request instanceof AdminMessage.Latch latch) {
       halts.onRequest(latch, answer);
     } else if (request instanceof AdminMessage.Prepare prepare) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a worker's lane for operators. */
@@ -96,6 +97,7 @@ final class WorkerReport {
               replay.deliveries(),
               loading,
               replicas.memoryBytes(),
+              replicas.dataBytes(),
               replicas.snapshots().counts(),
               statuses);
       done.accept(
@@ -104,18 +106,23 @@ final class WorkerReport {
   }
 
   /** Answers with a replica's books, as soon as it is still. */
-  static void books(@Nullable ReplicaSlot slot, FaultTraces traces, Consumer<AdminMessage> done) {
+  static void books(
+      @Nullable ReplicaSlot slot,
+      FaultTraces traces,
+      LongSupplier exchangeTimeNs,
+      Consumer<AdminMessage> done) {
     if (slot != null && !slot.setback.reason().isEmpty()) {
       done.accept(new AdminMessage.Answer(slot.setback.reason(), true));
-    } else if (slot == null || slot.lent() || !slot.hasReplica()) {
+    } else if (slot == null || !slot.mayAnswer()) {
       done.accept(new AdminMessage.Answer("it has no replica at hand", true));
     } else if (slot.busy()) {
-      slot.whenStill(() -> books(slot, traces, done));
+      slot.whenStill(() -> books(slot, traces, exchangeTimeNs, done));
     } else {
       Replica replica = slot.replica();
       done.accept(
           new AdminMessage.Books(
               replica.position(),
+              age(replica, exchangeTimeNs),
               problem(replica),
               traces.of(replica),
               replica.openOrderCount(),
@@ -123,6 +130,10 @@ final class WorkerReport {
               replica.denials(),
               Optional.of(replica.deployment()).filter(any -> !replica.fault().isEmpty())));
     }
+  }
+
+  static AdminMessage.Age age(Replica replica, LongSupplier exchangeTimeNs) {
+    return new AdminMessage.Age(replica.timeNs(), exchangeTimeNs.getAsLong());
   }
 
   static String problem(Replica replica) {

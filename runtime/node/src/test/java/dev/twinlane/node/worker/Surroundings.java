@@ -1,11 +1,13 @@
 package dev.twinlane.node.worker;
 
 import dev.twinlane.api.Context;
+import dev.twinlane.api.Setup;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Tick;
 import dev.twinlane.api.Ticket;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.Observer;
@@ -75,6 +77,12 @@ final class Surroundings {
 
   /** The replica that last saved an intent. */
   Replica replica;
+
+  /** Runs whenever a replica is made. */
+  Runnable onDeclare = () -> {};
+
+  /** The position of the last order to rebuild, or 0. */
+  long rebuild;
 
   boolean renewing = true;
   Control.Role role = Control.Role.HOST;
@@ -246,7 +254,7 @@ final class Surroundings {
             holder,
             false,
             false,
-            0,
+            rebuild,
             agreed,
             agreedHash,
             new Control.Comparison(Optional.empty(), false, false),
@@ -334,6 +342,9 @@ final class Surroundings {
 
   private final class Hooks implements WorkerHooks {
     @Override
+    public void warm(Deployment deployment, Artifacts materials) {}
+
+    @Override
     public Function<String, Strategy> load(byte[] jar) {
       return className -> new Buyer();
     }
@@ -350,7 +361,12 @@ final class Surroundings {
     }
   }
 
-  private static final class Buyer implements Strategy {
+  private final class Buyer implements Strategy {
+    @Override
+    public void declare(Setup setup) {
+      onDeclare.run();
+    }
+
     @Override
     public void onTick(Context context, Tick tick) {
       Ticket ticket = context.order(Side.BUY, 0, 1, tick.price());

@@ -1,9 +1,11 @@
 package dev.twinlane.node.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.state.Block;
+import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
@@ -52,5 +54,25 @@ class WrongStateTest {
         .singleElement()
         .extracting(rig::intent)
         .matches(order -> order.kind == Order.Kind.CANCEL && order.rootId == id);
+  }
+
+  @Test
+  void rebuildThatLacksMemoryForTwoGivesUpTheFormerReplica() {
+    rig.tick(1, 0);
+    Memory former = rig.replica.memory();
+    rig.onDeclare =
+        () -> {
+          if (!isFreed(former)) {
+            throw new OutOfMemoryError("Java heap space");
+          }
+        };
+    rig.rebuild = rig.log.add(new Entry.Rebuild(0));
+    rig.publish();
+    rig.runMs(1000);
+    assertThat(rig.replica.memory()).isNotSameAs(former);
+  }
+
+  private static boolean isFreed(Memory memory) {
+    return catchThrowable(() -> memory.getLong(0)) != null;
   }
 }

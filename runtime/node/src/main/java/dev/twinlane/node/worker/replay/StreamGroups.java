@@ -51,10 +51,12 @@ final class StreamGroups {
 
   /** Returns the tasks that show how far the worker is: all but the overloaded and the new. */
   Stream<ReplayTask> pacemakers() {
-    return groups.stream()
-        .flatMap(group -> group.tasks().stream())
-        .filter(task -> !task.isHeld())
+    return running()
         .filter(task -> !task.overloaded() && (task.serving() || main().equals(task.group)));
+  }
+
+  Stream<ReplayTask> running() {
+    return groups.stream().flatMap(group -> group.tasks().stream()).filter(task -> !task.isHeld());
   }
 
   /** One that has only paused for a change must not wait for those that are hours behind. */

@@ -1,0 +1,45 @@
+package dev.twinlane.admin.fleet;
+
+import dev.twinlane.admin.placement.Layout;
+import dev.twinlane.admin.placement.Planner;
+import dev.twinlane.node.admin.AdminMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Checks that the workers have room for all that some steps add, taken together. */
+final class Growth {
+  private Growth() {}
+
+  /** Returns whether a step makes a running strategy larger. */
+  static boolean isIn(List<Step> steps) {
+    return steps.stream().anyMatch(step -> bytes(step) > 0);
+  }
+
+  /** Throws {@link BadInputException} for the first strategy that does not fit. */
+  static void checkRoom(Layout layout, List<Step> steps) {
+    List<Layout.Tenant> tenants = new ArrayList<>(layout.tenants());
+    Set<String> running = tenants.stream().map(Layout.Tenant::name).collect(Collectors.toSet());
+    Planner before = new Planner(layout);
+    steps.stream()
+        .filter(step -> !running.contains(step.name()))
+        .map(Step::next)
+        .forEach(
+            first ->
+                tenants.add(
+                    before.newcomer(
+                        first.name(), first.lane(), first.worker(), first.stateBytes())));
+    Planner planner = new Planner(new Layout(layout.lanes(), layout.pairs(), tenants));
+    for (Step step : steps) {
+      if (bytes(step) > 0) {
+        planner.grow(layout.tenant(step.name()), bytes(step));
+      }
+    }
+  }
+
+  private static long bytes(Step step) {
+    AdminMessage.Description before = step.before();
+    return before == null ? 0 : step.next().stateBytes() - before.deployment().stateBytes();
+  }
+}
