@@ -3,8 +3,8 @@
  *
  * One holder renews off the log. The leader answers with a length, its term, and the next position
  * of its log. The holder's log node passes the answer on once it has applied that position in that
- * term. A length above the usual one stands behind a logged limit, which a new leader waits out.
- * Renewals and answers are delayed or lost, and a deposed leader goes on answering.
+ * term. A length above the usual one stands behind the holder's logged limit, which a new leader
+ * waits out. Renewals and answers are delayed or lost, and a deposed leader goes on answering.
  *
  * Each flag -DM_... drops one rule, and must break the check:
  *   NO_POSITION        an answer waits for its position
@@ -13,7 +13,7 @@
  *   NO_FLOOR           a new leader waits for leases that it knows nothing of
  *   LIMIT_IGNORED      and waits for as long as the logged limit says
  *   LENGTH_UNLOGGED    a long lease is given only behind a limit that allows it
- *   LIMIT_FALLS_EARLY  the limit falls only when the long leases have ended
+ *   LIMIT_FALLS_EARLY  the limit falls only to what is left of the long leases
  *   RECALL_ENDS_LEASE  a recall waits for the leases that were given before it */
 #define SHORT 1
 #define LONG 3
@@ -104,7 +104,7 @@ inline elect() {
 #ifdef M_LIMIT_FALLS_EARLY
 #define MAY_LOWER true
 #else
-#define MAY_LOWER (longLeft == 0)
+#define MAY_LOWER (longLeft <= SHORT)
 #endif
 #ifdef M_RECALL_ENDS_LEASE
 #define FREE (recalled || leaseLeft == 0)

@@ -27,6 +27,11 @@ public interface MemberRole {
     return false;
   }
 
+  /** See {@link ReplicatedLog.Owner#prompt}. */
+  default boolean prompt() {
+    return false;
+  }
+
   /** Returns up to which position the other site is declared gone, or 0. */
   default long peerGoneThrough() {
     return 0;

@@ -208,7 +208,7 @@ final class TieBreak {
     for (Member lane : lanes) {
       led += ledLast(lane, lane.peers[site.ordinal()]) ? 1 : 0;
     }
-    return ((able(site) ? 3 : 0) + fitness(site)) * (lanes.size() + 1) + led;
+    return ((able(site) ? 4 : 0) + fitness(site)) * (lanes.size() + 1) + led;
   }
 
   /** While nobody leads, as when the witness comes back, the longer log shows who did. */
@@ -235,7 +235,7 @@ final class TieBreak {
     return true;
   }
 
-  /** Returns 2 if a site can trade, 1 if it only has its inputs, and else 0. */
+  /** Returns 3 if a site can trade in time, 2 if only late, 1 if it only has its inputs, else 0. */
   private int fitness(Site site) {
     for (int i = 0; i < lanes.size(); i++) {
       Peer[] sites = lanes.get(i).peers;
@@ -244,7 +244,10 @@ final class TieBreak {
         return 0;
       }
     }
-    return !inEveryLane(site, Flags.FIT) ? 0 : inEveryLane(site, Flags.USEFUL) ? 2 : 1;
+    if (!inEveryLane(site, Flags.FIT)) {
+      return 0;
+    }
+    return !inEveryLane(site, Flags.USEFUL) ? 1 : inEveryLane(site, Flags.PROMPT) ? 3 : 2;
   }
 
   private boolean inEveryLane(Site site, int flag) {

@@ -251,8 +251,11 @@ public sealed interface Entry {
   /** A ready strategy that replays apart from its worker's others, and the log time reached. */
   record Apart(int strategy, long appliedTimeNs) {}
 
-  /** No lease that is running, or is confirmed from here on, is longer than this or the usual. */
-  record LeaseLimit(long lengthNs) implements Entry {}
+  /**
+   * No lease of a holder that is running, or is confirmed from here on, has longer to run than the
+   * greatest of the usual length, its own limit, and that of holder 0, which stands for all.
+   */
+  record LeaseLimit(long lengthNs, @Since(3) long holder) implements Entry {}
 
   /** Asks the holder of {@code epoch} to release it. */
   record Recall(int strategy, long epoch) implements Entry {}

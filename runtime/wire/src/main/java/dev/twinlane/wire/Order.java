@@ -27,6 +27,9 @@ public final class Order {
     COMMAND
   }
 
+  /** Allows for the time from the emitter's check to the socket, and for jitter on the way. */
+  private static final long AGE_MARGIN_NS = 5_000_000L;
+
   private static final int LINKED = 1;
   private static final int IMMEDIATE = 2;
   private static final Kind[] KINDS = Kind.values();
@@ -58,6 +61,11 @@ public final class Order {
 
   /** Whether what does not fill at once is cancelled. A market order is this with a price of 0. */
   public boolean immediate;
+
+  /** Returns whether an intent that would arrive at this age is cancelled instead. */
+  public static boolean tooOldToSend(long ageNs, long maxAgeNs) {
+    return ageNs + Math.min(AGE_MARGIN_NS, maxAgeNs / 10) > maxAgeNs;
+  }
 
   public boolean isMarket() {
     return immediate && price == 0;

@@ -4,6 +4,7 @@ import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.Emission;
 import dev.twinlane.wire.Deployment;
 import java.util.Arrays;
 import java.util.Map;
@@ -59,7 +60,7 @@ final class Progress {
               .allMatch(
                   s ->
                       s.movingTo() == 0
-                          && s.trading()
+                          && (s.trading() || limitTooTight(s.emission()))
                           && s.standbyReady()
                           && s.emitter().equals(s.home().label()));
     } else if (status instanceof AdminMessage.WorkerStatus worker) {
@@ -68,6 +69,12 @@ final class Progress {
     }
     return ((AdminMessage.WitnessStatus) status)
         .lanes().stream().allMatch(member -> member.waiting().isEmpty());
+  }
+
+  /** A plan may draw an age limit that its links cannot meet even when they are sound. */
+  private boolean limitTooTight(Emission emission) {
+    return emission.obstacle().contains("old, and expire")
+        && emission.delayNs() < stage.plan.timeoutNs() / 2;
   }
 
   private String strays() {

@@ -118,7 +118,7 @@ class BadRequestsTest {
             new Entry.Grant(0, Site.SOUTH, 1),
             new Entry.HistoryLost("no"),
             new Entry.Lease(Site.SOUTH, 1, 1, 1, 1, 1, new int[0], List.of()),
-            new Entry.LeaseLimit(1),
+            new Entry.LeaseLimit(1, 0),
             new Entry.Hashes(Site.NORTH, 1, List.of()),
             new Entry.SnapshotsHeld(Site.NORTH, 1, 0, 1, 2, 2))) {
       assertCloses(SOUTH_WORKER, LEADER, Control.SERVICE, Entry.CODEC.toBytes(entry));

@@ -57,6 +57,20 @@ class SicknessStatusTest {
   }
 
   @Test
+  void loneWorkerThatIsTooLateOnlyForAShortAgeLimitIsNotTrading() {
+    Setting setting = setting();
+    setting.maxAgeNs = 50 * MILLISECOND_NS;
+    Script tight = new Script(setting);
+    tight.powerOff(5000, SOUTH_WORKER);
+    tight.network.slowOneWay(NORTH_LOG, NORTH_WORKER, 60 * MILLISECOND_NS);
+    tight.runMs(2000);
+
+    assertThat(tight.lane(SOUTH_LOG).strategies())
+        .noneMatch(AdminMessage.StrategyStatus::trading)
+        .allMatch(strategy -> strategy.emission().obstacle().contains("old, and expire"));
+  }
+
+  @Test
   void loneWorkerWhoseOrdersExpireIsNotTrading() {
     script.powerOff(5000, SOUTH_WORKER);
     slow(NORTH_LOG, NORTH_WORKER, 400);

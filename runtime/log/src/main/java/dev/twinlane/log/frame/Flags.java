@@ -55,6 +55,9 @@ public final class Flags {
   /** The witness has dropped entries that the receiver lacks. */
   public static final int TOO_FAR_BEHIND = 1 << 19;
 
+  /** The sender's site could act on it in time. Only the tie-break asks. */
+  public static final int PROMPT = 1 << 20;
+
   private Flags() {}
 
   public static int when(boolean condition, int flag) {

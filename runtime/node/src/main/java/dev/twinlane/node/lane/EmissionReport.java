@@ -66,8 +66,7 @@ record EmissionReport(LaneState state, WorkerHealth seats, long nowNs) {
       symptom = name + " has no lease";
     } else if (!right.fenced()) {
       symptom = name + " awaits the answer to its fence";
-    } else if (delayNs
-        > Math.max(seats.settings().readyLagNs(), hosted.current().limits().maxAgeNs())) {
+    } else if (seat.tooLateFor(hosted)) {
       symptom = "its orders would be " + ms(delayNs) + " old, and expire";
     } else {
       return "";

@@ -6,10 +6,20 @@ import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Settings;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Says which site had better emit for a strategy. The {@link Granter} knows when that is safe. */
 final class EmitterChoice {
+  /** How long a new strategy that could trade away from home waits for home to load it. */
+  private static final long WAIT_FOR_HOME_NS = 1_000_000_000L;
+
+  /** The same while the market is closed, when waiting costs nothing. */
+  private static final long WAIT_WHILE_CLOSED_NS = 30_000_000_000L;
+
+  /** How long any silent holder is waited for, however far behind both are. */
+  private static final long LONGEST_WAIT_NS = 5_000_000_000L;
+
   private final LaneState state;
   private final WorkerHealth seats;
   private final TwinComparisons comparisons;
@@ -17,6 +27,9 @@ final class EmitterChoice {
 
   /** By when every running worker has had time to be heard in this term. */
   private final long allHeardNs;
+
+  /** By strategy that has never been granted, since when only its twin has been able. */
+  private final Long2LongHashMap awaitsHomeSinceNs = new Long2LongHashMap(Long.MIN_VALUE);
 
   EmitterChoice(
       LaneState state,
@@ -36,14 +49,19 @@ final class EmitterChoice {
     int strategy = hosted.strategy();
     Site from = hosted.right.site();
     WorkerHealth.Seat twin = seat(hosted, from.other());
-    if (!twin.able(strategy, nowNs) || !speaking(twin, nowNs)) {
+    WorkerHealth.Seat holder = seat(hosted, from);
+    if (!twin.able(strategy, nowNs)) {
+      return Why.NONE;
+    } else if (!speaking(twin, nowNs)) {
+      return onlySlowTwinDelivers(hosted, holder, twin, nowNs) ? Why.LAGGING : Why.NONE;
+    } else if (!soonAtItsGrant(hosted, twin, holder, nowNs)) {
       return Why.NONE;
     }
     TwinComparison comparison = comparisons.of(strategy);
     boolean preferred = from == preferred(hosted);
     if (preferred && drained(hosted, from.other())) {
       // An operator is about to stop the twin, so only a holder that is far behind gives way.
-      boolean behind = !seat(hosted, from).ready(strategy, nowNs);
+      boolean behind = !holder.ready(strategy, nowNs);
       return behind && comparison.outdone(from) ? Why.LAGGING : Why.NONE;
     } else if (comparison.outdone(from)) {
       return Why.LAGGING;
@@ -80,9 +98,40 @@ final class EmitterChoice {
       boolean behind = !first.ready(strategy, nowNs) && comparisons.of(strategy).slower(site);
       return behind && secondAble && right.epoch() != 0 ? site.other() : site;
     }
-    // A new strategy that is still starting at home would only be moved twice.
-    boolean starting = right.epoch() == 0 && (first.fresh(nowNs) || nowNs < allHeardNs);
-    return secondAble && !starting ? site.other() : null;
+    return secondAble && !awaitsHome(hosted, first, nowNs) ? site.other() : null;
+  }
+
+  /** A new strategy that is still starting at home would only be moved twice. */
+  private boolean awaitsHome(StrategyRecord hosted, WorkerHealth.Seat home, long nowNs) {
+    if (hosted.right.epoch() != 0 || (!home.fresh(nowNs) && nowNs >= allHeardNs)) {
+      return false;
+    }
+    long sinceNs = awaitsHomeSinceNs.computeIfAbsent(hosted.strategy(), (long unused) -> nowNs);
+    boolean open = state.session != null && state.session.open();
+    return nowNs - sinceNs < (open ? WAIT_FOR_HOME_NS : WAIT_WHILE_CLOSED_NS);
+  }
+
+  /**
+   * A new holder sends nothing until it has replayed up to its grant, while one that is merely late
+   * sends all the time. So the right goes to a twin that is behind only if that is little beside
+   * the holder's lag, or if its orders would be in time and the holder's expire.
+   */
+  private static boolean soonAtItsGrant(
+      StrategyRecord hosted, WorkerHealth.Seat twin, WorkerHealth.Seat holder, long nowNs) {
+    int strategy = hosted.strategy();
+    return twin.ready(strategy, nowNs)
+        || 4 * twin.lagNs(strategy) <= holder.lagNs(strategy)
+        || (holder.tooLateFor(hosted) && !twin.tooLateFor(hosted));
+  }
+
+  /** A twin that renews too seldom to be compared still beats a holder whose orders all expire. */
+  private boolean onlySlowTwinDelivers(
+      StrategyRecord hosted, WorkerHealth.Seat holder, WorkerHealth.Seat twin, long nowNs) {
+    long maxAgeNs = hosted.current().limits().maxAgeNs();
+    long twinNs = twin.recentCostNs(hosted.strategy()) + twin.gapNs(nowNs);
+    return holder.tooLateFor(hosted)
+        && holder.costNs(hosted.strategy()) - 2 * settings.readyLagNs() > maxAgeNs
+        && twinNs < maxAgeNs;
   }
 
   Why whyChosen(StrategyRecord hosted, Site site) {
@@ -105,7 +154,9 @@ final class EmitterChoice {
   /**
    * The holder's lease has ended, and one more renewal would let it go on. The twin takes over only
    * if its own backlog is less than the holder's would be by now. A holder that stays silent is
-   * probably dead, and then any twin will do: one that holds the right is also fed first.
+   * probably dead, and then any twin will do, however slow: one that holds the right is also fed
+   * first. The further behind both are, the longer that silence must be, since the right could not
+   * come back cheaply.
    *
    * <p>A twin that has lately stalled for longer itself, and come back, is no better.
    *
@@ -117,11 +168,17 @@ final class EmitterChoice {
     WorkerHealth.Seat holder = seat(hosted, hosted.right.site());
     WorkerHealth.Seat twin = seat(hosted, hosted.right.site().other());
     long silentNs = nowNs - holder.heardNs();
-    return twin.able(strategy, nowNs)
-        && speaking(twin, nowNs)
-        && silentNs >= twin.stallNs(nowNs)
-        && (silentNs >= 2 * settings.readyLagNs()
-            || twin.costNs(strategy) - commitWaitNs < holder.costNs(strategy) + silentNs);
+    if (!twin.able(strategy, nowNs) || silentNs < twin.stallNs(nowNs)) {
+      return false;
+    }
+    long bothBehindNs = Math.min(twin.lagNs(strategy) / 2, holder.lagNs(strategy));
+    long patienceNs = Math.min(bothBehindNs, LONGEST_WAIT_NS);
+    if (silentNs >= Math.max(2 * settings.readyLagNs(), patienceNs)) {
+      return speaking(twin, nowNs) || twin.heardTwiceSince(holder.heardNs() + settings.leaseNs());
+    }
+    return speaking(twin, nowNs)
+        && silentNs >= patienceNs
+        && twin.costNs(strategy) - commitWaitNs < holder.costNs(strategy) + silentNs;
   }
 
   /** A worker that has just died looks able for a lease, but misses its next renewals sooner. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class LeaseTraffic {
   final WorkerHealth seats;
   final TwinComparisons comparisons;
+  final SitePace pace;
   private final Site here;
   private final ReplicatedLog log;
   private final Settings settings;
@@ -39,6 +40,7 @@ final class LeaseTraffic {
     this.settings = settings;
     this.seats = seats;
     comparisons = new TwinComparisons(seats, settings);
+    pace = new SitePace(here, seats);
     relay = new ConfirmationRelay(workers);
   }
 
@@ -99,6 +101,7 @@ final class LeaseTraffic {
     if (nowNs >= judgeAtNs) {
       judgeAtNs = nowNs + settings.renewalNs();
       ableHere = seats.ableForAll(here, state.strategies(), nowNs);
+      pace.judge(state, nowNs);
     }
     return ableHere;
   }

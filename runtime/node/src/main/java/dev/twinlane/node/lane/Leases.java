@@ -6,6 +6,7 @@ import dev.twinlane.node.link.Confirmation;
 import dev.twinlane.node.link.Renewal;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Settings;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayQueue;
@@ -17,14 +18,15 @@ import org.agrona.collections.LongArrayQueue;
  * once that is committed in this term. Two things follow. The worker has first heard of every
  * recall and grant before that position. And no other leader had been elected when the renewal
  * came, so the next leader need only wait for one lease from the start of its own term. It learns
- * how long that can be from the last {@link Entry.LeaseLimit}. testing/models/lease.pml checks
- * this.
+ * how long that can be from the holder's last {@link Entry.LeaseLimit}, so one worker's long lease
+ * delays no other's takeover. testing/models/lease.pml checks this.
  */
 final class Leases {
   /** A longer stall of the log lengthens leases only once workers have timed a whole renewal. */
   private static final long LONGEST_GUESS_NS = 250_000_000;
 
-  private static final long SHORTEST_PERIOD_NS = 1_000_000_000;
+  /** How often limits are lowered to what is still needed. */
+  private static final long PERIOD_NS = 100_000_000;
 
   private final LaneState state;
   private final WorkerHealth seats;
@@ -34,7 +36,7 @@ final class Leases {
   private final Confirmation confirmation = new Confirmation();
   private final Long2LongHashMap endsNs = new Long2LongHashMap(0);
 
-  /** By when every lease that an earlier leader gave has ended. */
+  /** By when every lease that an earlier leader gave has ended, but for those with a limit. */
   private final long inheritedEndNs;
 
   /** Pairs of a position that confirmations wait for and when the first did, oldest first. */
@@ -45,9 +47,15 @@ final class Leases {
   private long awaitedSinceNs;
   private long oldestAwaited;
   private long lastCommitNs;
-  private long limitNs;
+
+  /** By holder, the limits that are logged above the usual length. */
+  private final Long2LongHashMap limitsNs = new Long2LongHashMap(0);
+
+  /** By holder, the longest lease of this period. */
+  private final Long2LongHashMap longestNs = new Long2LongHashMap(0);
+
+  private long limitOfAllNs;
   private long periodEndNs;
-  private long longestInPeriodNs;
 
   /** The state must reflect the whole log. */
   Leases(
@@ -62,9 +70,13 @@ final class Leases {
     this.appender = appender;
     this.settings = settings;
     this.output = output;
-    limitNs = Math.max(settings.leaseNs(), state.leaseLimitNs);
-    inheritedEndNs = nowNs + limitNs;
-    startPeriod(nowNs);
+    limitOfAllNs = state.leaseLimits.ofAllNs();
+    inheritedEndNs = nowNs + Math.max(settings.leaseNs(), limitOfAllNs);
+    for (Entry.LeaseLimit limit : state.leaseLimits.ofHolders()) {
+      limitsNs.put(limit.holder(), limit.lengthNs());
+      endsNs.put(limit.holder(), nowNs + limit.lengthNs());
+    }
+    periodEndNs = nowNs + PERIOD_NS;
   }
 
   /** Confirms the renewals that found no leader, so that their workers need not ask again. */
@@ -86,11 +98,11 @@ final class Leases {
     }
     Renewal renewal = seat.latest();
     long lengthNs = lengthNs(seat, nowNs);
-    if (lengthNs > limitNs && appender.hasRoom()) {
-      logLimit(Math.min(2 * lengthNs, settings.longestLeaseNs()));
+    if (lengthNs > limitNs(renewal.holder) && appender.hasRoom()) {
+      logLimit(renewal.holder, withHeadroomNs(lengthNs));
     }
-    lengthNs = Math.min(lengthNs, limitNs);
-    longestInPeriodNs = Math.max(longestInPeriodNs, lengthNs);
+    lengthNs = Math.min(lengthNs, limitNs(renewal.holder));
+    longestNs.put(renewal.holder, Math.max(longestNs.get(renewal.holder), lengthNs));
     endsNs.put(renewal.holder, Math.max(endsNs.get(renewal.holder), nowNs + lengthNs));
     confirmation.worker = renewal.worker;
     confirmation.holder = renewal.holder;
@@ -132,7 +144,7 @@ final class Leases {
     if (nowNs < fillAtNs) {
       return fillAtNs;
     }
-    logLimit(limitNs);
+    logLimit(0, limitOfAllNs);
     return Long.MAX_VALUE;
   }
 
@@ -148,7 +160,10 @@ final class Leases {
       roundTripNs = Math.min(roundTripNs, 2 * twin.latest().roundTripNs + settings.leaseNs() / 2);
     }
     long guessNs = commitWaitNs(nowNs);
-    if (!twin.fresh(nowNs) && Math.max(guessNs, renewal.waitingNs) > settings.leaseNs() / 2) {
+    // After a pause of this node every worker looks silent, until its own renewals are read.
+    boolean twinLost =
+        !twin.fresh(nowNs) && seat.heardTwiceSince(twin.heardNs() + settings.leaseNs() / 2);
+    if (twinLost && Math.max(guessNs, renewal.waitingNs) > settings.leaseNs() / 2) {
       // The other site may be lost and the witness far, and there is no takeover to delay.
       guessNs = LONGEST_GUESS_NS;
     }
@@ -171,28 +186,46 @@ final class Leases {
     }
   }
 
-  /** A period lasts at least as long as the limit, so no lease from before it is still running. */
+  /** The next leader starts to wait no sooner than now, so a limit need only cover what is left. */
   private void endPeriod(long nowNs) {
-    long neededNs =
-        longestInPeriodNs <= settings.leaseNs() ? settings.leaseNs() : 2 * longestInPeriodNs;
-    if (neededNs < limitNs && (neededNs == settings.leaseNs() || 2 * neededNs <= limitNs)) {
-      logLimit(neededNs);
+    if (limitOfAllNs > 0 && nowNs >= inheritedEndNs) {
+      limitOfAllNs = 0;
+      logLimit(0, 0);
+    }
+    if (!limitsNs.isEmpty()) {
+      for (long holder : new TreeSet<>(limitsNs.keySet())) {
+        long neededNs = Math.max(longestNs.get(holder), endsNs.get(holder) - nowNs);
+        if (neededNs <= settings.leaseNs()) {
+          logLimit(holder, 0);
+        } else if (withHeadroomNs(withHeadroomNs(neededNs)) < limitsNs.get(holder)) {
+          logLimit(holder, withHeadroomNs(neededNs));
+        }
+      }
     }
     for (var ends = endsNs.values().iterator(); ends.hasNext(); ) {
       if (ends.nextValue() <= nowNs) {
         ends.remove();
       }
     }
-    startPeriod(nowNs);
+    longestNs.clear();
+    periodEndNs = nowNs + PERIOD_NS;
   }
 
-  private void startPeriod(long nowNs) {
-    periodEndNs = nowNs + Math.max(limitNs, SHORTEST_PERIOD_NS);
-    longestInPeriodNs = 0;
+  private long limitNs(long holder) {
+    return Math.max(settings.leaseNs(), limitsNs.get(holder));
   }
 
-  private void logLimit(long lengthNs) {
-    limitNs = lengthNs;
-    appender.add(new Entry.LeaseLimit(lengthNs));
+  /** Spares the log an entry for each small change. */
+  private long withHeadroomNs(long lengthNs) {
+    return Math.min(lengthNs + lengthNs / 4, settings.longestLeaseNs());
+  }
+
+  private void logLimit(long holder, long lengthNs) {
+    if (holder == 0 || lengthNs == 0) {
+      limitsNs.remove(holder);
+    } else {
+      limitsNs.put(holder, lengthNs);
+    }
+    appender.add(new Entry.LeaseLimit(lengthNs, holder));
   }
 }

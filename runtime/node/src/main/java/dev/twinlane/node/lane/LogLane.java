@@ -432,6 +432,11 @@ public final class LogLane implements Agent {
     }
 
     @Override
+    public boolean prompt() {
+      return traffic.pace.keepsUp();
+    }
+
+    @Override
     public void checkSummary(byte[] summary) {
       LaneState.check(summary);
     }

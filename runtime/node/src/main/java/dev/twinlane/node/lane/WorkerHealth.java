@@ -4,6 +4,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.link.Renewal;
+import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
@@ -88,6 +89,7 @@ final class WorkerHealth {
     private Renewal latest = new Renewal();
     private Renewal previous = new Renewal();
     private long heardNs;
+    private long heardBeforeNs;
     private long steadySinceNs;
     private long promptSinceNs;
     private long stallNs;
@@ -110,6 +112,7 @@ final class WorkerHealth {
         stallNs = Math.min(nowNs - heardNs, settings.readyLagNs() * 3 / 2);
         stalledNs = nowNs;
       }
+      heardBeforeNs = nowNs - heardNs >= settings.renewalNs() / 2 ? heardNs : heardBeforeNs;
       heardNs = nowNs;
       if (!wasFresh || latest.holder != previous.holder) {
         steadySinceNs = nowNs;
@@ -131,6 +134,19 @@ final class WorkerHealth {
     /** Returns when its last renewal came, or 0. */
     long heardNs() {
       return heardNs;
+    }
+
+    /**
+     * Returns whether it has been heard on two occasions since a time, however far apart. Renewals
+     * that a stall lets go together count as one.
+     */
+    boolean heardTwiceSince(long timeNs) {
+      return heardBeforeNs > timeNs;
+    }
+
+    /** Returns the longer of its last silence and its present one. */
+    long gapNs(long nowNs) {
+      return Math.max(heardNs - heardBeforeNs, nowNs - heardNs);
     }
 
     /** Returns whether it is renewing, and has an exchange connection. */
@@ -180,6 +196,13 @@ final class WorkerHealth {
     /** Returns the greater of its last two costs, since twins renew at different moments. */
     long recentCostNs(int strategy) {
       return Math.max(costNs(strategy), costNs(previous, previous.delayNs(strategy)));
+    }
+
+    /** Returns whether its last two renewals both say that a strategy's orders would expire. */
+    boolean tooLateFor(StrategyRecord hosted) {
+      long delayNs =
+          Math.min(latest.delayNs(hosted.strategy()), previous.delayNs(hosted.strategy()));
+      return Order.tooOldToSend(delayNs, hosted.current().limits().maxAgeNs());
     }
 
     /** Returns whether it could take over all that another worker emits, and do better. */

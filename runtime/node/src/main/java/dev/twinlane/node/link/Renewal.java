@@ -15,7 +15,7 @@ import org.agrona.collections.Long2LongHashMap;
 public final class Renewal {
   public static final int TAG = 5;
 
-  private static final int HEADER_BYTES = 59;
+  private static final int HEADER_BYTES = 67;
   private static final int SLOWER_BYTES = 2 * Long.BYTES;
 
   /** Far beyond any measurement, and low enough that sums of them cannot overflow. */
@@ -44,6 +44,9 @@ public final class Renewal {
 
   /** The time from tick to order of its ready strategies, but for those that are slower. */
   public long delayNs;
+
+  /** When an order sent as it asked would arrive, on the venue's clock. Delays count up to this. */
+  public long arrivalNs;
 
   private long[] ready = new long[1];
   private int words;
@@ -105,6 +108,7 @@ public final class Renewal {
     buffer.putLong(35, waitingNs);
     buffer.putLong(43, echoNs);
     buffer.putLong(51, delayNs);
+    buffer.putLong(59, arrivalNs);
     int at = HEADER_BYTES;
     for (int i = 0; i < words; i++, at += Long.BYTES) {
       buffer.putLong(at, ready[i]);
@@ -134,6 +138,7 @@ public final class Renewal {
     waitingNs = bounded(buffer.getLong(offset + 35));
     echoNs = bounded(buffer.getLong(offset + 43));
     delayNs = bounded(buffer.getLong(offset + 51));
+    arrivalNs = buffer.getLong(offset + 59);
     clearStrategies();
     growTo(count);
     int at = offset + HEADER_BYTES;

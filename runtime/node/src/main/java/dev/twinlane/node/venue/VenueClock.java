@@ -13,13 +13,14 @@ import dev.twinlane.io.Environment;
  * that jumps only makes orders wait for the next echo.
  */
 public final class VenueClock {
-  /** Covers the wall clock's whole milliseconds, and drift between two echoes. */
+  /** Covers the wall clock's whole milliseconds. */
   private static final long TOLERANCE_NS = 2_000_000;
 
   private final Environment environment;
   private long wallMs;
   private long wallReadNs;
   private long offsetNs;
+  private long pingedNs;
   private boolean measured;
   private long doubtedNs;
   private long newestReportedNs;
@@ -46,6 +47,7 @@ public final class VenueClock {
     check();
     if (sentNs > doubtedNs) {
       offsetNs = timeNs - sentNs;
+      pingedNs = sentNs;
       measured = true;
     }
   }
@@ -73,16 +75,22 @@ public final class VenueClock {
   private void check() {
     long newWallMs = environment.wallClockMs();
     long nowNs = environment.nowNs();
-    boolean stood = newWallMs - wallMs > (nowNs - wallReadNs + TOLERANCE_NS) / 1_000_000;
+    long sinceReadNs = nowNs - wallReadNs;
+    boolean stood = newWallMs - wallMs > (sinceReadNs + toleranceNs(sinceReadNs)) / 1_000_000;
     wallMs = newWallMs;
     wallReadNs = nowNs;
     if (measured && reportUnchecked) {
       reportUnchecked = false;
-      stood |= newestReportedNs > arrivalTimeNs(nowNs) + TOLERANCE_NS;
+      stood |= newestReportedNs > arrivalTimeNs(nowNs) + toleranceNs(nowNs - pingedNs);
     }
     if (stood) {
       doubtedNs = nowNs;
       measured = false;
     }
+  }
+
+  /** This clock may run a tenth slower than another, which a lease allows for too. */
+  private static long toleranceNs(long elapsedNs) {
+    return TOLERANCE_NS + elapsedNs / 9;
   }
 }

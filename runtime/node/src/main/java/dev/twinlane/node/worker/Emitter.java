@@ -16,9 +16,6 @@ import org.agrona.collections.LongArrayQueue;
  * connection or the replica, so what it remembers of this epoch is complete.
  */
 final class Emitter {
-  /** Allows for the time from the check to the socket, and for jitter on the way. */
-  private static final long AGE_MARGIN_NS = 5_000_000L;
-
   /** A replica that reads its grant this long after the control link told of it is behind. */
   private static final long BEHIND_NS = 100_000_000L;
 
@@ -233,7 +230,7 @@ final class Emitter {
 
   private boolean stale(Order order) {
     return order.causeTimeNs < means.venue.dayEndedNs()
-        || ageNs(order) + Math.min(AGE_MARGIN_NS, order.maxAgeNs / 10) > order.maxAgeNs;
+        || Order.tooOldToSend(ageNs(order), order.maxAgeNs);
   }
 
   /** Returns how old an intent that is sent now should be when it reaches the venue. */

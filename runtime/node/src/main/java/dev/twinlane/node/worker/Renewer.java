@@ -51,6 +51,7 @@ final class Renewer {
       }
     }
     renewal.delayNs = leastNs == Long.MAX_VALUE ? 0 : leastNs;
+    renewal.arrivalNs = arrivalNs;
     renewal.clearStrategies();
     for (int i = 0; i < slots.size(); i++) {
       ReplicaSlot slot = slots.get(i);

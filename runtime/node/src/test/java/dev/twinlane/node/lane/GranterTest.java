@@ -272,7 +272,7 @@ class GranterTest {
     roundTripsMs.clear();
     runMs(4000);
     assertThat(lengthsMs.get(Site.NORTH)).isEqualTo(LEASE_MS);
-    assertThat(log.state.leaseLimitNs).isEqualTo(LEASE_MS * MS);
+    assertThat(log.state.leaseLimits.longestNs()).isZero();
     assertThat(grants()).containsExactly(TO_NORTH);
   }
 
@@ -287,6 +287,30 @@ class GranterTest {
   void slowWorkerGetsNoLongLeaseWhileItsTwinIsSound() {
     roundTripsMs.put(Site.NORTH, 1000L);
     runMs(1);
+    assertThat(lengthsMs.get(Site.NORTH)).isLessThan(2 * LEASE_MS);
+  }
+
+  @Test
+  void longLeaseOfAnotherWorkerDelaysNoTakeover() {
+    Renewal alone = Renewals.of(Site.SOUTH, 2, 7, 0);
+    alone.roundTripNs = 400 * MS;
+    leases.confirm(Renewals.deliver(alone, seats, nowNs), nowNs);
+    assertThat(lengthsMs.get(Site.SOUTH)).isGreaterThan(4 * LEASE_MS);
+
+    lagsMs.remove(Site.NORTH);
+    newLeader();
+    runMs(LEASE_MS + 1);
+
+    assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH);
+  }
+
+  @Test
+  void shortPauseOfTheLeaderIsNotTakenForTheLossOfASite() {
+    nowNs += LEASE_MS * MS;
+    Renewal first = Renewals.of(Site.NORTH, 1, 1, 0);
+    first.waitingNs = LEASE_MS * MS;
+    leases.confirm(Renewals.deliver(first, seats, nowNs), nowNs);
+
     assertThat(lengthsMs.get(Site.NORTH)).isLessThan(2 * LEASE_MS);
   }
 
@@ -397,11 +421,11 @@ class GranterTest {
     assertThat(confirmation.position)
         .as("the position to wait for")
         .isGreaterThan(log.appender.lastPosition());
-    long limitNs = Math.max(LEASE_MS * MS, log.state.leaseLimitNs);
+    long limitNs = Math.max(LEASE_MS * MS, log.state.leaseLimits.longestNs());
     log.commit();
     assertThat(confirmation.lengthNs)
         .as("a length that the log allows")
-        .isLessThanOrEqualTo(Math.max(limitNs, log.state.leaseLimitNs));
+        .isLessThanOrEqualTo(Math.max(limitNs, log.state.leaseLimits.longestNs()));
     lengthsMs.put(site, confirmation.lengthNs / MS);
   }
 

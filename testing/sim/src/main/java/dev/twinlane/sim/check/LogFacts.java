@@ -4,6 +4,7 @@ import static dev.twinlane.sim.Events.violation;
 
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;
+import dev.twinlane.node.lane.state.LeaseLimits;
 import dev.twinlane.sim.Events;
 import dev.twinlane.sim.Plan;
 import dev.twinlane.wire.Deployment;
@@ -45,6 +46,7 @@ public final class LogFacts {
   /** For each lane that had no strategy when it first heard the exchange, the day that it was. */
   private final Map<Integer, Integer> firstDays = new HashMap<>();
 
+  private final Map<Integer, LeaseLimits> leaseLimits = new HashMap<>();
   private final Map<Integer, Long> lastRules = new HashMap<>();
   private final ChangeCheck changes;
   final ReductionCheck reductions;
@@ -203,7 +205,9 @@ public final class LogFacts {
       throw violation("lane", lane, "halted with its history whole:", halt.reason());
     } else if (entry instanceof Entry.LeaseLimit limit) {
       events.log(endpoint, "lease limit", "at", position, limit);
-      leasesNs[lane] = Math.max(usualLeaseNs, limit.lengthNs());
+      LeaseLimits limits = leaseLimits.computeIfAbsent(lane, unused -> new LeaseLimits());
+      limits.apply(limit);
+      leasesNs[lane] = Math.max(usualLeaseNs, limits.longestNs());
     } else if (entry instanceof Entry.SnapshotsHeld held) {
       snapshots.put(List.of(held.site(), held.worker(), held.strategy()), held);
       events.log(endpoint, "snapshot held", "at", position, held);

@@ -63,7 +63,8 @@ public final class LaneState {
       @Since(2) long leaseLimitNs,
       @Since(2) Optional<Entry.ReduceOnly> reduceAll,
       @Since(3) Decisions.Saved decisions,
-      @Since(3) List<Entry.Maintenance> maintenance) {}
+      @Since(3) List<Entry.Maintenance> maintenance,
+      @Since(3) List<Entry.LeaseLimit> holderLimits) {}
 
   private final Listener listener;
   private final Report report = new Report();
@@ -83,7 +84,7 @@ public final class LaneState {
   public long timeNs;
   public long nextFeedSequence;
   public long nextReportSequence;
-  public long leaseLimitNs;
+  public final LeaseLimits leaseLimits = new LeaseLimits();
   public long ticks;
   public long bytes;
   public String halt = "";
@@ -102,7 +103,8 @@ public final class LaneState {
       position = saved.position();
       tell(saved.clock());
       ticks = saved.ticks();
-      leaseLimitNs = saved.leaseLimitNs();
+      leaseLimits.apply(new Entry.LeaseLimit(saved.leaseLimitNs(), 0));
+      saved.holderLimits().forEach(leaseLimits::apply);
       bytes = saved.bytes();
       halt = saved.halt();
       halts = saved.halts();
@@ -143,10 +145,11 @@ public final class LaneState {
             List.copyOf(retired),
             strategies.stream().map(StrategyRecord::save).toList(),
             List.copyOf(claims.values()),
-            leaseLimitNs,
+            leaseLimits.ofAllNs(),
             reduceAll,
             decisions.save(),
-            absences.maintenance());
+            absences.maintenance(),
+            leaseLimits.ofHolders());
     return () -> CODEC.toBytes(summary);
   }
 
@@ -242,7 +245,7 @@ public final class LaneState {
     if (entry instanceof Entry.Clock clock) {
       tell(clock);
     } else if (entry instanceof Entry.LeaseLimit limit) {
-      leaseLimitNs = limit.lengthNs();
+      leaseLimits.apply(limit);
     } else if (entry instanceof Entry.Session news) {
       session = news;
       int day = Sequences.day(news.feedSequence());
