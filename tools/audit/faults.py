@@ -118,6 +118,11 @@ class Phase:
         own = f"{worker.split('.')[0]}.{log}"
         return self.talk(worker, own) and any(self.talk(own, m) for m in members(log) if m != own)
 
+    def parts_all(self, logs: Sequence[str]) -> bool:
+        """Whether each site runs one of these log nodes, and none can talk with the other's."""
+        north, south = ([f"{s}.{log}" for log in logs if self.runs(f"{s}.{log}")] for s in SITES)
+        return bool(north and south) and not any(self.talk(a, b) for a in north for b in south)
+
     def is_split(self, log: str) -> bool:
         """Whether the log nodes have lost each other, and no other link or node is affected."""
         ends = {*SITES, f"north.{log}", f"south.{log}"}

@@ -178,6 +178,13 @@ class CheckerTest(unittest.TestCase):
         self.assert_broken(sound(SPLIT), "P5")
         self.assert_broken(sound(Fault("cut", "south", 2, 9, "north", one_way=True)), "P5")
 
+    def test_p5_both_sites_trade_in_a_split_that_leaves_no_lane_whole(self) -> None:
+        losses = Fault("kill", "south.log", 1, 9), Fault("kill", "north.log2", 1, 9)
+        for faults, broken in ((losses, ()), ((*losses, SPLIT), ("P5",))):
+            record = sound(*faults)
+            record.logs, record.lanes = ("log", "log2"), {"b": 1}
+            self.assert_broken(record, *broken)
+
     def test_p5_neither_site_trades_in_a_split(self) -> None:
         record = sound(SPLIT)
         expire(record, "ab", 2, 9)

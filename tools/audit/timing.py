@@ -55,7 +55,8 @@ def silent_once_succeeded(record: Record) -> Iterator[str]:
 
 def one_site_in_a_split(record: Record) -> Iterator[str]:
     for before, phase in itertools.pairwise(phases(record.faults)):
-        orders = [order for order in record.orders() if phase.is_split(record.log(order))]
+        apart = phase.parts_all(record.logs)
+        orders = [o for o in record.orders() if apart or phase.is_split(record.log(o))]
         if not orders:
             continue
         start, end = phase.start + STOP_LIMIT_S, min(phase.end, record.duration) - ALLOWANCE_S
@@ -63,7 +64,7 @@ def one_site_in_a_split(record: Record) -> Iterator[str]:
         if len(sites) == len(SITES):
             yield f"both sites traded in the split that began at {phase.start:.2f} s"
         expected = end - start > ORDER_GAP_S and _is_calm(before) and due(record, start, end)
-        if not sites and expected:
+        if not sites and expected and any(map(phase.is_split, record.logs)):
             yield f"neither site traded in the split that began at {phase.start:.2f} s"
 
 

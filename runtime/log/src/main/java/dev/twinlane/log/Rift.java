@@ -2,10 +2,11 @@ package dev.twinlane.log;
 
 import dev.twinlane.log.frame.Flags;
 import java.util.Arrays;
+import java.util.List;
 
 /**
- * What the witness knows of a split in one lane. It is timed from when the sites last heard each
- * other, and no lapse of a link to the witness restarts it.
+ * What the witness knows of a split, in one lane or between whole sites. It is timed from when the
+ * sites last heard each other, and no lapse of a link to the witness restarts it.
  */
 final class Rift {
   /** A site that has been silent for this long holds no lease. */
@@ -23,7 +24,10 @@ final class Rift {
     PROVEN
   }
 
-  private final Member lane;
+  /** One lane, or the first of each log node. */
+  private final List<Member> lanes;
+
+  private final long timeoutNs;
   private final long patienceNs;
 
   /** By site, when it was last alive and in touch while the two were apart. */
@@ -36,11 +40,12 @@ final class Rift {
   /** After a pause of the witness, what the sites say may be as old as the pause. */
   private long trustFromNs;
 
-  Rift(Member lane, long patienceNs) {
-    this.lane = lane;
+  Rift(List<Member> lanes, long patienceNs) {
+    this.lanes = lanes;
+    this.timeoutNs = lanes.get(0).limits.timeoutNs;
     this.patienceNs = patienceNs;
-    watchedNs = lane.nowNs;
-    trustFromNs = lane.nowNs;
+    watchedNs = lanes.get(0).nowNs;
+    trustFromNs = watchedNs;
   }
 
   /** Returns whether each site's last word was that it hears the other. */
@@ -49,19 +54,19 @@ final class Rift {
   }
 
   Stage watch(long nowNs) {
-    if (nowNs - watchedNs > lane.limits.timeoutNs + patienceNs) {
+    if (nowNs - watchedNs > timeoutNs + patienceNs) {
       trustFromNs = nowNs + patienceNs;
     }
     watchedNs = nowNs;
-    if (joined(lane)) {
-      if (nowNs >= trustFromNs && here(lane.peers[0]) && here(lane.peers[1])) {
+    if (lanes.size() == 1 ? joined(lanes.get(0)) : hearsOtherSite(0) && hearsOtherSite(1)) {
+      if (nowNs >= trustFromNs && here(0) && here(1)) {
         joinedNs = nowNs;
       }
       forgetSites();
       return Stage.NONE;
     }
     for (int i = 0; i < seenNs.length; i++) {
-      seenNs[i] = here(lane.peers[i]) ? nowNs : seenNs[i];
+      seenNs[i] = here(i) ? nowNs : seenNs[i];
     }
     long bothNs = Math.min(seenNs[0], seenNs[1]);
     if (nowNs - bothNs > GONE_NS) {
@@ -82,7 +87,24 @@ final class Rift {
   }
 
   /** A site that has just died is missed by the other a moment before it is missed here. */
-  private boolean here(Peer site) {
-    return site.active() && site.heardWithin(lane.limits.timeoutNs / 2);
+  private boolean here(int site) {
+    for (int i = 0; i < lanes.size(); i++) {
+      Peer peer = lanes.get(i).peers[site];
+      if (peer.active() && peer.heardWithin(timeoutNs / 2)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A dead log node's last word does not speak for its site. */
+  private boolean hearsOtherSite(int site) {
+    for (int i = 0; i < lanes.size(); i++) {
+      Peer peer = lanes.get(i).peers[site];
+      if (peer.has(Flags.HEARS_SITE) && peer.heardWithin(timeoutNs)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -3,6 +3,7 @@ package dev.twinlane.log;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
+import dev.twinlane.io.LogNodes;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.SmallFiles;
 import dev.twinlane.log.frame.Flags;
@@ -83,6 +84,16 @@ final class TieBreak {
     return chosen != null ? chosen : provisional;
   }
 
+  /** Starts to look for splits, once every lane is there. */
+  void start(LogNodes nodes) {
+    lanes.forEach(lane -> rifts.add(new Rift(List.of(lane), splitPatienceNs())));
+    if (nodes.perSite() > 1) {
+      List<Member> probing =
+          lanes.stream().filter(lane -> SiteProbe.isFirstOfItsNode(nodes, lane.lane)).toList();
+      rifts.add(new Rift(probing, splitPatienceNs()));
+    }
+  }
+
   void poll(long nowNs) {
     writes.poll(nowNs);
     Rift.Stage stage = watch(nowNs);
@@ -99,13 +110,10 @@ final class TieBreak {
     }
   }
 
-  /** Returns the furthest stage of any lane's rift. */
+  /** Returns the furthest stage of any rift. */
   private Rift.Stage watch(long nowNs) {
     Rift.Stage furthest = Rift.Stage.NONE;
-    for (int i = 0; i < lanes.size(); i++) {
-      if (i == rifts.size()) {
-        rifts.add(new Rift(lanes.get(i), splitPatienceNs()));
-      }
+    for (int i = 0; i < rifts.size(); i++) {
       Rift.Stage stage = rifts.get(i).watch(nowNs);
       furthest = stage.compareTo(furthest) > 0 ? stage : furthest;
     }

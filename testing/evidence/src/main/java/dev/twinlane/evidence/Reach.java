@@ -40,7 +40,7 @@ public final class Reach {
 
   /** Returns whether a node must have caught up by the end, whichever site won a tie-break. */
   public boolean mustBeCurrent(String node, int lane) {
-    return !cutOffAtEnd(node, lane) && !split(lane, END_NS);
+    return !cutOffAtEnd(node, lane) && !split(lane, END_NS) && !strandsLanes(END_NS);
   }
 
   /** Returns the members of a lane that must have caught up by the end. */
@@ -75,7 +75,7 @@ public final class Reach {
     return steadySpans()
         .filter(
             span ->
-                IntStream.range(0, logNodes.lanes()).anyMatch(lane -> split(lane, span.fromNs())))
+                IntStream.range(0, logNodes.lanes()).anyMatch(lane -> apart(lane, span.fromNs())))
         .toList();
   }
 
@@ -118,8 +118,36 @@ public final class Reach {
         logNodes.name(Site.NORTH, lane), logNodes.name(Site.SOUTH, lane), Names.WITNESS);
   }
 
+  /** Returns whether only one site may trade in a lane and in all others that are apart too. */
+  public boolean apart(int lane, long timeNs) {
+    return split(lane, timeNs) || sitesApart(timeNs);
+  }
+
+  /**
+   * Returns whether the sites are apart and neither can lead every lane. Only one may trade, so the
+   * lanes that are left to the other stand still.
+   */
+  public boolean strandsLanes(long timeNs) {
+    return sitesApart(timeNs)
+        && Stream.of(Site.values())
+            .allMatch(site -> logNodesAt(site).anyMatch(n -> !talk(n, Names.WITNESS, timeNs)))
+        && Stream.of(Site.values())
+            .allMatch(site -> logNodesAt(site).anyMatch(n -> talk(n, Names.WITNESS, timeNs)));
+  }
+
+  /** Returns whether each site runs a log node, and none of them can talk with the other site's. */
+  private boolean sitesApart(long timeNs) {
+    return Stream.of(Site.values()).allMatch(s -> logNodesAt(s).anyMatch(n -> runs(n, timeNs)))
+        && logNodesAt(Site.NORTH)
+            .noneMatch(north -> logNodesAt(Site.SOUTH).anyMatch(n -> talk(north, n, timeNs)));
+  }
+
+  private Stream<String> logNodesAt(Site site) {
+    return IntStream.rangeClosed(1, logNodes.perSite()).mapToObj(n -> Names.logNode(site, n));
+  }
+
   /** Returns whether a lane's log nodes both run but are apart, so that only one stays current. */
-  public boolean split(int lane, long timeNs) {
+  private boolean split(int lane, long timeNs) {
     String north = logNodes.name(Site.NORTH, lane);
     String south = logNodes.name(Site.SOUTH, lane);
     return runs(north, timeNs) && runs(south, timeNs) && !talk(north, south, timeNs);

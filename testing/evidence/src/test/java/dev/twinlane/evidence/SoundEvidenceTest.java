@@ -30,6 +30,13 @@ class SoundEvidenceTest {
   }
 
   @Test
+  void bothSitesMayTradeWhileTheLogNodesThatAreLeftCanTalk() throws IOException {
+    s.twoLogNodes().fault("kill", "south.log", 500, 9000).fault("kill", "north.log2", 500, 9000);
+    s.north(4500, 4502).south(8000, 8002);
+    passes();
+  }
+
+  @Test
   void aHedgeIsRejectedOrCancelledOnceItsDayHasEnded() throws IOException {
     s.secondDay(1000)
         .send(s.save("maker", "report", 900, NEVER, "rejected"), 10, "north", 1001, "rejected");

@@ -99,6 +99,17 @@ class TimeBreachTest {
                     .south(4500, 4502)
                     .north(8000, 8002)),
         new Plant(
+            "both trade in a split that leaves no lane with both log nodes",
+            "P5",
+            "into a split",
+            s ->
+                s.twoLogNodes()
+                    .fault("kill", "south.log", 500, 9000)
+                    .fault("kill", "north.log2", 500, 9000)
+                    .cut("north", "south", false, 1000, 9000)
+                    .north(4500, 4502)
+                    .south(8000, 8002)),
+        new Plant(
             "one epoch at both sites",
             "P5",
             "did not grant to that site",

@@ -77,6 +77,25 @@ class SplitScriptsTest {
     assertThat(tradersSince(script, cutNs + 3 * SECOND_NS)).hasSize(1);
   }
 
+  @Seeds
+  void resetOfTheChosenSitesLinkToTheWitnessNeverLetsBothTrade(long seed) {
+    Script script = script(seed);
+    script.network.cut(NORTH_LOG, SOUTH_LOG);
+    script.runMs(2000);
+    long fromNs = script.nowNs() - SECOND_NS;
+    Site chosen = tradersSince(script, fromNs).get(0);
+    int expired = script.stage.checks.orders().waits().cancelled();
+
+    script.network.reset(Names.logNode(chosen), Names.WITNESS);
+    script.runMs(3000);
+
+    assertThat(script.tap.sentSince(fromNs).stream().map(Tap.Seen::site).dropWhile(chosen::equals))
+        .as("senders from the other site's first order on")
+        .doesNotContain(chosen);
+    assertThat(tradersSince(script, script.nowNs() - SECOND_NS)).hasSize(1);
+    assertThat(script.stage.checks.orders().waits().cancelled()).isEqualTo(expired);
+  }
+
   @Test
   void splitIsJudgedThoughTheScriptRunsInShortSteps() {
     Script script = script(1);

@@ -58,6 +58,9 @@ public final class Flags {
   /** The sender's site could act on it in time. Only the tie-break asks. */
   public static final int PROMPT = 1 << 20;
 
+  /** The sender hears some log node of the other site, of this lane or not. */
+  public static final int HEARS_SITE = 1 << 21;
+
   private Flags() {}
 
   public static int when(boolean condition, int flag) {

@@ -96,7 +96,7 @@ public final class OneSiteCheck extends Check {
 
   private void checkSplit(Arrival.OfOrder order, Span split, Map<Site, Long> lastSends) {
     Arrival at = order.at();
-    if (arrivedDuring(split, at) && reach.split(at.strategy().lane(), split.fromNs())) {
+    if (arrivedDuring(split, at) && reach.apart(at.strategy().lane(), split.fromNs())) {
       long afterNs = order.sentNs() - split.fromNs();
       lastSends.merge(at.site(), afterNs, Math::max);
       if (afterNs > STOP_WITHIN_NS

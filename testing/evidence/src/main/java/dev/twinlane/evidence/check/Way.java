@@ -3,6 +3,7 @@ package dev.twinlane.evidence.check;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.evidence.HealthLog;
+import dev.twinlane.evidence.Reach;
 import dev.twinlane.evidence.Span;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -67,10 +68,15 @@ final class Way {
             .toList();
     long idleNs = idleNs(run.roundTrips());
     costFromNs.put(Long.MIN_VALUE, idleNs);
+    Reach reach = new Reach(run.faults(), run.logNodes());
     run.faults().stream()
         .flatMapToLong(fault -> LongStream.of(fault.startNs(), fault.endNs()))
         .filter(timeNs -> timeNs != Fault.NEVER)
-        .forEach(timeNs -> costFromNs.put(timeNs, costNs(run.faults(), timeNs, idleNs)));
+        .forEach(
+            timeNs ->
+                costFromNs.put(
+                    timeNs,
+                    reach.strandsLanes(timeNs) ? CLOSED_NS : costNs(run.faults(), timeNs, idleNs)));
     catchingUp = Span.union(catchingUp(run, health, log, run.logNodes().name(site.other(), lane)));
   }
 
