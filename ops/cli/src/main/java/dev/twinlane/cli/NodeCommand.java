@@ -31,6 +31,12 @@ public final class NodeCommand implements Callable<Integer> {
       description = "Prints the node's shell command, and runs nothing.")
   boolean printCommand;
 
+  /**
+   * Own cores took p50 / p99 from 4.2 / 10 to 66 ms down to 3.19 / 6.17 on one machine, and p50
+   * from 2.89 to 2.70 ms on another, in one run each. It is off because a lane then spins, which
+   * starves whatever shares its core. Turn it on where each lane can have a core that nothing else
+   * uses. See journal/own-cores.md.
+   */
   @Option(
       names = "--cores",
       split = ",",

@@ -21,7 +21,13 @@ import org.jspecify.annotations.Nullable;
 public final class Block {
   static final int LARGEST_ON_HEAP_BYTES = 640 << 10;
 
+  /**
+   * It keeps many small strategies from filling the heap, as 4,000 did; its speed was not measured.
+   * It is off for the simulator's sake, as told above. Every node turns it on, and so should any
+   * other process that keeps thousands of replicas. See journal/desk.md.
+   */
   private static final boolean ALL_OFF_HEAP = Boolean.getBoolean("twinlane.offHeap");
+
   private static final int PIECE_BYTES = 1 << 20;
   private static final Cleaner CLEANER = Cleaner.create();
 

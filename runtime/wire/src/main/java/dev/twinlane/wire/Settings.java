@@ -27,10 +27,21 @@ public record Settings(
     long snapshotBytesPerSecond,
     int streamFramesPerSecond,
     boolean spin) {
-  /** More than a lane's thread can send. */
+  /**
+   * More than a lane's thread can send, so {@code stream_rate} is off by default. At 4,000 it cut a
+   * tunnel's share of a log node's core from 80% to 33%, with 4 workers and 2 lanes, and left p50
+   * as it was (4.37 ms against 4.41). It is off because spacing frames costs latency on a network
+   * that does not need it. Set it where many workers make the network queue packets. See
+   * journal/many-machines.md.
+   */
   public static final int MAX_STREAM_RATE = 1_000_000;
 
-  /** A quota or limit beyond any disk, so that only the disk's own size counts. */
+  /**
+   * A quota or limit beyond any disk, so that only the disk's own size counts. So {@code
+   * witness_quota} and {@code archive_limit} are off by default. They leave room for others, a gain
+   * that was not measured, but shorten the outage that the witness outlasts and the history that is
+   * kept. Set them on a disk that is shared, or that reports no size. See journal/bugs-disks.md.
+   */
   public static final long WHOLE_DISK = 1L << 50;
 
   public static final Settings DEFAULTS =

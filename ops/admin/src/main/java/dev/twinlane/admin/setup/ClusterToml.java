@@ -231,6 +231,8 @@ public final class ClusterToml {
 
   private @Nullable JsonNode exchange(Markets markets) {
     Section table = top.table("exchange");
+    // It gives a trial an end after which its record can be judged. It is off so that a cluster
+    // trades on. Turn it on for `lab audit`, as in journal/power-loss.md. No gain was measured.
     boolean closes = table.flag("closes", false);
     if (!table.has("market")) {
       table.require(!closes, "closes", "closes needs a market");

@@ -34,6 +34,10 @@ public record ClusterTable(int lanes, boolean crossed, Settings settings) {
     cluster.allow(Stream.concat(Stream.of(ownKeys), KEYS.stream()).toArray(String[]::new));
     return new ClusterTable(
         cluster.count("lanes", 1, OrderIds.MAX_LANES, 2),
+        // "home" confines a site's loss to its own lanes, and is off because no gain was measured:
+        // p50 was 3.85 ms against 2.75, p99 6.62 against 4.11, and a failover 167 against 93 to
+        // 101.
+        // Choose it only to compare the layouts on other links. See journal/crossed-lanes.md.
         !cluster.has("leaders")
             || cluster.choice("leaders", List.of("crossed", "home")).equals("crossed"),
         settings(cluster, usual));

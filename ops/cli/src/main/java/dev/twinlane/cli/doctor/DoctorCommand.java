@@ -35,6 +35,11 @@ public final class DoctorCommand implements Callable<Integer> {
   @Parameters(paramLabel = "NAME", description = "The node or desk that runs here, or operator.")
   String name = "";
 
+  /**
+   * It lets a script stop at a warning. It is off because a host with warnings can still trade.
+   * Turn it on where hosts are admitted with nobody reading. No gain was measured. See
+   * journal/switches.md.
+   */
   @Option(names = "--strict", description = "Exits with 1 after a warning too.")
   boolean strict;
 

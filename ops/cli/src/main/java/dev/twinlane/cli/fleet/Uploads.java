@@ -37,6 +37,11 @@ public final class Uploads {
    */
   private static final long SMALL_STATE_BYTES = 64 << 20;
 
+  /**
+   * It lets new code or data in while a site is out of reach. It is off because one lost disk then
+   * loses the files. Turn it on for a change that cannot wait, and keep the files. No gain was
+   * measured. See journal/switches.md.
+   */
   @Option(
       names = "--one-site",
       description = "Goes ahead while a site is out of reach, with one copy of the files.")

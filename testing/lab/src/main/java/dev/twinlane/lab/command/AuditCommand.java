@@ -67,6 +67,11 @@ public final class AuditCommand implements Callable<Integer> {
     @Parameters(paramLabel = "NAME", description = "Such as north.log or south.worker1.")
     String node = "";
 
+    /**
+     * The other ways let a test of power loss show that syncs matter, and gain no measured speed.
+     * They are off because they are not how a node runs, and one loses data. Use them where a power
+     * cut spares direct writes. See journal/power-loss.md.
+     */
     @Option(
         names = "--writes",
         paramLabel = "HOW",
@@ -75,6 +80,11 @@ public final class AuditCommand implements Callable<Integer> {
                 + " (cached and never synced: a power cut LOSES saved data).")
     AuditedNode.Writes writes = AuditedNode.Writes.DIRECT;
 
+    /**
+     * Off, since a lane then spins. Turn it on where each lane can have a core to itself. It took
+     * p50 from 2.89 to 2.70 ms on one machine and from 4.2 to 3.19 on another:
+     * journal/own-cores.md.
+     */
     @Option(names = "--cores", split = ",", paramLabel = "N", description = "As for twinlane node.")
     List<Integer> cores = new ArrayList<>();
 

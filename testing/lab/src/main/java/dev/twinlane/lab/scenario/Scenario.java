@@ -30,8 +30,10 @@ public record Scenario(
     List<PlannedFault> faults) {
 
   /**
-   * With fewer cores the nodes queue for them, so timeouts must be longer and nothing may spin.
-   * Tests set the property, since several of them share the machine.
+   * With fewer cores the nodes queue for them, so timeouts must be longer and nothing may spin. The
+   * property says the same of a large machine, and so spares a run false failovers; how many was
+   * not measured. It is off because it hides the real timings. Set it when several clusters share
+   * the machine, as tests do. See journal/switches.md.
    */
   public static final boolean CORES_TO_SPARE =
       Runtime.getRuntime().availableProcessors() >= 16 && !Boolean.getBoolean("twinlane.crowded");
