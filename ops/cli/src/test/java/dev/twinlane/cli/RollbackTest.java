@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,9 @@ class RollbackTest {
           if (context.position(0) < context.parameters().whole("lot", 0) && context.openOrderCount() == 0) {
             context.marketOrder(Side.BUY, 0, 1).send();
           }
+        }
+        public void onReconfigure(Context context) {
+          if (context.parameters().whole("lot", 0) == 104) { throw new IllegalStateException("no"); }
         }
         public static class Second extends First {}
         public static class Failing extends First {
@@ -81,6 +86,16 @@ class RollbackTest {
   }
 
   @Test
+  void parametersThatFailedAreNotReturnedTo() throws Exception {
+    run("set one --param lot=1");
+    logUnrehearsed(Entry.Change.Action.REVISE, draft -> draft.parameters.put("lot", "104"));
+    cluster.await("show one", "FAULTED");
+    run(upgrade + "First$Second");
+    run("rollback one");
+    assertThat(run("fleet")).contains("class = \"First\"", "\"lot\" = \"1\"");
+  }
+
+  @Test
   void aResumeThatFailsLeavesNoHiddenPause() throws Exception {
     run("pause one");
     logUnrehearsed(Entry.Change.Action.RESUME);
@@ -91,13 +106,16 @@ class RollbackTest {
 
   /** Stands for a change whose dry run passed, on a state that has moved on since. */
   private void logUnrehearsed(Entry.Change.Action action) throws IOException {
+    logUnrehearsed(action, draft -> draft.className = "First$Failing");
+  }
+
+  private void logUnrehearsed(Entry.Change.Action action, Consumer<Draft> edit) throws IOException {
     Duration patience = Duration.ofSeconds(60);
     try (Operator operator = new Operator(directory)) {
       StrategyClient client =
           StrategyClient.named(operator, operator.surveyWhenLed(patience), "one", patience);
       AdminMessage.Description now = client.describeLatest();
-      client.change(
-          now, action, now.deployment().with(draft -> draft.className = "First$Failing"), "kim");
+      client.change(now, action, now.deployment().with(edit), "kim");
     }
   }
 

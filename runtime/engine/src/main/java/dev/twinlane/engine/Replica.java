@@ -264,7 +264,7 @@ public final class Replica implements Stateful {
     switch (change.action()) {
       case PAUSE -> ledger.restraints.pause();
       case CANCEL_ORDERS -> runner.cancelOrders();
-      case REVISE, RESUME, SET_POSITIONS, UPGRADE, UPGRADE_AGAIN, ROLLBACK -> {
+      case REVISE, RESUME, SET_POSITIONS, UPGRADE, ROLLBACK -> {
         stoppedBy = change;
         ReplayCursor cursor = runner.cursor();
         runner.standAt(cursor.position - 1);

@@ -110,9 +110,20 @@ public sealed interface Entry {
    * @param deployment what it is to be from here on
    * @param number counts the strategy's changes from 1. The leader logs only the next, so a repeat
    *     or a change made from old knowledge has no effect
+   * @param replaced for an upgrade that follows a failed change, the code that is in force, which
+   *     only the replicas know
    */
-  record Change(Action action, Deployment deployment, long number, String operator)
+  record Change(
+      Action action,
+      Deployment deployment,
+      long number,
+      String operator,
+      @Since(3) Optional<Deployment.Code> replaced)
       implements Entry {
+    public Change(Action action, Deployment deployment, long number, String operator) {
+      this(action, deployment, number, operator, Optional.empty());
+    }
+
     /** What is done. */
     public enum Action {
       /** Takes up the deployment. New code ends a fault. */
@@ -127,8 +138,6 @@ public sealed interface Entry {
       SET_POSITIONS,
       /** Like {@link #REVISE}, and a rollback will return to what it replaces. */
       UPGRADE,
-      /** An upgrade in place of one that failed. A rollback will return to what ran before both. */
-      UPGRADE_AGAIN,
       /** Like {@link #REVISE}, and leaves nothing to return to. */
       ROLLBACK
     }

@@ -215,7 +215,8 @@ final class QuoteReader implements TextFile.Table {
       int cell = contractTerms[i];
       if (cell >= row.size() || row.isEmpty(cell)) {
         continue;
-      } else if (top.terms[i].length == 0) {
+      }
+      if (top.terms[i].length == 0) {
         top.terms[i] = row.text(cell).toCharArray();
       } else if (!row.holds(cell, top.terms[i])) {
         throw row.refusal(

@@ -43,14 +43,9 @@ record Step(
       Deployment next,
       int worker,
       String where) {
-    Entry.Change.Action action = asked;
-    if (asked == Entry.Change.Action.UPGRADE
-        || (asked == Entry.Change.Action.REVISE && !next.hasSameCode(now.deployment()))) {
-      // Only a failed upgrade leaves the code in force as the one to return to.
-      boolean again = now.formerCode().equals(Optional.of(now.deployment().code()));
-      action = again ? Entry.Change.Action.UPGRADE_AGAIN : Entry.Change.Action.UPGRADE;
-    }
-    return new Step(now, action, next, worker, where, false);
+    boolean upgrades = asked == Entry.Change.Action.REVISE && !next.hasSameCode(now.deployment());
+    return new Step(
+        now, upgrades ? Entry.Change.Action.UPGRADE : asked, next, worker, where, false);
   }
 
   Scrutiny scrutiny() {
@@ -72,9 +67,14 @@ record Step(
   }
 
   Entry entry(String who) {
-    return before == null
-        ? new Entry.Deploy(next, who)
-        : new Entry.Change(action, next, before.changes() + 1, who);
+    if (before == null) {
+      return new Entry.Deploy(next, who);
+    }
+    Optional<Deployment.Code> replaced =
+        action == Entry.Change.Action.UPGRADE && before.lastFailed()
+            ? Optional.of(before.deployment().code())
+            : Optional.empty();
+    return new Entry.Change(action, next, before.changes() + 1, who, replaced);
   }
 
   /** Says in one line what it does. */

@@ -125,6 +125,7 @@ public sealed interface AdminMessage {
    * @param position where that change, or else its deployment, stands in the log
    * @param operator who asked for that
    * @param halt who halted it and why, or empty
+   * @param lastFailed whether {@link #inForce} has put an earlier deployment in place of the log's
    */
   record Description(
       Deployment deployment,
@@ -133,8 +134,20 @@ public sealed interface AdminMessage {
       String operator,
       boolean paused,
       String halt,
-      Optional<Deployment.Code> formerCode)
+      Optional<Deployment.Code> formerCode,
+      boolean lastFailed)
       implements AdminMessage {
+    public Description(
+        Deployment deployment,
+        long changes,
+        long position,
+        String operator,
+        boolean paused,
+        String halt,
+        Optional<Deployment.Code> formerCode) {
+      this(deployment, changes, position, operator, paused, halt, formerCode, false);
+    }
+
     /**
      * Returns it with the deployment in force in a replica that is past it, which after a failed
      * change is an earlier one. Symbols that such a change added keep their indexes, as dropped.
@@ -150,9 +163,16 @@ public sealed interface AdminMessage {
                     Arrays.stream(added).forEach(draft::subscribe);
                     Arrays.stream(added).forEach(draft::unsubscribe);
                   });
+      // Only a rollback gives other code and leaves none to return to. If it failed, it can be
+      // repeated.
+      Optional<Deployment.Code> former =
+          formerCode.isEmpty() && !kept.hasSameCode(deployment)
+              ? Optional.of(deployment.code())
+              : formerCode;
       return books.faultedUnder().isEmpty()
           ? this
-          : new Description(kept, changes, position, operator, paused, halt, formerCode);
+          : new Description(
+              kept, changes, position, operator, paused, halt, former, !kept.isSameAs(deployment));
     }
   }
 

@@ -50,8 +50,7 @@ public final class ChangeCheck {
         switch (change.action()) {
           case PAUSE -> true;
           case RESUME -> false;
-          case REVISE, CANCEL_ORDERS, SET_POSITIONS, UPGRADE, UPGRADE_AGAIN, ROLLBACK ->
-              before.paused;
+          case REVISE, CANCEL_ORDERS, SET_POSITIONS, UPGRADE, ROLLBACK -> before.paused;
         };
     histories
         .computeIfAbsent(strategy, unused -> new TreeMap<>())

@@ -47,8 +47,7 @@ public record ChangeHistory(
         nowPaused,
         former,
         switch (change.action()) {
-          case UPGRADE -> Optional.of(before.code());
-          case UPGRADE_AGAIN -> formerCode;
+          case UPGRADE -> Optional.of(change.replaced().orElse(before.code()));
           case ROLLBACK -> Optional.empty();
           default -> codeBefore(change.deployment(), before);
         });
