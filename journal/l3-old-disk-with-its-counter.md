@@ -11,5 +11,14 @@ serves, and recovers if that one knows a later generation.
 **Test.** `BadDiskTest`: `oldDiskThatComesBackWithItsOldCounterLosesNoCommit` and `diskLeftBehindCannotBeVouchedForAfterAReboot`. Both fail before the
 fix. On real processes the node now raises "this member has since run on another", and the pause that was confirmed meanwhile stands.
 
-**Cost.** One small file a lane, and one heartbeat's wait at each start. A peer whose disk is stalled holds a new generation only in memory, since
-waiting for it would keep the two sound members from a majority.
+**Cost.** One small file a lane, and one heartbeat's wait at each start.
+
+## NC11: the same, with a stalled peer
+
+The tester of the core found that the first fix lost the same data if one peer's disk hung during the move. Waiting for such a peer would keep the two sound members
+from a majority, so it held the new generation only in memory. Once restarted, it confirmed the old disk.
+
+A peer now also writes the generation to its scratch directory before it answers. That lasts as long as its sync counter, without which it must hear both others.
+`peerWhoseDiskHungDuringTheMoveStillTellsTheOldDisk` and `peerWhoseDiskWasFullDuringTheMoveStillTellsTheOldDisk` fail without this, and so does the model `generations.pml`.
+
+A `vouch` on the new machine tells only the peer that is in touch. If the node then goes back to its old disk, the other peer cannot know.

@@ -8,6 +8,6 @@ Found by the tester of the core. In both, nothing traded and no command helped.
 | NC2 | A site was away, and the full witness rebooted. `vouch` was refused. | The witness had to fetch the better log first, and had no room for it. Only a leader can free it, and that needs its vote. | A member that has no room for what it fetches can be vouched for. |
 
 **Test.** `AbsenceTest`; in `LastingFaultsTest`, `siteWhoseDiskHangsCanBeDeclaredGone` and `fullWitnessThatRebootsWhileASiteIsAwayCanBeVouchedFor`, which both
-fail before the fix.
+fail before the fix. On real processes with a witness of 16 MB, both stories now end with trading, and with North ready again after its return.
 
 **Cost.** A site can be gone in some lanes only. The command says in which.

@@ -1,4 +1,4 @@
-# SR7, PR10, NC7: a full data disk stopped a log node or the witness
+# SR7, PR10, NC7, NC10: a full data disk stopped a log node or the witness
 
 The review before this round found that a log node whose disk another program keeps full stopped at every start. The tester of the core found the
 same of the witness.
@@ -9,7 +9,7 @@ same of the witness.
 a repair is given up, and offered again.
 
 **Test.** `CatchUpRoomScriptsTest.logNodeOutlastsAProgramThatKeepsItsDiskFull`, and in `FullDiskTest`
-`witnessOutlastsAProgramThatKeepsItsDiskFullWhileItStoresBatches` and `witnessSavesItsTieBreakOnceItHasRoom`. On real processes, a log node on
+`witnessOutlastsAProgramThatKeepsItsDiskFullWhileItStoresBatches` and `witnessSavesItsTieBreakOnceItHasRoom`. All fail before the fix. On real processes, a log node on
 a disk that was kept full for 25 s never stopped, and raised `DiskFull`.
 
 **Cost.** While a write of the log waits, the member counts as stalled.

@@ -1,11 +1,14 @@
 package dev.twinlane.log;
 
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Disk;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.SmallFiles;
 import dev.twinlane.log.frame.Flags;
 import dev.twinlane.log.store.LogStore;
+import dev.twinlane.log.store.NoRoom;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * How many recoveries each member has been through. The sync counter proves only that a disk is as
  * one machine left it, and the member may since have run on another. It recovered there, so it took
  * a new generation, which both others noted. Any one of them can then tell the disk left behind.
+ *
+ * <p>A peer's generation also goes to the scratch directory, which needs no data disk. It lasts
+ * there as long as the sync counter, without which this member hears both others before it serves.
  */
 final class Generations {
   private static final Codec<Counts> CODEC = new Codec<>(Counts.class, 1, List.of(Counts.class));
@@ -36,8 +42,12 @@ final class Generations {
     this.name = store.prefix + ".generations";
     Optional<Counts> stored = SmallFiles.read(store.disk, name).map(CODEC::fromBytes);
     damaged = stored.isEmpty() && store.disk.exists(name);
-    known = stored.orElse(Counts.NONE);
-    saved = known;
+    saved = stored.orElse(Counts.NONE);
+    known = saved;
+    SmallFiles.read(member.environment.scratch(), name)
+        .map(CODEC::fromBytes)
+        .ifPresent(this::learn);
+    save();
   }
 
   boolean damaged() {
@@ -68,12 +78,27 @@ final class Generations {
   void onNews(PeerMessage.Lineage news) {
     Counts before = known;
     ownHeard = Math.max(ownHeard, news.counts().of(member.site));
-    for (Peer peer : member.peers) {
-      known = known.with(peer.site, Math.max(known.of(peer.site), news.counts().of(peer.site)));
-    }
+    learn(news.counts());
     if (!known.equals(before)) {
+      keepInScratch();
       tellBoth();
       save();
+    }
+  }
+
+  private void learn(Counts other) {
+    known = known.highest(other).with(member.site, known.of(member.site));
+  }
+
+  private void keepInScratch() {
+    Disk scratch = member.environment.scratch();
+    try {
+      if (!NoRoom.attempt(scratch, () -> SmallFiles.write(scratch, name, CODEC.toBytes(known)))
+          .isEmpty()) {
+        store.writer.counter.invalidate();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -108,6 +133,13 @@ final class Generations {
 
     long of(@Nullable Site site) {
       return site == null ? witness : site == Site.NORTH ? north : south;
+    }
+
+    Counts highest(Counts other) {
+      return new Counts(
+          Math.max(north, other.north),
+          Math.max(south, other.south),
+          Math.max(witness, other.witness));
     }
 
     Counts with(@Nullable Site site, long count) {

@@ -145,7 +145,7 @@ final class Recovery {
       store.writer.submit(store.writer.counter::remove, () -> {});
       phase = Phase.CATCHING_UP;
     } else if (phase != Phase.CATCHING_UP) {
-      // Only after a vouch can one peer know what the other does not. The next start recovers.
+      // The peer that confirmed the counter had not been told. The next start recovers.
       try {
         store.writer.counter.invalidate();
       } catch (IOException e) {
