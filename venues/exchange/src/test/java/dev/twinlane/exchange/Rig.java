@@ -32,6 +32,8 @@ final class Rig implements Observer {
   final FakeEndpoint<Exchange> exchange;
   final FakeNode node;
 
+  final HangingArchive archive = new HangingArchive();
+
   /** What the observer saw, such as {@code north order 3 accepted}. */
   final List<String> seen = new ArrayList<>();
 
@@ -44,7 +46,9 @@ final class Rig implements Observer {
     exchange =
         world.start(
             Names.EXCHANGE,
-            env -> new Exchange(env, config, config.loadMarket(), this, ENTRIES_IN_MEMORY));
+            env ->
+                new Exchange(
+                    archive.around(env), config, config.loadMarket(), this, ENTRIES_IN_MEMORY));
     node = exchange.node();
   }
 

@@ -2,8 +2,8 @@ package dev.twinlane.exchange.journal;
 
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Environment;
-import dev.twinlane.io.Job;
 import java.io.IOException;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -18,17 +18,15 @@ public final class Journal {
   private static final int FIRST_MEMORY_ENTRIES = 64;
 
   private final Mirror mirror;
-  private final Background writer;
+  private final JournalWriter writer;
   private final int keptEntries;
-  private final Sync sync;
+  private final Consumer<Chunk> source = this::fill;
   private UnsafeBuffer ring = new UnsafeBuffer(new byte[FIRST_MEMORY_ENTRIES * Event.BYTES]);
   private int ringEntries = FIRST_MEMORY_ENTRIES;
-  private boolean syncing;
 
   // oldestInMemory <= pinned <= durable <= end
   private long oldestInMemory;
   private long pinned;
-  private long durable;
   private long end;
 
   /**
@@ -40,11 +38,10 @@ public final class Journal {
   public Journal(Environment environment, int keptEntries) throws IOException {
     this.keptEntries = keptEntries;
     mirror = Mirror.open(environment, 2 * keptEntries);
-    writer = environment.background("journal");
     Recovery recovery = new Recovery(mirror);
     recovery.run(environment);
-    sync = new Sync(recovery.lastChecksum());
-    oldestInMemory = pinned = durable = end = recovery.entries();
+    oldestInMemory = pinned = end = recovery.entries();
+    writer = new JournalWriter(environment, mirror, end, recovery.lastChecksum());
   }
 
   public JournalReader newReader() {
@@ -58,9 +55,13 @@ public final class Journal {
 
   /**
    * Gives up the entries below a durable {@code START}. Returns the blocking work of deleting them,
-   * which must wait for the reads that have been asked for so far.
+   * which must wait for the reads that have been asked for so far. While the archive is behind,
+   * they stay until the next trim.
    */
   public Background.Work<Long> trim(long start) {
+    if (!writer.isArchived(start)) {
+      return () -> start;
+    }
     mirror.first().set(start);
     return () -> {
       mirror.deleteBelow(start);
@@ -73,9 +74,9 @@ public final class Journal {
     return end;
   }
 
-  /** Returns how many entries are synced in both copies. */
+  /** Returns how many entries are synced: in both copies, unless the archive hangs. */
   public long durable() {
-    return durable;
+    return writer.durable();
   }
 
   /** Returns the oldest entry that {@link #memory} holds. All before it are durable. */
@@ -112,19 +113,12 @@ public final class Journal {
 
   /** Starts a sync of what was appended, unless one is running. Returns whether it did. */
   public boolean flush() {
-    boolean starts = !syncing && durable < end;
-    if (starts) {
-      sync.load();
-      writer.submit(sync);
-    }
-    return starts;
+    return writer.flush(end, source);
   }
 
   /** Syncs on the caller's thread. Only for use before the first {@link #flush}. */
   public void syncNow() throws IOException {
-    sync.load();
-    sync.run();
-    sync.done();
+    writer.syncNow(end, source);
   }
 
   private void grow() {
@@ -140,38 +134,9 @@ public final class Journal {
     ringEntries *= 2;
   }
 
-  private final class Sync implements Job {
-    private static final int MAX_ENTRIES = 1 << 14;
-
-    private final Chunk chunk = new Chunk();
-    private final Seal seal = new Seal();
-    private int lastChecksum;
-
-    Sync(int lastChecksum) {
-      this.lastChecksum = lastChecksum;
-    }
-
-    void load() {
-      syncing = true;
-      chunk.reset(durable, (int) Math.min(MAX_ENTRIES, end - durable));
-      for (long entry = durable; entry < chunk.end(); entry++) {
-        chunk.buffer.putBytes(chunk.offset(entry), ring, offset(entry), Event.BYTES);
-      }
-    }
-
-    @Override
-    public void run() throws IOException {
-      for (int place = 0; place < chunk.count; place++) {
-        lastChecksum = seal.put(chunk.buffer, place * Event.BYTES, lastChecksum, place);
-      }
-      mirror.write(chunk);
-      mirror.sync();
-    }
-
-    @Override
-    public void done() {
-      durable = chunk.end();
-      syncing = false;
+  private void fill(Chunk chunk) {
+    for (long entry = chunk.first; entry < chunk.end(); entry++) {
+      chunk.buffer.putBytes(chunk.offset(entry), ring, offset(entry), Event.BYTES);
     }
   }
 }

@@ -66,7 +66,8 @@ public final class JournalReader {
   /** Returns checked entries, valid until the next call. */
   public Chunk read(long first, int count) throws IOException {
     chunk.reset(first, count);
-    chunk.readFrom(mirror.archive());
+    boolean behind = mirror.archiveIsBehind().get();
+    chunk.readFrom(behind ? mirror.data() : mirror.archive());
     boolean spareRead = false;
     for (long entry = first; entry < chunk.end(); entry++) {
       if (seal.isIntact(chunk.buffer, chunk.offset(entry))) {
@@ -74,7 +75,7 @@ public final class JournalReader {
       }
       if (!spareRead) {
         spare.reset(first, count);
-        spare.readFrom(mirror.data());
+        spare.readFrom(behind ? mirror.archive() : mirror.data());
         spareRead = true;
       }
       chunk.take(spare, entry);

@@ -3,14 +3,16 @@ package dev.twinlane.exchange.journal;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The journal's two copies, which hold the same bytes. Every call blocks.
  *
  * @param first the oldest entry that may be read
+ * @param archiveIsBehind whether the archive's copy hangs, or is still catching up after that
  */
-record Mirror(Segments data, Segments archive, AtomicLong first) {
+record Mirror(Segments data, Segments archive, AtomicLong first, AtomicBoolean archiveIsBehind) {
   static final String FILE = "exchange.journal";
   private static final String SECOND = "exchange.mirror";
 
@@ -19,7 +21,10 @@ record Mirror(Segments data, Segments archive, AtomicLong first) {
     long segmentBytes = (long) segmentEntries * Event.BYTES;
     Segments moving = new Segments(FILE, environment.disk(), archive, segmentBytes);
     return new Mirror(
-        moving, new Segments(SECOND, archive, archive, segmentBytes), new AtomicLong());
+        moving,
+        new Segments(SECOND, archive, archive, segmentBytes),
+        new AtomicLong(),
+        new AtomicBoolean());
   }
 
   /** Returns the first entry that the archive has a piece for, or 0 if it has none. */
@@ -41,6 +46,7 @@ record Mirror(Segments data, Segments archive, AtomicLong first) {
 
   void sync() throws IOException {
     data.sync();
+    data.moveOlderPieces();
     archive.sync();
   }
 

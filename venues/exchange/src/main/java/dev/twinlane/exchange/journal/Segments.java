@@ -5,14 +5,21 @@ import dev.twinlane.io.DiskFile;
 import dev.twinlane.io.UnreadableBlocks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One copy of the journal, read and written like a file but kept in pieces. A sync moves all but
- * the newest piece to the archive, which bounds the data disk. What is missing reads as zeros.
+ * One copy of the journal, read and written like a file but kept in pieces. All but the newest move
+ * to the archive, which bounds the data disk. What is missing reads as zeros.
+ *
+ * <p>The archive may hang, so writing the newest piece never waits for work on an older one.
  */
 final class Segments implements DiskFile {
+  /** Held while an older piece is read, moved or deleted. It is taken before this object's lock. */
+  private final Object olderPieces = new Object();
 
   private final String prefix;
   private final Disk data;
@@ -63,13 +70,49 @@ final class Segments implements DiskFile {
     while (deleteFirstBelow(position / segmentBytes)) {}
   }
 
-  /** One at a time, so that the journal's writer gets its turn. */
-  private synchronized boolean deleteFirstBelow(long number) throws IOException {
-    boolean due = !places.isEmpty() && places.firstKey() < number;
-    if (due) {
-      remove(places.firstKey());
+  /** One at a time, so that others get their turn. */
+  private boolean deleteFirstBelow(long limit) throws IOException {
+    synchronized (olderPieces) {
+      long number = firstNumber();
+      if (number < limit) {
+        remove(number);
+      }
+      return number < limit;
     }
-    return due;
+  }
+
+  private synchronized long firstNumber() {
+    return places.isEmpty() ? Long.MAX_VALUE : places.firstKey();
+  }
+
+  /** Moves to the archive the pieces that are synced and complete. */
+  void moveOlderPieces() throws IOException {
+    for (long number : unmoved()) {
+      synchronized (olderPieces) {
+        if (placeOf(number) != null) {
+          data.moveTo(name(number), archive);
+          synchronized (this) {
+            places.put(number, archive);
+          }
+        }
+      }
+    }
+  }
+
+  private synchronized List<Long> unmoved() {
+    List<Long> numbers = new ArrayList<>();
+    for (Map.Entry<Long, Disk> place : places.entrySet()) {
+      if (!place.getValue().equals(archive)
+          && place.getKey() < places.lastKey()
+          && !written.containsKey(place.getKey())) {
+        numbers.add(place.getKey());
+      }
+    }
+    return numbers;
+  }
+
+  private synchronized @Nullable Disk placeOf(long number) {
+    return places.get(number);
   }
 
   private void find(Disk disk) throws IOException {
@@ -85,13 +128,14 @@ final class Segments implements DiskFile {
   }
 
   @Override
-  public synchronized int read(long position, ByteBuffer into) throws IOException {
+  public int read(long position, ByteBuffer into) throws IOException {
     int length = into.remaining();
     for (long at = position; into.hasRemaining(); ) {
       ByteBuffer part = nextPart(at, into);
-      Disk disk = places.get(at / segmentBytes);
-      if (disk != null) {
-        readPiece(disk, at / segmentBytes, at % segmentBytes, part);
+      if (!readIfWritten(at / segmentBytes, at % segmentBytes, part)) {
+        synchronized (olderPieces) {
+          readPiece(at / segmentBytes, at % segmentBytes, part);
+        }
       }
       part.put(new byte[part.remaining()]);
       at += part.limit();
@@ -140,12 +184,7 @@ final class Segments implements DiskFile {
       data.sync();
     }
     while (!written.isEmpty() && written.firstKey() < places.lastKey()) {
-      long number = written.firstKey();
       written.pollFirstEntry().getValue().close();
-      if (!archive.exists(name(number))) {
-        data.moveTo(name(number), archive);
-        places.put(number, archive);
-      }
     }
   }
 
@@ -156,18 +195,34 @@ final class Segments implements DiskFile {
     }
   }
 
+  private synchronized boolean readIfWritten(long number, long offset, ByteBuffer into)
+      throws IOException {
+    if (written.containsKey(number)) {
+      readPiece(number, offset, into);
+    }
+    return written.containsKey(number);
+  }
+
   /** A piece with an unreadable block is replaced, so that the other copy can mend it. */
-  private void readPiece(Disk disk, long number, long offset, ByteBuffer into) throws IOException {
+  private void readPiece(long number, long offset, ByteBuffer into) throws IOException {
+    Disk disk = placeOf(number);
+    if (disk == null) {
+      return;
+    }
     try (DiskFile file = disk.open(name(number))) {
       file.read(offset, into);
       if (file.metUnreadableBlock()) {
         UnreadableBlocks.replaceFile(disk, name(number));
-        DiskFile replaced = written.get(number);
-        if (replaced != null) {
-          replaced.close();
-          written.put(number, disk.open(name(number)));
-        }
+        reopen(disk, number);
       }
+    }
+  }
+
+  private synchronized void reopen(Disk disk, long number) throws IOException {
+    DiskFile replaced = written.get(number);
+    if (replaced != null) {
+      replaced.close();
+      written.put(number, disk.open(name(number)));
     }
   }
 
@@ -182,15 +237,19 @@ final class Segments implements DiskFile {
   }
 
   private void remove(long number) throws IOException {
-    DiskFile file = written.remove(number);
-    if (file != null) {
-      file.close();
-    }
-    Disk disk = places.remove(number);
+    Disk disk = forget(number);
     if (disk != null) {
       disk.delete(name(number));
       disk.sync();
     }
+  }
+
+  private synchronized @Nullable Disk forget(long number) throws IOException {
+    DiskFile file = written.remove(number);
+    if (file != null) {
+      file.close();
+    }
+    return places.remove(number);
   }
 
   /** Takes from {@code bytes} what falls into the piece that holds {@code position}. */
