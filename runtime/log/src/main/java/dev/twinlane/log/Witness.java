@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The third member of every lane, at the endpoint {@code witness}. */
@@ -82,8 +83,8 @@ public final class Witness implements Agent {
     List<Trouble> troubles = new ArrayList<>();
     Usage usage = usage();
     if (usage != Usage.LOW) {
-      Trouble.Kind kind =
-          usage == Usage.FULL ? Trouble.Kind.QUOTA_REACHED : Trouble.Kind.QUOTA_HALF_USED;
+      Trouble.Kind full = missesSite() ? Trouble.Kind.QUOTA_REACHED : Trouble.Kind.DISK_FULL;
+      Trouble.Kind kind = usage == Usage.FULL ? full : Trouble.Kind.QUOTA_HALF_USED;
       troubles.add(Trouble.of(kind, describe(usage)));
     }
     Site chosen = tieBreak.chosen();
@@ -138,7 +139,13 @@ public final class Witness implements Agent {
     return (usage == Usage.FULL
             ? "the witness is at its quota of " + quotaBytes + " bytes and refuses appends"
             : "the witness has used over half of its quota of " + quotaBytes + " bytes")
-        + "; bring the missing site back, or declare it gone";
+        + (missesSite()
+            ? "; bring the missing site back, or declare it gone"
+            : "; no site is missing, so give it more room, or let a site that is behind catch up");
+  }
+
+  private boolean missesSite() {
+    return lanes.stream().flatMap(lane -> Stream.of(lane.peers)).anyMatch(peer -> !peer.inTouch());
   }
 
   private enum Usage {
