@@ -43,6 +43,26 @@ class NodeDirectoriesTest {
   }
 
   @Test
+  void anArchiveThatIsAwayKeepsNoNodeDownAndIsCheckedWhenItComes() throws IOException {
+    Path archive = config.node("north.log").archive();
+    Files.createDirectories(archive.getParent());
+    Files.writeString(archive, "no directory");
+    try (NodeDirectories directories = new NodeDirectories(config, "north.log")) {
+      Disk disk = directories.disks("north.log/0").archive();
+      assertThatThrownBy(disk::list).isInstanceOf(IOException.class);
+
+      Files.delete(archive);
+      Files.move(config.node("witness").archive(), archive);
+      assertThatThrownBy(disk::list)
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("belongs to witness");
+
+      Files.delete(archive.resolve("owner"));
+      assertThat(disk.list()).isEmpty();
+    }
+  }
+
+  @Test
   void aDamagedMarkDoesNotKeepTheNodeDown() throws IOException {
     Path mark = Files.writeString(config.node("witness").data().resolve("owner"), "damaged");
     new NodeDirectories(config, "witness").close();

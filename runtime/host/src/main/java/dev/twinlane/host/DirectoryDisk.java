@@ -9,13 +9,15 @@ import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** A {@link Disk} on a real directory. Every failure names the file. Safe for any thread. */
 public final class DirectoryDisk implements Disk {
@@ -51,14 +53,27 @@ public final class DirectoryDisk implements Disk {
     return list(directory);
   }
 
+  List<String> list(Runnable afterEach) throws IOException {
+    return list(directory, afterEach);
+  }
+
   static List<String> list(Path directory) throws IOException {
-    try (Stream<Path> files = Files.list(directory)) {
-      return files
-          .filter(file -> !Files.isDirectory(file))
-          .map(f -> f.getFileName().toString())
-          .sorted()
-          .toList();
+    return list(directory, () -> {});
+  }
+
+  private static List<String> list(Path directory, Runnable afterEach) throws IOException {
+    List<String> names = new ArrayList<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+      for (Path file : files) {
+        if (!Files.isDirectory(file)) {
+          names.add(file.getFileName().toString());
+        }
+        afterEach.run();
+      }
+    } catch (DirectoryIteratorException e) {
+      throw new IOException("cannot list " + directory + ": " + e.getMessage(), e);
     }
+    return names.stream().sorted().toList();
   }
 
   @Override
@@ -121,9 +136,11 @@ public final class DirectoryDisk implements Disk {
   public void moveTo(String name, Disk other) throws IOException {
     String draft = name + ".moving";
     other.delete(draft);
-    if (other instanceof DirectoryDisk neighbor && neighbor.store.equals(store)) {
-      Files.createLink(neighbor.path(draft), path(name));
-    } else {
+    boolean linked =
+        other instanceof WatchedDisk watched
+            ? watched.link(path(name), store, draft)
+            : other instanceof DirectoryDisk neighbor && neighbor.link(path(name), store, draft);
+    if (!linked) {
       copy(name, other, draft);
     }
     other.rename(draft, name);
@@ -155,6 +172,14 @@ public final class DirectoryDisk implements Disk {
   @Override
   public String toString() {
     return directory.toString();
+  }
+
+  /** Gives a file a second name here, and returns true, if it is on this file system. */
+  boolean link(Path file, FileStore on, String name) throws IOException {
+    if (store.equals(on)) {
+      Files.createLink(path(name), file);
+    }
+    return store.equals(on);
   }
 
   private Path path(String name) {

@@ -2,8 +2,11 @@ package dev.twinlane.server;
 
 import dev.twinlane.host.DirectoryDisk;
 import dev.twinlane.host.HostEnvironment;
+import dev.twinlane.host.Watchdog;
+import dev.twinlane.host.WatchedDisk;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Disk;
+import dev.twinlane.io.Names;
 import dev.twinlane.io.SmallFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -15,6 +18,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.UUID;
@@ -26,7 +30,14 @@ public final class NodeDirectories implements Closeable {
   private static final String OWNER_FILE = "owner";
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
+  /** Longer than a busy server takes for one call, and soon enough for an alert. */
+  private static final Duration ARCHIVE_PATIENCE = Duration.ofSeconds(5);
+
   private final ClusterConfig config;
+  private final boolean isExchange;
+  private final String owner;
+  private final Path archive;
+  private final Watchdog watchdog;
   private final FileChannel lock;
   private final Path scratch;
 
@@ -34,12 +45,17 @@ public final class NodeDirectories implements Closeable {
   NodeDirectories(ClusterConfig config, String name) throws IOException {
     this.config = config;
     ClusterConfig.Node node = config.node(name);
+    isExchange = name.equals(Names.EXCHANGE);
+    owner = name + " of cluster " + config.topology().clusterId();
+    archive = node.archive();
+    watchdog = new Watchdog(archive.toString(), ARCHIVE_PATIENCE);
     Disk data = new DirectoryDisk(node.data());
     lock = lock(node.data().toRealPath());
     try {
-      String owner = name + " of cluster " + config.topology().clusterId();
-      claim(data, owner);
-      claim(new DirectoryDisk(node.archive()), owner);
+      if (!isClaimed(data)) {
+        mark(data);
+      }
+      claimArchiveAtStart();
       scratch = privateDirectory(node.scratch(), node.data().resolve(OWNER_FILE)).resolve(bootId());
     } catch (IOException | RuntimeException e) {
       lock.close();
@@ -55,9 +71,12 @@ public final class NodeDirectories implements Closeable {
   }
 
   HostEnvironment.Disks disks(String endpoint) throws IOException {
+    Path own = config.archiveDirectory(endpoint);
     return new HostEnvironment.Disks(
         new DirectoryDisk(config.dataDirectory(endpoint)),
-        DirectoryDisk.archive(config.archiveDirectory(endpoint)),
+        isExchange
+            ? DirectoryDisk.archive(own)
+            : new WatchedDisk(own, watchdog, () -> openArchive(own)),
         new DirectoryDisk(scratch.resolve(ClusterConfig.directoryName(endpoint))));
   }
 
@@ -84,14 +103,51 @@ public final class NodeDirectories implements Closeable {
     return channel;
   }
 
-  /** A damaged mark is written afresh: a node with a damaged disk must still start and repair. */
-  private static void claim(Disk directory, String owner) throws IOException {
+  /** Only the exchange waits for its archive, which holds its history. */
+  private void claimArchiveAtStart() throws IOException {
+    if (isExchange) {
+      claimArchive();
+      return;
+    }
+    try {
+      watchdog.call(this::claimArchive);
+    } catch (IOException away) {
+      // It is claimed before its first use. A log node says meanwhile that its archive fails.
+    }
+  }
+
+  private DirectoryDisk openArchive(Path directory) throws IOException {
+    try {
+      claimArchive();
+    } catch (BadInputException foreign) {
+      throw new IOException(foreign.getMessage(), foreign);
+    }
+    return DirectoryDisk.archive(directory);
+  }
+
+  private synchronized Disk claimArchive() throws IOException {
+    Disk disk = DirectoryDisk.archive(archive);
+    if (!isClaimed(disk)) {
+      try {
+        mark(disk);
+      } catch (IOException fullOrReadOnly) {
+        // What it holds can still be read, and the next start tries again.
+      }
+    }
+    return disk;
+  }
+
+  /** A damaged mark counts as none: a node with a damaged disk must still start and repair. */
+  private boolean isClaimed(Disk directory) throws IOException {
     Optional<String> marked = owner(directory);
-    if (marked.isEmpty()) {
-      SmallFiles.write(directory, OWNER_FILE, owner.getBytes(StandardCharsets.UTF_8));
-    } else if (!marked.get().equals(owner)) {
+    if (marked.isPresent() && !marked.get().equals(owner)) {
       throw new BadInputException(directory + " belongs to " + marked.get() + ", not to " + owner);
     }
+    return marked.isPresent();
+  }
+
+  private void mark(Disk directory) throws IOException {
+    SmallFiles.write(directory, OWNER_FILE, owner.getBytes(StandardCharsets.UTF_8));
   }
 
   private static Optional<String> owner(Disk directory) throws IOException {

@@ -106,8 +106,7 @@ final class RunningNode implements Closeable {
       String endpoint = Names.endpoint(node, lane);
       List<Disk> disks =
           List.of(
-              new ReadOnlyDisk(config.dataDirectory(endpoint)),
-              new ReadOnlyDisk(config.archiveDirectory(endpoint)));
+              new ReadOnlyDisk(config.dataDirectory(endpoint)), environment.archive().readOnly());
       TrailService.listen(
           environment, Names::mayOperate, new StoredTrail(disks, topology.clusterId(), lane));
       return Nodes.logLane(environment, topology, site, lane, recentFeed, new LaneHooks() {});

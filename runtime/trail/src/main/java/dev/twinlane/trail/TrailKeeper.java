@@ -9,7 +9,6 @@ import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableDirectByteBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -60,8 +59,8 @@ public final class TrailKeeper {
     other = new Piece();
     try {
       filling.start(archivist.end() + 1);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException away) {
+      filling.start(1); // Volumes may overlap.
     }
   }
 

@@ -41,6 +41,9 @@ public final class TrailMirror {
   private final long bytesPerSecond;
   private TrailShelf.Stock stock = TrailShelf.Stock.NONE;
 
+  /** What the last look that worked found. An archive that is away may still hold the only copy. */
+  private TrailShelf.Stock lastSeen = TrailShelf.Stock.NONE;
+
   /** The other site's last word. What it lacks too, losing it cannot take. */
   private MirrorMessage.Gaps theirs = MirrorMessage.Gaps.NONE;
 
@@ -113,12 +116,12 @@ public final class TrailMirror {
     return dueNs;
   }
 
-  private Positions gaps(Kind kind) {
-    return Positions.of(1, log.oldestPosition() - 1).minus(stock.of(kind));
+  private Positions gaps(Kind kind, TrailShelf.Stock held) {
+    return Positions.of(1, log.oldestPosition() - 1).minus(held.of(kind));
   }
 
   private Positions wanted(Kind kind) {
-    return gaps(kind).minus(theirs.of(kind));
+    return gaps(kind, stock).minus(theirs.of(kind));
   }
 
   private Optional<MirrorMessage.Gaps> ownGaps() {
@@ -128,8 +131,8 @@ public final class TrailMirror {
     return looked
         ? Optional.of(
             new MirrorMessage.Gaps(
-                gaps(Kind.TRAIL).spans(),
-                gaps(Kind.CAUSES).spans(),
+                gaps(Kind.TRAIL, lastSeen).spans(),
+                gaps(Kind.CAUSES, lastSeen).spans(),
                 sure.archivedWhole().spans(),
                 sure.shelved().spans()))
         : Optional.empty();
@@ -148,6 +151,7 @@ public final class TrailMirror {
           looked |= found.isPresent();
           mayLack = true;
           stock = found.orElse(TrailShelf.Stock.NONE);
+          lastSeen = found.orElse(lastSeen);
           stock.damaged().forEach(text -> environment.alarm(text + "; getting a sound copy"));
           rescue.archivedHere = stock.archivedTrail();
           lookAtNs = environment.nowNs() + Archive.lookIntervalNs(stock.files());
@@ -200,6 +204,7 @@ public final class TrailMirror {
             onFailure();
           } else if (get.offset() + bytes >= piece.totalBytes()) {
             stock = stock.with(spine);
+            lastSeen = lastSeen.with(spine);
           } else {
             asked = new MirrorMessage.Get(get.kind(), get.span(), get.offset() + bytes);
           }

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One machine that runs one process. Faults that do not apply to its present state do nothing. */
@@ -30,6 +31,7 @@ public final class FakeNode {
   private boolean silent;
   private boolean paused;
   private boolean stalled;
+  private boolean archiveAway;
   private boolean executing;
   private int lives = 1;
   private long wallOffsetMs = EPOCH_MS;
@@ -41,9 +43,9 @@ public final class FakeNode {
     this.world = world;
     this.name = name;
     clock = new FakeClock(world);
-    data = volume();
-    archive = volume();
-    scratch = volume();
+    data = volume(() -> false);
+    archive = volume(() -> archiveAway);
+    scratch = volume(() -> false);
   }
 
   public String name() {
@@ -172,6 +174,11 @@ public final class FakeNode {
     endpoints.forEach(FakeEndpoint::resume);
   }
 
+  /** While set, each of the process's calls on the archive fails, as on one that hangs. */
+  public void takeArchiveAway(boolean away) {
+    archiveAway = away;
+  }
+
   /** Sets the typical time of a sync. A job waits about a tenth of it before it starts. */
   public void setSyncNs(long typicalNs) {
     syncNs = typicalNs;
@@ -277,7 +284,13 @@ public final class FakeNode {
     }
   }
 
-  private FakeVolume volume() {
+  /** A {@link FakeDisk} declares no failure where tests call it too. */
+  @SuppressWarnings("unchecked")
+  private static <E extends Exception> void throwUndeclared(Exception failure) throws E {
+    throw (E) failure;
+  }
+
+  private FakeVolume volume(BooleanSupplier away) {
     return new FakeVolume(
         new SplittableRandom(world.random().nextLong()),
         new FakeVolume.Host() {
@@ -290,6 +303,9 @@ public final class FakeNode {
             }
             if (executing && !up) {
               throw new Killed();
+            }
+            if (executing && away.getAsBoolean()) {
+              throwUndeclared(new IOException("the archive does not answer"));
             }
           }
 

@@ -49,11 +49,9 @@ class SecondCopyScriptsTest {
   @Test
   void logNodeCannotBeLostWhileTheOtherCannotStoreItsTrail() throws IOException {
     Script script = afterTrims(1);
-    FakeVolume archive = script.node(SOUTH_LOG).archive();
-    FakeDisk files = script.firstLane(SOUTH_LOG).archive();
-    files.deleteAll("lane0-");
-    archive.setCapacityBytes(archive.usedBytes());
-    script.runMs(3000);
+    script.node(SOUTH_LOG).data().setCapacityBytes(1L << 30);
+    script.node(SOUTH_LOG).data().setForeignBytes(3L << 28);
+    FakeVolume archive = loseSouthsTrailAndFillItsArchive(script);
     assertThat(ifLost(script, NORTH_LOG)).anyMatch(why -> why.contains("lacks the audit trail"));
     assertThat(ifLost(script, SOUTH_LOG)).isEmpty();
 
@@ -62,6 +60,16 @@ class SecondCopyScriptsTest {
     script.finish();
     script.runMs(3000);
     assertWhole(script, SOUTH_LOG);
+  }
+
+  @Test
+  void trailThatAFullArchiveCannotTakeIsFetchedToTheDataDisk() {
+    Script script = afterTrims(1);
+    loseSouthsTrailAndFillItsArchive(script);
+
+    assertThat(script.firstLane(SOUTH_LOG).disk().list())
+        .anyMatch(name -> name.matches("lane0-at1-to.*trail1"));
+    assertThat(ifLost(script, NORTH_LOG)).isEmpty();
   }
 
   @Test
@@ -169,6 +177,15 @@ class SecondCopyScriptsTest {
     assertThat(ifLost(script, SOUTH_LOG)).noneMatch(why -> why.contains("would expire"));
   }
 
+  private static FakeVolume loseSouthsTrailAndFillItsArchive(Script script) {
+    FakeVolume archive = script.node(SOUTH_LOG).archive();
+    FakeDisk files = script.firstLane(SOUTH_LOG).archive();
+    files.deleteAll("lane0-");
+    archive.setCapacityBytes(archive.usedBytes());
+    script.runMs(3000);
+    return archive;
+  }
+
   private static boolean isSound(Disk disk, String name) {
     try {
       return SmallFiles.read(disk, name).isPresent();
@@ -178,7 +195,7 @@ class SecondCopyScriptsTest {
   }
 
   /** Requires that one site by itself has every accepted order, and what caused it. */
-  private static void assertWhole(Script script, String log) throws IOException {
+  static void assertWhole(Script script, String log) throws IOException {
     List<Disk> disks = List.of(script.firstLane(log).disk(), script.firstLane(log).archive());
     Trail trail = new StoredTrail(disks, 7, 0);
     List<Order> recorded = RecoveryScriptsTest.reports(trail, Report.Type.ACCEPTED);

@@ -66,6 +66,10 @@ final class ArchiveIndex {
     return lostThrough;
   }
 
+  List<ArchivedSegment> segments() {
+    return items.stream().map(Item::segment).toList();
+  }
+
   long bytes() {
     return bytes;
   }

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * site lacks: the data disk runs low instead.
  */
 final class ArchiveKeeper {
-
   private static final long MEASURE_INTERVAL_NS = 250_000_000;
   private static final long RETRY_NS = 500_000_000;
   private static final long PATIENCE_NS = 5_000_000_000L;
@@ -58,6 +57,13 @@ final class ArchiveKeeper {
   private long waitingBytes;
   private long unbrokenFrom = 1;
   private long unbrokenThrough;
+
+  /**
+   * Whether the archive has been seen since the start. Until then it is taken to hold all of the
+   * older log, or a strategy that needs some of that would lose the rest, or be given up.
+   */
+  private boolean listed;
+
   private boolean busy;
   private boolean indexed;
   private long rereadAtNs;
@@ -77,7 +83,12 @@ final class ArchiveKeeper {
     this.background = background;
     this.archive = environment.archive();
     dropper = new SegmentDropper(environment, store, policy.owner());
-    ArchivedSegment.list(archive).forEach(this::expect);
+    try {
+      ArchivedSegment.list(archive).forEach(this::expect);
+      listed = true;
+    } catch (IOException away) {
+      // The first job fails likewise, and says so.
+    }
     for (ArchivedSegment unmoved : ArchivedSegment.list(store.disk)) {
       expect(unmoved);
       take(ArchiveIndex.measure(store.disk, unmoved, environment.nowNs()));
@@ -86,11 +97,31 @@ final class ArchiveKeeper {
 
   /** Learns of a segment as it leaves the log. */
   void expect(ArchivedSegment segment) {
-    if (segment.first() > unbrokenThrough + 1) {
+    expect(new Span(segment.first(), segment.last()));
+  }
+
+  private void expect(Span span) {
+    if (span.first() > unbrokenThrough + 1) {
       earlier.add(new Span(unbrokenFrom, unbrokenThrough));
-      unbrokenFrom = segment.first();
+      unbrokenFrom = span.first();
     }
-    unbrokenThrough = Math.max(unbrokenThrough, segment.last());
+    unbrokenThrough = Math.max(unbrokenThrough, span.last());
+  }
+
+  /** Puts what an archive holds that was away at the start before what has left the log since. */
+  private void onListed(ArchiveIndex found) {
+    listed = true;
+    List<Span> since = spans().filter(span -> span.first() <= span.last()).toList();
+    earlier.clear();
+    unbrokenFrom = 1;
+    unbrokenThrough = 0;
+    found.segments().forEach(this::expect);
+    since.forEach(this::expect);
+    lose(lostThrough);
+  }
+
+  private Stream<Span> spans() {
+    return Stream.concat(earlier.stream(), Stream.of(new Span(unbrokenFrom, unbrokenThrough)));
   }
 
   /** Takes a segment that lies on the data disk under its archived name. */
@@ -101,6 +132,9 @@ final class ArchiveKeeper {
 
   long oldestPosition() {
     long first = store.first();
+    if (!listed) {
+      return Math.min(lostThrough + 1, first);
+    }
     long from = Math.max(unbrokenFrom, deletingThrough + 1);
     return unbrokenThrough + 1 >= first ? Math.min(from, first) : first;
   }
@@ -114,7 +148,7 @@ final class ArchiveKeeper {
   List<Span> spansBeforeGap(long unreadable) {
     long from = Math.max(Math.max(lostThrough, deletingThrough), unreadable) + 1;
     long end = oldestPosition();
-    return Stream.concat(earlier.stream(), Stream.of(new Span(unbrokenFrom, unbrokenThrough)))
+    return spans()
         .map(span -> new Span(Math.max(from, span.first()), span.last()))
         .filter(span -> span.first() <= span.last() && span.first() < end)
         .toList();
@@ -123,6 +157,8 @@ final class ArchiveKeeper {
   long roomBytes() {
     if (2 * waitingBytes > store.reserve.roomBytes() && stuck(environment.nowNs())) {
       return -1;
+    } else if (!failure.isEmpty()) {
+      return 0;
     }
     long onDisk = (space.freeBytes() - marginBytes()) / store.limits.lanesPerDisk;
     return Math.max(0, Math.min(onDisk, policy.limitBytes() - index.bytes()) - waitingBytes);
@@ -228,6 +264,9 @@ final class ArchiveKeeper {
           if (fresh != null) {
             index = fresh;
             indexed = true;
+            if (!listed) {
+              onListed(fresh);
+            }
             lose(fresh.lostThrough());
           } else {
             rereadAtNs = nowNs + RETRY_NS;

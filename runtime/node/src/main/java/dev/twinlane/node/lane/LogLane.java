@@ -108,13 +108,9 @@ public final class LogLane implements Agent {
     notes = new CommandNotes(environment, () -> leadership != null);
     proposals = new Proposals();
     sweeper = new ArtifactSweeper(environment, topology.settings().archiveRetentionMs());
-    jars = new JarStore(environment, Names.endpoint(peer, lane), sweeper);
-    data =
-        new DataStore(
-            environment,
-            Names.endpoint(peer, lane),
-            topology.settings().snapshotBytesPerSecond(),
-            sweeper);
+    long fileBytesPerSecond = topology.settings().snapshotBytesPerSecond();
+    jars = new JarStore(environment, Names.endpoint(peer, lane), fileBytesPerSecond, sweeper);
+    data = new DataStore(environment, Names.endpoint(peer, lane), fileBytesPerSecond, sweeper);
     artifacts = new NeededArtifacts(jars, data);
     trail = new TrailKeeper(environment, topology.clusterId(), lane, config.segmentBytes());
     packing = new RecordPacking(inputs.recent());

@@ -7,7 +7,6 @@ import dev.twinlane.io.SmallFiles;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -67,8 +66,8 @@ public final class ArtifactSweeper {
       SmallFiles.read(environment.archive(), FILE)
           .map(CODEC::fromBytes)
           .ifPresent(saved -> saved.marks.forEach(m -> unusedAt.put(m.hash, m.position)));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException away) {
+      saveFailed = true; // so that marks which were not read are replaced
     }
   }
 

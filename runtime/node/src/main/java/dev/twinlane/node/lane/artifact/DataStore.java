@@ -6,7 +6,6 @@ import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
-import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.link.ArtifactClient;
@@ -15,7 +14,6 @@ import dev.twinlane.node.link.DataIntake;
 import dev.twinlane.node.link.DataMessage;
 import dev.twinlane.node.link.PieceFrame;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -24,7 +22,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Keeps data sets by hash, serves them, and gets any that it lacks from the other site. */
-public final class DataStore extends FileStore implements LinkHandler {
+public final class DataStore extends FileStore {
   private static final String DRAFT = "incoming-data";
 
   /** A log that shares the disk never has to wait for more than this to be flushed. */
@@ -37,16 +35,15 @@ public final class DataStore extends FileStore implements LinkHandler {
 
   public DataStore(
       Environment environment, String peerEndpoint, long bytesPerSecond, ArtifactSweeper sweeper) {
-    super(environment, "data", ArtifactFinder.DATA_PREFIX, 0, sweeper);
+    super(
+        environment,
+        "data",
+        ArtifactFinder.DATA_PREFIX,
+        0,
+        new Relay(environment, peerEndpoint, DataMessage.SERVICE, bytesPerSecond),
+        sweeper);
     intake = new DataIntake(environment, background, bytesPerSecond, new Incoming());
     peer = new DataClient(environment, peerEndpoint, intake);
-    try {
-      disk.list().stream()
-          .filter(name -> name.startsWith(ArtifactFinder.DATA_PREFIX))
-          .forEach(name -> stored.add(name.substring(ArtifactFinder.DATA_PREFIX.length())));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   @Override
@@ -90,6 +87,7 @@ public final class DataStore extends FileStore implements LinkHandler {
       if (Names.workerOf(link.peer()) > 0) {
         need(get.hash());
       }
+      relay.pass(link, DataMessage.CODEC.toBytes(get));
     } else if (reads < MAX_READS && link.backlogBytes() < DataMessage.PIECE_BYTES) {
       reads++;
       UnsafeBuffer frame =
@@ -104,6 +102,7 @@ public final class DataStore extends FileStore implements LinkHandler {
               link.send(frame, 0, length);
             } else {
               lose(get.hash());
+              relay.pass(link, DataMessage.CODEC.toBytes(get));
             }
             spareFrames.add(frame);
           });

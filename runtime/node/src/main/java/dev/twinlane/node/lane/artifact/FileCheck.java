@@ -4,11 +4,11 @@ import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -45,13 +45,13 @@ final class FileCheck {
     this.contentAt = contentAt;
   }
 
-  /** A directory that cannot be read holds nothing. */
-  Findings look(boolean newPass) {
+  /** Finds nothing if the directory cannot be listed. */
+  Optional<Findings> look(boolean newPass) {
     List<String> names;
     try {
       names = disk.list();
-    } catch (IOException | UncheckedIOException e) {
-      names = List.of();
+    } catch (IOException away) {
+      return Optional.empty();
     }
     Findings found = new Findings(new TreeSet<>(), new TreeSet<>(), new TreeSet<>(), names.size());
     names.stream()
@@ -64,7 +64,7 @@ final class FileCheck {
     for (long left = BYTES_A_LOOK; left > 0 && !unread.isEmpty(); ) {
       left -= readOn(unread.element(), left, found);
     }
-    return found;
+    return Optional.of(found);
   }
 
   /** Returns how much it read. */

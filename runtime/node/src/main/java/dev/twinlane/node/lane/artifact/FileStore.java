@@ -4,21 +4,26 @@ import dev.twinlane.io.Agent;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
 import dev.twinlane.log.store.Archive;
 import dev.twinlane.node.link.ArtifactClient;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
 /** Files of one kind that entries name by hash. Those that it lacks come from the other site. */
-abstract class FileStore implements Agent, ArtifactSweeper.Shelf {
+abstract class FileStore implements Agent, LinkHandler, ArtifactSweeper.Shelf {
   static final int MAX_READS = 64;
+  private static final long PAUSE_NS = 5_000_000_000L;
 
   final Disk disk;
   final Background background;
   final ArtifactSweeper sweeper;
   final Set<String> stored = new HashSet<>();
+  final Relay relay;
   private final Environment environment;
   private final String prefix;
   private final FileCheck check;
@@ -26,6 +31,10 @@ abstract class FileStore implements Agent, ArtifactSweeper.Shelf {
   /** What was stored and then found missing or damaged, until a sound copy is here again. */
   private final Set<String> lost = new HashSet<>();
 
+  /** Whether the last try to list the directory failed. No file counts meanwhile. */
+  private boolean away;
+
+  private long fetchAtNs;
   private long lookAtNs;
   private boolean looking;
   private boolean newPass;
@@ -35,6 +44,7 @@ abstract class FileStore implements Agent, ArtifactSweeper.Shelf {
       String thread,
       String prefix,
       int contentAt,
+      Relay relay,
       ArtifactSweeper sweeper) {
     this.environment = environment;
     // Not the data disk: a log counts as recovered before it knows which files it has to get back.
@@ -42,7 +52,15 @@ abstract class FileStore implements Agent, ArtifactSweeper.Shelf {
     background = environment.bulkBackground(thread);
     this.prefix = prefix;
     check = new FileCheck(disk, prefix, contentAt);
+    this.relay = relay;
     this.sweeper = sweeper;
+    try {
+      disk.list().stream()
+          .filter(name -> name.startsWith(prefix))
+          .forEach(name -> stored.add(name.substring(prefix.length())));
+    } catch (IOException e) {
+      away = true;
+    }
   }
 
   /** Returns the client of the other site's store. */
@@ -56,7 +74,22 @@ abstract class FileStore implements Agent, ArtifactSweeper.Shelf {
       newPass = false;
       background.submit(() -> check.look(anew), this::onLooked);
     }
-    return peer().poll(nowNs);
+    return Math.min(relay.poll(nowNs), nowNs < fetchAtNs ? fetchAtNs : peer().poll(nowNs));
+  }
+
+  @Override
+  public final void onOpen(Link link) {
+    relay.admit(link);
+  }
+
+  @Override
+  public final void onClose(Link link) {
+    relay.forget(link);
+  }
+
+  /** Leaves the way between the sites alone for a while, since the archive takes nothing. */
+  final void pauseFetching() {
+    fetchAtNs = environment.nowNs() + PAUSE_NS;
   }
 
   /** Has the files looked at now, and read back. */
@@ -65,10 +98,27 @@ abstract class FileStore implements Agent, ArtifactSweeper.Shelf {
     newPass = true;
   }
 
-  /** Files are written on the thread that looks, so all that is stored was there by then. */
-  private void onLooked(FileCheck.Findings found) {
+  private void onLooked(Optional<FileCheck.Findings> found) {
     looking = false;
-    lookAtNs = newPass ? 0 : environment.nowNs() + Archive.lookIntervalNs(found.files());
+    int files = found.map(FileCheck.Findings::files).orElse(0);
+    lookAtNs = newPass ? 0 : environment.nowNs() + Archive.lookIntervalNs(files);
+    found.ifPresentOrElse(this::onFound, this::onAway);
+  }
+
+  private void onAway() {
+    away = true;
+    Set<String> unseen = new TreeSet<>(stored);
+    stored.clear();
+    unseen.forEach(this::need);
+  }
+
+  /** Files are written on the thread that looks, so all that is stored was there by then. */
+  private void onFound(FileCheck.Findings found) {
+    if (away) {
+      away = false;
+      newPass = true;
+      found.present().stream().filter(hash -> !lost.contains(hash)).forEach(this::onStored);
+    }
     for (String hash : new TreeSet<>(stored)) {
       if (!found.present().contains(hash) || found.spoiled().contains(hash)) {
         environment.alarm(
@@ -87,10 +137,16 @@ abstract class FileStore implements Agent, ArtifactSweeper.Shelf {
 
   /** The file stays until a sound copy, from the other site or an operator, replaces it. */
   final void lose(String hash) {
-    if (stored.remove(hash)) {
-      lost.add(hash);
+    if (has(hash)) {
+      doubt(hash);
       need(hash);
     }
+  }
+
+  /** Stops counting a file until it has been read back or replaced. */
+  final void doubt(String hash) {
+    stored.remove(hash);
+    lost.add(hash);
   }
 
   public final boolean has(String hash) {

@@ -4,7 +4,6 @@ import dev.twinlane.engine.artifact.ArtifactFinder;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
-import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.SmallFiles;
@@ -12,18 +11,14 @@ import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.link.ArtifactClient;
 import dev.twinlane.node.link.JarClient;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /** Keeps jars by hash, serves them, and gets any that it lacks from the other site. */
-public final class JarStore extends FileStore implements LinkHandler {
+public final class JarStore extends FileStore {
   private static final String PREFIX = ArtifactFinder.JAR_PREFIX;
 
   /** Fetched jars wait in memory, and an archive may hang. The others are asked for again. */
@@ -31,23 +26,23 @@ public final class JarStore extends FileStore implements LinkHandler {
 
   private final JarClient peer;
 
-  /** Who has asked for a jar that is not here, by its hash. */
-  private final Map<String, Set<Link>> askers = new HashMap<>();
-
   private int reads;
   private int writes;
 
-  public JarStore(Environment environment, String peerEndpoint, ArtifactSweeper sweeper) {
-    super(environment, "jars", PREFIX, Integer.BYTES, sweeper);
-    peer = new JarClient(environment, peerEndpoint, this::onFetched);
-    try {
-      for (String name : disk.list()) {
-        if (name.startsWith(PREFIX) && read(name).isPresent()) {
-          stored.add(name.substring(PREFIX.length()));
-        }
+  public JarStore(
+      Environment environment, String peerEndpoint, long bytesPerSecond, ArtifactSweeper sweeper) {
+    super(
+        environment,
+        "jars",
+        PREFIX,
+        Integer.BYTES,
+        new Relay(environment, peerEndpoint, JarClient.SERVICE, bytesPerSecond),
+        sweeper);
+    peer = new JarClient(environment, peerEndpoint, (hash, jar) -> onFetched(jar));
+    for (String hash : new TreeSet<>(stored)) {
+      if (read(PREFIX + hash).isEmpty()) {
+        doubt(hash);
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 
@@ -85,23 +80,16 @@ public final class JarStore extends FileStore implements LinkHandler {
         });
   }
 
-  private void await(String hash, Link asker) {
-    askers.computeIfAbsent(hash, first -> new LinkedHashSet<>()).add(asker);
-  }
-
-  /** A worker gets the jar even if this site's archive cannot store it. */
-  private void onFetched(String hash, byte[] jar) {
-    for (Link asker : Objects.requireNonNullElse(askers.remove(hash), Set.<Link>of())) {
-      JarClient.CODEC.send(asker, new JarClient.Jar(jar));
-    }
+  private void onFetched(byte[] jar) {
     if (writes < MAX_FETCHED_WRITES) {
-      put(jar, refusal -> {});
+      put(
+          jar,
+          refusal -> {
+            if (!refusal.isEmpty()) {
+              pauseFetching();
+            }
+          });
     }
-  }
-
-  @Override
-  public void onClose(Link link) {
-    askers.values().removeIf(links -> links.remove(link) && links.isEmpty());
   }
 
   private Optional<byte[]> read(String name) {
@@ -122,11 +110,10 @@ public final class JarStore extends FileStore implements LinkHandler {
     if (Names.workerOf(link.peer()) > 0) {
       // A snapshot may need one that the log has since replaced.
       need(get.hash());
-      if (!has(get.hash())) {
-        await(get.hash(), link);
-      }
     }
-    if (has(get.hash()) && reads < MAX_READS && link.backlogBytes() < AdminMessage.MAX_JAR_BYTES) {
+    if (!has(get.hash())) {
+      relay.pass(link, JarClient.CODEC.toBytes(get));
+    } else if (reads < MAX_READS && link.backlogBytes() < AdminMessage.MAX_JAR_BYTES) {
       reads++;
       background.submit(
           () -> read(PREFIX + get.hash()),
@@ -136,7 +123,7 @@ public final class JarStore extends FileStore implements LinkHandler {
               JarClient.CODEC.send(link, new JarClient.Jar(jar.get()));
             } else {
               lose(get.hash());
-              await(get.hash(), link);
+              relay.pass(link, JarClient.CODEC.toBytes(get));
             }
           });
     }

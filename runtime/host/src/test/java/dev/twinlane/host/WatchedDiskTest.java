@@ -1,0 +1,115 @@
+package dev.twinlane.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.DiskFile;
+import dev.twinlane.io.SmallFiles;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Random;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class WatchedDiskTest {
+  private static final Duration AMPLE = Duration.ofMinutes(1);
+
+  @TempDir Path root;
+
+  /** Opening a named pipe for reading hangs in the kernel until somebody opens it for writing. */
+  @Test
+  void callsFailWhileOneHangsAndWorkOnceItHasReturned() throws Exception {
+    Disk disk = archive(Duration.ofSeconds(2));
+    SmallFiles.write(disk, "kept", new byte[] {1});
+    Path pipe = root.resolve("archive/pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+
+    assertThatThrownBy(() -> disk.readOnly().open("pipe")).hasMessage("it does not answer");
+    assertThatThrownBy(() -> disk.delete("kept")).hasMessage("it does not answer");
+
+    Files.newOutputStream(pipe).close();
+    while (!answers(disk)) {
+      Thread.sleep(10);
+    }
+    assertThat(SmallFiles.read(disk, "kept")).contains(new byte[] {1});
+  }
+
+  @Test
+  void aReadThatWasGivenUpLeavesTheCallersBufferAlone() throws Exception {
+    Semaphore go = new Semaphore(0);
+    Semaphore ended = new Semaphore(0);
+    DiskFile slow =
+        (DiskFile)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {DiskFile.class},
+                (proxy, method, arguments) -> {
+                  go.acquire();
+                  ((ByteBuffer) arguments[1]).put((byte) 7);
+                  ended.release();
+                  return 1;
+                });
+    DiskFile file = new WatchedFile(slow, new Watchdog("it", Duration.ofMillis(100)));
+    ByteBuffer into = ByteBuffer.allocate(1);
+
+    assertThatThrownBy(() -> file.read(0, into)).hasMessage("it does not answer");
+    go.release();
+    ended.acquire();
+    assertThat(into.array()).containsExactly(0);
+  }
+
+  @Test
+  void largeFilesComeBackWholeAndMoveByALink() throws IOException {
+    Disk archive = archive(AMPLE);
+    byte[] content = new byte[700_001];
+    new Random(1).nextBytes(content);
+    SmallFiles.write(archive, "written", content);
+    Disk data = new DirectoryDisk(root.resolve("data"));
+    SmallFiles.write(data, "moved", content);
+    Path twin = Files.createLink(root.resolve("twin"), root.resolve("data/moved"));
+    data.moveTo("moved", archive);
+
+    assertThat(SmallFiles.read(archive, "written")).contains(content);
+    assertThat(SmallFiles.read(archive.readOnly(), "moved")).contains(content);
+    assertThat(Files.isSameFile(twin, root.resolve("archive/moved"))).isTrue();
+    try (DiskFile file = archive.openDirect("written")) {
+      assertThat(file.read(0, Disk.alignedBuffer(1 << 20))).isEqualTo(content.length + 4);
+    }
+    assertThatThrownBy(() -> archive.readOnly().open("none"))
+        .isInstanceOf(NoSuchFileException.class);
+  }
+
+  @Test
+  void aDirectoryThatVanishesIsMadeAgain() throws IOException {
+    Disk disk = archive(AMPLE);
+    assertThat(disk.list()).isEmpty();
+    Files.delete(root.resolve("archive"));
+
+    assertThat(answers(disk)).isFalse();
+    assertThat(disk.list()).isEmpty();
+  }
+
+  private Disk archive(Duration patience) {
+    Path directory = root.resolve("archive");
+    return new WatchedDisk(
+        directory, new Watchdog("it", patience), () -> DirectoryDisk.archive(directory));
+  }
+
+  private static boolean answers(Disk disk) {
+    try {
+      disk.list();
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}
