@@ -19,6 +19,24 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class LeaderlessTest {
   @Test
+  void noRecordPassesForWholeWhileTheExchangeIsUnheard(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = new LocalCluster(directory)) {
+      cluster.startOnDemoMarket();
+      String idle =
+          cluster.jar("idle", "Idle", "public class Idle implements dev.twinlane.api.Strategy {}");
+      cluster.run("deploy --name idle --class Idle --home north --symbols 0" + idle).succeeded();
+      cluster.run("open-market").succeeded();
+      cluster.awaitStatus("1 of 1 known strategies trading");
+      cluster.stop("exchange");
+
+      cluster.await("positions", "does not hear the exchange");
+      Outcome export = cluster.run("export fills");
+      assertThat(export.exitCode()).isEqualTo(1);
+      assertThat(export.err()).contains("INCOMPLETE");
+    }
+  }
+
+  @Test
   void aSingleCommandWaitsOutAChangeOfLeaderButNotAnOutage(@TempDir Path directory)
       throws Exception {
     try (LocalCluster cluster = new LocalCluster(directory);

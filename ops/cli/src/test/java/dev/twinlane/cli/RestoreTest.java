@@ -153,6 +153,32 @@ class RestoreTest {
     }
   }
 
+  @Test
+  void aRetiredStrategyKeepsItsPositions() throws Exception {
+    String restore =
+        "restore --from %1$s/data/north.worker1 --from %1$s/archive/north.log".formatted(old)
+            + " --positions %1$s/held.csv --open-orders %1$s/none.csv".formatted(old);
+    Files.writeString(old.resolve("none.csv"), "strategy,order_id\n");
+    Files.writeString(old.resolve("held.csv"), "strategy,symbol,quantity,price\ngone,S0,70,12.5\n");
+    try (LocalCluster cluster = start(old)) {
+      String deploy =
+          "deploy --class Wild --home north --symbols 0" + cluster.jar("wild", "Wild", WILD);
+      cluster.run(deploy + " --name stays").succeeded();
+      cluster.run(deploy + " --name gone").succeeded();
+      cluster.run("set-positions gone S0=70@12.5").succeeded();
+      cluster.run("retire gone --keep-positions").succeeded();
+      cluster.run("snapshot north").succeeded();
+      cluster.await(restore + " --dry-run", "gone: retired");
+    }
+
+    try (LocalCluster cluster = start(fresh)) {
+      cluster.run(restore).succeeded();
+      cluster.run(restore).succeeded();
+      assertThat(cluster.run("positions").out()).containsPattern("gone +S0 +70 ");
+      assertThat(cluster.run("strategies gone").out()).containsPattern("gone +retired");
+    }
+  }
+
   private static LocalCluster start(Path directory) throws Exception {
     LocalCluster cluster = new LocalCluster(directory);
     cluster.startOnDemoMarket();

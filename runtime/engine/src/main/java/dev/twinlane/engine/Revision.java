@@ -148,9 +148,13 @@ final class Revision {
                 old.deployment().with(draft -> draft.data.remove(SavedState.DATA_SET))));
   }
 
+  /**
+   * A retirement may name the positions of a change that failed, since it needs no replica's word.
+   */
   private boolean setsPositions() {
+    boolean keepsBooks = next.retired() && old.ledger().fields.followsRules(2);
     return action == Entry.Change.Action.SET_POSITIONS
-        || !next.carried().equals(old.deployment().carried());
+        || (!keepsBooks && !next.carried().equals(old.deployment().carried()));
   }
 
   /** Ends the attempt with no trace, and says how it went. */

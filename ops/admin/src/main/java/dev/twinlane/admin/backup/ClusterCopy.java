@@ -32,6 +32,8 @@ public final class ClusterCopy {
   private final List<Path> directories = new ArrayList<>();
   private final Map<String, Found> byName = new TreeMap<>();
 
+  private final Map<String, Deployment> retired = new TreeMap<>();
+
   private record Found(StoredSnapshot snapshot, Deployment deployment) {}
 
   /** {@code passedOver} hears of each snapshot that turns out to be damaged. */
@@ -86,6 +88,7 @@ public final class ClusterCopy {
         Deployment deployment = Replica.deploymentIn(memory);
         memory.free();
         if (deployment.retired()) {
+          retired.put(deployment.name(), deployment);
           return;
         }
         chosen = new Found(snapshot, deployment);
@@ -108,6 +111,11 @@ public final class ClusterCopy {
   /** Returns the strategies that have a snapshot and are not retired, in order. */
   public Set<String> names() {
     return byName.keySet();
+  }
+
+  /** Returns the retired strategies, by name. */
+  public Map<String, Deployment> retired() {
+    return retired;
   }
 
   /**

@@ -48,8 +48,12 @@ public record Survey(
   }
 
   public boolean hasLeader(int lane) {
+    return leaders(lane).findAny().isPresent();
+  }
+
+  private Stream<LaneStatus> leaders(int lane) {
     return lanes.values().stream()
-        .anyMatch(view -> view.member().lane() == lane && view.member().role().equals("leader"));
+        .filter(view -> view.member().lane() == lane && view.member().role().equals("leader"));
   }
 
   /** Returns whether a lane has no leader here, but may have one that does not answer. */
@@ -65,10 +69,17 @@ public record Survey(
     if (!halt.isEmpty()) {
       return Optional.of(halted(lane, halt));
     }
-    return hasLeader(lane)
+    if (!hasLeader(lane)) {
+      return Optional.of(
+          "lane " + lane + " has no leader in reach, so its part may be old or missing");
+    }
+    boolean hears = leaders(lane).anyMatch(view -> view.hasInputs() || !view.marketOpen());
+    return hears
         ? Optional.empty()
         : Optional.of(
-            "lane " + lane + " has no leader in reach, so its part may be old or missing");
+            "lane "
+                + lane
+                + " does not hear the exchange, so its latest orders and fills may be missing");
   }
 
   /** Says what it means for a lane's books that it has lost history. */

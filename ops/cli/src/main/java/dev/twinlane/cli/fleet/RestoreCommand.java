@@ -1,6 +1,8 @@
 package dev.twinlane.cli.fleet;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.admin.backup.ClusterCopy;
+import dev.twinlane.admin.backup.RetiredBooks;
 import dev.twinlane.admin.backup.VenueBook;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.fleet.Fleet;
@@ -103,11 +105,16 @@ public final class RestoreCommand extends RolloutCommand {
       }
       out.println("This only checks the copy: " + SAME_CLUSTER + ".");
     }
-    VenueBook venue = new VenueBook(positions, copy.names(), symbols);
+    Set<String> named = new HashSet<>(copy.names());
+    named.addAll(copy.retired().keySet());
+    VenueBook venue = new VenueBook(positions, named, symbols);
     List<Deployment> all = new ArrayList<>();
     for (String name : copy.names()) {
       all.add(review(copy, venue, name));
     }
+    List<Deployment> holders =
+        copy.retired().values().stream().filter(one -> !venue.positions(one).isEmpty()).toList();
+    holders.forEach(one -> out.println(one.name() + ": retired, and keeps the venue's positions"));
 
     ApiClient desk = desks.best();
     List<Spec> specs =
@@ -117,16 +124,19 @@ public final class RestoreCommand extends RolloutCommand {
             .map(first -> Deployment.fromBytes(first).name())
             .collect(Collectors.toSet());
     List<Spec> unfinished =
-        desk
-            .read(desk.ask("/api/fleet", null, patience().plus(timeout())), Fleet.Target.class)
-            .strategies()
-            .stream()
+        fleet(desk).stream()
             .filter(spec -> hasSavedState(spec) && copy.names().contains(spec.name()))
             .toList();
     out.printf(
         "To restore: %d. Deployed already, and left as they are: %d.%n",
         absent.size() + unfinished.size(), all.size() - absent.size() - unfinished.size());
-    if (dryRun || (absent.isEmpty() && unfinished.isEmpty())) {
+    if (dryRun) {
+      return 0;
+    }
+    if (!holders.isEmpty()) {
+      keepBooks(holders, venue, desk);
+    }
+    if (absent.isEmpty() && unfinished.isEmpty()) {
       return 0;
     }
 
@@ -147,6 +157,49 @@ public final class RestoreCommand extends RolloutCommand {
     }
     out.println("All trading is halted. Check twinlane positions, and then twinlane lift --all.");
     return 0;
+  }
+
+  private List<Spec> fleet(ApiClient desk) throws IOException {
+    return desk.read(desk.ask("/api/fleet", null, patience().plus(timeout())), Fleet.Target.class)
+        .strategies();
+  }
+
+  /** Brings back retired strategies that hold shares. They send nothing, so they need no halt. */
+  private void keepBooks(List<Deployment> holders, VenueBook venue, ApiClient desk)
+      throws IOException {
+    List<String> present =
+        desk.read(
+                desk.ask("/api/strategies?fresh=true", null, patience().plus(timeout())),
+                JsonNode.class)
+            .findValuesAsText("strategy");
+    Path jar = Files.createTempFile("twinlane-restore", ".jar");
+    try {
+      Uploads uploads = new Uploads();
+      String hash = uploads.jar(RetiredBooks.writeJar(jar));
+      List<Spec> specs =
+          holders.stream()
+              .filter(one -> !present.contains(one.name()))
+              .map(
+                  one ->
+                      Spec.restoring(
+                          RetiredBooks.of(one, hash, venue.positions(one)), Map.of(), symbols))
+              .toList();
+      if (!specs.isEmpty()) {
+        apply(specs, uploads, desk);
+      }
+    } finally {
+      Files.delete(jar);
+    }
+    for (Spec spec : fleet(desk)) {
+      if (spec.className().equals(RetiredBooks.CLASS_NAME)) {
+        require(
+            act(
+                desk,
+                "/api/retire",
+                new FleetRoutes.Steer(spec.name(), false, true, timeoutSeconds),
+                patience().plus(timeout())));
+      }
+    }
   }
 
   /** Says how a strategy's copy compares with the venue, and returns what it is to start as. */

@@ -1,0 +1,6 @@
+package dev.twinlane.admin.backup;
+
+import dev.twinlane.api.Strategy;
+
+/** Does nothing. {@link RetiredBooks} deploys it. */
+public final class IdleStrategy implements Strategy {}
