@@ -2,6 +2,7 @@ package dev.twinlane.cli;
 
 import dev.twinlane.desk.client.ApiClient;
 import dev.twinlane.desk.client.ApiClients;
+import dev.twinlane.desk.client.Errand;
 import dev.twinlane.desk.http.Route;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -27,6 +28,7 @@ public abstract class DeskAction extends DeskCommand {
 
   protected final int act(ApiClient desk, String path, Object body, Duration patience)
       throws IOException {
-    return print(desk.ask(target(path, Route.OPERATOR, operator), body, patience));
+    Errand errand = Errand.of(desk, target(path, Route.OPERATOR, operator), body, patience());
+    return print(desk.ask(errand.target(), errand.body(), patience));
   }
 }

@@ -4,6 +4,7 @@ import dev.twinlane.desk.RepairRoutes;
 import dev.twinlane.desk.client.ApiClients;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -46,7 +47,7 @@ final class MaintenanceCommands {
   @Command(
       name = "end",
       description = "Gives a node its work back, and waits until the next one could be stopped.")
-  private static final class End extends DeskAction {
+  static final class End extends DeskAction {
     @Parameters(paramLabel = "NODE", description = NODE)
     String node = "";
 
@@ -56,7 +57,8 @@ final class MaintenanceCommands {
 
     @Override
     protected int run(ApiClients api) throws IOException {
-      return act(api, "/api/maintenance/end", new RepairRoutes.OfNode(node, timeoutSeconds));
+      return act(
+          api, "/api/maintenance/end", new RepairRoutes.End(node, List.of(), timeoutSeconds));
     }
   }
 }

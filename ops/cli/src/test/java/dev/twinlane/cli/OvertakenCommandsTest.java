@@ -6,8 +6,12 @@ import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Users;
 import dev.twinlane.admin.fleet.Fleet;
 import dev.twinlane.admin.fleet.Plan;
+import dev.twinlane.cli.fleet.SteerCommands;
 import dev.twinlane.desk.Desk;
 import dev.twinlane.desk.FleetRoutes;
+import dev.twinlane.desk.client.ApiClient;
+import dev.twinlane.desk.client.ApiClients;
+import dev.twinlane.desk.http.Deadline;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.desk.http.Router;
@@ -20,8 +24,11 @@ import java.io.PrintStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.regex.Matcher;
@@ -29,11 +36,14 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** Commands that another operator's overtakes, on real processes. */
 @Timeout(300)
 class OvertakenCommandsTest {
   private static final String NODE = "node --print-command";
+  private static final Users.User ANN = Users.operator("ann");
+  private static final PrintStream QUIET = new PrintStream(OutputStream.nullOutputStream());
   private static final String DEPLOY =
       "deploy --jar "
           + LocalCluster.JAR
@@ -47,7 +57,7 @@ class OvertakenCommandsTest {
   @Test
   void aCommandUndoesNothingThatItsOperatorHadNotSeen() throws Exception {
     try (LocalCluster started = new LocalCluster(directory);
-        Console console = new Console(new PrintStream(OutputStream.nullOutputStream()))) {
+        Console console = new Console(QUIET)) {
       cluster = started;
       cluster.startOnDemoMarket();
       cluster.run(DEPLOY + "a").succeeded();
@@ -57,6 +67,7 @@ class OvertakenCommandsTest {
         router = desk.router();
         applyDoesOnlyWhatItsPlanShowed();
         resumeEndsNoLaterPauseOrRunaway();
+        commandsThatADeskHoldsUndoNothingLater();
         liftingThatWaitsForAMajorityLeavesALaterHalt();
         haltsAreLiftedOneByOne();
       }
@@ -66,7 +77,7 @@ class OvertakenCommandsTest {
   private void applyDoesOnlyWhatItsPlanShowed() throws IOException {
     Fleet.Target fleet =
         read(
-            router.answer(Users.operator("ann"), Route.GET, URI.create("/api/fleet"), new byte[0]),
+            router.answer(ANN, Route.GET, URI.create("/api/fleet"), new byte[0]),
             Fleet.Target.class);
     var apply =
         new FleetRoutes.Change(new Fleet.Target(fleet.strategies(), true), null, false, 0, 60);
@@ -101,6 +112,57 @@ class OvertakenCommandsTest {
     refused(
         post("/api/resume", Map.of("strategy", "b", "seen", seen, "restraints", List.of("paused"))),
         "latched off as a runaway meanwhile");
+  }
+
+  private void commandsThatADeskHoldsUndoNothingLater() throws IOException {
+    cluster.run("halt a --reason early").succeeded();
+    assertThat(held(new HaltCommands.Lift(QUIET), "a", "halt a --reason late").text())
+        .contains("STILL HALTED, under another halt: a, by admin: late");
+    cluster.run("lift a").succeeded();
+
+    refused(held(new SteerCommands.Resume(QUIET), "a", "pause a"), "a was changed meanwhile");
+    refused(
+        held(new ExposureCommands.ReduceOnly(QUIET), "a --undo", "reduce-only a"),
+        "reduce-only of a was begun meanwhile");
+    cluster.run("reduce-only a --undo").succeeded();
+    refused(
+        held(
+            new MaintenanceCommands.End(QUIET), "south.worker1", "maintenance begin south.worker1"),
+        "was begun meanwhile");
+    cluster.run("maintenance end south.worker1").succeeded();
+
+    Response late = post("/api/close-market?startBy=" + Deadline.after(Duration.ZERO), Map.of());
+    assertThat(late.text()).contains("not done, since it was held up");
+    assertThat(late.status()).isEqualTo(503);
+  }
+
+  /** Gives a command to a desk that gets to its action only after another has been confirmed. */
+  private Response held(DeskAction command, String arguments, String meanwhile) throws IOException {
+    List<Response> answers = new ArrayList<>();
+    ApiClient slow =
+        new ApiClient() {
+          @Override
+          public String name() {
+            return "a slow desk";
+          }
+
+          @Override
+          public Response send(String target, byte[] body, Duration timeout) throws IOException {
+            if (body == null) {
+              return router.answer(ANN, Route.GET, URI.create(target), new byte[0]);
+            }
+            assertThat(target).contains(Deadline.KEY);
+            cluster.run(meanwhile).succeeded();
+            answers.add(router.answer(ANN, Route.POST, URI.create(target), body));
+            return Response.json(Map.of());
+          }
+
+          @Override
+          public void close() {}
+        };
+    new CommandLine(command).parseArgs((arguments + " --cluster " + directory).split(" "));
+    command.run(new ApiClients(List.of(slow), Optional.empty(), 2));
+    return answers.get(0);
   }
 
   private void liftingThatWaitsForAMajorityLeavesALaterHalt() throws Exception {
@@ -141,7 +203,7 @@ class OvertakenCommandsTest {
   }
 
   private Response post(String target, Object body) throws IOException {
-    return router.answer(Users.operator("ann"), Route.POST, URI.create(target), Json.compact(body));
+    return router.answer(ANN, Route.POST, URI.create(target), Json.compact(body));
   }
 
   private static <T> T read(Response response, Class<T> type) {

@@ -1,5 +1,6 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.placement.Layout;
 import dev.twinlane.admin.placement.PlacementText;
 import dev.twinlane.admin.placement.Planner;
@@ -15,11 +16,12 @@ import java.util.stream.Stream;
 public record PlacementRoutes(Desk desk) {
   public static final int TIMEOUT_SECONDS = 600;
 
-  public record Move(String strategy, int worker, int timeoutSeconds) {}
+  /** In each action, {@code seen} has each lane's position when the user looked. */
+  public record Move(String strategy, int worker, List<Long> seen, int timeoutSeconds) {}
 
-  public record Drain(int worker, boolean undo, int timeoutSeconds) {}
+  public record Drain(int worker, boolean undo, List<Long> seen, int timeoutSeconds) {}
 
-  public record Rebalance(boolean dryRun, int timeoutSeconds) {}
+  public record Rebalance(boolean dryRun, List<Long> seen, int timeoutSeconds) {}
 
   record Moves(String message, List<Planner.Move> moves) {}
 
@@ -37,7 +39,7 @@ public record PlacementRoutes(Desk desk) {
   }
 
   private Reply move(Move body, String user) throws IOException {
-    relocation(body.timeoutSeconds).move(body.strategy, body.worker);
+    relocation(body.timeoutSeconds).move(body.strategy, body.worker, basis(body.seen));
     return Reply.message(body.strategy + " is on worker " + body.worker + ".");
   }
 
@@ -45,7 +47,7 @@ public record PlacementRoutes(Desk desk) {
     Relocation relocation = relocation(body.timeoutSeconds);
     String worker = "Worker " + body.worker;
     if (body.undo) {
-      relocation.undoDrain(body.worker);
+      relocation.undoDrain(body.worker, basis(body.seen));
       return Reply.message(
           worker + " may take strategies again; twinlane rebalance gives it some.");
     }
@@ -54,7 +56,8 @@ public record PlacementRoutes(Desk desk) {
   }
 
   private Reply rebalance(Rebalance body, String user) throws IOException {
-    List<Planner.Move> moves = relocation(body.timeoutSeconds).rebalance(body.dryRun);
+    List<Planner.Move> moves =
+        relocation(body.timeoutSeconds).rebalance(body.dryRun, basis(body.seen));
     return reply(
         moves,
         moves.isEmpty()
@@ -62,6 +65,10 @@ public record PlacementRoutes(Desk desk) {
             : (body.dryRun ? "Moves planned, and not made: " : "Moves made: ")
                 + moves.size()
                 + ".");
+  }
+
+  private Basis basis(List<Long> seen) {
+    return Basis.of(desk.operator(), seen);
   }
 
   private Relocation relocation(int timeoutSeconds) {

@@ -1,8 +1,10 @@
 package dev.twinlane.desk;
 
+import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StatusText;
+import dev.twinlane.desk.http.Deadline;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Response;
@@ -10,6 +12,7 @@ import dev.twinlane.desk.http.Route;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,9 +25,14 @@ public record StatusRoutes(Desk desk) {
    */
   public record Reach(int leaders, int unreachable, boolean siteLost) {}
 
+  /** What ties an action to this moment: each lane's position if asked, and a {@link Deadline}. */
+  public record Now(List<Long> seen, String startBy) {}
+
   List<Route> routes() {
     return List.of(
-        Route.report("/api/status", this::status, "fresh"), Route.get("/api/reach", this::reach));
+        Route.report("/api/status", this::status, "fresh"),
+        Route.get("/api/reach", this::reach),
+        Route.get("/api/now", this::now, "seen", "seconds"));
   }
 
   private Reply status(Request request) {
@@ -35,6 +43,12 @@ public record StatusRoutes(Desk desk) {
         health,
         () -> Stream.concat(StatusText.lines(health).stream(), Stream.of("", source)).toList(),
         health.ready());
+  }
+
+  private Response now(Request request) throws IOException {
+    Duration time = Duration.ofSeconds(request.number("seconds", 0, 2L * Timeouts.MAX_SECONDS, 30));
+    List<Long> seen = request.flag("seen") ? Basis.now(desk.operator()).positions() : List.of();
+    return Response.json(new Now(seen, Deadline.after(time)));
   }
 
   private Response reach(Request request) throws IOException {

@@ -25,8 +25,7 @@ public record Relocation(Operator operator, Supplier<Survey> surveys, Duration t
   }
 
   /** Naming the strategy's present worker calls off a move. */
-  public void move(String name, int worker) throws IOException {
-    Basis seen = Basis.now(operator);
+  public void move(String name, int worker, Basis seen) throws IOException {
     Layout layout = layout();
     Layout.Tenant tenant = layout.tenant(name);
     if (worker != tenant.worker() && worker != tenant.destination()) {
@@ -55,14 +54,12 @@ public record Relocation(Operator operator, Supplier<Survey> surveys, Duration t
     return moves;
   }
 
-  public void undoDrain(int worker) throws IOException {
-    Basis seen = Basis.now(operator);
+  public void undoDrain(int worker, Basis seen) throws IOException {
     operator.commandAllLanes(
         new Entry.DrainWorker(layout().pair(worker).number(), false), seen, timeout);
   }
 
-  public List<Planner.Move> rebalance(boolean dryRun) throws IOException {
-    Basis seen = Basis.now(operator);
+  public List<Planner.Move> rebalance(boolean dryRun, Basis seen) throws IOException {
     List<Planner.Move> moves = new Planner(layout()).rebalance();
     if (!dryRun) {
       order(moves, seen);

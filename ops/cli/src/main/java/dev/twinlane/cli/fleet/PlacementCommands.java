@@ -6,6 +6,7 @@ import dev.twinlane.desk.PlacementRoutes;
 import dev.twinlane.desk.client.ApiClients;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -47,7 +48,8 @@ public final class PlacementCommands {
 
     @Override
     protected int run(ApiClients api) throws IOException {
-      return act(api, "/api/move", new PlacementRoutes.Move(name, worker, timeoutSeconds));
+      return act(
+          api, "/api/move", new PlacementRoutes.Move(name, worker, List.of(), timeoutSeconds));
     }
   }
 
@@ -68,7 +70,8 @@ public final class PlacementCommands {
 
     @Override
     protected int run(ApiClients api) throws IOException {
-      return act(api, "/api/drain", new PlacementRoutes.Drain(worker, undo, timeoutSeconds));
+      return act(
+          api, "/api/drain", new PlacementRoutes.Drain(worker, undo, List.of(), timeoutSeconds));
     }
   }
 
@@ -85,7 +88,8 @@ public final class PlacementCommands {
 
     @Override
     protected int run(ApiClients api) throws IOException {
-      return act(api, "/api/rebalance", new PlacementRoutes.Rebalance(dryRun, timeoutSeconds));
+      return act(
+          api, "/api/rebalance", new PlacementRoutes.Rebalance(dryRun, List.of(), timeoutSeconds));
     }
   }
 }

@@ -55,7 +55,7 @@ public final class ApiClients implements Closeable {
     }
   }
 
-  ApiClients(List<ApiClient> desks, Optional<ApiClient> local, int lanes) {
+  public ApiClients(List<ApiClient> desks, Optional<ApiClient> local, int lanes) {
     this.desks.addAll(desks);
     this.local = local;
     this.lanes = lanes;

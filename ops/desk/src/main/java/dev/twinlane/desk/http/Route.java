@@ -77,7 +77,7 @@ public record Route(
     return new Route(
         POST,
         path,
-        List.of(Reply.FORMAT, OPERATOR),
+        List.of(Reply.FORMAT, OPERATOR, Deadline.KEY),
         Kind.ACTION,
         MAX_JSON_BYTES,
         request ->

@@ -46,7 +46,10 @@ public final class Router {
       String asked = new String(body, StandardCharsets.UTF_8);
       return actions.record(
           new ActionLog.Wish(request.author(), action, asked, route.kind() == Route.Kind.URGENT),
-          () -> route.handler().handle(request),
+          () -> {
+            Deadline.require(request.text(Deadline.KEY));
+            return route.handler().handle(request);
+          },
           Response::text);
     } catch (Refusal refusal) {
       return Response.problem(refusal.status(), String.valueOf(refusal.getMessage()));

@@ -1,0 +1,14 @@
+# NK10: a command that a paused desk held ended a later halt
+
+Found by the tester of the clients. A `lift` reached a desk that had just paused. The operator repeated it at the other desk, and later halted again. The first
+desk woke and lifted that halt: 860 orders. `resume` and `reduce-only --undo` did the same.
+
+**Cause.** Commands sent no `seen`, so the desk took the basis when it got to the request.
+
+**Fix.** Every command first asks `/api/now` (`Errand`). That gives the basis, and a deadline on the desk's own clock, after which the desk starts no action.
+The deadline covers what has no basis, such as `vouch` and `close-market`. A halt has neither.
+
+**Test.** `OvertakenCommandsTest` confirms a rival command while a desk holds each of four actions. It fails without the basis, and without the deadline.
+The tester's script passes for all three commands.
+
+**Cost.** One more request. If a desk needs over 5 s for it, the command fails and does nothing. A program that sends no `seen` is still exposed.

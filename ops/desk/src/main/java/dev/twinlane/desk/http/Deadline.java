@@ -1,0 +1,38 @@
+package dev.twinlane.desk.http;
+
+import dev.twinlane.io.BadInputException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.UUID;
+
+/**
+ * A time by which an action must start, on the clock of the desk that gave it out. Its sender has
+ * given up by then, and others may have acted since.
+ */
+public final class Deadline {
+  /** The query key by which an action names one. */
+  public static final String KEY = "startBy";
+
+  /** No other process can read this one's clock. */
+  private static final String CLOCK = UUID.randomUUID() + "_";
+
+  private Deadline() {}
+
+  public static String after(Duration time) {
+    return CLOCK + (System.nanoTime() + time.toNanos());
+  }
+
+  /** Throws if it is this desk's, and has passed. */
+  static void require(String deadline) throws IOException {
+    if (!deadline.startsWith(CLOCK)) {
+      return;
+    }
+    try {
+      if (System.nanoTime() - Long.parseLong(deadline.substring(CLOCK.length())) > 0) {
+        throw new IOException("not done, since it was held up for longer than its timeout");
+      }
+    } catch (NumberFormatException e) {
+      throw new BadInputException(KEY + " must be as /api/now gave it");
+    }
+  }
+}
