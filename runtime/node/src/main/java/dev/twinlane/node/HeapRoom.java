@@ -10,18 +10,18 @@ final class HeapRoom {
 
   private HeapRoom() {}
 
-  static synchronized void require(int percent) {
+  static synchronized void require(int percent, long nowNs) {
     Runtime jvm = Runtime.getRuntime();
     long mostBytes = jvm.maxMemory() / 100 * percent;
     if (jvm.totalMemory() - jvm.freeMemory() <= mostBytes) {
       return;
     }
-    if (liveBytes <= mostBytes || System.nanoTime() - measuredNs > BELIEVED_NS) {
+    if (liveBytes <= mostBytes || nowNs - measuredNs > BELIEVED_NS) {
       // Only a collection tells garbage from the rest, and with the heap this full one is near
       // anyway.
       System.gc();
       liveBytes = jvm.totalMemory() - jvm.freeMemory();
-      measuredNs = System.nanoTime();
+      measuredNs = nowNs;
     }
     if (liveBytes > mostBytes) {
       throw new OutOfMemoryError(

@@ -42,7 +42,7 @@ public interface WorkerHooks {
    * background thread.
    */
   default void requireHeapBelow(int percent) {
-    HeapRoom.require(percent);
+    HeapRoom.require(percent, System.nanoTime());
   }
 
   /** Returns the processor time that the calling thread has used. */
