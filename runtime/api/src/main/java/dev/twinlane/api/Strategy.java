@@ -24,7 +24,8 @@ public interface Strategy {
   /**
    * Runs in place of {@link #onStart} when the strategy starts from a backup in a new cluster. Its
    * state and timers are the backup's, which may be old. Its positions are the venue's, and it has
-   * no open orders: forget any order IDs and counts of fills here. It cannot send orders.
+   * no open orders: forget any order IDs and counts of fills here. It cannot send orders. If the
+   * market has been open since before the backup, no second {@link #onOpen} follows.
    */
   default void onRestore(Context context) {}
 

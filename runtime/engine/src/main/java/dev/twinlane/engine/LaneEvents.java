@@ -12,6 +12,8 @@ import dev.twinlane.wire.Sequences;
  * rules, and operators' orders.
  */
 final class LaneEvents {
+  private static final long DAY_OF_ANOTHER_CLUSTER = -1;
+
   private final Replica replica;
   private final Runner runner;
   private final Ledger ledger;
@@ -118,7 +120,22 @@ final class LaneEvents {
     if (revised && session.open()) {
       fields.set(Field.OPENED_NS, session.timeNs());
     }
+    carryOverOpen(session);
     tellSession();
+  }
+
+  /**
+   * A strategy that was restored within its day goes on in it. One from an earlier day hears of the
+   * close.
+   */
+  private void carryOverOpen(Entry.Session session) {
+    long heardNs = fields.get(Field.RESTORED_OPEN_NS);
+    if (heardNs != 0) {
+      fields.set(Field.RESTORED_OPEN_NS, 0);
+      fields.set(
+          Field.TOLD_OPEN,
+          session.timeNs() <= heardNs ? fields.get(Field.DAY) : DAY_OF_ANOTHER_CLUSTER);
+    }
   }
 
   /** Tells the strategy of an open or a close only once, though the log may repeat an open. */

@@ -51,7 +51,12 @@ public final class ReplicaFields {
     /** While an {@link Entry.LateStart} holds it back, until when it waits for prices. Else 0. */
     PRICES_BY_NS,
     /** From version 2 of the rules, log time as the feed alone has moved it. */
-    FEED_TIME_NS
+    FEED_TIME_NS,
+    /**
+     * Until its first open, a strategy restored from an open day has heard any open up to this
+     * time. Else 0.
+     */
+    RESTORED_OPEN_NS
   }
 
   static final int LAYOUT = 4;

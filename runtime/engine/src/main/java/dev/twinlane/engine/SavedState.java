@@ -12,15 +12,17 @@ import java.util.List;
  * A strategy's own state and timers, as a data set from which it starts in another cluster. The
  * runtime's books are left out, since their order IDs and epochs mean nothing there.
  *
- * <p>It is little-endian words: the format, a mark of the code and sizes, the timers, and the state
- * without its trailing zeros.
+ * <p>It is little-endian words: the format, a mark of the code and sizes, up to when it has heard
+ * the open of a day that it believes open, the timers, and the state without its trailing zeros.
  */
 public final class SavedState {
   /** A strategy that is deployed with a data set of this name starts from it. */
   public static final String DATA_SET = "twinlane-saved-state";
 
-  private static final long FORMAT = 0x31_5641_534c_54L; // "TLSAV1"
-  private static final int HEADER_WORDS = 2;
+  private static final long FORMAT = 0x32_5641_534c_54L; // "TLSAV2"
+
+  /** It lacks the word for the open. Logs of earlier releases name such data sets. */
+  private static final long FIRST_FORMAT = 0x31_5641_534c_54L;
 
   private SavedState() {}
 
@@ -39,6 +41,7 @@ public final class SavedState {
     }
     out.writeLong(Long.reverseBytes(FORMAT));
     out.writeLong(Long.reverseBytes(mark(replica.deployment())));
+    out.writeLong(Long.reverseBytes(heardOpenNs(replica)));
     for (long i = 0; i < Timers.WORDS + used; i++) {
       long word = i < Timers.WORDS ? timers.get(i) : state.get(i - Timers.WORDS);
       out.writeLong(Long.reverseBytes(word));
@@ -50,20 +53,35 @@ public final class SavedState {
   static void load(DataSet saved, Replica replica) {
     Region timers = replica.ledger().timers.words();
     Region state = stateOf(replica);
-    long words = saved.bytes() / Long.BYTES - HEADER_WORDS - Timers.WORDS;
+    boolean first = saved.bytes() >= Long.BYTES && saved.longAt(0) == FIRST_FORMAT;
+    int headerWords = first ? 2 : 3;
+    long words = saved.bytes() / Long.BYTES - headerWords - Timers.WORDS;
     if (words < 0
         || words > state.length()
-        || saved.longAt(0) != FORMAT
+        || (!first && saved.longAt(0) != FORMAT)
         || saved.longAt(1) != mark(replica.deployment())) {
       throw new IllegalStateException(
           DATA_SET + " was not saved under this jar, class, parameters, symbols and state size");
     }
+    if (!first) {
+      replica.ledger().fields.set(ReplicaFields.Field.RESTORED_OPEN_NS, saved.longAt(2));
+    }
     for (int i = 0; i < Timers.WORDS; i++) {
-      timers.set(i, saved.longAt(HEADER_WORDS + i));
+      timers.set(i, saved.longAt(headerWords + i));
     }
     for (long i = 0; i < words; i++) {
-      state.update(i, saved.longAt(HEADER_WORDS + Timers.WORDS + i));
+      state.update(i, saved.longAt(headerWords + Timers.WORDS + i));
     }
+  }
+
+  /** Returns 0 if it believes the market closed, and 1 if it was faulted before the present day. */
+  private static long heardOpenNs(Replica replica) {
+    ReplicaFields fields = replica.ledger().fields;
+    long told = fields.get(ReplicaFields.Field.TOLD_OPEN);
+    if (told == 0) {
+      return fields.get(ReplicaFields.Field.RESTORED_OPEN_NS);
+    }
+    return told == fields.get(ReplicaFields.Field.DAY) ? replica.timeNs() : 1;
   }
 
   private static Region stateOf(Replica replica) {

@@ -108,7 +108,10 @@ final class RiskLimits {
           ledger.fields.followsRules(2)
               ? closable(symbol, side) - alongside
               : -side.sign() * ledger.positions.held(symbol);
-      return quantity > closable ? 0 : ledger.prices.last(symbol);
+      long last = ledger.prices.last(symbol);
+      // A position that was restored or set by hand may never have had a tick here.
+      boolean byCost = last == 0 && ledger.fields.followsRules(2);
+      return quantity > closable ? 0 : byCost ? ledger.positions.averagePrice(symbol) : last;
     }
     long facing = ledger.prices.facing(symbol, side);
     // A buy's own side lies below the offer, and a sale's above the bid: the stricter test.
