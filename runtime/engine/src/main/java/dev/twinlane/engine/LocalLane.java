@@ -96,14 +96,16 @@ public final class LocalLane {
 
   /** Appends a report, after giving it the current epoch. */
   public void append(Report report) {
-    // What follows may bear the feed's time, so the clock entry that was left out now counts.
-    replica.runner().advanceTime(nextClockNs - CLOCK_NS);
+
     report.epoch = replica.epoch();
     report.write(record, BODY);
     apply(Report.BYTES);
   }
 
   private void apply(int bodyLength) {
+    // What follows may bear the feed's time, so the clock entry that was left out now counts.
+    replica.runner().advanceTime(nextClockNs - CLOCK_NS);
+
     Records.putHeader(record, 0, replayer.position() + 1, bodyLength);
     replayer.apply(record, 0);
   }

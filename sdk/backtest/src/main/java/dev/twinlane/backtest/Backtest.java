@@ -9,6 +9,7 @@ import dev.twinlane.output.TableWriter;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Staleness;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -91,11 +92,20 @@ public final class Backtest {
         exchange.forgetQuotes();
       }
       if (nowNs == arrivalNs) {
-        exchange.onOrder(nowNs, orders.remove().order);
+        land(orders.remove());
         deliverReports();
       } else if (nowNs != timerNs) {
         return;
       }
+    }
+  }
+
+  /** The news that an intent was not sent takes as long as an order would have. */
+  private void land(Report sent) {
+    if (sent.type == Report.Type.CANCELLED_UNSENT) {
+      queue(sent);
+    } else {
+      exchange.onOrder(nowNs, sent.order);
     }
   }
 
@@ -119,11 +129,21 @@ public final class Backtest {
   }
 
   private final class Sender implements Replayer.Listener {
+    private boolean stale;
+
     @Override
     public void onIntent(Replica source, Order order) {
-      Report sent = orders.add();
-      sent.timeNs = nowNs + latencyNs;
-      sent.order.copyFrom(order);
+      stale = order.linked ? stale : Staleness.isStale(order, nowNs + latencyNs, 0);
+      // The cancellation of a first leg covers the later ones.
+      if (!stale || !order.linked) {
+        Report sent = orders.add();
+        sent.type = stale ? Report.Type.CANCELLED_UNSENT : Report.Type.ACCEPTED;
+        sent.timeNs = nowNs + latencyNs;
+        sent.order.copyFrom(order);
+      }
+      if (stale) {
+        blotter.onCancelledUnsent();
+      }
     }
   }
 

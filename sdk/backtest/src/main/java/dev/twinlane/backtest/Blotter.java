@@ -32,6 +32,7 @@ final class Blotter implements Closeable {
   private final long[] requests = new long[Order.Kind.values().length];
   private long ticks;
   private long rejected;
+  private long unsent;
   private long fills;
   private long traded;
 
@@ -52,6 +53,10 @@ final class Blotter implements Closeable {
     if (equity.onTick(firstWord, size)) {
       plot.add(timeNs, equity.value());
     }
+  }
+
+  void onCancelledUnsent() {
+    unsent++;
   }
 
   void onReport(Report report) {
@@ -104,11 +109,13 @@ final class Blotter implements Closeable {
         line("Ticks", "%,d; symbols %,d", ticks, market.symbolCount()),
         line(
             "Orders",
-            "%,d; cancels %,d, replaces %,d, rejected %,d",
+            "%,d; cancels %,d, replaces %,d, rejected %,d"
+                + (unsent == 0 ? "" : ", cancelled unsent %,d"),
             requests[Order.Kind.NEW.ordinal()],
             requests[Order.Kind.CANCEL.ordinal()],
             requests[Order.Kind.REPLACE.ordinal()],
-            rejected),
+            rejected,
+            unsent),
         line("Denied", "%s", replica.denials().describe()),
         line("Fills", "%,d; quantity %s", fills, plain(quantity(traded))),
         line(

@@ -76,6 +76,32 @@ class BacktestTest {
   }
 
   @Test
+  void ordersThatWouldArriveTooLateAreCancelledUnsentWithTheirLegs() throws IOException {
+    List<Long> unsent = new ArrayList<>();
+    Strategy pair =
+        new Strategy() {
+          @Override
+          public void onOpen(Context context) {
+            context
+                .order(Side.BUY, 0, 1, Prices.of(12))
+                .linkedWith(Side.BUY, 0, 2, Prices.of(12))
+                .send();
+            context.order(Side.BUY, 0, 3, Prices.of(12)).mustSend().send();
+          }
+
+          @Override
+          public void onCancelledUnsent(Context context, OrderEvent event) {
+            unsent.add(event.quantity());
+          }
+        };
+    List<String> summary = run(pair, QUOTES, Deployment.Limits.DEFAULTS.maxAgeNs());
+
+    assertThat(unsent).containsExactly(1L, 2L);
+    assertThat(summary)
+        .contains("Orders  1; cancels 0, replaces 0, rejected 0, cancelled unsent 2");
+  }
+
+  @Test
   void aFasterOrderGetsTheEarlierPrice() throws IOException {
     run(ROUND_TRIP, QUOTES, MS);
 

@@ -39,6 +39,10 @@ final class Counterparty {
     reports.accept(report(Report.Type.ACCEPTED, request, root.leaves));
   }
 
+  boolean hasResting() {
+    return !resting.isEmpty();
+  }
+
   Resting resting(SentOrder order) {
     Resting root = resting.get(order.orderId());
     if (root == null) {

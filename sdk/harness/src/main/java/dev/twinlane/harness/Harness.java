@@ -19,6 +19,7 @@ import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
+import dev.twinlane.wire.Staleness;
 import dev.twinlane.wire.Ticks;
 import java.time.Duration;
 import java.time.Instant;
@@ -59,6 +60,7 @@ public final class Harness implements AutoCloseable {
   private int day;
   private boolean open;
   private long nowNs;
+  private long dayEndedNs;
   private boolean siteLost;
 
   private Harness(Builder setup) {
@@ -99,14 +101,15 @@ public final class Harness implements AutoCloseable {
 
   /**
    * Moves time on and fires the timers that come due, each at the next multiple of 5 ms. The
-   * exchange cancels what is left of market and immediate-or-cancel orders.
+   * exchange cancels what is left of market and immediate-or-cancel orders, and of those sent since
+   * the close.
    */
   public Harness advance(Duration duration) {
     if (duration.isNegative()) {
       throw new IllegalArgumentException("time cannot go back");
     }
     long endNs = Math.addExact(nowNs, duration.toNanos());
-    exchange.cancelAll(resting -> resting.order.immediate);
+    exchange.cancelAll(resting -> resting.order.immediate || !open);
     settle();
     while (nowNs < endNs) {
       nowNs = Math.min(endNs, lane.nextTimerNs(endNs));
@@ -116,7 +119,10 @@ public final class Harness implements AutoCloseable {
     return this;
   }
 
-  /** Ends the trading day. The exchange cancels all that rests. */
+  /**
+   * Closes the market. The exchange cancels all that rests. Later orders can be filled until time
+   * moves.
+   */
   public Harness closeMarket() {
     lane.append(new Entry.Session(Sequences.first(day), nowNs, false));
     open = false;
@@ -124,8 +130,11 @@ public final class Harness implements AutoCloseable {
     return settle();
   }
 
-  /** Begins a trading day. The first begins at the start. */
+  /** Begins a trading day, on which no earlier request is sent. The first begins at the start. */
   public Harness openMarket() {
+    if (!open && day > 0) {
+      endDay();
+    }
     day += open ? 0 : 1;
     open = true;
     lane.append(new Entry.Session(Sequences.first(day), nowNs, true));
@@ -273,6 +282,16 @@ public final class Harness implements AutoCloseable {
     replica.memory().free();
   }
 
+  private void endDay() {
+    // A strategy may answer a cancellation with another order.
+    do {
+      advance(Duration.ZERO);
+    } while (exchange.hasResting());
+    // What an outage holds back must be older than the new day, though time has stood still.
+    nowNs += replica.outbox().size() == 0 ? 0 : 1;
+    dayEndedNs = nowNs;
+  }
+
   private Harness tick(TickKind kind, String symbol, double price, long size) {
     long fixed = Prices.of(price);
     if (fixed < 0 || fixed > Ticks.MAX_PRICE || size < 0 || size > Ticks.MAX_SIZE) {
@@ -296,7 +315,7 @@ public final class Harness implements AutoCloseable {
       if (count == MAX_REQUESTS_AT_ONCE) {
         throw new AssertionError("the strategy answers each report with another request");
       }
-      if (nowNs - order.causeTimeNs > order.maxAgeNs) {
+      if (Staleness.isStale(order, nowNs, dayEndedNs)) {
         report(Counterparty.report(Report.Type.CANCELLED_UNSENT, order, 0));
       } else {
         unread.add(describe(order));

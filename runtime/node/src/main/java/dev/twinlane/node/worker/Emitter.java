@@ -7,6 +7,7 @@ import dev.twinlane.node.venue.Venue;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Staleness;
 import dev.twinlane.wire.Submission;
 import dev.twinlane.wire.VenueMessage;
 import org.agrona.collections.LongArrayQueue;
@@ -229,8 +230,8 @@ final class Emitter {
   }
 
   private boolean stale(Order order) {
-    return order.causeTimeNs < means.venue.dayEndedNs()
-        || Order.tooOldToSend(ageNs(order), order.maxAgeNs);
+    return Staleness.isStale(
+        order, means.venue.arrivalTimeNs(means.environment.nowNs()), means.venue.dayEndedNs());
   }
 
   /** Returns how old an intent that is sent now should be when it reaches the venue. */
