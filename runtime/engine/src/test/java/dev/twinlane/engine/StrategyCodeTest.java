@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.sandbox.JarCheck;
+import dev.twinlane.engine.sandbox.ReachedClasses;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Deployment;
@@ -74,6 +75,26 @@ class StrategyCodeTest {
         }
         """;
     return new StrategyCode(jar("Mine", source.formatted(members, onTick)));
+  }
+
+  @Test
+  void librariesThatAStrategyDoesNotReachAreNotKept() throws IOException {
+    jar("Unused", "public class Unused implements dev.twinlane.api.Strategy {}");
+    ReachedClasses maker =
+        new ReachedClasses(
+            jar(
+                "Mine",
+                """
+    import dev.twinlane.api.*;
+    public class Mine implements Strategy {
+      static class Helper { static void fail() { throw new IllegalStateException("reached"); } }
+      public void onTick(Context context, Tick tick) { Helper.fail(); }
+    }
+    """));
+    maker.apply("Mine");
+
+    assertThat(afterTicks(maker.apply("Mine"), 100).fault()).contains("reached");
+    assertThatThrownBy(() -> maker.apply("Unused")).isInstanceOf(BadInputException.class);
   }
 
   private static Replica afterTicks(Strategy strategy, long... prices) {
