@@ -64,7 +64,7 @@ class AuthoringTest {
         .isEqualTo(
             rows("run/exchange.csv").stream()
                 .filter(row -> row.get(1).equals("order") && row.get(2).equals(name))
-                .filter(row -> !row.get(15).equals("stale-epoch"))
+                .filter(row -> !List.of("stale-epoch", "too-late").contains(row.get(15)))
                 .map(row -> row.subList(6, 14))
                 .toList());
     assertThat(rows("all/state.csv")).isNotEmpty();
