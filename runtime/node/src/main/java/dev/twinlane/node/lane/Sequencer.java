@@ -33,6 +33,9 @@ final class Sequencer {
   private static final long CHECKPOINT_INTERVAL_NS = 500_000_000L;
   private static final long WAIT_FOR_PRICES_NS = 1_000_000_000L;
 
+  /** A night of 17 hours that was missed is told in steps of a minute. */
+  private static final long MOST_CLOCKS_PER_SILENCE = 1000;
+
   private final LaneState state;
   private final WorkerHealth seats;
   private final Appender appender;
@@ -40,6 +43,7 @@ final class Sequencer {
   private final Input feed;
   private final Reports reports;
   private final EarlyReports early;
+  private final long backlogClockNs;
   private final Symbols symbols = new Symbols();
   private final Report report = new Report();
   private Entry.@Nullable Session session;
@@ -64,6 +68,7 @@ final class Sequencer {
     this.reports =
         new Reports(inputs.reports(), state.nextReportSequence, Math.max(64, window / 16));
     early = new EarlyReports(settings.readyLagNs());
+    backlogClockNs = settings.readyLagNs();
     session = state.session;
     sources = state.sources;
     reduceAll = state.reduceAll;
@@ -139,14 +144,35 @@ final class Sequencer {
       reports.allow(appender.resting() ? 0 : Long.MAX_VALUE);
     }
     if (timeNs >= clockNs + CLOCK_INTERVAL_NS && !appender.resting()) {
-      clockNs = timeNs;
-      appender.add(new Entry.Clock(timeNs, feed.next, reports.next));
+      addClock();
     }
     if (nowNs >= checkpointAtNs) {
       checkpointAtNs = nowNs + CHECKPOINT_INTERVAL_NS;
       if (!appender.resting() || seats.couldAgreeAnew(state, nowNs)) {
         appender.add(new Entry.Checkpoint());
       }
+    }
+  }
+
+  private void addClock() {
+    clockNs = timeNs;
+    appender.add(new Entry.Clock(timeNs, feed.next, reports.next));
+  }
+
+  /**
+   * A backlog comes with no heartbeats, and much of it in one round. So time is told up to the next
+   * item, or the timers that were due before it would fire after it.
+   */
+  private void tellTimeUpTo(long itemNs) {
+    if (clockNs == 0 || appender.resting()) {
+      return;
+    }
+    long lastNs = Math.max(timeNs, itemNs - 1);
+    long steps = Math.max(1, Math.min((lastNs - timeNs) / backlogClockNs, MOST_CLOCKS_PER_SILENCE));
+    for (; steps > 0; steps--) {
+      timeNs += (lastNs - timeNs) / steps;
+      reports.takeDue();
+      addClock();
     }
   }
 
@@ -322,6 +348,9 @@ final class Sequencer {
         appender.add(new Entry.FeedGap(next, gap.to()));
         next = gap.to();
       } else if (message instanceof StreamMessage.Session news && news.sequence() == next) {
+        if (news.timeNs() - clockNs > CLOCK_INTERVAL_NS) {
+          tellTimeUpTo(news.timeNs());
+        }
         session = new Entry.Session(next++, news.timeNs(), news.open());
         appender.add(session);
         timeNs = Math.max(timeNs, news.timeNs());
@@ -347,11 +376,14 @@ final class Sequencer {
         refused = true;
         return;
       }
+      long baseNs = Ticks.baseTimeNs(buffer, run);
+      if (baseNs - clockNs > backlogClockNs) {
+        tellTimeUpTo(baseNs);
+      }
       MutableDirectBuffer out = appender.buffer();
       int body = appender.body();
       int kept = symbols.filter(buffer, run, (int) (next - first), count, out, body, true);
       recent.add(buffer, run, count);
-      long baseNs = Ticks.baseTimeNs(buffer, run);
       if (kept > 0) {
         Ticks.putHeader(out, body, baseNs, next, (int) (first + count - next));
         appender.finish(Ticks.at(0, kept), kept);

@@ -234,6 +234,38 @@ class SequencerTest {
     assertThat(log.state.nextReportSequence).isOne();
   }
 
+  @Test
+  void nightThatWasMissedIsToldInStepsBeforeTheOpen() {
+    long hourNs = 3_600_000 * MS;
+    heartbeat(hourNs, 0);
+    feed.give(new StreamMessage.Session(0, 2 * hourNs, false));
+    feed.give(new StreamMessage.Session(1, 19 * hourNs, true));
+
+    List<Entry.Clock> clocks = log.entries(Entry.Clock.class);
+    assertThat(clocks).extracting(Entry.Clock::timeNs).isSorted().hasSizeLessThan(2010);
+    assertThat(clocks)
+        .filteredOn(clock -> clock.nextFeedSequence() == 1)
+        .extracting(Entry.Clock::timeNs)
+        .anyMatch(timeNs -> Math.abs(timeNs - 10 * hourNs) < hourNs / 60)
+        .endsWith(19 * hourNs - 1);
+  }
+
+  @Test
+  void backlogOfTicksThatComesInOneRoundHasClocksAmongIt() {
+    heartbeat(10 * MS, 0);
+    for (int i = 0; i < 100; i++) {
+      UnsafeBuffer run = ticks(i, 1);
+      Ticks.putHeader(run, 0, (20 + 30 * i) * MS, i, 1);
+      feed.give(run);
+    }
+
+    assertThat(log.entries(Entry.Clock.class))
+        .as("clocks in 3 s, each just before the tick that it names")
+        .hasSizeGreaterThan(20)
+        .filteredOn(clock -> clock.nextFeedSequence() > 0)
+        .allMatch(clock -> clock.timeNs() == (20 + 30 * clock.nextFeedSequence()) * MS - 1);
+  }
+
   private static UnsafeBuffer fillAt(long timeNs) {
     Report report = new Report();
     report.type = Report.Type.FILL;
