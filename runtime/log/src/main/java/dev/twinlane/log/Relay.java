@@ -61,6 +61,19 @@ final class Relay {
     return wanted && member.listensTo(leader) ? other : null;
   }
 
+  /**
+   * Returns whether the witness is about to acknowledge a silent leader's last batches. A new term
+   * would void that, and cost a whole commit before the next leader can start.
+   */
+  boolean aboutToCommit() {
+    Peer leader = member.follower.leader();
+    Peer witness = target();
+    return leader != null
+        && witness != null
+        && store.commit() < store.last()
+        && leader.heardWithin(3 * member.limits.heartbeatNs + witness.copyNs());
+  }
+
   /** Returns whether a site lacks more than can be passed on to it. */
   boolean outOfReach(Peer site) {
     return member.site == null

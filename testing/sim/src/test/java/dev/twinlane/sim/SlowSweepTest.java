@@ -18,7 +18,9 @@ class SlowSweepTest {
     "3, link south.worker1>exchange 1000ms",
     "2, outage worker",
     "3, outage handover",
-    "2, outage witness 100ms"
+    "2, outage witness 100ms",
+    "5, outage witness 150ms",
+    "7, outage witness 150ms"
   })
   void oneSickPartCostsNoOrders(long seed, String words) {
     ByteArrayOutputStream lines = new ByteArrayOutputStream();
