@@ -5,7 +5,7 @@ a dropped symbol could be closed twice.
 
 **Cause.** A change kept the quotes from before the drop. The exception for closing orders ignored those that were already working.
 
-**Fix.** A change forgets the quotes of symbols that were dropped. Closing orders count together with all that work on their side, as under
+**Fix.** A change forgets the quotes of symbols that were dropped, also if it fails (a lead from the tester of the clients). Closing orders count together with all that work on their side, as under
 reduce-only.
 
 **Test.** `BooksAfterChangesTest`: `aSymbolThatIsAddedAgainIsNotValuedAtItsOldOffer`, `aSaleInASymbolThatIsAddedAgainWaitsForItsNextTick`,

@@ -111,9 +111,10 @@ public final class Ledger {
   }
 
   /** No order may be judged by the quotes that a symbol had when it was dropped. */
-  void forgetQuotesMissedUnder(SubscribedSymbols former) {
-    for (int symbol = 0; symbol < former.symbolCount(); symbol++) {
-      if (fields.followsRules(2) && !former.isSubscribed(symbol)) {
+  void forgetQuotesMissedUnder(SubscribedSymbols other) {
+    int common = Math.min(other.symbolCount(), subscription.symbolCount());
+    for (int symbol = 0; symbol < common; symbol++) {
+      if (fields.followsRules(2) && !other.isSubscribed(symbol)) {
         prices.forgetQuotes(symbol);
       }
     }

@@ -183,6 +183,8 @@ final class Revision {
       Replica.Rehearsal unused = discard();
       old.runner().standAt(position);
       old.runner().fault(step, bug.get());
+      // Log nodes go by the failed change, and send no more ticks of the symbols that it drops.
+      old.ledger().forgetQuotesMissedUnder(new SubscribedSymbols(next));
       if (action == Entry.Change.Action.RESUME && old.ledger().fields.followsRules(2)) {
         // Log nodes cannot see that it failed, and hold the pause to be over.
         old.ledger().restraints.resume();

@@ -127,6 +127,11 @@ class StrategyCodeTest {
           static final long[] ALL = {0}; final long[] mine = ALL; | mine[0] | ALL[0]
           enum Box { ONE; long n; } | Box.ONE.n | Box.ONE.n
           static final Mine ONE = new Mine(); long n; | ONE.n | ONE.n
+          static final long[][] ALL = {{0}}; | ALL.clone()[0][0] | ALL[0][0]
+          static final java.util.List<long[]> ALL = java.util.List.of(new long[1]); | ALL.iterator().next()[0] | ALL.get(0)[0]
+          static final long[] ALL = {0}; | (new long[][] {ALL})[0][0] | ALL[0]
+          static final long[] ALL = {0}; | ((java.util.function.Supplier<long[]>) () -> ALL).get()[0] | ALL[0]
+          enum Box { ONE; final long[] n = {0}; } | Box.values()[0].n[0] | Box.ONE.n[0]
           """)
   void aStrategyNeverSeesAnothersSettings(String members, String set, String read)
       throws IOException {
@@ -154,6 +159,10 @@ class StrategyCodeTest {
           public String toString() { return "" + this; } | String s = "" + this; | more than 200 nested calls
           void a(int n) { if (n < 40) java.util.List.of(1, 2).forEach(x -> a(n + 1)); } | a(0); | too many steps
           LongMap map; public void declare(Setup s) { map = s.map("m", 64); } | for (int i = 0; i < 200_000; i++) map.forEach((k, v) -> {}); | too many steps
+          LongMap map; public void declare(Setup s) { map = s.map("m", 64); } | java.util.function.Consumer<LongMap.Visitor> scan = map::forEach; for (int i = 0; i < 200_000; i++) scan.accept((k, v) -> {}); | too many steps
+          '' | java.util.function.Consumer<long[]> sort = java.util.Arrays::sort; long[] a = new long[50_000]; for (int i = 0; i < 40_000; i++) sort.accept(a); | too many steps
+          final java.util.List<Long> all = java.util.Arrays.asList(new Long[50_000]); | java.util.function.Predicate<Long> has = all::contains; for (long i = 0; i < 40_000; i++) has.test(i); | too many steps
+          final String text = "a".repeat(50_000); | for (int i = 0; i < 40_000; i++) text.indexOf('b', 1); | too many steps
           final long[] table = new long[1_000_000]; | for (int i = 0; i < 1000; i++) java.util.Arrays.equals(table, table); | too many steps
           '' | long[] a = new long[50_000]; for (int i = 0; i < 40_000; i++) java.util.Arrays.fill(a, 1, 50_000, i); | too many steps
           '' | java.math.BigInteger n = java.math.BigInteger.TEN; while (true) { n = n.multiply(n); } | too many steps
@@ -205,12 +214,35 @@ class StrategyCodeTest {
           final java.util.List<long[]> all = java.util.List.of(new long[1]); | all.forEach(a -> a[0]++);
           final long[] seen = {0}; final java.util.function.Consumer<long[]> add = a -> a[0]++; | add.accept(seen);
           interface Get { long[] get(); } final Get g; public Mine() { long[] n = {0}; g = () -> n; } | g.get()[0]++;
+          final java.util.List<long[]> all = java.util.List.of(new long[1]); | for (long[] a : all) a[0]++;
+          final long[][] all = {{0}}; | all.clone()[0][0]++;
+          final Runnable[] r = new Runnable[2]; static Runnable make() { long[] n = {0}; return () -> n[0]++; } public Mine() { java.util.Arrays.setAll(r, i -> make()); } | r[0].run();
+          final Runnable r; public Mine() { java.util.function.Supplier<Runnable> s = () -> { long[] n = {0}; return () -> n[0]++; }; r = s.get(); } | r.run();
+          interface Step { void run(long[] a); } static void with(long[] a, Step s) { s.run(a); } final long[] seen = {0}; | with(seen, a -> a[0]++);
           """)
   void stateBehindALambdaIsNotAdmittedThoughALoggedJarStillLoads(String members, String onTick)
       throws IOException {
     StrategyCode code = code(members, onTick);
     assertThatThrownBy(() -> code.admit("Mine")).hasMessageContaining("keep what changes in state");
     assertThat(code.create("Mine")).isNotNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          interface Make { long[] of(long n); } final Make m = n -> new long[] {n}; | m.of(1)[0]++;
+          interface Make { long[] of(long n); } static long[] pair(long n) { return new long[] {n, 0}; } final Make m = Mine::pair; | java.util.Arrays.sort(m.of(1));
+          final java.util.function.Consumer<long[]> sort = java.util.Arrays::sort; | sort.accept(new long[] {2, 1});
+          interface Step { void run(long[] a, long[] b); } static void with(long[] a, long[] b, Step s) { s.run(a, b); } final long[] in = {1}; | with(in, new long[1], (a, b) -> b[0] = a[0]);
+          final java.util.List<long[]> all = java.util.List.of(new long[1]); | for (long[] a : all) a.clone()[0]++;
+          final long[][] all = {{0}}; | long[][] deep = all.clone(); deep[0] = deep[0].clone(); deep[0][0]++;
+          final String text = "12,".repeat(20_000); | for (int at = 0; at >= 0; ) at = text.indexOf(',', at + 1);
+          interface Text { java.util.function.BiPredicate<String, String> HAS = String::contains; } | if (!Text.HAS.test("ab", "b")) throw new IllegalStateException();
+          """)
+  void codeThatKeepsNothingIsAdmitted(String members, String onTick) throws IOException {
+    assertThat(afterOneTick(code(members, onTick).admit("Mine"), 2).fault()).isEmpty();
   }
 
   @Test

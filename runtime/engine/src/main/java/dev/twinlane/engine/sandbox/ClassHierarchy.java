@@ -71,13 +71,6 @@ final class ClassHierarchy {
         .toList();
   }
 
-  /** Returns whether a call is of a jar's method that only lambdas can implement. */
-  boolean isOnlyLambdas(Program.Member call) {
-    List<MethodNode> targets = targets(call);
-    return !targets.isEmpty()
-        && targets.stream().allMatch(method -> (method.access & Opcodes.ACC_ABSTRACT) != 0);
-  }
-
   /** Returns whether the JDK or the API may call a method, other than as a strategy's callback. */
   boolean overridesLibrary(ClassNode type, MethodNode method) {
     return (method.access & (Opcodes.ACC_STATIC | Opcodes.ACC_PRIVATE)) == 0

@@ -1,11 +1,13 @@
 package dev.twinlane.engine.sandbox;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -15,6 +17,7 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
@@ -31,8 +34,8 @@ import org.objectweb.asm.tree.analysis.SourceValue;
  * that it may be. Each method is summed up by the sources that it returns and the arguments that it
  * changes, and all are gone over until no summary grows.
  *
- * <p>For code that is being admitted it also follows lambdas. Code that is in a log was admitted by
- * its own release's check, and must still load.
+ * <p>For code that is being admitted it also follows lambdas, and the elements of shallow copies.
+ * Code that is in a log was admitted by its own release's check, and must still load.
  */
 final class FieldWrites {
   /** The JDK's methods that change an argument, with its place. A receiver is the first. */
@@ -53,6 +56,18 @@ final class FieldWrites {
   private static final Pattern JDK_COPIERS =
       Pattern.compile(".*\\.(clone|copyOf\\w*|toArray|iterator)|java/(lang/String|math/\\w+)\\..*");
 
+  /** Those of them whose result holds the same elements. */
+  private static final Pattern SHALLOW_COPIERS =
+      Pattern.compile(
+          "(\\[|java/util/|java/lang/Iterable).*\\.(clone|copyOf\\w*|toArray|iterator)");
+
+  private static final Pattern TAKES_ELEMENT =
+      Pattern.compile("java/util/(Iterator\\.next|List\\.get)");
+
+  /** The JDK's methods that store what a lambda returns. */
+  private static final Pattern STORES_RESULT =
+      Pattern.compile("java/util/(Arrays\\.setAll|List\\.replaceAll)");
+
   private static final int MAX_ARGUMENTS = 256;
 
   /** Stand-ins for the arguments, by place. */
@@ -69,11 +84,18 @@ final class FieldWrites {
   /** For each method, the arguments that it may store. */
   private final Map<MethodNode, Set<AbstractInsnNode>> stored = new HashMap<>();
 
-  private final Set<AbstractInsnNode> storedLambdas = new HashSet<>();
+  private final Map<AbstractInsnNode, Set<InvokeDynamicInsnNode>> storedLambdas = new HashMap<>();
+  private final Lambdas lambdas;
+
+  /** For each source, a stand-in for a new array, list or iterator that holds its elements. */
+  private final Map<AbstractInsnNode, AbstractInsnNode> copies = new HashMap<>();
+
+  private final Map<AbstractInsnNode, AbstractInsnNode> originals = new HashMap<>();
 
   FieldWrites(Program program, ClassHierarchy family, boolean followsLambdas) {
     this.followsLambdas = followsLambdas;
     this.family = family;
+    lambdas = new Lambdas(program);
     for (boolean grew = true; grew; ) {
       grew = false;
       for (ClassNode type : program.classes()) {
@@ -93,15 +115,15 @@ final class FieldWrites {
         .toList();
   }
 
-  /** Returns whether an instruction changes what some field holds, rightly or not. */
-  boolean changesAField(AbstractInsnNode instruction) {
-    return !writes.getOrDefault(instruction, List.of()).isEmpty();
-  }
-
-  /** Returns whether an instruction makes a lambda that changes an object, and may be stored. */
+  /**
+   * Returns whether an instruction may store a lambda that changes an object that it has captured.
+   */
   boolean storesChangingLambda(AbstractInsnNode instruction) {
-    return storedLambdas.contains(instruction)
-        && changedByLambda(instruction).findAny().isPresent();
+    return storedLambdas.getOrDefault(instruction, Set.of()).stream()
+        .anyMatch(
+            lambda ->
+                changedByLambda(lambda)
+                    .anyMatch(place -> place < Type.getArgumentCount(lambda.desc)));
   }
 
   /** Returns places among a lambda's captured values, which its own arguments follow. */
@@ -123,7 +145,7 @@ final class FieldWrites {
   }
 
   private boolean sumUp(ClassNode type, MethodNode method) {
-    Frame<SourceValue>[] frames = Program.analyze(type, method, new Sources());
+    Frame<SourceValue>[] frames = Program.analyze(type, method, new Sources(method));
     Set<AbstractInsnNode> results = returned.computeIfAbsent(method, m -> new HashSet<>());
     Set<AbstractInsnNode> targets = changed.computeIfAbsent(method, m -> new HashSet<>());
     boolean grew = false;
@@ -150,8 +172,8 @@ final class FieldWrites {
         for (AbstractInsnNode source : value.insns) {
           if (source instanceof VarInsnNode) {
             grew |= stored.computeIfAbsent(method, m -> new HashSet<>()).add(source);
-          } else if (source instanceof InvokeDynamicInsnNode) {
-            storedLambdas.add(source);
+          } else if (source instanceof InvokeDynamicInsnNode lambda) {
+            storedLambdas.computeIfAbsent(instruction, first -> new HashSet<>()).add(lambda);
           }
         }
       }
@@ -172,6 +194,14 @@ final class FieldWrites {
       return top(before, Type.getArgumentCount(lambda.desc));
     } else if (instruction instanceof MethodInsnNode call) {
       List<SourceValue> given = given(call, before);
+      if (STORES_RESULT.matcher(call.owner + "." + call.name).matches()) {
+        return List.of(
+            valueOf(
+                given.get(1).insns.stream()
+                    .flatMap(source -> Program.lambdaBody(source).stream())
+                    .flatMap(body -> summed(body, returned))
+                    .filter(InvokeDynamicInsnNode.class::isInstance)));
+      }
       return (call.owner + "." + call.name).matches("java/util/(List\\.(set|add)|Arrays\\.fill)")
           ? given
           : summed(Program.members(call).get(0), stored)
@@ -202,26 +232,52 @@ final class FieldWrites {
       return List.of(top(before, 3).get(0));
     } else if (instruction instanceof MethodInsnNode call) {
       List<SourceValue> given = given(call, before);
+      Program.Member called = Program.members(call).get(0);
       if (followsLambdas
+          && call.owner.startsWith("java/")
+          && lambdas.runBy(called).isEmpty()
           && given.stream()
               .flatMap(value -> value.insns.stream())
               .anyMatch(this::changesOwnArgument)) {
-        // The lambda may be called with anything else that the call is given.
+        // The JDK may call the lambda with any element of what it is given.
         return given.stream()
             .map(
                 value ->
-                    new SourceValue(
-                        1,
-                        value.insns.stream()
-                            .filter(Sources::mayHoldObject)
-                            .collect(Collectors.toSet())))
+                    valueOf(
+                        value.insns.stream().map(this::original).filter(Sources::mayHoldObject)))
             .toList();
       }
-      return pick(changedPlaces(Program.members(call).get(0)), given);
+      // What a lambda does to the values that it has captured counts where it is made.
+      Stream<Integer> byLambdas =
+          runBy(call)
+              .flatMap(lambda -> changedPlaces(lambda.body()).map(lambda::placeInCall))
+              .filter(place -> place > 0);
+      return pick(Stream.concat(changedPlaces(called), byLambdas), given);
     } else if (instruction instanceof InvokeDynamicInsnNode lambda) {
       return pick(changedByLambda(lambda), top(before, Type.getArgumentCount(lambda.desc)));
     }
     return List.of();
+  }
+
+  private Stream<Lambdas.Lambda> runBy(MethodInsnNode call) {
+    return followsLambdas && call.getOpcode() == Opcodes.INVOKEINTERFACE
+        ? lambdas.runBy(Program.members(call).get(0)).stream()
+        : Stream.empty();
+  }
+
+  private AbstractInsnNode copyOf(AbstractInsnNode source) {
+    AbstractInsnNode copy =
+        copies.computeIfAbsent(original(source), first -> new InsnNode(Opcodes.NOP));
+    originals.put(copy, original(source));
+    return copy;
+  }
+
+  private AbstractInsnNode original(AbstractInsnNode source) {
+    return originals.getOrDefault(source, source);
+  }
+
+  private static SourceValue valueOf(Stream<AbstractInsnNode> sources) {
+    return new SourceValue(1, sources.collect(Collectors.toSet()));
   }
 
   private static List<SourceValue> pick(Stream<Integer> places, List<SourceValue> given) {
@@ -252,8 +308,14 @@ final class FieldWrites {
   private final class Sources extends SourceInterpreter {
     private int nextArgument;
 
-    Sources() {
+    /** Whether it may put other elements into a copy, as code that makes a deep one does. */
+    private final boolean refills;
+
+    Sources(MethodNode method) {
       super(Opcodes.ASM9);
+      refills =
+          Arrays.stream(method.instructions.toArray())
+              .anyMatch(each -> each.getOpcode() == Opcodes.AASTORE);
     }
 
     @Override
@@ -277,9 +339,10 @@ final class FieldWrites {
     @Override
     public SourceValue binaryOperation(
         AbstractInsnNode operation, SourceValue first, SourceValue second) {
-      return operation.getOpcode() == Opcodes.AALOAD
-          ? first
-          : super.binaryOperation(operation, first, second);
+      if (operation.getOpcode() != Opcodes.AALOAD) {
+        return super.binaryOperation(operation, first, second);
+      }
+      return refills ? first : valueOf(first.insns.stream().map(FieldWrites.this::original));
     }
 
     private static boolean mayHoldObject(AbstractInsnNode source) {
@@ -294,18 +357,34 @@ final class FieldWrites {
         return super.naryOperation(operation, given);
       }
       Program.Member call = new Program.Member(node.owner, node.name, node.desc);
-      Stream<AbstractInsnNode> sources =
-          (node.owner.startsWith("java/")
-                      && !JDK_COPIERS.matcher(node.owner + "." + node.name).matches())
-                  || (followsLambdas && family.isOnlyLambdas(call))
-              ? given.stream().flatMap(value -> value.insns.stream()).filter(Sources::mayHoldObject)
-              : summed(call, returned)
-                  .flatMap(
-                      source ->
-                          source instanceof VarInsnNode argument
-                              ? given.get(argument.var).insns.stream()
-                              : Stream.of(source));
-      return new SourceValue(1, sources.collect(Collectors.toSet()));
+      Stream<AbstractInsnNode> byLambdas =
+          runBy(node).flatMap(lambda -> result(lambda.body(), given, lambda::placeInCall));
+      return valueOf(Stream.concat(result(call, given, place -> place), byLambdas));
+    }
+
+    /** {@code placeOf} says which of the given values a method's argument is. */
+    private Stream<AbstractInsnNode> result(
+        Program.Member call, List<? extends SourceValue> given, IntUnaryOperator placeOf) {
+      String name = call.owner() + "." + call.name();
+      Stream<AbstractInsnNode> all =
+          given.stream().flatMap(value -> value.insns.stream()).filter(Sources::mayHoldObject);
+      if (followsLambdas && SHALLOW_COPIERS.matcher(name).matches()) {
+        return all.map(FieldWrites.this::copyOf);
+      } else if (call.owner().startsWith("java/") && !JDK_COPIERS.matcher(name).matches()) {
+        return TAKES_ELEMENT.matcher(name).matches() ? all.map(FieldWrites.this::original) : all;
+      }
+      return summed(call, returned)
+          .flatMap(
+              source -> {
+                if (!(original(source) instanceof VarInsnNode argument)) {
+                  return Stream.of(source);
+                }
+                Stream<AbstractInsnNode> passed =
+                    given.get(placeOf.applyAsInt(argument.var)).insns.stream();
+                return originals.containsKey(source)
+                    ? passed.map(FieldWrites.this::copyOf)
+                    : passed;
+              });
     }
   }
 }

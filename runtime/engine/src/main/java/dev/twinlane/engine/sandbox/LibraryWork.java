@@ -13,7 +13,7 @@ final class LibraryWork {
   private static final Pattern PASSES =
       Pattern.compile(
           "java/util/Arrays\\.(?!binarySearch|asList|copyOf).*"
-              + "|java/util/List\\.(contains.*|.*[iI]ndexOf|equals|forEach|sort|toArray|copyOf|replaceAll)"
+              + "|java/(util/List|util/Collection|lang/Iterable)\\.(contains.*|.*[iI]ndexOf|equals|forEach|sort|toArray|copyOf|replaceAll)"
               + "|java/lang/String\\.(contains|.*[iI]ndexOf|split|replace.*|matches|toCharArray)"
               + "|java/lang/System\\.arraycopy|java/math/Big.*\\.(?!<init>).*"
               + "|dev/twinlane/api/LongMap\\.forEach");
@@ -22,18 +22,40 @@ final class LibraryWork {
   private static final Pattern RANGED =
       Pattern.compile("java/util/Arrays\\.\\w+\\(\\[(\\w|L[^;]+;)II.*|.*/LongMap\\.forEach\\(JJ.*");
 
+  /** A parser calls these again and again on one text, so they cost only what they pass. */
+  private static final Pattern SEARCHES_ON =
+      Pattern.compile("java/lang/String\\.indexOf\\((I|Ljava/lang/String;)I\\)I");
+
   private static final Pattern GROWS =
       Pattern.compile("java/math/.*\\.(pow|shiftLeft|setBit|setScale|movePoint.*|divide)");
 
   private LibraryWork() {}
 
-  /** Leaves the stack as it was. {@code newSlot} finds a local variable that no frame names. */
-  static void charge(
-      MethodVisitor code, int opcode, Program.Member call, ToIntFunction<Type> newSlot) {
-    String name = call.owner() + "." + call.name();
-    if (!PASSES.matcher(name).matches()) {
+  static boolean isCharged(Program.Member call) {
+    return PASSES.matcher(call.owner() + "." + call.name()).matches();
+  }
+
+  /** Writes a call and its charge. {@code newSlot} finds a local variable that no frame names. */
+  static void call(
+      MethodVisitor code,
+      int opcode,
+      Program.Member call,
+      boolean isInterface,
+      ToIntFunction<Type> newSlot) {
+    if (SEARCHES_ON.matcher(call.owner() + "." + call.name() + call.descriptor()).matches()) {
+      meter(code, "indexOf", "(Ljava/lang/String;" + call.descriptor().substring(1));
       return;
     }
+    if (isCharged(call)) {
+      charge(code, opcode, call, newSlot);
+    }
+    code.visitMethodInsn(opcode, call.owner(), call.name(), call.descriptor(), isInterface);
+  }
+
+  /** Leaves the stack as it was. */
+  private static void charge(
+      MethodVisitor code, int opcode, Program.Member call, ToIntFunction<Type> newSlot) {
+    String name = call.owner() + "." + call.name();
     List<Type> types =
         Stream.concat(
                 Stream.of(Type.getObjectType(call.owner()))

@@ -43,9 +43,16 @@ final class Metering extends LocalVariablesSorter {
 
   static byte[] rewrite(ClassNode type, Program program, ClassHierarchy family) {
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
+    ChargedReferences references = new ChargedReferences(type);
     Iterator<MethodNode> methods = type.methods.iterator();
     type.accept(
         new ClassVisitor(Opcodes.ASM9, writer) {
+          @Override
+          public void visitEnd() {
+            references.writeTo(writer);
+            super.visitEnd();
+          }
+
           @Override
           public MethodVisitor visitMethod(
               int access, String name, String descriptor, String signature, String[] exceptions) {
@@ -188,9 +195,12 @@ final class Metering extends LocalVariablesSorter {
       }
       default -> {}
     }
-    LibraryWork.charge(
-        mv, opcode, new Program.Member(owner, name, descriptor), this::newLocalMapping);
-    super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
+    LibraryWork.call(
+        mv,
+        opcode,
+        new Program.Member(owner, name, descriptor),
+        isInterface,
+        this::newLocalMapping);
     if (owner.equals(STRING) && descriptor.endsWith(")L" + STRING + ";")) {
       chargeString();
     }
