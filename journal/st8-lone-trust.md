@@ -8,7 +8,7 @@ Found by the review before this round.
 **Fix:** a snapshot has a `Proof`: none, alone or twins. `Agreement` records whether its last hash was lone. A loader takes lone state only when neither a snapshot that both vouched for nor the
 strategy's start can be continued, and then raises an alarm. A replica built without lone snapshots deletes them. A later comparison promotes them.
 
-**Tests:** `LoneStateScriptsTest.siteThatWasGoneDoesNotCopy...` and `divergenceThatAReturningSiteFindsIsMended` are the review's cases, and pass.
+**Tests:** `LoneStateScriptsTest.siteThatWasGoneDoesNotCopy...` and `divergenceThatAReturningSiteFindsIsMended` are the review's cases. Both fail on the code before the fix, on three seeds of three, and pass.
 
 **Cost:** a site that returns replays the log that it missed, where it used to fetch a recent snapshot, so its strategies are longer without a standby. The header's mark has a new value, 2, which earlier releases read as untrusted.
 Where no evidence is left only the worker's alarm says so; the status does not.

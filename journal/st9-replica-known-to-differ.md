@@ -6,6 +6,6 @@
 
 **Fix:** it tells them apart. A replica with another hash stops being ready at once, publishes no more hashes, and is rebuilt from trusted state. A hash that the other site had alone condemns no host.
 
-**Test:** `LoneStateScriptsTest.moveDoesNotHandOrdersToAReplicaThatIsKnownToDiffer`, from the review's case. It passes.
+**Test:** `LoneStateScriptsTest.moveDoesNotHandOrdersToAReplicaThatIsKnownToDiffer`, from the review's case. It fails on the code before the fix, on three seeds of three, and passes.
 
 **Cost:** none in speed. `RebuildScriptsTest.replicaSpoiledInARebuild...` expected the strategy to wait for an operator's `rebuild`; it now requires the cure without one.

@@ -1,0 +1,14 @@
+# ST7, OP9: a change that did not fit was logged
+
+Found by the review before this round. `set --state-mb` passed where `deploy` was refused. Strategies then stood still at both sites, and no command took the change back.
+
+**Cause.** Only new strategies were checked for room, and data sets counted nowhere.
+
+**Fix.** All that a command grows must fit the workers' room together, less the data sets that they hold. Both workers also set the growth aside when the change is prepared, which covers
+two commands at once. A worker allocates no more than its machine has.
+
+**Test.** `PlannerTest.strategiesThatGrowMustFitTogether` and `ReservationsTest`, which fail with the sum or the reservation taken out. `LaggingBooksTest` has the refusal on real processes.
+
+**Rerun.** `growth-beyond-memory.sh` and `state-beyond-room.sh` exit with 0.
+
+**Cost.** A reservation lasts for up to a minute after a dry run or a refused command, and can refuse another change meanwhile. A field in wire version 3.
