@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import argparse
 import fnmatch
+import os
 import re
 import shutil
 import sys
@@ -23,9 +24,23 @@ SWEEP_TICKS_PER_SECOND = 5_000
 SHORT_SET = (
     "isolate-north-keep-exchange", "cut-north-and-south", "cut-south-to-north", "wipe-north",
     "rollback-south", "corrupt-north.log", "pause-at-send-south", "kill-exchange",
-    "all-members-kill", "all-members-reboot",
+    "all-members-kill", "all-members-reboot", "overload",
 )  # fmt: skip
 SHORT_SEEDS = range(1, 5)
+SHORT_OPERATED = range(1, 3)
+# What a machine adds if it has the cores to keep the default failure timeout.
+QUICK_CORES = 16
+QUICK_SET = ("kill-north", "pause-south.log", "isolate-south", "delay-north.log-to-north.worker1")
+QUICK_OPERATED = range(3, 7)
+# A short set that exercised less than this has proved too little.
+SHORT_LEAST = {
+    "intents with a healthy way": 20_000, "takeovers": 50, "whole listings amid faults": 100,
+    "listings that admitted a gap": 20, "commands confirmed": 10, "changes logged": 3, "halts": 2,
+}  # fmt: skip
+QUICK_LEAST = {
+    "commands confirmed": 60, "changes logged": 20, "halts": 8,
+    "runs with the default failure timeout": len(QUICK_SET) + len(QUICK_OPERATED),
+}  # fmt: skip
 # On 2 cores it takes about 4 s just to start three log members at once.
 SHORT_GRACE_S = 8
 
@@ -70,15 +85,33 @@ def _parser() -> argparse.ArgumentParser:
     return parser
 
 
+def _has_cores() -> bool:
+    return len(os.sched_getaffinity(0)) >= QUICK_CORES
+
+
+def _short() -> list[Scenario]:
+    # Few cores cannot keep a short timeout, so most of this set takes the one that suits them.
+    slow, quick = {"failure_timeout": "500ms"}, {"failure_timeout": "40ms"}
+    ticks = SHORT_TICKS_PER_SECOND
+    scenarios = [operated(seed, slow, ticks) for seed in SHORT_OPERATED]
+    if _has_cores():
+        scenarios += [operated(seed, quick, ticks) for seed in QUICK_OPERATED]
+        scenarios += [s for s in systematic(quick, ticks) if s.name in QUICK_SET]
+    scenarios += [s for s in systematic(slow, ticks) if s.name in SHORT_SET]
+    scenarios += [drawn(seed, slow, ticks) for seed in SHORT_SEEDS]
+    return [replace(s, grace=SHORT_GRACE_S) for s in scenarios] + [*untimed(slow, ticks // 5)]
+
+
+def _least(options: argparse.Namespace) -> dict[str, int]:
+    if not options.short or options.only != "*" or options.shard != (1, 1):
+        return {}
+    return SHORT_LEAST | (QUICK_LEAST if _has_cores() else {})
+
+
 def _chosen(options: argparse.Namespace) -> list[Scenario]:
     scenarios: list[Scenario] = []
     if options.short:
-        # Few cores cannot keep a short timeout, so this set takes the one that suits them.
-        slow = {"failure_timeout": "500ms"}
-        scenarios += [s for s in systematic(slow, SHORT_TICKS_PER_SECOND) if s.name in SHORT_SET]
-        scenarios += [drawn(seed, slow, SHORT_TICKS_PER_SECOND) for seed in SHORT_SEEDS]
-        scenarios = [replace(scenario, grace=SHORT_GRACE_S) for scenario in scenarios]
-        scenarios += untimed(slow, SHORT_TICKS_PER_SECOND // 5)
+        scenarios += _short()
     if options.sweep:
         scenarios += swept({"failure_timeout": "40ms"}, SWEEP_TICKS_PER_SECOND)
     if options.systematic:
@@ -126,6 +159,9 @@ def main() -> int:
                 )
             results = runner.run_all(scenarios, options.out, options.jobs)
             print(runner.summary(results))
+            if shortfalls := runner.shortfalls(results, _least(options)):
+                print("\n".join(shortfalls))
+                return 1
         elif options.command == "check":
             results = [runner.judge(path) for path in options.paths]
             print("\n".join(result.lines() for result in results))

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from . import changes, days, halts
 from .faults import ALLOWANCE_S, DISK_BLOCKS, SITES, Fault, phases
 from .record import Record, Row, seconds
+from .starvation import Starvation
 
 # A way that takes longer is not "in good time".
 GOOD_TIME_S = 0.25
@@ -19,6 +20,11 @@ OUTAGE_S = 2.0
 # A part that was sick counts as healthy once the cluster has had no fault for this long.
 RECOVERY_S = 7.0
 TIMEOUTS_PER_FAILOVER = 4
+# The alerts that say that some strategy's orders do not go out.
+STOP_ALERTS = frozenset({
+    "StrategyNotTrading", "StrategyNotStarted", "StrategySuspended", "StrategyFaulted",
+    "StrategyHalted", "LaneWithoutLeader", "LaneHalted",
+})  # fmt: skip
 
 
 @dataclass(frozen=True)
@@ -117,10 +123,16 @@ class Wait:
     taken: float
     # The time of the best way that was open from its cause until it was due.
     way: float
+    # Whether no fault began or ended then, or within a failover's time before.
+    steady: bool
 
     @property
     def lasted(self) -> float:
         return self.taken - self.known
+
+
+def _failover(record: Record) -> float:
+    return TIMEOUTS_PER_FAILOVER * record.failure_timeout + record.report_delay
 
 
 def waits(record: Record) -> Iterator[Wait]:
@@ -131,7 +143,7 @@ def waits(record: Record) -> Iterator[Wait]:
         for strategy in record.workers
     }
     nights = days.nights(record)
-    failover = TIMEOUTS_PER_FAILOVER * record.failure_timeout + record.report_delay
+    failover = _failover(record)
     for intent in record.intents:
         strategy, cause = intent["strategy"], seconds(intent["cause_time_ns"])
         known = cause + (record.report_delay if intent["cause"] == "report" else 0)
@@ -140,48 +152,68 @@ def waits(record: Record) -> Iterator[Wait]:
         if any(since < due and cause < until for since, until in (*rests[strategy], *nights)):
             continue
         way = best[strategy].during(cause, due)
-        needs = (
-            way + ALLOWANCE_S + (0 if best[strategy].is_steady(cause - failover, due) else failover)
-        )
+        steady = best[strategy].is_steady(cause - failover, due)
+        needs = way + ALLOWANCE_S + (0 if steady else failover)
         taken = arrivals.get(intent["order_id"], math.inf)
-        yield Wait(intent, known, due, taken, way if known + needs <= due else math.inf)
+        yield Wait(intent, known, due, taken, way if known + needs <= due else math.inf, steady)
 
 
 def healthy_way_is_used(record: Record) -> Iterator[str]:
     full = [look.time for look in record.looks if "WitnessFull" in look.alerts]
-    for wait in (w for w in waits(record) if w.way <= GOOD_TIME_S and w.lasted > OUTAGE_S):
-        if not (any(abs(time - wait.known) < OUTAGE_S for time in full) or _starved(record, wait)):
-            fate = "expired" if wait.taken == math.inf else f"waited {wait.lasted:.2f} s"
-            yield (
-                f"an intent of {wait.intent['strategy']} from {wait.known:.2f} s {fate}, "
-                f"beside a way of {wait.way * 1000:.0f} ms"
-            )
+    owed = [wait for wait in waits(record) if wait.way <= GOOD_TIME_S]
+    starvation, starved = Starvation(record), 0
+    for wait in (wait for wait in owed if wait.lasted > OUTAGE_S):
+        if any(abs(time - wait.known) < OUTAGE_S for time in full):
+            continue
+        if _starved(record, starvation, wait):
+            starved += 1
+            continue
+        fate = "expired" if wait.taken == math.inf else f"waited {wait.lasted:.2f} s"
+        yield (
+            f"an intent of {wait.intent['strategy']} from {wait.known:.2f} s {fate}, "
+            f"beside a way of {wait.way * 1000:.0f} ms"
+        )
+    if 2 * starved > len(owed):
+        yield f"this machine had too few cores for {starved} of {len(owed)} intents"
 
 
-def _starved(record: Record, wait: Wait) -> bool:
-    """Whether each way that no fault closed had a process that got no core."""
-    starved = record.starved(wait.known - OUTAGE_S, wait.due + OUTAGE_S)
+def _starved(record: Record, starvation: Starvation, wait: Wait) -> bool:
+    """Whether waits for a core used up the time of each way that no fault closed."""
     faults = [f for f in record.faults if f.start <= wait.due and wait.known < f.over]
-    left = (w for w in ways(record, wait.intent["strategy"]) if w.takes(faults) <= GOOD_TIME_S)
-    return bool(starved) and all(
-        starved & {"shaper", "exchange", w.log, w.partner, *w.workers} for w in left
-    )
+    failover = _failover(record)
+
+    def starved(way: Way, start: float) -> float:
+        processes = ("shaper", "exchange", way.log, way.partner, *way.workers)
+        return sum(starvation.of(process, start, wait.due) for process in processes)
+
+    def is_late(way: Way) -> bool:
+        # Waits as long as the failure timeout can set off a failover too.
+        lately = starved(way, wait.known - failover)
+        if lately >= record.failure_timeout:
+            added = lately + failover
+        else:
+            added = starved(way, wait.known) + (0 if wait.steady else failover)
+        return lately > 0 and wait.known + way.takes(faults) + added + ALLOWANCE_S > wait.due
+
+    left = [w for w in ways(record, wait.intent["strategy"]) if w.takes(faults) <= GOOD_TIME_S]
+    return bool(left) and all(map(is_late, left))
 
 
 def outages_are_told(record: Record) -> Iterator[str]:
     """A desk's status and its alerts both tell of an outage, by its first answer after 2 s."""
+    starvation, desks = Starvation(record), {look.desk for look in record.looks}
     for strategy, start, end in _outages(record):
-        if record.starved(start, start + OUTAGE_S):
-            continue
+        told = start + OUTAGE_S
+        due = {desk: told + starvation.of_status(desk, start, told) for desk in desks}
         last: dict[str, float] = {}
-        for look in (k for k in record.looks if start + OUTAGE_S <= k.time < end - 0.5):
+        for look in (k for k in record.looks if due[k.desk] <= k.time < end - 0.5):
             last.setdefault(look.desk, look.time)
-        seen = [k for k in record.looks if start <= k.time <= last.get(k.desk, start + OUTAGE_S)]
+        seen = [k for k in record.looks if start <= k.time <= last.get(k.desk, due[k.desk])]
         said = f"{strategy} sent nothing from {start:.2f} s to {end:.2f} s, and after 2 s"
         if last and all(strategy in look.trading for look in seen):
             yield f"{said} the status showed it trading"
-        elif last and not any(look.alerts for look in seen):
-            yield f"{said} there was no alert"
+        elif last and all(STOP_ALERTS.isdisjoint(look.alerts) for look in seen):
+            yield f"{said} there was no alert for it"
 
 
 def _outages(record: Record) -> Iterator[tuple[str, float, float]]:

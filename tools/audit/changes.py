@@ -11,12 +11,15 @@ from dataclasses import dataclass, field, fields, replace
 from . import days
 from .operators import CLOCK_ERROR_S, Command
 from .record import Change, Record, Row, seconds
+from .starvation import Starvation
+from .watcher import Look
 
 # What each command may log, once each.
 ACTIONS = {
-    **dict.fromkeys(
-        ("set", "upgrade", "attach", "subscribe", "retire", "apply", "rollback"), ("REVISE",)
-    ),
+    **dict.fromkeys(("set", "attach", "subscribe", "retire"), ("REVISE",)),
+    "upgrade": ("UPGRADE", "UPGRADE_AGAIN"),
+    "apply": ("REVISE", "UPGRADE", "UPGRADE_AGAIN"),
+    "rollback": ("ROLLBACK",),
     "set-positions": ("SET_POSITIONS",),
     "pause": ("PAUSE", "CANCEL_ORDERS"),
     "resume": ("RESUME",),
@@ -58,7 +61,7 @@ class State:
     mark: int = 0
     data: int = 0
     limits: Limits = Limits()
-    # The code, mark and data before the last change of code, until it returns to that code.
+    # The code, mark and data before the last upgrade, until a rollback returns to them.
     former: tuple[int, int, int] | None = field(default=None, compare=False)
     # Whether it may be latched off as a runaway.
     suspect: bool = field(default=False, compare=False)
@@ -76,15 +79,14 @@ class State:
             return replace(self, limits=limits, suspect=self.suspect or limits.runaway_denials == 1)
         if verb in ("set", "upgrade", "apply"):
             code = {"": self.code, "Probe": 1}.get(command.option("--class"), 2)
-            return self._running(code, int(command.option("--param").split("=")[1]), self.data)
+            upgrades = verb == "upgrade" or code != self.code
+            former = (self.code, self.mark, self.data) if upgrades else self.former
+            mark = int(command.option("--param").split("=")[1])
+            return replace(self, code=code, mark=mark, former=former)
         if verb == "rollback" and self.former:
-            return self._running(*self.former)
+            code, mark, data = self.former
+            return replace(self, code=code, mark=mark, data=data, former=None)
         return replace(self, retired=True, former=None) if verb == "retire" else self
-
-    def _running(self, code: int, mark: int, data: int) -> State:
-        former = self.former if code == self.code else (self.code, self.mark, self.data)
-        returns = self.former and self.former[0] == code
-        return replace(self, code=code, mark=mark, data=data, former=None if returns else former)
 
 
 def history(record: Record, strategy: str) -> list[tuple[Change, Command]]:
@@ -109,7 +111,7 @@ def _states(record: Record, strategy: str) -> list[State]:
     states = [first_state(record, strategy)]
     for change, command in history(record, strategy):
         state = states[-1] if change.action == "CANCEL_ORDERS" else states[-1].asked(command)
-        revised = change.action in ("REVISE", "SET_POSITIONS")
+        revised = change.action not in (*ACTIONS["pause"], *ACTIONS["resume"])
         states.append(replace(state, revisions=state.revisions + revised))
     return states
 
@@ -196,8 +198,12 @@ def stopped_is_never_shown_trading(record: Record) -> Iterator[str]:
         until = min(starts, default=math.inf) - STALE_S
         for look in (k for k in record.looks if stop.end + STALE_S < k.time < until):
             calm = not any(f.start < look.time + 1 and stop.end < f.over + 7 for f in record.faults)
-            if calm and name in look.trading and not record.starved(stop.end, look.time):
+            if calm and name in look.trading and _can_know(record, look, stop.end + STALE_S):
                 yield f"{look.desk} showed {name} as trading at {look.time:.1f} s, though stopped"
+
+
+def _can_know(record: Record, look: Look, due: float) -> bool:
+    return due + Starvation(record).of_status(look.desk, due - STALE_S, look.time) < look.time
 
 
 def probes_show_each_change(record: Record) -> Iterator[str]:

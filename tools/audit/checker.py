@@ -4,11 +4,11 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterator
 
-from . import availability, changes, days, fates, halts, limits, reductions
+from . import availability, books, changes, days, fates, halts, limits, reductions
 from . import safety, sweep, timing, trail
 from .faults import SITES
 from .operators import READS
-from .record import Record
+from .record import Record, seconds
 
 CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
     "P1": (safety.nothing_lost, fates.cancellations_are_reported),
@@ -29,6 +29,8 @@ CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
     "linked": (fates.legs_share_one_fate,),
     "late start": (fates.latecomers_wait_for_an_emitter,),
     "states": (changes.stopped_is_never_shown_trading,),
+    "books": (books.listings_are_true,),
+    "status": (books.statuses_are_true,),
     "sweep": (sweep.waits_are_short,),
     "commands": (changes.one_history, changes.answers_are_true, changes.deploys_are_true),
     "changes": (changes.probes_show_each_change,),
@@ -119,8 +121,13 @@ def hazards(record: Record) -> dict[str, int]:
         "intents with a healthy way": sum(
             wait.way <= availability.GOOD_TIME_S for wait in availability.waits(record)
         ),
-        "runs with a starved process": int(bool(record.starved(0, record.duration))),
+        "runs in which a process waited 100 ms for a core": int(
+            any(seconds(row.get("waited_ns") or 0) >= 0.1 for row in record.health)
+        ),
+        "runs with the default failure timeout": int(record.failure_timeout == 0.04),
         "answers of desks": len(record.looks),
+        "whole listings amid faults": books.compared(record),
+        "listings that admitted a gap": sum(bool(a.body.get("gaps")) for a in record.answers),
         "takeovers": fences - len(record.workers),
         "cancelled unsent": sum(i["outcome"] == "cancelled-unsent" for i in record.intents),
         "stale-epoch orders": sum(o["result"] == "stale-epoch" for o in record.orders()),

@@ -27,7 +27,9 @@ OPENING = "The market opens."
 # Seconds for which a command tries. Many faults outlast it, so some commands end unconfirmed.
 PATIENCE_S = 4
 CALM_S = 10
-# The operators' clock starts up to this long before the exchange's.
+# When the market opened on this machine's monotonic clock, as the lab measured it.
+OPENED = "open-monotonic-ns.txt"
+# How far the times of commands are trusted.
 CLOCK_ERROR_S = 0.5
 READS = ("status", "export")
 # These are given under a user's credentials. Any other action is signed with a name.
@@ -90,14 +92,13 @@ def operate(
     cluster: Path,
 ) -> None:
     """Runs each shift as one operator. An overdue step is left out near the close."""
-    if not awaited(DEPLOYING, lab, directory):
+    if not _awaited(DEPLOYING, _output(directory), lab):
         return
     users = {step.user for shift in shifts for step in shift} - {"", CLOSER}
     with ThreadPoolExecutor() as pool:
         added = {user: pool.submit(_add_user, user, cluster) for user in users}
-        if not awaited(OPENING, lab, directory):
+        if (opened := await_open(lab, directory)) is None:
             return
-        opened = time.monotonic()
     credentials = {user: secret.result() for user, secret in added.items()}
 
     def now() -> float:
@@ -127,9 +128,20 @@ def operate(
     (directory / COMMANDS).write_text("".join(lines), encoding="utf-8")
 
 
-def awaited(words: str, lab: subprocess.Popen[bytes], directory: Path) -> bool:
-    output = directory.with_name(directory.name + ".txt")
-    while words not in output.read_text(encoding="utf-8"):
+def await_open(lab: subprocess.Popen[bytes], directory: Path) -> float | None:
+    """Returns the open's `time.monotonic()`, unless the lab ends first."""
+    path = directory / OPENED
+    # The file of an earlier run is gone by the time that the lab announces the open.
+    opens = _awaited(OPENING, _output(directory), lab) and _awaited("\n", path, lab)
+    return int(path.read_text(encoding="utf-8")) / 1e9 if opens else None
+
+
+def _output(directory: Path) -> Path:
+    return directory.with_name(directory.name + ".txt")
+
+
+def _awaited(words: str, file: Path, lab: subprocess.Popen[bytes]) -> bool:
+    while not file.exists() or words not in file.read_text(encoding="utf-8"):
         if lab.poll() is not None:
             return False
         time.sleep(0.01)

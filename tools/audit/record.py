@@ -14,7 +14,7 @@ from typing import Any
 from .faults import ALLOWANCE_S, Fault, merged
 from .inquiry import FILLS, FINAL, STORY
 from .operators import COMMANDS, EXPORT, Command
-from .watcher import LOOKS, Look
+from .watcher import ANSWERS, LOOKS, Answer, Look
 
 Row = dict[str, str]
 
@@ -128,20 +128,15 @@ class Record:
     ends: dict[str, int] = field(default_factory=dict)
     # The orders that workers printed as cancelled unsent, or None if some output is missing.
     reported: set[str] | None = None
+    # What the desks listed during the run, and each change to what the exchange held.
+    answers: list[Answer] = field(default_factory=list)
+    book: list[Row] = field(default_factory=list)
 
     def orders(self) -> list[Row]:
         return [row for row in self.exchange if row["event"] == "order"]
 
     def taken(self) -> list[Row]:
         return [row for row in self.orders() if row["result"] in TAKEN]
-
-    def starved(self, start: float, end: float) -> set[str]:
-        """The processes that the lab's machine kept waiting for a core, as its kernel counted."""
-        # A look tells of the time since the last, and a starved lab looks seldom.
-        later = (seconds(row["time_ns"]) for row in self.health)
-        end = min((time for time in later if time >= end), default=math.inf)
-        rows = (row for row in self.health if row["finding"] == "starved")
-        return {row["subject"] for row in rows if start <= seconds(row["time_ns"]) <= end}
 
     def sender(self, order: Row) -> str:
         strategy = order["strategy"]
@@ -200,6 +195,7 @@ def read(directory: Path, grace: float) -> Record:
     changes = _CHANGE.findall(printed) if commands else []
     holds = _HOLD.findall(printed)
     intents = rows("intents")
+    answers = [Answer(**json.loads(line)) for line in _lines(directory / ANSWERS)]
     return Record(
         seconds(run["duration_ns"]),
         faults,
@@ -234,6 +230,8 @@ def read(directory: Path, grace: float) -> Record:
         {(row["strategy"], row["position"]): row["hash"] for row in rows("replay-hashes")},
         {row["lane"]: int(row["end_position"]) for row in rows("lanes")},
         set(_UNSENT.findall(printed)) if printed and "lines were dropped" not in printed else None,
+        answers,
+        rows("book") if answers else [],
     )
 
 

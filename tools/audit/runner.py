@@ -8,7 +8,7 @@ import re
 import shutil
 import subprocess
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
@@ -81,12 +81,14 @@ def play(scenario: Scenario, out: Path, cluster: Path | None = None) -> dict[str
     source.write_text(scenario.toml(), encoding="utf-8")
     how = ("audit", source, "--cluster", cluster) if cluster else ("run", source, "--keep")
     cluster = cluster or directory
+    # Questions cost the nodes time, which must not show in a run that measures waits.
+    asks = not scenario.name.startswith("sweep")
     with open(output, "w", encoding="utf-8") as file, ThreadPoolExecutor() as pool:
         lab = subprocess.Popen(
             [TWINLANE, "lab", *how, "--out", directory], stdout=file, stderr=file
         )
         if cluster == directory:
-            pool.submit(watcher.watch, lab, directory)
+            pool.submit(watcher.watch, lab, directory, asks)
         try:
             if scenario.shifts:
                 operators.operate(scenario.shifts, scenario.duration, lab, directory, cluster)
@@ -102,8 +104,8 @@ def play(scenario: Scenario, out: Path, cluster: Path | None = None) -> dict[str
         unsettled = (line for line in said if line.startswith(("FAIL:", "The cluster did not")))
         reasons = [*broken, *unsettled] or said[-1:]
         failures["lab"] = f"exit code {code}: {' '.join(reasons)}"
-    asks = (directory / "intents.csv").exists() and not scenario.name.startswith(("sweep", "slow"))
-    if asks and (problem := inquiry.inquire(directory, cluster)):
+    ended = (directory / "intents.csv").exists()
+    if asks and ended and (problem := inquiry.inquire(directory, cluster)):
         failures["inquiry"] = problem
     return failures
 
@@ -145,18 +147,31 @@ def read_results(path: Path) -> list[Result]:
     return results
 
 
+def totals(results: Sequence[Result]) -> Counter[str]:
+    counts: Counter[str] = Counter()
+    for result in results:
+        counts.update(result.hazards)
+    return counts
+
+
+def shortfalls(results: Sequence[Result], least: Mapping[str, int]) -> list[str]:
+    """What a set of runs exercised too seldom to prove anything by passing."""
+    counts = totals(results)
+    short = (name for name in least if counts[name] < least[name])
+    return [f"Too few {name}: {counts[name]} of at least {least[name]}." for name in short]
+
+
 def summary(results: Sequence[Result]) -> str:
     lines = ["", "| Fault | Runs | Stop | During | After |", "|---|---|---|---|---|"]
     by_kind: dict[str, list[Result]] = defaultdict(list)
-    totals: Counter[str] = Counter()
     for result in results:
         by_kind[result.kind].append(result)
-        totals.update(result.hazards)
     for kind, group in sorted(by_kind.items()):
         cells = [_spread(group, name) for name in ("stop", "during", "after")]
         lines.append(f"| {kind} | {len(group)} | {' | '.join(cells)} |")
     lines += ["", "Times are median / worst, in seconds."]
-    lines.append("In all: " + "; ".join(f"{n:,} {name}" for name, n in totals.items() if n) + ".")
+    counts = (f"{n:,} {name}" for name, n in totals(results).items() if n)
+    lines.append(f"In all: {'; '.join(counts)}.")
     failed = [result for result in results if result.breaches]
     lines += [result.lines() for result in failed]
     lines.append(f"{len(results) - len(failed)} of {len(results)} runs passed.")

@@ -49,6 +49,8 @@ def _cases() -> Iterator[tuple[str, list[Fault]]]:
             yield f"split-before-{_name(fault)}", [split, late]
     for site, other in itertools.permutations(SITES):
         yield from _combinations(site, other)
+    # No replica keeps up, so every answer about the books is old.
+    yield "overload", [_fault("slow", site, 1000) for site in SITES]
     for do in ("kill", "reboot"):
         yield f"all-members-{do}", [_fault(do, member) for member in MEMBERS]
         yield f"all-nodes-{do}", [_fault(do, t) for t in (*SITES, "witness", "exchange")]

@@ -60,7 +60,7 @@ class AvailabilityTest(unittest.TestCase):
         for starved, broken in ((["north.log"], True), (["north.log", "south.worker1"], False)):
             record = sound()
             expire(record, "a", 8, 8)
-            look = {"time_ns": str(8 * SECOND), "finding": "starved"}
+            look = {"time_ns": str(8 * SECOND), "finding": "starved", "waited_ns": str(SECOND // 2)}
             record.health = [look | {"subject": process} for process in starved]
             self.assertEqual(broken, any(availability.healthy_way_is_used(record)))
 

@@ -3,20 +3,27 @@
 from __future__ import annotations
 
 import base64
+import contextlib
 import http.client
+import itertools
 import json
 import subprocess
 import time
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
-from .operators import OPENING, awaited
+from .operators import await_open
 
 LOOKS = "looks.jsonl"
+ANSWERS = "answers.jsonl"
+BOOKS = ("positions", "open-orders", "exposure", "status")
 EVERY_S = 0.25
 PATIENCE_S = 1.0
+# A desk shares the fate of its site, and a silent one says nothing false.
+SILENCE = (OSError, http.client.HTTPException, ValueError, KeyError)
 
 
 @dataclass(frozen=True)
@@ -30,11 +37,21 @@ class Look:
     ready: bool = False
 
 
-def watch(lab: subprocess.Popen[bytes], directory: Path) -> None:
-    """Returns when the lab ends. Its clock starts a little after the open, so it errs early."""
-    if not awaited(OPENING, lab, directory):
+@dataclass(frozen=True)
+class Answer:
+    """What a desk said on one of the routes in `BOOKS`, between two times."""
+
+    start: float
+    end: float
+    desk: str
+    route: str
+    body: Any
+
+
+def watch(lab: subprocess.Popen[bytes], directory: Path, books: bool) -> None:
+    """Returns when the lab ends."""
+    if (opened := await_open(lab, directory)) is None:
         return
-    opened = time.monotonic()
     desks = json.loads((directory / "cluster.json").read_bytes())["desks"]
     basic = base64.b64encode((directory / "credentials").read_bytes().strip()).decode()
 
@@ -51,17 +68,31 @@ def watch(lab: subprocess.Popen[bytes], directory: Path) -> None:
         looks = []
         while lab.poll() is None:
             asked = time.monotonic() - opened
-            try:
+            with contextlib.suppress(*SILENCE):
                 status = get(desk, "/api/status")
                 alerts = [alert["name"] for alert in get(desk, "/api/alerts")["alerts"]]
                 trading = [s["name"] for s in status["strategies"] if s["trading"]]
                 looks.append(Look(asked, desk, trading, alerts, status["ready"]))
-            except (OSError, http.client.HTTPException, ValueError, KeyError):
-                pass  # The desk shares the fate of its site, and a silent one says nothing false.
             time.sleep(EVERY_S)
         return looks
 
-    with ThreadPoolExecutor(len(desks)) as pool:
-        looks = sorted((k for own in pool.map(follow, desks) for k in own), key=lambda k: k.time)
-    lines = (json.dumps(asdict(look)) + "\n" for look in looks)
-    (directory / LOOKS).write_text("".join(lines), encoding="utf-8")
+    def take_stock(desk: str) -> list[Answer]:
+        answers = []
+        for route in itertools.cycle(BOOKS if books else ()):
+            if lab.poll() is not None:
+                break
+            asked = time.monotonic() - opened
+            with contextlib.suppress(*SILENCE):
+                body = get(desk, f"/api/{route}")
+                answers.append(Answer(asked, time.monotonic() - opened, desk, route, body))
+            time.sleep(EVERY_S)
+        return answers
+
+    with ThreadPoolExecutor(2 * len(desks)) as pool:
+        looks, answers = pool.map(follow, desks), pool.map(take_stock, desks)
+        _write(directory / LOOKS, sorted(itertools.chain(*looks), key=lambda look: look.time))
+        _write(directory / ANSWERS, itertools.chain(*answers))
+
+
+def _write(path: Path, items: Iterable[Look | Answer]) -> None:
+    path.write_text("".join(json.dumps(asdict(item)) + "\n" for item in items), encoding="utf-8")

@@ -1,17 +1,21 @@
 package dev.twinlane.evidence;
 
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Names;
 import dev.twinlane.output.Spelling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** What the cluster said of itself at each of the lab's looks, from {@code health.csv}. */
@@ -35,22 +39,53 @@ public final class HealthLog {
   /** The process that carries every link. */
   public static final String SHAPER = "shaper";
 
+  private static final String WAITED = "waited_ns";
+
+  /** The usual time between two looks, and the most that one takes. */
+  private static final long LOOK_NS = 200_000_000;
+
+  /** The alerts that say that some strategy's orders do not go out. */
+  private static final Set<String> STOP_ALERTS =
+      Set.of(
+          "StrategyNotTrading",
+          "StrategyNotStarted",
+          "StrategySuspended",
+          "StrategyFaulted",
+          "StrategyHalted",
+          "LaneWithoutLeader",
+          "LaneHalted");
+
   private static final List<String> FINDINGS =
       Stream.of(Finding.values()).map(Spelling::of).toList();
 
   private final NavigableMap<Long, Map<Finding, Set<String>>> looks = new TreeMap<>();
 
+  private final Map<String, NavigableMap<Long, Long>> waitedNs = new HashMap<>();
+
   public HealthLog(Path directory) throws IOException {
-    Row.readSome(
-        directory,
-        Table.HEALTH,
-        row ->
-            looks
-                .computeIfAbsent(row.number("time_ns"), timeNs -> new EnumMap<>(Finding.class))
-                .computeIfAbsent(
-                    Finding.values()[FINDINGS.indexOf(row.choice("finding", FINDINGS))],
-                    finding -> new HashSet<>())
-                .add(row.text("subject")));
+    // Older evidence does not say how long a process waited.
+    UnaryOperator<List<String>> columns =
+        header ->
+            Table.HEALTH.columns().stream()
+                .filter(column -> !column.equals(WAITED) || header.contains(WAITED))
+                .toList();
+    if (Row.read(directory, Table.HEALTH.file, columns, this::add) == 0) {
+      throw new BadInputException(Table.HEALTH.file + " has no rows");
+    }
+  }
+
+  private void add(Row row) {
+    long timeNs = row.number("time_ns");
+    Finding finding = Finding.values()[FINDINGS.indexOf(row.choice("finding", FINDINGS))];
+    looks
+        .computeIfAbsent(timeNs, time -> new EnumMap<>(Finding.class))
+        .computeIfAbsent(finding, found -> new HashSet<>())
+        .add(row.text("subject"));
+    if (finding == Finding.STARVED) {
+      waitedNs
+          .computeIfAbsent(row.text("subject"), process -> new TreeMap<>())
+          .put(timeNs, row.has(WAITED) ? row.number(WAITED) : LOOK_NS);
+    }
   }
 
   /** Returns whether the last look before a time found one of some nodes behind. */
@@ -74,10 +109,14 @@ public final class HealthLog {
     return timeNs == null ? Fault.NEVER : timeNs;
   }
 
-  /** Returns whether one look within a span found both a strategy not trading and an alert. */
+  /** Returns whether one look within a span found a strategy not trading, and an alert for that. */
   public boolean toldOfOutage(Span span) {
     return within(span)
-        .anyMatch(look -> look.containsKey(Finding.NOT_TRADING) && look.containsKey(Finding.ALERT));
+        .anyMatch(
+            look ->
+                look.containsKey(Finding.NOT_TRADING)
+                    && !Collections.disjoint(
+                        look.getOrDefault(Finding.ALERT, Set.of()), STOP_ALERTS));
   }
 
   /** Returns whether a look within a span found this. */
@@ -85,11 +124,36 @@ public final class HealthLog {
     return within(span).anyMatch(look -> look.getOrDefault(finding, Set.of()).contains(subject));
   }
 
-  /** Returns the processes that starved within a span. A look tells of the time since the last. */
-  public Set<String> starved(Span span) {
-    return looks.subMap(span.fromNs(), true, nextLookNs(span.toNs()), true).values().stream()
-        .flatMap(look -> look.getOrDefault(Finding.STARVED, Set.of()).stream())
-        .collect(Collectors.toSet());
+  /**
+   * Returns the most by which waits for a core can have delayed a process in a span. That is what
+   * it waited then, and the backlog from before, which it works off while it does not wait.
+   */
+  public long starvedNs(String process, Span span) {
+    long fromNs = span.fromNs() - LOOK_NS;
+    long lastLookNs = nextLookNs(span.toNs());
+    long backlogNs = 0;
+    long asOfNs = fromNs;
+    long withinNs = 0;
+    for (var look : waitedNs.getOrDefault(process, Collections.emptyNavigableMap()).entrySet()) {
+      long timeNs = look.getKey();
+      long waitNs = look.getValue();
+      if (timeNs < fromNs) {
+        backlogNs = Math.max(0, backlogNs - Math.max(0, timeNs - waitNs - asOfNs));
+        backlogNs += waitNs;
+        asOfNs = timeNs;
+      } else if (timeNs <= lastLookNs || timeNs - waitNs < span.toNs()) {
+        withinNs += waitNs; // the kernel counts a wait once it is over
+      }
+    }
+    return Math.max(0, backlogNs - (fromNs - asOfNs)) + withinNs;
+  }
+
+  /** Likewise, for the node or link that a look at the cluster can have waited for longest. */
+  public long statusStarvedNs(Span span) {
+    return waitedNs.keySet().stream()
+        .filter(process -> !process.equals(Names.EXCHANGE) && !Names.isDesk(process))
+        .mapToLong(process -> starvedNs(process, span))
+        .reduce(0, Math::max);
   }
 
   private Stream<Map<Finding, Set<String>>> within(Span span) {

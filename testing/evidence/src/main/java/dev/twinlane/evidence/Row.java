@@ -113,6 +113,10 @@ public final class Row {
     return file + " line " + line;
   }
 
+  boolean has(String column) {
+    return columns.containsKey(column);
+  }
+
   public String text(String column) {
     return cells.get(Objects.requireNonNull(columns.get(column), column));
   }

@@ -18,7 +18,7 @@ public enum Table {
   HASHES("hashes.csv", "strategy,site,position,hash"),
   POSITIONS("positions.csv", "strategy,symbol,source,position"),
   FAULTS("faults.csv", "time_ns,phase,do,target,peer"),
-  HEALTH("health.csv", "time_ns,finding,subject"),
+  HEALTH("health.csv", "time_ns,finding,subject,waited_ns"),
   LANES("lanes.csv", "lane,end_position,ticks,deliveries,log_bytes,problem"),
   STRATEGIES(
       "strategies.csv", "strategy,lane,worker,state_bytes,final_position,fault,contradiction"),

@@ -30,7 +30,9 @@ class KeepsTradingTest {
         named("no fault", s -> {}),
         named("a slow link between the sites", s -> s.delay("north", "south", 900, 4000, NEVER)),
         named("a slow worker's link", s -> s.delay("north.log", "north.worker1", 900, 0, NEVER)),
-        named("one starved site", s -> s.found("starved", "north.log", 7000, 9000)),
+        named("one starved site", s -> s.starved("north.log", 200, 7000, 9000)),
+        named("waits for a core that are too short", s -> s.starved("shaper", 30, 7000, 9000)),
+        named("waits for a core that are long past", s -> s.starved("shaper", 200, 6000, 6600)),
         named("a slow log disk", s -> s.slow("slow-disk", "south.log", "", 1000, 4000, NEVER)),
         named("hiccups", s -> s.slow("hiccup", "north", "exchange", 900, 4000, NEVER)),
         named("the moment of a site's death", s -> s.fault("kill", "north", 8001, 9000)),
@@ -78,9 +80,8 @@ class KeepsTradingTest {
             s -> s.fault("kill", "north", 7900, 9000).failureTimeoutMs = 500),
         named(
             "a machine that starves both sites",
-            s ->
-                s.found("starved", "north.log", 7800, 8000)
-                    .found("starved", "south.worker1", 8200, 8400)),
+            s -> s.starved("north.log", 200, 7800, 8200).starved("south.worker1", 200, 8200, 8600)),
+        named("a backlog from waits for a core", s -> s.starved("shaper", 200, 5000, 7000)),
         named(
             "an exchange that is still starting",
             s -> s.fault("kill", "exchange", 1000, 2000).found("behind", "exchange", 1000, 7600)),
@@ -130,9 +131,30 @@ class KeepsTradingTest {
 
     assertThat(broken()).contains("maker could send nothing from 4.00 s to 9.00 s");
     s.found("not-trading", "", 4200, 9000).found("alert", "LaneWithoutLeader", 6200, 9000);
+    s.found("alert", "PartSlow", 4200, 9000).starved("exchange", 200, 4200, 9000);
     assertThat(broken()).contains("by 6.00 s");
     s.found("alert", "LaneWithoutLeader", 6000, 6200);
     assertThat(s.judge(directory).passed()).isTrue();
+  }
+
+  @Test
+  void aRunThatStarvedForMostOfItsIntentsProvesNothing() throws IOException {
+    s.starved("shaper", 200, 4000, 9000);
+    for (long causeMs = 5000; causeMs < 8000; causeMs += 100) {
+      s.save(causeMs, "cancelled-unsent");
+    }
+
+    assertThat(broken()).contains("too few cores for 30 intents");
+  }
+
+  @Test
+  void evidenceThatLacksTheLengthsOfWaitsCountsAWholeLookForEach() throws IOException {
+    s.starved("shaper", 1, 8000, 8600).save(8000, "cancelled-unsent");
+    s.write(directory);
+    Path health = directory.resolve(Table.HEALTH.file);
+    Files.writeString(health, Files.readString(health).replaceAll("(?m),[^,\n]*$", ""));
+
+    assertThat(Evidence.judge(directory).passed()).isTrue();
   }
 
   @Test

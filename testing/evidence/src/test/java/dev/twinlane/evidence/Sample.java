@@ -64,7 +64,7 @@ final class Sample {
       member(node, 0, "follower", END, "").member(node, 1, "follower", END, "");
     }
     for (long atMs = 0; atMs < 30_000; atMs += 200) {
-      add(Table.HEALTH, atMs * MS + ",ready,");
+      add(Table.HEALTH, atMs * MS + ",ready,,");
     }
     grant("maker", 10, "north", -100).grant("twap", 11, "south", -100);
     trade("maker", 10, "north", 100, 102).trade("twap", 11, "south", 200, 204);
@@ -219,7 +219,15 @@ final class Sample {
   /** Adds a finding to each look in a span. */
   Sample found(String finding, String subject, long fromMs, long toMs) {
     for (long atMs = fromMs; atMs < toMs; atMs += 200) {
-      add(Table.HEALTH, atMs * MS + "," + finding + "," + subject);
+      add(Table.HEALTH, atMs * MS + "," + finding + "," + subject + ",");
+    }
+    return this;
+  }
+
+  /** Has a process wait for a core for so long before each look in a span. */
+  Sample starved(String process, long waitedMs, long fromMs, long toMs) {
+    for (long atMs = fromMs; atMs < toMs; atMs += 200) {
+      add(Table.HEALTH, atMs * MS + ",starved," + process + "," + waitedMs * MS);
     }
     return this;
   }

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -88,11 +89,12 @@ public final class Audit {
     Files.writeString(space.root().resolve(OPEN_FILE), openNs + "\n");
     Timeline timeline = desk.timeline();
     console.countFrom(timeline);
+    space.noteOpen(timeline.openNanoTime());
     try (Meters meters = new Meters(operator, space.hashLogs(), timeline);
         Commands commands = new Commands(scenario, operator, timeline, console::say);
         Monitor monitor =
             new Monitor(
-                new Samples(space.root(), operator.config().topology(), meters, nowNs -> List.of()),
+                new Samples(space.root(), operator.config().topology(), meters, Map::of),
                 operator,
                 timeline,
                 console,

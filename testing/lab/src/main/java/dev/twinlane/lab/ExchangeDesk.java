@@ -52,10 +52,12 @@ record ExchangeDesk(Operator operator) {
 
   /** Moves that record into {@code directory}, from the archive where {@code layout} has it. */
   static void takeCsv(ClusterConfig layout, Path directory) throws IOException {
-    Files.move(
-        layout.archiveDirectory(Names.EXCHANGE).resolve(ExchangeControl.CSV_FILE),
-        directory.resolve(ExchangeControl.CSV_FILE),
-        StandardCopyOption.REPLACE_EXISTING);
+    for (String name : ExchangeControl.CSV_FILES) {
+      Files.move(
+          layout.archiveDirectory(Names.EXCHANGE).resolve(name),
+          directory.resolve(name),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
   }
 
   private ExchangeControl.Status askStatus(ExchangeControl request, Duration timeout)

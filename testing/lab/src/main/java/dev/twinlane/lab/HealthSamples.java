@@ -14,7 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -23,10 +23,10 @@ final class HealthSamples implements Closeable {
   private static final long BEHIND_NS = 250_000_000;
 
   private final Topology topology;
-  private final LongFunction<List<String>> starved;
+  private final Supplier<Map<String, Long>> starved;
   private final TableWriter table;
 
-  HealthSamples(Path directory, Topology topology, LongFunction<List<String>> starved)
+  HealthSamples(Path directory, Topology topology, Supplier<Map<String, Long>> starved)
       throws IOException {
     this.starved = starved;
     this.topology = topology;
@@ -49,7 +49,10 @@ final class HealthSamples implements Closeable {
         timeNs,
         Finding.BEHIND,
         Stream.of(Names.EXCHANGE).filter(name -> look.exchange().isEmpty()));
-    add(timeNs, Finding.STARVED, starved.apply(timeNs).stream());
+    starved
+        .get()
+        .forEach(
+            (name, waitedNs) -> table.row(timeNs, Spelling.of(Finding.STARVED), name, waitedNs));
     add(timeNs, Finding.SLOW_CODE, slowCode(survey, health.strategies()));
   }
 
@@ -59,7 +62,7 @@ final class HealthSamples implements Closeable {
   }
 
   private void add(long timeNs, Finding finding, Stream<String> subjects) {
-    subjects.distinct().forEach(subject -> table.row(timeNs, Spelling.of(finding), subject));
+    subjects.distinct().forEach(subject -> table.row(timeNs, Spelling.of(finding), subject, ""));
   }
 
   private static Stream<String> behind(Survey survey) {

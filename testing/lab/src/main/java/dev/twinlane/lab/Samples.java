@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
@@ -52,7 +52,7 @@ final class Samples implements Closeable {
       Path directory,
       Topology topology,
       Reading.Source readings,
-      LongFunction<List<String>> starved)
+      Supplier<Map<String, Long>> starved)
       throws IOException {
     this.directory = directory;
     this.readings = readings;

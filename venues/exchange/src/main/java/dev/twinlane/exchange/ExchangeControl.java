@@ -15,6 +15,11 @@ public sealed interface ExchangeControl {
   /** The file that {@link WriteCsv} leaves in the exchange's archive directory. */
   String CSV_FILE = "exchange.csv";
 
+  /** Beside it: each change to a strategy's resting orders and positions. */
+  String BOOK_FILE = "book.csv";
+
+  List<String> CSV_FILES = List.of(CSV_FILE, BOOK_FILE);
+
   Codec<ExchangeControl> CODEC =
       new Codec<>(
           ExchangeControl.class,
@@ -44,7 +49,7 @@ public sealed interface ExchangeControl {
   /** Answered by a {@link Status}. */
   record GetStatus(boolean withPositions) implements ExchangeControl {}
 
-  /** Writes {@link #CSV_FILE} with all that was handled so far. A {@link CsvWritten} answers. */
+  /** Writes {@link #CSV_FILES} with all that was handled so far. A {@link CsvWritten} answers. */
   record WriteCsv(List<String> strategyNames) implements ExchangeControl {
     /** With no names, by number, the exchange uses those of its configuration. */
     public WriteCsv() {

@@ -7,19 +7,26 @@ import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Report;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 
-/** Writes {@code exchange.csv} from the journal. It blocks, and an instance writes one file. */
+/**
+ * Writes {@code exchange.csv} and {@code book.csv} from the journal. It blocks, and serves once.
+ */
 final class ExchangeCsv {
   private static final String HEADER =
       "time_ns,event,strategy,epoch,site,order_id,position,ordinal,kind,symbol,side,quantity,price,"
           + "cause,cause_time_ns,result\n";
+  private static final String BOOK_HEADER = "time_ns,strategy,order_id,symbol,bought,leaves\n";
   private static final int ORDER_COLUMNS = 10;
   private static final int FLUSH_CHARS = 1 << 16;
   private static final CSVFormat FORMAT =
@@ -28,9 +35,11 @@ final class ExchangeCsv {
   private final List<String> strategies;
   private final List<String> symbols;
   private final long zeroNs;
-  private final StringBuilder text = new StringBuilder(HEADER);
-  private long writtenBytes;
+  private final Map<Integer, Origin> acceptedFrom = new HashMap<>();
   private long rows;
+
+  /** What a strategy's order IDs begin with. An entry that nobody asked for does not say. */
+  private record Origin(int clusterId, int lane) {}
 
   ExchangeCsv(List<String> strategies, List<String> symbols, long zeroNs) {
     this.strategies = strategies;
@@ -40,27 +49,50 @@ final class ExchangeCsv {
 
   /** Writes the fences and orders among the entries below {@code end}, and returns how many. */
   long write(JournalReader reader, long end, Disk disk) throws IOException {
-    String draft = ExchangeControl.CSV_FILE + ".draft";
-    try (DiskFile file = disk.open(draft);
-        CSVPrinter printer = new CSVPrinter(text, FORMAT)) {
-      file.truncate(0);
+    try (Draft orders = new Draft(disk, ExchangeControl.CSV_FILE, HEADER);
+        Draft book = new Draft(disk, ExchangeControl.BOOK_FILE, BOOK_HEADER)) {
       reader.scan(
           end,
           (entry, event) -> {
             Result result = Result.of(event);
             if (result != null) {
-              print(printer, event, result);
+              print(orders.nextRow(), event, result);
             }
-            if (text.length() >= FLUSH_CHARS) {
-              flush(file);
+            if (changesTheBook(event)) {
+              printChange(book.nextRow(), event);
             }
           });
-      flush(file);
-      file.sync();
+      orders.finish();
+      book.finish();
     }
-    disk.rename(draft, ExchangeControl.CSV_FILE);
+    for (String name : ExchangeControl.CSV_FILES) {
+      disk.rename(name + Draft.SUFFIX, name);
+    }
     disk.sync();
     return rows;
+  }
+
+  private static boolean changesTheBook(Event event) {
+    Report.Type type = event.report.type;
+    return event.kind == Event.Kind.REPORT
+        && type != Report.Type.FENCED
+        && type != Report.Type.REJECTED;
+  }
+
+  private void printChange(CSVPrinter printer, Event event) throws IOException {
+    Report report = event.report;
+    Order order = report.order;
+    if (report.type == Report.Type.ACCEPTED) {
+      acceptedFrom.put(order.strategy, new Origin(event.clusterId, event.lane));
+    }
+    Origin origin = acceptedFrom.getOrDefault(order.strategy, new Origin(0, 0));
+    printer.printRecord(
+        report.timeNs - zeroNs,
+        name(strategies, order.strategy),
+        OrderIds.text(origin.clusterId, origin.lane, order.strategy, order.rootId),
+        name(symbols, order.symbol),
+        report.type == Report.Type.FILL ? order.side.sign() * report.fillQuantity : 0,
+        report.leavesQuantity);
   }
 
   private void print(CSVPrinter printer, Event event, Result result) throws IOException {
@@ -91,13 +123,6 @@ final class ExchangeCsv {
     rows++;
   }
 
-  private void flush(DiskFile file) throws IOException {
-    byte[] bytes = text.toString().getBytes(StandardCharsets.UTF_8);
-    file.write(writtenBytes, ByteBuffer.wrap(bytes));
-    writtenBytes += bytes.length;
-    text.setLength(0);
-  }
-
   private static String name(List<String> names, int number) {
     return number >= 0 && number < names.size()
         ? Cells.text(names.get(number))
@@ -106,5 +131,46 @@ final class ExchangeCsv {
 
   private static String label(Enum<?> value) {
     return value.name().toLowerCase(Locale.ROOT);
+  }
+
+  /** A table under its draft's name. */
+  private static final class Draft implements Closeable {
+    static final String SUFFIX = ".draft";
+
+    private final StringBuilder text;
+    private final CSVPrinter printer;
+    private final DiskFile file;
+    private long writtenBytes;
+
+    Draft(Disk disk, String name, String header) throws IOException {
+      text = new StringBuilder(header);
+      printer = new CSVPrinter(text, FORMAT);
+      file = disk.open(name + SUFFIX);
+    }
+
+    CSVPrinter nextRow() throws IOException {
+      if (text.length() >= FLUSH_CHARS) {
+        flush();
+      }
+      return printer;
+    }
+
+    void finish() throws IOException {
+      flush();
+      file.truncate(writtenBytes);
+      file.sync();
+    }
+
+    private void flush() throws IOException {
+      byte[] bytes = text.toString().getBytes(StandardCharsets.UTF_8);
+      file.write(writtenBytes, ByteBuffer.wrap(bytes));
+      writtenBytes += bytes.length;
+      text.setLength(0);
+    }
+
+    @Override
+    public void close() throws IOException {
+      file.close();
+    }
   }
 }

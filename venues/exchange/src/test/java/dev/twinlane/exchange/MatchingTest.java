@@ -172,10 +172,7 @@ class MatchingTest {
 
     long rows = rig.ask(new ExchangeControl.WriteCsv(), ExchangeControl.CsvWritten.class).rows();
 
-    DiskFile file = rig.exchange.archive().open(ExchangeControl.CSV_FILE);
-    ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
-    file.read(0, bytes);
-    List<String> lines = new String(bytes.array(), StandardCharsets.UTF_8).lines().toList();
+    List<String> lines = lines(ExchangeControl.CSV_FILE);
     String name = "\"a,\"\"b\"\"\"";
     String terms =
         ",order," + name + ",5,north,0001F1000000000000nb,12,3,new,XYZ,sell,10,99000,timer,1234,";
@@ -191,6 +188,19 @@ class MatchingTest {
     assertThat(lines.get(2)).isEqualTo((reports.get(1).timeNs - openNs) + terms + "accepted");
     assertThat(lines.get(3)).endsWith(terms + "duplicate");
     assertThat(lines.get(4)).endsWith(",fence," + name + ",4,north,,,,,,,,,,,stale-epoch");
+    String change = "," + name + ",0001F1000000000000nb,XYZ,";
+    assertThat(lines(ExchangeControl.BOOK_FILE))
+        .containsExactly(
+            "time_ns,strategy,order_id,symbol,bought,leaves",
+            (reports.get(1).timeNs - openNs) + change + "0,10",
+            (reports.get(2).timeNs - openNs) + change + "-10,0");
+  }
+
+  private List<String> lines(String name) throws IOException {
+    DiskFile file = rig.exchange.archive().open(name);
+    ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
+    file.read(0, bytes);
+    return new String(bytes.array(), StandardCharsets.UTF_8).lines().toList();
   }
 
   private List<String> fills() {

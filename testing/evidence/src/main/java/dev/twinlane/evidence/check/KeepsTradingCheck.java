@@ -44,6 +44,7 @@ public final class KeepsTradingCheck extends Check {
   private final Conditions run;
   private final Replayed log;
   private final HealthLog health;
+  private final long failoverNs;
   private final long[] takenNs;
   private final NavigableSet<Long> changesNs = new TreeSet<>();
   private final List<List<Way>> waysByStrategy;
@@ -58,6 +59,7 @@ public final class KeepsTradingCheck extends Check {
     this.run = run;
     this.log = log;
     this.health = health;
+    failoverNs = TIMEOUTS_PER_FAILOVER * run.failureTimeoutNs() + run.reportDelayNs();
     takenNs = new long[log.intents.size()];
     Arrays.fill(takenNs, Fault.NEVER);
     run.faults().forEach(fault -> changesNs.addAll(List.of(fault.startNs(), fault.endNs())));
@@ -84,6 +86,12 @@ public final class KeepsTradingCheck extends Check {
         .collect(Collectors.groupingBy(intent -> intent.strategy().index()))
         .values()
         .forEach(this::checkOutagesTold);
+    if (starved > owed) {
+      breach(
+          Table.HEALTH.file,
+          "this machine had too few cores for %s intents, and only %s could be judged"
+              .formatted(Spelling.count(starved), Spelling.count(owed)));
+    }
     return "Of "
         + Spelling.count(log.intents.size())
         + " intents, "
@@ -121,8 +129,7 @@ public final class KeepsTradingCheck extends Check {
     } else if (isExcused(intent)) {
       return;
     }
-    Set<String> waiting = health.starved(around(life(intent)));
-    Optional<Way> way = healthyWays(intent).filter(w -> !w.needsAnyOf(waiting)).findFirst();
+    Optional<Way> way = healthyWays(intent).filter(w -> !isStarved(w, intent)).findFirst();
     if (way.isEmpty()) {
       starved++;
       return;
@@ -146,11 +153,28 @@ public final class KeepsTradingCheck extends Check {
    */
   private Stream<Way> healthyWays(Replayed.Intent intent) {
     Span life = life(intent);
-    long failoverNs = TIMEOUTS_PER_FAILOVER * run.failureTimeoutNs() + run.reportDelayNs();
-    boolean steady = changesNs.subSet(life.fromNs() - failoverNs, life.toNs()).isEmpty();
-    long leftNs = life.toNs() - knownNs(intent) - Holds.ALLOWANCE_NS - (steady ? 0 : failoverNs);
+    long leftNs = leftNs(intent, false);
     return waysByStrategy.get(intent.strategy().index()).stream()
         .filter(way -> way.worstNs(life) <= Math.min(Way.GOOD_TIME_NS, leftNs));
+  }
+
+  /** Returns how long a way may take, if it is to bring an intent to the exchange in time. */
+  private long leftNs(Replayed.Intent intent, boolean upset) {
+    Span life = life(intent);
+    boolean steady = !upset && changesNs.subSet(life.fromNs() - failoverNs, life.toNs()).isEmpty();
+    return life.toNs() - knownNs(intent) - Holds.ALLOWANCE_NS - (steady ? 0 : failoverNs);
+  }
+
+  /**
+   * Returns whether a way's waits for a core used up the time that was left. Waits as long as the
+   * failure timeout can set off a failover too.
+   */
+  private boolean isStarved(Way way, Replayed.Intent intent) {
+    Span life = life(intent);
+    long starvedNs = way.starvedNs(health, new Span(life.fromNs() - failoverNs, life.toNs()));
+    boolean upset = starvedNs >= run.failureTimeoutNs();
+    return way.worstNs(life) + (upset ? starvedNs : way.starvedNs(health, life))
+        > leftNs(intent, upset);
   }
 
   /** Returns whether a halt, the day's end, a full witness or its own code held an intent back. */
@@ -203,13 +227,14 @@ public final class KeepsTradingCheck extends Check {
 
   /** The first look that comes 2 s into an outage is the last chance to tell of it. */
   private void checkTold(Replayed.Deployed strategy, Span outage) {
-    long dueNs = health.nextLookNs(outage.fromNs() + OUTAGE_NS);
+    Span first = new Span(outage.fromNs(), outage.fromNs() + OUTAGE_NS);
+    long dueNs = health.nextLookNs(first.toNs() + health.statusStarvedNs(first));
     if (dueNs > outage.toNs() - GAP_NS) {
       return;
     }
     outages++;
     Span due = new Span(outage.fromNs(), dueNs + 1);
-    if (!health.toldOfOutage(due) && health.starved(due).isEmpty()) {
+    if (!health.toldOfOutage(due)) {
       untold++;
       breach(
           Table.HEALTH.file,

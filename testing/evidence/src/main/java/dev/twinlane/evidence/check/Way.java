@@ -12,7 +12,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -104,8 +103,11 @@ final class Way {
     return worstNs;
   }
 
-  boolean needsAnyOf(Set<String> processes) {
-    return processes.contains(HealthLog.SHAPER) || nodes.stream().anyMatch(processes::contains);
+  /** Returns the most that its processes' waits for a core can have added to it in a span. */
+  long starvedNs(HealthLog health, Span span) {
+    return Stream.concat(Stream.of(HealthLog.SHAPER), nodes.stream())
+        .mapToLong(process -> health.starvedNs(process, span))
+        .sum();
   }
 
   @Override

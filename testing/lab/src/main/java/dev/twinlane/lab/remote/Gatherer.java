@@ -41,12 +41,10 @@ public final class Gatherer {
   }
 
   public void copyExchangeCsv() throws IOException {
-    new AuditLine(operator, Names.EXCHANGE, PATIENCE)
-        .copy(
-            Shelf.ARCHIVE,
-            ExchangeControl.CSV_FILE,
-            Long.MAX_VALUE,
-            copies.archiveDirectory(Names.EXCHANGE));
+    AuditLine line = new AuditLine(operator, Names.EXCHANGE, PATIENCE);
+    for (String name : ExchangeControl.CSV_FILES) {
+      line.copy(Shelf.ARCHIVE, name, Long.MAX_VALUE, copies.archiveDirectory(Names.EXCHANGE));
+    }
   }
 
   /** Copies a lane from each of its members in turn, until the copies hold all of its log. */

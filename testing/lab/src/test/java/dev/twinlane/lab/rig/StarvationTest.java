@@ -18,18 +18,29 @@ class StarvationTest {
   @Test
   void onlyWaitingForACoreSinceTheLastLookCounts() throws IOException {
     Starvation starvation = new Starvation(proc);
-    thread(7, 0, 5000);
-    thread(8, 0, 5000);
-    assertThat(starvation.among(PIDS, 200 * MS)).isEmpty();
+    thread(7, "north.log/0", 0, 5000);
+    thread(8, "south.log/0", 0, 5000);
+    assertThat(starvation.among(PIDS)).isEmpty();
 
-    thread(7, 190, 5010);
-    thread(8, 20, 5150);
-    assertThat(starvation.among(PIDS, 400 * MS)).containsExactly("starved");
-    assertThat(starvation.among(PIDS, 600 * MS)).isEmpty();
+    thread(7, "north.log/0", 190, 5009);
+    thread(8, "south.log/0", 20, 5150);
+    assertThat(starvation.among(PIDS)).isEqualTo(Map.of("starved", 150 * MS));
+    assertThat(starvation.among(PIDS)).isEmpty();
   }
 
-  private void thread(long pid, long ranMs, long waitedMs) throws IOException {
+  @Test
+  void aCompilerThatWaitsHoldsUpNoOrder() throws IOException {
+    Starvation starvation = new Starvation(proc);
+    thread(7, "C2 CompilerThre", 0, 0);
+    starvation.among(PIDS);
+    thread(7, "C2 CompilerThre", 0, 200);
+
+    assertThat(starvation.among(PIDS)).isEmpty();
+  }
+
+  private void thread(long pid, String name, long ranMs, long waitedMs) throws IOException {
     Path directory = Files.createDirectories(proc.resolve(pid + "/task/" + pid));
+    Files.writeString(directory.resolve("comm"), name + "\n");
     Files.writeString(directory.resolve("schedstat"), ranMs * MS + " " + waitedMs * MS + " 9\n");
   }
 }

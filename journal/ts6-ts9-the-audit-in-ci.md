@@ -1,0 +1,20 @@
+# TS6, TS7, TS9: what CI's audit missed, and what failed by chance
+
+Found by the review before this round. CI's audit gave no operator's command and hardly met the default failure timeout. It compared the books only after a run.
+
+**Now in the short set.** Two operated runs and one with both sites overloaded. From 16 cores, eight more runs at 40 ms, half of them operated. The set fails below
+least counts of takeovers, commands, halts and compared listings.
+
+**The books during faults.** The exchange writes `book.csv`, each change to what rests or is held. The audit asks both desks for positions, orders, exposure and the
+status throughout, and each answer must fit a moment within its stated age. `test_books.py` plants a lie for each rule.
+
+| What went wrong at first | Cause | Cure |
+|---|---|---|
+| The operated runs failed. | The audit's model of `rollback` predated upgrades that keep the jar. No run in CI had used it. | The model follows the manual. |
+| Positions seemed 2.7 s old under a stated age of 99 ms, at a load of 130. | Most likely the audit's clock, which started when the lab announced the open and not when the market opened. The workers were current. | The lab writes the open's time on the monotonic clock. The run has not failed so since. |
+| A strategy was shown waiting while its orders went out. | Its worker waited for a core for up to 195 ms in 200, so 40 ms leases lapsed between orders. | `waiting` must be shown twice in a row, by nodes that had their cores. |
+
+**Sleeps.** `DashboardTest` slept 1 s for the last reports, and now waits until no order rests, none is listed and no outbox holds one. `OperatingTest` slept 3 s
+before it cut North's power, and now waits until the audit has seen North for that long.
+
+**Open.** `BigSnapshotsCheck` judges a speed and needs 16 quiet cores, so CI still does not run it. `UnacknowledgedOrdersTest` needs its kill within 200 ms of the plan.

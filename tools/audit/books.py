@@ -1,0 +1,175 @@
+"""What the desks said while faults were in force, against the exchange's record of that time."""
+
+from __future__ import annotations
+
+import bisect
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+
+from .faults import ALLOWANCE_S, DISK_BLOCKS
+from .record import Record, Row, seconds
+from .starvation import Starvation
+from .watcher import Answer
+
+# A desk answers from a look that it began at most this long before.
+CACHED_S = 1.5
+# A strategy whose orders go out has a fresh one taken in every such span.
+BEAT_S = 0.6
+SENDING = ("trading", "reduce-only", "closed", "unknown")
+
+
+@dataclass(frozen=True)
+class Book:
+    """One strategy at the exchange: shares by symbol, and what rests by order ID."""
+
+    positions: Mapping[str, int]
+    resting: Mapping[str, int]
+
+
+class History:
+    """Every state that one strategy's book went through."""
+
+    def __init__(self) -> None:
+        self._times = [-math.inf]
+        self._books = [Book({}, {})]
+
+    def add(self, change: Row) -> None:
+        last, symbol = self._books[-1], change["symbol"]
+        held = {**last.positions, symbol: last.positions.get(symbol, 0) + int(change["bought"])}
+        resting = {**last.resting, change["order_id"]: int(change["leaves"])}
+        self._times.append(seconds(change["time_ns"]))
+        self._books.append(Book(_nonzero(held), _nonzero(resting)))
+
+    def between(self, start: float, end: float) -> list[Book]:
+        return self._books[bisect.bisect(self._times, start) - 1 : bisect.bisect(self._times, end)]
+
+
+def _nonzero(amounts: Mapping[str, int]) -> dict[str, int]:
+    return {key: amount for key, amount in amounts.items() if amount}
+
+
+def listings_are_true(record: Record) -> Iterator[str]:
+    """Each strategy's rows were the exchange's at some moment within the answer's stated age."""
+    histories: dict[str, History] = defaultdict(History)
+    for change in record.book:
+        histories[change["strategy"]].add(change)
+    names = record.workers.keys() | histories.keys()
+    # The exchange does not hear of positions that an operator sets.
+    given = {c.words[1] for c in record.commands if c.words[0] == "set-positions"}
+    for answer in (a for a in record.answers if "gaps" in a.body):
+        span = _span(record, answer, answer.body["ageMs"] / 1000)
+        books = {name: histories[name].between(*span) for name in sorted(names)}
+        if answer.route == "open-orders":
+            untrue = _orders(answer, books)
+        elif answer.route == "positions":
+            untrue = _positions(answer, {name: books[name] for name in books.keys() - given})
+        else:
+            untrue = _exposure(answer, books) if not given else iter(())
+        said = f"{answer.desk}'s {answer.route} at {answer.start:.2f} s"
+        for what in untrue:
+            yield f"{said}, {answer.body['ageMs']} ms old, had {what}"
+
+
+def _span(record: Record, answer: Answer, age: float) -> tuple[float, float]:
+    """When the exchange must have been in the state that an answer shows."""
+    start = answer.start - CACHED_S - age - record.report_delay - ALLOWANCE_S
+    # It publishes nothing that is not on its disk, so nobody can know of that yet.
+    for fault in sorted(record.faults, key=lambda fault: -fault.start):
+        if fault.hits("exchange") and fault.do == "slow-disk" and fault.start < answer.end:
+            start -= 2 * fault.amount if start < fault.end else 0
+        elif fault.hits("exchange") and fault.do in DISK_BLOCKS and fault.start < start < fault.end:
+            start = fault.start - ALLOWANCE_S
+    return start, answer.end + ALLOWANCE_S
+
+
+def _rows(answer: Answer, key: str, names: Mapping[str, object]) -> Iterator[tuple[str, list[Row]]]:
+    """Only an answer that admits a gap may leave a strategy out."""
+    for name in names:
+        rows = [row for row in answer.body[key] if row["strategy"] == name]
+        if rows or not answer.body["gaps"]:
+            yield name, rows
+
+
+def _positions(answer: Answer, books: Mapping[str, list[Book]]) -> Iterator[str]:
+    for name, rows in _rows(answer, "positions", books):
+        shown = _nonzero({row["symbol"]: int(row["quantity"]) for row in rows})
+        if all(book.positions != shown for book in books[name]):
+            yield f"positions of {name} that the exchange did not have then: {shown}"
+
+
+def _orders(answer: Answer, books: Mapping[str, list[Book]]) -> Iterator[str]:
+    """An order that waits for an answer may or may not rest. None that rests may be missing."""
+    for name, rows in _rows(answer, "orders", books):
+        listed = {row["orderId"] for row in rows}
+        settled = {r["orderId"]: int(r["leaves"]) for r in rows if r["state"] == "resting"}
+        if not any(
+            settled.items() <= book.resting.items() and book.resting.keys() <= listed
+            for book in books[name]
+        ):
+            yield f"orders of {name} that were not those at the exchange then"
+
+
+def _exposure(answer: Answer, books: Mapping[str, list[Book]]) -> Iterator[str]:
+    """Each strategy may be seen at a moment of its own, so a sum has only bounds."""
+    if answer.body["gaps"]:
+        return
+    shown = {row["symbol"]: row for row in answer.body["symbols"]}
+    held = {symbol for own in books.values() for book in own for symbol in book.positions}
+    for symbol in sorted(held | shown.keys()):
+        amounts = [[book.positions.get(symbol, 0) for book in own] for own in books.values()]
+        row = shown.get(symbol, {"net": 0, "long": 0, "short": 0})
+        for column, sign in (("long", 1), ("short", -1)):
+            sides = [[max(0, sign * amount) for amount in own] for own in amounts]
+            least, most = sum(map(min, sides)), sum(map(max, sides))
+            if not least <= row[column] <= most:
+                yield f"{row[column]} {column} in {symbol}, and the exchange {least} to {most}"
+        if row["net"] != row["long"] - row["short"]:
+            yield f"a net of {row['net']} in {symbol}, which is not long less short"
+
+
+def statuses_are_true(record: Record) -> Iterator[str]:
+    """`availability` checks that one shown as trading sends. This checks the rest."""
+    fences: dict[str, list[tuple[float, int]]] = defaultdict(list)
+    fresh: dict[str, list[float]] = defaultdict(list)
+    for row in (row for row in record.exchange if row["result"] == "accepted"):
+        time = seconds(row["time_ns"])
+        if row["event"] == "fence":
+            fences[row["strategy"]].append((time, int(row["epoch"])))
+        elif row["kind"] == "new" and time < seconds(row["cause_time_ns"]) + BEAT_S:
+            fresh[row["strategy"]].append(time)
+    cancelled = Counter(i["strategy"] for i in record.intents if i["outcome"] == "cancelled-unsent")
+    starvation = Starvation(record)
+    waited: set[tuple[str, str]] = set()
+    for answer in (a for a in record.answers if a.route == "status"):
+        start, end = answer.start - CACHED_S - ALLOWANCE_S, answer.end + ALLOWANCE_S
+        starved = starvation.of_status(answer.desk, start, end)
+        start -= starved
+        for shown in answer.body.get("strategies", ()):
+            name, state, epoch = shown["name"], shown["state"], shown["epoch"]
+            said = f"{answer.desk} at {answer.start:.2f} s showed {name}"
+            if state == "trading" and any(t < start and e > epoch for t, e in fences[name]):
+                yield f"{said} trading under epoch {epoch}, which the exchange had superseded"
+            site = record.grants.get((name, str(epoch)), "")
+            if state == "trading" and shown["emitter"] != site:
+                yield f"{said} trading from {shown['emitter']}, which did not hold epoch {epoch}"
+            # One look can fall between two leases, and many do if the nodes get no core.
+            lapse = (answer.desk, name) not in waited or starved >= record.failure_timeout
+            (waited.add if state == "waiting" else waited.discard)((answer.desk, name))
+            stopped = not lapse if state == "waiting" else state not in SENDING
+            if stopped and _flows(fresh[name], start - BEAT_S, end + BEAT_S):
+                yield f"{said} as {state}, while the exchange took its orders throughout"
+            if shown["cancelledUnsent"] > cancelled[name]:
+                yield f"{said} with more intents cancelled unsent than the log has"
+
+
+def _flows(times: list[float], start: float, end: float) -> bool:
+    beats = [start, *times[bisect.bisect(times, start) : bisect.bisect(times, end)], end]
+    return all(later - earlier < BEAT_S for earlier, later in zip(beats, beats[1:]))
+
+
+def compared(record: Record) -> int:
+    """How many listings amid faults admitted no gap, and so were held to all of the above."""
+    whole = (a for a in record.answers if a.body.get("gaps") == [])
+    return sum(any(f.start < a.start and a.end < f.over for f in record.faults) for a in whole)

@@ -1,0 +1,109 @@
+"""Each planted lie of a desk is caught, and what was true a moment ago is not."""
+
+from __future__ import annotations
+
+import unittest
+from dataclasses import replace
+from typing import Any
+
+from . import books, checker, runner
+from .faults import Fault
+from .record import Record
+from .test_checker import SECOND, expire, sound
+from .watcher import Answer
+
+# When, which order, shares bought, and what rests afterwards.
+CHANGES = ((1, "a1", 0, 10), (2, "a1", 4, 6), (6, "a1", 6, 0), (7, "a2", 0, 5), (15, "a2", -5, 0))
+
+
+def told(route: str, body: dict[str, Any], *faults: Fault, **sides: float) -> Record:
+    """At 10 s, `a` has held 10 shares for 4 s, and its order `a2` has rested for 3 s."""
+    record = sound(*faults, **sides)
+    for time, order, bought, leaves in CHANGES:
+        row = {"time_ns": time * SECOND, "order_id": order, "bought": bought, "leaves": leaves}
+        record.book.append({"strategy": "a", "symbol": "S"} | {k: str(v) for k, v in row.items()})
+    record.answers = [Answer(10, 10.1, "north.desk", route, body)]
+    return record
+
+
+def lies(route: str, key: str, rows: list[Any], *faults: Fault, **more: Any) -> bool:
+    body = {key: rows, "gaps": [], "ageMs": 0} | more
+    return "books" in checker.breaches(told(route, body, *faults))
+
+
+def holds(quantity: int, *faults: Fault, **more: Any) -> bool:
+    rows = [{"strategy": "a", "symbol": "S", "quantity": quantity}] if quantity else []
+    return lies("positions", "positions", rows, *faults, **more)
+
+
+def status(**shown: Any) -> dict[str, Any]:
+    usual = {"name": "a", "state": "trading", "emitter": "north", "epoch": 1, "cancelledUnsent": 0}
+    return {"strategies": [usual | shown]}
+
+
+class BooksTest(unittest.TestCase):
+    def test_a_position_was_the_exchanges_within_the_stated_age(self) -> None:
+        self.assertFalse(holds(10))
+        self.assertTrue(holds(11))
+        self.assertTrue(holds(5), "that is yet to come")
+        self.assertTrue(holds(4))
+        self.assertFalse(holds(4, ageMs=4000))
+
+    def test_a_gap_excuses_a_missing_row_and_no_false_one(self) -> None:
+        self.assertTrue(holds(0))
+        self.assertFalse(holds(0, gaps=["lane 0 has no leader"]))
+        self.assertTrue(holds(4, gaps=["lane 0 has no leader"]))
+
+    def test_nobody_knows_what_the_exchange_could_not_save(self) -> None:
+        self.assertFalse(holds(4, Fault("disk-stall", "exchange", 5.9, 12)))
+        self.assertTrue(holds(4, Fault("disk-stall", "north.log", 5.9, 12)))
+
+    def test_the_orders_are_those_that_rest(self) -> None:
+        def order(name: str, leaves: int, state: str = "resting") -> dict[str, Any]:
+            return {"strategy": "a", "orderId": name, "leaves": leaves, "state": state}
+
+        for rows, wrong in (
+            ([order("a2", 5)], False),
+            ([order("a2", 5, "cancelling"), order("a3", 1, "pending")], False),
+            ([], True),
+            ([order("a2", 4)], True),
+            ([order("a1", 6), order("a2", 5)], True),
+        ):
+            self.assertEqual(wrong, lies("open-orders", "orders", rows), rows)
+
+    def test_exposure_adds_the_positions_up(self) -> None:
+        def total(net: int, long: int, short: int) -> list[dict[str, Any]]:
+            return [{"symbol": "S", "net": net, "long": long, "short": short}]
+
+        self.assertFalse(lies("exposure", "symbols", total(10, 10, 0)))
+        for rows in ([], total(4, 4, 0), total(10, 12, 2), total(9, 10, 0)):
+            self.assertTrue(lies("exposure", "symbols", rows), rows)
+
+    def test_the_status_fits_the_exchanges_record(self) -> None:
+        for shown, south_from, breach in (
+            ({}, 99, ""),
+            ({}, 9, ""),
+            ({}, 5, "superseded"),
+            ({"emitter": "south"}, 99, "did not hold"),
+            ({"cancelledUnsent": 1}, 99, "more intents cancelled"),
+            ({"state": "halted"}, 99, "took its orders throughout"),
+            ({"state": "unknown"}, 5, ""),
+        ):
+            record = told("status", status(**shown), south_from=south_from)
+            record.grants = {("a", "1"): "north", ("a", "2"): "south"}
+            found = " ".join(books.statuses_are_true(record))
+            self.assertEqual(bool(breach), bool(found), found)
+            self.assertIn(breach, found)
+
+    def test_a_strategy_that_sends_is_not_shown_waiting_twice_in_a_row(self) -> None:
+        record = told("status", status(state="waiting"))
+        self.assertFalse(any(books.statuses_are_true(record)))
+        record.answers.append(replace(record.answers[0], start=10.5, end=10.6))
+        self.assertTrue(any(books.statuses_are_true(record)))
+        expire(record, "a", 9, 9)
+        self.assertFalse(any(books.statuses_are_true(record)))
+
+    def test_a_set_of_runs_that_exercised_too_little_fails(self) -> None:
+        results = [runner.Result(name, hazards={"halts": 1}) for name in "ab"]
+        self.assertEqual([], runner.shortfalls(results, {"halts": 2}))
+        self.assertEqual(2, len(runner.shortfalls(results, {"halts": 3, "takeovers": 1})))
