@@ -64,6 +64,7 @@ class MaintenanceTest {
     restart("witness", "north.log");
     restart("north.log", "witness");
     aWorkerStaysInMaintenanceWhenItsLogNodeComesOut();
+    anEndNamesTheHandoverThatItLeaves();
     replaceSouthLog();
     cluster.run("maintenance begin exchange").refused("nothing can stand in");
 
@@ -107,6 +108,14 @@ class MaintenanceTest {
     cluster.run("maintenance end north.log").succeeded();
     assertThat(cluster.run("status").out()).contains("drained  north.worker1", "0 from north");
     cluster.run("maintenance end north.worker1").succeeded();
+  }
+
+  private void anEndNamesTheHandoverThatItLeaves() {
+    cluster.run("handover north.worker1").succeeded();
+    Outcome nothingEnded = cluster.run("maintenance end north.worker1");
+    assertThat(nothingEnded.out()).contains("was not in maintenance", "STILL HANDED OVER");
+    assertThat(nothingEnded.exitCode()).isEqualTo(1);
+    cluster.run("handover north.worker1 --undo").succeeded();
   }
 
   /** North dials South, so it must learn the new address. Then the old machine comes back. */

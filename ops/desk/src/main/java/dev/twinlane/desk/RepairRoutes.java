@@ -5,6 +5,7 @@ import dev.twinlane.admin.client.Maintenance;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Route;
+import dev.twinlane.io.Names;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -45,8 +46,25 @@ public record RepairRoutes(Desk desk) {
   }
 
   private Reply end(End body, String user) throws IOException {
-    new Maintenance(desk.operator(), body.node, user)
-        .end(Basis.of(desk.operator(), body.seen), Timeouts.of(body.timeoutSeconds, 600));
-    return Reply.message(body.node + " is caught up and back at work.");
+    Maintenance maintenance = new Maintenance(desk.operator(), body.node, user);
+    Basis seen = Basis.of(desk.operator(), body.seen);
+    boolean begun = desk.views().fresh().health().maintenance().contains(body.node);
+    maintenance.end(seen, Timeouts.of(body.timeoutSeconds, 600));
+    List<String> idle =
+        desk.views().fresh().health().handedOver().stream()
+            .filter(worker -> Names.siteOf(worker).equals(Names.siteOf(body.node)))
+            .filter(worker -> Names.workerOf(body.node) == 0 || worker.equals(body.node))
+            .toList();
+    if (idle.isEmpty()) {
+      return Reply.message(body.node + " is caught up and back at work.");
+    }
+    // The log holds a maintenance that an older release began as a handover.
+    String text =
+        body.node
+            + (begun ? " is caught up and out of maintenance." : " was not in maintenance.")
+            + " STILL HANDED OVER, until twinlane handover --undo: "
+            + String.join(", ", idle)
+            + ".";
+    return new Reply(new Reply.Message(text), () -> List.of(text), begun);
   }
 }
