@@ -39,8 +39,12 @@ public sealed interface PeerMessage {
    */
   record Mend(long from, long last, long commit, long commitTerm) implements PeerMessage {}
 
-  /** Stands in for the log up to {@code base}, which the sender has trimmed. */
-  record Summary(long base, long baseTerm, long keepFrom, byte[] bytes) implements PeerMessage {
+  /**
+   * Stands in for the log up to {@code base}, which the sender has trimmed.
+   *
+   * @param floor the sender's, after which the witness should still have the log
+   */
+  record Summary(long base, long baseTerm, long keepFrom, long floor, byte[] bytes) implements PeerMessage {
     public Summary {
       MalformedException.check(
           base >= 0

@@ -5,9 +5,15 @@ import dev.twinlane.log.frame.BatchFrame;
 import dev.twinlane.log.store.LogStore;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches a better log than its own: while recovering, and from the witness before standing. */
+/**
+ * Fetches a better log than its own: while recovering, and from the witness before standing or when
+ * the other site no longer has it.
+ */
 final class Puller {
   private static final int PATIENCE_TIMEOUTS = 10;
+
+  /** Twice the time after which a leader sends its summary again. */
+  private static final int DETOUR_TIMEOUTS = 4;
 
   private final Member member;
   private final LogStore store;
@@ -21,6 +27,12 @@ final class Puller {
   /** When the request in flight is given up, or 0 if there is none. */
   private long giveUpAtNs;
 
+  /** Until then the witness is asked for what the other site would replace with its summary. */
+  private long detourUntilNs;
+
+  /** Whether the witness's last answer did not continue this log. */
+  private boolean witnessLacksNext;
+
   Puller(Member member) {
     this.member = member;
     this.store = member.store;
@@ -32,7 +44,8 @@ final class Puller {
   }
 
   void poll(boolean wantMore) {
-    wanted = wantMore;
+    boolean detour = member.nowNs < detourUntilNs;
+    wanted = wantMore || detour;
     if (!wanted) {
       drop();
       return;
@@ -44,7 +57,7 @@ final class Puller {
       return;
     }
     if (source == null || !source.isAhead()) {
-      boolean eitherWillDo = member.recovering();
+      boolean eitherWillDo = member.recovering() && !detour;
       source = eitherWillDo && usable(0) ? member.peers[0] : usable(1) ? member.peers[1] : null;
       from = store.last() + 1;
     }
@@ -78,6 +91,10 @@ final class Puller {
       return;
     }
     giveUpAtNs = 0;
+    if (peer.site == null) {
+      boolean skips = shipment.floor() > store.commit() && from <= store.commit() + 1;
+      witnessLacksNext = skips && agreed < from && !lacksRoom;
+    }
     if (agreed >= from) {
       from = agreed + 1;
     } else if (from > store.commit() + 1) {
@@ -93,10 +110,25 @@ final class Puller {
         summary.baseTerm() <= member.ballot.term(), "a summary is from a term to come");
     if (member.site == null) {
       startFrom(summary);
+    } else if (witnessKeepsWhatItSkips(summary)) {
+      detourUntilNs = member.nowNs + DETOUR_TIMEOUTS * member.limits.timeoutNs;
+      forget(member.peers[0]);
     } else {
       member.seat.checkSummary(summary.bytes());
       member.summaries.install(summary, () -> startFrom(summary));
     }
+  }
+
+  /**
+   * Past the floor, entries that the other site's archive has lost are left only at the witness,
+   * which drops them once this site has started again after them. So a silent one is waited for.
+   */
+  private boolean witnessKeepsWhatItSkips(PeerMessage.Summary summary) {
+    Peer witness = member.peers[1];
+    return summary.floor() <= store.last()
+        && !store.matches(summary.base(), summary.baseTerm())
+        && !member.lacksSummary()
+        && (!witness.inTouch() || (witness.isAhead() && !witnessLacksNext));
   }
 
   /** The base is committed, so a log that lacks it holds nothing that could still be needed. */
@@ -107,6 +139,7 @@ final class Puller {
       member.election.resign("its log is out of date");
       member.follower.forget();
       store.restartAfter(summary.base(), summary.baseTerm());
+      witnessLacksNext = false;
     } else {
       store.commit(summary.base());
       LogStore.Damage damage = store.damage();

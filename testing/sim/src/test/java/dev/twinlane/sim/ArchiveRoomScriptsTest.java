@@ -9,12 +9,16 @@ import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.health.WitnessRoom;
+import dev.twinlane.fakes.FakeDisk;
 import dev.twinlane.fakes.FakeVolume;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Trading lasts for as long as the archives have room, and what is in them counts. */
 class ArchiveRoomScriptsTest {
@@ -55,6 +59,49 @@ class ArchiveRoomScriptsTest {
         (AdminMessage.WitnessStatus) script.ask(Names.WITNESS, new AdminMessage.GetStatus(false));
     assertThat(script.lane(SOUTH_LOG).member().firstPosition()).isGreaterThan(lastHeld + 1000);
     assertThat(witness.lanes().get(0).firstPosition()).isLessThan(lastHeld + 1000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"wiped, false", "wiped, true", "rotten, false", "rotten, true", "away, false"})
+  void siteThatReturnsGetsFromTheWitnessWhatTheSurvivorsArchiveCannotGive(
+      String harm, boolean rebooted) throws IOException {
+    Script script = onSmallDisks(setting(1));
+    long lastHeld = script.lane(NORTH_LOG).member().lastPosition();
+    if (rebooted) {
+      script.powerOff(18_000, NORTH_LOG, NORTH_WORKER);
+    } else {
+      script.node(NORTH_LOG).pauseFor(18 * SECOND_NS);
+    }
+    script.runMs(12_000);
+    assertThat(script.lane(SOUTH_LOG).member().firstPosition()).isGreaterThan(lastHeld + 1000);
+    FakeDisk archive = script.firstLane(SOUTH_LOG).archive();
+    switch (harm) {
+      case "wiped" -> archive.deleteAll("lane0-");
+      case "rotten" -> segmentsInSouthsArchive(script).stream()
+          .filter(name -> Long.parseLong(name.split("-at|-to", -1)[1]) > lastHeld + 200)
+          .forEach(name -> archive.flipBit(name, 5000, 0));
+      default -> script.node(SOUTH_LOG).takeArchiveAway(true);
+    }
+    script.runMs(6_000);
+    script.finish();
+    script.runMs(3000);
+
+    assertThat(script.node(NORTH_LOG).notes()).noneMatch(note -> note.contains("starting again"));
+    SecondCopyScriptsTest.assertWhole(script, NORTH_LOG);
+  }
+
+  @Test
+  void siteThatReturnsTakesASummaryIfTheWitnessHasLostThatLogToo() {
+    Script script = onSmallDisks(setting(1));
+    script.node(NORTH_LOG).pauseFor(18 * SECOND_NS);
+    script.runMs(12_000);
+    script.firstLane(SOUTH_LOG).archive().deleteAll("lane0-");
+    script.runMs(3000);
+    script.powerOff(100, Names.WITNESS);
+    script.node(Names.WITNESS).data().wipe();
+    script.runMs(3000);
+
+    script.finish();
   }
 
   @Test

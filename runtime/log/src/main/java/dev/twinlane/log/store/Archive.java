@@ -70,9 +70,13 @@ public final class Archive {
             && keeper.takesMore(environment.nowNs()));
   }
 
+  boolean keepsTrimmed() {
+    return keeper != null;
+  }
+
   /** See {@link LogStore#servedFrom}. */
   long servedFrom(long floor) {
-    if (keeper == null || floor + 1 >= store.first()) {
+    if (keeper == null || floor + 1 >= store.first() || window.failing()) {
       return store.first();
     }
     long readable = Math.max(keeper.oldestPosition(), window.unreadable() + 1);
@@ -82,9 +86,10 @@ public final class Archive {
   /** Like {@link BatchCursor#peek}, but from {@link LogStore#servedFrom} on. */
   public @Nullable BatchView peekForPeer(BatchCursor cursor) {
     long position = cursor.position();
-    return position < store.first() && position >= store.servedFrom()
-        ? window.peek(position)
-        : cursor.peek();
+    if (position >= store.first()) {
+      return cursor.peek();
+    }
+    return position >= store.servedFrom() ? window.peek(position) : null;
   }
 
   public void removeOldest() {

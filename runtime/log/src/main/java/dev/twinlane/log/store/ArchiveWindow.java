@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class ArchiveWindow {
   private static final int LOADS = 3;
   private static final int TRANSFERS_A_LOAD = 2;
-  private static final long RETRY_NS = 500_000_000L;
+  private static final long RETRY_NS = 2_000_000_000L;
 
   private final LogStore store;
   private final BatchView view = new BatchView();
@@ -36,6 +36,11 @@ final class ArchiveWindow {
     return unreadable;
   }
 
+  /** Returns whether the archive has lately failed, so that the witness should be asked instead. */
+  boolean failing() {
+    return store.archive.nowNs() < retryAtNs;
+  }
+
   /** Returns the batch that holds a position, or null if it is not loaded yet. */
   @Nullable BatchView peek(long position) {
     for (NavigableMap<Long, byte[]> load : loads) {
@@ -44,7 +49,7 @@ final class ArchiveWindow {
         return view;
       }
     }
-    if (!loading && store.archive.nowNs() >= retryAtNs) {
+    if (!loading && !failing()) {
       loading = true;
       int bytes = TRANSFERS_A_LOAD * store.limits.transferBytes;
       store.archive.fetch(position, store.commit(), bytes, found -> onLoaded(position, found));
