@@ -35,6 +35,11 @@ record Positions(List<Span> spans) {
     return spans.isEmpty();
   }
 
+  /** Returns the highest, or 0. */
+  long last() {
+    return isEmpty() ? 0 : spans.get(spans.size() - 1).last();
+  }
+
   boolean covers(long first, long last) {
     return spans.stream().anyMatch(span -> span.holds(first) && span.holds(last));
   }

@@ -9,6 +9,7 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Names;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.log.store.Archive;
+import dev.twinlane.log.store.ReadBackPass;
 import dev.twinlane.log.store.Span;
 import dev.twinlane.trail.TrailFileName.Kind;
 import java.io.IOException;
@@ -37,6 +38,7 @@ public final class TrailMirror {
   private final TrailShelf shelf;
   private final Background background;
   private final Dialer dialer;
+  private final ReadBackPass pass = new ReadBackPass();
   private final int lane;
   private final long bytesPerSecond;
   private TrailShelf.Stock stock = TrailShelf.Stock.NONE;
@@ -86,9 +88,15 @@ public final class TrailMirror {
     return wanted(Kind.TRAIL).plus(wanted(Kind.CAUSES)).spans();
   }
 
-  /** Has the volumes looked at now. */
+  /** Has the volumes looked at now, and read back. */
   public void lookAgain() {
+    pass.ask(environment.nowNs());
     lookAtNs = 0;
+  }
+
+  /** Returns whether some of them are still to be read. */
+  public boolean readingBack() {
+    return pass.underWay();
   }
 
   /** Call it while the log serves. Returns when to poll again. */
@@ -117,7 +125,9 @@ public final class TrailMirror {
   }
 
   private Positions gaps(Kind kind, TrailShelf.Stock held) {
-    return Positions.of(1, log.oldestPosition() - 1).minus(held.of(kind));
+    // What the log should still hold is a gap too, if it turned out to be damaged.
+    long last = Math.max(log.oldestPosition() - 1, held.of(kind).last());
+    return Positions.of(1, last).minus(held.of(kind));
   }
 
   private Positions wanted(Kind kind) {
@@ -144,9 +154,14 @@ public final class TrailMirror {
     Span recent = new Span(log.oldestPosition(), log.commitPosition());
     Positions logged =
         Positions.of(Stream.concat(log.spansBeforeGap().stream(), Stream.of(recent)));
+    ReadBackPass.Step step = pass.next();
     background.submit(
-        () -> attempt(() -> shelf.look(logged, hasRoom)),
-        found -> {
+        () -> attempt(() -> new Look(shelf.readBack(step), shelf.look(logged, hasRoom))),
+        look -> {
+          long nowNs = environment.nowNs();
+          look.ifPresentOrElse(
+              done -> pass.onStep(step, done.unread, nowNs), () -> pass.onFailure(nowNs));
+          Optional<TrailShelf.Stock> found = look.map(Look::stock);
           looking = false;
           looked |= found.isPresent();
           mayLack = true;
@@ -154,9 +169,12 @@ public final class TrailMirror {
           lastSeen = found.orElse(lastSeen);
           stock.damaged().forEach(text -> environment.alarm(text + "; getting a sound copy"));
           rescue.archivedHere = stock.archivedTrail();
-          lookAtNs = environment.nowNs() + Archive.lookIntervalNs(stock.files());
+          boolean hurry = pass.underWay() && look.isPresent();
+          lookAtNs = nowNs + (hurry ? ReadBackPass.PAUSE_NS : Archive.lookIntervalNs(stock.files()));
         });
   }
+
+  private record Look(int unread, TrailShelf.Stock stock) {}
 
   /** Asks for the next piece of the volume on its way, or else for another volume. */
   private void get(long nowNs) {

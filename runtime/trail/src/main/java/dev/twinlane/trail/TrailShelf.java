@@ -2,6 +2,7 @@ package dev.twinlane.trail;
 
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
+import dev.twinlane.log.store.ReadBackPass;
 import dev.twinlane.log.store.Span;
 import dev.twinlane.log.store.StoredLog;
 import dev.twinlane.trail.TrailFileName.Kind;
@@ -38,6 +39,9 @@ final class TrailShelf {
 
   /** What the log was meant to hold, and did not. */
   private Positions barren = Positions.NONE;
+
+  /** The names of the volumes that a {@link ReadBackPass} has yet to read. */
+  private final Set<String> unread = new HashSet<>();
 
   private Disk receiving;
   private int checked;
@@ -90,6 +94,29 @@ final class TrailShelf {
     this.lane = lane;
     this.archivist = archivist;
     log = new StoredLog(List.of(data.readOnly(), archive.readOnly()), lane);
+  }
+
+  /** Takes a step of a {@link ReadBackPass}, and returns how many volumes are still unread. */
+  int readBack(ReadBackPass.Step step) throws IOException {
+    if (step == ReadBackPass.Step.NONE) {
+      return 0;
+    }
+    List<Shelved> all = new ArrayList<>(volumes(Kind.TRAIL));
+    all.addAll(volumes(Kind.CAUSES));
+    if (step == ReadBackPass.Step.GO_ON) {
+      all.removeIf(shelved -> !unread.contains(shelved.spine().name()));
+    }
+    unread.clear();
+    long bytes = 0;
+    for (Shelved shelved : all) {
+      if (bytes < ReadBackPass.STEP_BYTES) {
+        bytes += Math.max(Pages.PAGE_BYTES, shelved.bytes());
+        isSound(shelved);
+      } else {
+        unread.add(shelved.spine().name());
+      }
+    }
+    return unread.size();
   }
 
   /** Reads the next volume back, and says what is here, given what the log holds. */

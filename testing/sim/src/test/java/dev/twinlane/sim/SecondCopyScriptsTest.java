@@ -8,11 +8,13 @@ import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.health.Cover;
+import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.fakes.FakeDisk;
 import dev.twinlane.fakes.FakeVolume;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.SmallFiles;
+import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.trail.StoredTrail;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.wire.Order;
@@ -136,6 +138,31 @@ class SecondCopyScriptsTest {
   }
 
   @Test
+  void readBackEndsOnlyOnceRotInTheTrailAndInALargeDataSetIsFound() {
+    Script script = afterTrims(1);
+    byte[] data = new byte[6 << 20];
+    script.submit(
+        script.change(draft -> draft.data.put("large", StrategyCode.hash(data))),
+        new Operator.Files(List.of(), List.of(data)));
+    script.runMs(3000);
+    FakeDisk files = script.firstLane(SOUTH_LOG).archive();
+    List<String> rotten =
+        files.list().stream()
+            .filter(name -> name.matches("data.*|lane0-at1-to.*trail1"))
+            .toList();
+    rotten.forEach(name -> files.flipBit(name, name.startsWith("data") ? 5 << 20 : 100, 0));
+
+    script.ask(SOUTH_LOG + "/0", new AdminMessage.ReadBack());
+    script.runMs(10);
+    for (int looks = 0; !cover(script, NORTH_LOG).unread().isEmpty(); looks++) {
+      assertThat(looks).isLessThan(500);
+    }
+    assertThat(rotten)
+        .hasSize(2)
+        .allMatch(name -> script.node(SOUTH_LOG).alarms().stream().anyMatch(a -> a.contains(name)));
+  }
+
+  @Test
   void workerGetsAJarThatItsSiteHasLostAndCannotStore() {
     Script script = new Script(setting(1));
     script.node(SOUTH_LOG).archive().wipe();
@@ -214,8 +241,12 @@ class SecondCopyScriptsTest {
   }
 
   private static List<String> ifLost(Script script, String node) {
+    return cover(script, node).ifLost();
+  }
+
+  private static Cover cover(Script script, String node) {
     script.health();
-    return new Cover(script.stage.plan.topology(), node, script.stage.operator.survey()).ifLost();
+    return new Cover(script.stage.plan.topology(), node, script.stage.operator.survey());
   }
 
   private static void awaitLeaveToLose(Script script, String node) {

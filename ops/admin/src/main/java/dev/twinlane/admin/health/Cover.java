@@ -46,16 +46,21 @@ public record Cover(Topology topology, String node, Survey survey) {
         .toList();
   }
 
-  /** Is any of the {@link #keepers} still reading its log back? */
+  /** Is any of the {@link #keepers} still reading its copies back? */
   public List<String> unread() {
-    return keepers().stream()
-        .filter(survey.lanes()::containsKey)
-        .flatMap(
-            endpoint ->
-                Objects.requireNonNull(survey.lanes().get(endpoint)).member().troubles().stream()
-                    .filter(trouble -> trouble.kind() == Trouble.Kind.LOG_UNREAD)
-                    .map(trouble -> endpoint + ": " + trouble.text()))
-        .toList();
+    List<String> obstacles = new ArrayList<>();
+    for (String endpoint : keepers()) {
+      LaneStatus view = survey.lanes().get(endpoint);
+      if (view != null) {
+        view.member().troubles().stream()
+            .filter(trouble -> trouble.kind() == Trouble.Kind.LOG_UNREAD)
+            .forEach(trouble -> obstacles.add(endpoint + ": " + trouble.text()));
+        if (view.retention().readingBack()) {
+          obstacles.add(endpoint + " is still reading its jars, data sets and audit trail back");
+        }
+      }
+    }
+    return obstacles;
   }
 
   /** Could the others carry all of the node's work? */

@@ -14,6 +14,7 @@ import java.util.List;
  *     that is not known
  * @param filling the strategies for which the data disk is low, since only its log can rebuild them
  * @param lackingTrail the positions whose audit trail only the other site may have
+ * @param readingBack whether it is still reading its jars, data sets and trail back, as it was asked
  */
 public record Retention(
     List<Integer> unrestorable,
@@ -21,9 +22,10 @@ public record Retention(
     List<Holder> holders,
     long secondsLeft,
     List<Integer> filling,
-    List<Span> lackingTrail) {
+    List<Span> lackingTrail,
+    boolean readingBack) {
   public static final Retention NONE =
-      new Retention(List.of(), List.of(), List.of(), -1, List.of(), List.of());
+      new Retention(List.of(), List.of(), List.of(), -1, List.of(), List.of(), false);
 
   /**
    * A worker or a strategy that keeps the log from being trimmed.

@@ -241,7 +241,8 @@ final class LogRetention {
             .toList(),
         room.secondsLeft(state.keepFrom()),
         filling(state, nowNs),
-        mirror.lacking());
+        mirror.lacking(),
+        artifacts.readingBack() || mirror.readingBack());
   }
 
   /** Returns the strategies whose last starts keep a data disk that is low from being trimmed. */

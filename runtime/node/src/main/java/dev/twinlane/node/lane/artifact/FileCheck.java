@@ -3,6 +3,7 @@ package dev.twinlane.node.lane.artifact;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
+import dev.twinlane.log.store.ReadBackPass;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -35,8 +36,9 @@ final class FileCheck {
    * What one look found, as hashes.
    *
    * @param files how many of any kind the directory has
+   * @param unread those that this pass has yet to read
    */
-  record Findings(Set<String> present, Set<String> sound, Set<String> spoiled, int files) {}
+  record Findings(Set<String> present, Set<String> sound, Set<String> spoiled, int files, Set<String> unread) {}
 
   /** {@code contentAt} is where in a file the hashed bytes start. */
   FileCheck(Disk disk, String prefix, int contentAt) {
@@ -46,24 +48,30 @@ final class FileCheck {
   }
 
   /** Finds nothing if the directory cannot be listed. */
-  Optional<Findings> look(boolean newPass) {
+  Optional<Findings> look(boolean newPass, ReadBackPass.Step step) {
     List<String> names;
     try {
       names = disk.list();
     } catch (IOException away) {
       return Optional.empty();
     }
-    Findings found = new Findings(new TreeSet<>(), new TreeSet<>(), new TreeSet<>(), names.size());
+    Findings found = new Findings(new TreeSet<>(), new TreeSet<>(), new TreeSet<>(), names.size(), new TreeSet<>());
     names.stream()
         .filter(name -> name.startsWith(prefix))
         .forEach(name -> found.present.add(name.substring(prefix.length())));
-    if (unread.isEmpty() && (++looks >= LOOKS_A_PASS || newPass)) {
+    if (step == ReadBackPass.Step.BEGIN) {
+      unread.clear();
+      rewind();
+    }
+    if (unread.isEmpty() && (++looks >= LOOKS_A_PASS || newPass || step == ReadBackPass.Step.BEGIN)) {
       looks = 0;
       unread.addAll(found.present);
     }
-    for (long left = BYTES_A_LOOK; left > 0 && !unread.isEmpty(); ) {
+    long left = step == ReadBackPass.Step.NONE ? BYTES_A_LOOK : ReadBackPass.STEP_BYTES;
+    while (left > 0 && !unread.isEmpty()) {
       left -= readOn(unread.element(), left, found);
     }
+    found.unread.addAll(unread);
     return Optional.of(found);
   }
 
@@ -88,8 +96,12 @@ final class FileCheck {
     }
     long bytes = offset - from;
     unread.remove();
+    rewind();
+    return bytes;
+  }
+
+  private void rewind() {
     digest.reset();
     offset = 0;
-    return bytes;
   }
 }

@@ -7,6 +7,7 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.log.store.Archive;
+import dev.twinlane.log.store.ReadBackPass;
 import dev.twinlane.node.link.ArtifactClient;
 import java.io.IOException;
 import java.util.HashSet;
@@ -27,6 +28,7 @@ abstract class FileStore implements Agent, LinkHandler, ArtifactSweeper.Shelf {
   private final Environment environment;
   private final String prefix;
   private final FileCheck check;
+  private final ReadBackPass pass = new ReadBackPass();
 
   /** What was stored and then found missing or damaged, until a sound copy is here again. */
   private final Set<String> lost = new HashSet<>();
@@ -72,7 +74,8 @@ abstract class FileStore implements Agent, LinkHandler, ArtifactSweeper.Shelf {
       looking = true;
       boolean anew = newPass || !lost.isEmpty();
       newPass = false;
-      background.submit(() -> check.look(anew), this::onLooked);
+      ReadBackPass.Step step = pass.next();
+      background.submit(() -> check.look(anew, step), found -> onLooked(step, found));
     }
     return Math.min(relay.poll(nowNs), nowNs < fetchAtNs ? fetchAtNs : peer().poll(nowNs));
   }
@@ -94,15 +97,28 @@ abstract class FileStore implements Agent, LinkHandler, ArtifactSweeper.Shelf {
 
   /** Has the files looked at now, and read back. */
   public final void lookAgain() {
+    pass.ask(environment.nowNs());
     lookAtNs = 0;
-    newPass = true;
   }
 
-  private void onLooked(Optional<FileCheck.Findings> found) {
+  /** Returns whether some of them are still to be read. */
+  final boolean readingBack() {
+    return pass.underWay();
+  }
+
+  private void onLooked(ReadBackPass.Step step, Optional<FileCheck.Findings> look) {
+    long nowNs = environment.nowNs();
     looking = false;
-    int files = found.map(FileCheck.Findings::files).orElse(0);
-    lookAtNs = newPass ? 0 : environment.nowNs() + Archive.lookIntervalNs(files);
-    found.ifPresentOrElse(this::onFound, this::onAway);
+    if (look.isEmpty()) {
+      lookAtNs = nowNs + Archive.lookIntervalNs(0);
+      pass.onFailure(nowNs);
+      onAway();
+      return;
+    }
+    FileCheck.Findings found = look.get();
+    pass.onStep(step, found.unread().size(), nowNs);
+    lookAtNs = nowNs + (pass.underWay() ? ReadBackPass.PAUSE_NS : Archive.lookIntervalNs(found.files()));
+    onFound(found);
   }
 
   private void onAway() {

@@ -48,6 +48,11 @@ public final class NeededArtifacts {
         .toList();
   }
 
+  /** Returns whether files are being read back on request. */
+  public boolean readingBack() {
+    return stores.stream().anyMatch(FileStore::readingBack);
+  }
+
   private boolean has(String hash) {
     return stores.stream().anyMatch(store -> store.has(hash));
   }
