@@ -44,7 +44,8 @@ public sealed interface PeerMessage {
    *
    * @param floor the sender's, after which the witness should still have the log
    */
-  record Summary(long base, long baseTerm, long keepFrom, long floor, byte[] bytes) implements PeerMessage {
+  record Summary(long base, long baseTerm, long keepFrom, long floor, byte[] bytes)
+      implements PeerMessage {
     public Summary {
       MalformedException.check(
           base >= 0

@@ -285,7 +285,8 @@ class RulesTest implements ReplicatedLog.Owner {
     act(
         north,
         puppet ->
-            puppet.send(PeerMessage.CODEC.toBytes(new PeerMessage.Summary(5, 1, 6, 5, new byte[1]))));
+            puppet.send(
+                PeerMessage.CODEC.toBytes(new PeerMessage.Summary(5, 1, 6, 5, new byte[1]))));
 
     assertThat(southNode.alarms()).anyMatch(alarm -> alarm.contains("unreadable summary"));
     assertThat(south.agent().lastPosition()).isEqualTo(1);

@@ -170,7 +170,8 @@ public final class TrailMirror {
           stock.damaged().forEach(text -> environment.alarm(text + "; getting a sound copy"));
           rescue.archivedHere = stock.archivedTrail();
           boolean hurry = pass.underWay() && look.isPresent();
-          lookAtNs = nowNs + (hurry ? ReadBackPass.PAUSE_NS : Archive.lookIntervalNs(stock.files()));
+          lookAtNs =
+              nowNs + (hurry ? ReadBackPass.PAUSE_NS : Archive.lookIntervalNs(stock.files()));
         });
   }
 

@@ -77,9 +77,10 @@ class ArchiveRoomScriptsTest {
     FakeDisk archive = script.firstLane(SOUTH_LOG).archive();
     switch (harm) {
       case "wiped" -> archive.deleteAll("lane0-");
-      case "rotten" -> segmentsInSouthsArchive(script).stream()
-          .filter(name -> Long.parseLong(name.split("-at|-to", -1)[1]) > lastHeld + 200)
-          .forEach(name -> archive.flipBit(name, 5000, 0));
+      case "rotten" ->
+          segmentsInSouthsArchive(script).stream()
+              .filter(name -> Long.parseLong(name.split("-at|-to", -1)[1]) > lastHeld + 200)
+              .forEach(name -> archive.flipBit(name, 5000, 0));
       default -> script.node(SOUTH_LOG).takeArchiveAway(true);
     }
     script.runMs(6_000);

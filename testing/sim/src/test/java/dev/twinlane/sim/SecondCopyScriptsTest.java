@@ -147,9 +147,7 @@ class SecondCopyScriptsTest {
     script.runMs(3000);
     FakeDisk files = script.firstLane(SOUTH_LOG).archive();
     List<String> rotten =
-        files.list().stream()
-            .filter(name -> name.matches("data.*|lane0-at1-to.*trail1"))
-            .toList();
+        files.list().stream().filter(name -> name.matches("data.*|lane0-at1-to.*trail1")).toList();
     rotten.forEach(name -> files.flipBit(name, name.startsWith("data") ? 5 << 20 : 100, 0));
 
     script.ask(SOUTH_LOG + "/0", new AdminMessage.ReadBack());

@@ -46,7 +46,8 @@ public final class Summaries {
   }
 
   public PeerMessage.Summary message() {
-    return new PeerMessage.Summary(store.first() - 1, store.baseTerm(), stored.keepFrom(), store.floor(), bytes());
+    return new PeerMessage.Summary(
+        store.first() - 1, store.baseTerm(), stored.keepFrom(), store.floor(), bytes());
   }
 
   /** Stores the owner's summary. Of those that wait, only the newest is kept. */

@@ -14,7 +14,8 @@ import java.util.List;
  *     that is not known
  * @param filling the strategies for which the data disk is low, since only its log can rebuild them
  * @param lackingTrail the positions whose audit trail only the other site may have
- * @param readingBack whether it is still reading its jars, data sets and trail back, as it was asked
+ * @param readingBack whether it is still reading its jars, data sets and trail back, as it was
+ *     asked
  */
 public record Retention(
     List<Integer> unrestorable,

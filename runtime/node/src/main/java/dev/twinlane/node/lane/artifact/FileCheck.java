@@ -38,7 +38,8 @@ final class FileCheck {
    * @param files how many of any kind the directory has
    * @param unread those that this pass has yet to read
    */
-  record Findings(Set<String> present, Set<String> sound, Set<String> spoiled, int files, Set<String> unread) {}
+  record Findings(
+      Set<String> present, Set<String> sound, Set<String> spoiled, int files, Set<String> unread) {}
 
   /** {@code contentAt} is where in a file the hashed bytes start. */
   FileCheck(Disk disk, String prefix, int contentAt) {
@@ -55,7 +56,9 @@ final class FileCheck {
     } catch (IOException away) {
       return Optional.empty();
     }
-    Findings found = new Findings(new TreeSet<>(), new TreeSet<>(), new TreeSet<>(), names.size(), new TreeSet<>());
+    Findings found =
+        new Findings(
+            new TreeSet<>(), new TreeSet<>(), new TreeSet<>(), names.size(), new TreeSet<>());
     names.stream()
         .filter(name -> name.startsWith(prefix))
         .forEach(name -> found.present.add(name.substring(prefix.length())));
@@ -63,7 +66,8 @@ final class FileCheck {
       unread.clear();
       rewind();
     }
-    if (unread.isEmpty() && (++looks >= LOOKS_A_PASS || newPass || step == ReadBackPass.Step.BEGIN)) {
+    if (unread.isEmpty()
+        && (++looks >= LOOKS_A_PASS || newPass || step == ReadBackPass.Step.BEGIN)) {
       looks = 0;
       unread.addAll(found.present);
     }

@@ -117,7 +117,8 @@ abstract class FileStore implements Agent, LinkHandler, ArtifactSweeper.Shelf {
     }
     FileCheck.Findings found = look.get();
     pass.onStep(step, found.unread().size(), nowNs);
-    lookAtNs = nowNs + (pass.underWay() ? ReadBackPass.PAUSE_NS : Archive.lookIntervalNs(found.files()));
+    lookAtNs =
+        nowNs + (pass.underWay() ? ReadBackPass.PAUSE_NS : Archive.lookIntervalNs(found.files()));
     onFound(found);
   }
 
