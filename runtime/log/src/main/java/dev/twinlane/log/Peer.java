@@ -79,6 +79,11 @@ public final class Peer implements LinkHandler {
     return inTouch() && !has(Flags.RECOVERING);
   }
 
+  /** Returns whether the peer is out of touch, or can store nothing. */
+  boolean absent() {
+    return !inTouch() || has(Flags.STALLED | Flags.NO_ROOM);
+  }
+
   /** Returns whether the peer is active, and its disk takes batches. */
   boolean stores() {
     return canVote() && !has(Flags.NO_ROOM);

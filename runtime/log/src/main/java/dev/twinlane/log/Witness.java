@@ -145,7 +145,7 @@ public final class Witness implements Agent {
   }
 
   private boolean missesSite() {
-    return lanes.stream().flatMap(lane -> Stream.of(lane.peers)).anyMatch(peer -> !peer.inTouch());
+    return lanes.stream().flatMap(lane -> Stream.of(lane.peers)).anyMatch(Peer::absent);
   }
 
   private enum Usage {
