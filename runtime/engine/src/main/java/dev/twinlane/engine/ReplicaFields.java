@@ -56,7 +56,9 @@ public final class ReplicaFields {
      * Until its first open, a strategy restored from an open day has heard any open up to this
      * time. Else 0.
      */
-    RESTORED_OPEN_NS
+    RESTORED_OPEN_NS,
+    /** Until the feed reaches this time, a want of rate is due to a backlog, and no breach. */
+    RATE_EXCUSED_NS
   }
 
   static final int LAYOUT = 4;

@@ -37,6 +37,33 @@ class ReportAheadOfFeedTest {
   }
 
   @Test
+  void oneOrderASecondIsNoRunawayThoughEachDenialIsTriedAgainAtTheNextTick() {
+    long[] nextNs = {0};
+    for (long nowNs = 0; nowNs < 25 * SECOND_NS; nowNs += SECOND_NS / 100) {
+      rig.log.timeNs = nowNs;
+      rig.tick(
+          context -> {
+            if (rig.log.timeNs >= nextNs[0] && context.buy(0, 1, 500).isSaved()) {
+              nextNs[0] = rig.log.timeNs + SECOND_NS;
+            }
+          });
+    }
+
+    assertThat(rig.replica.denials().runaway()).isFalse();
+    assertThat(nextNs[0]).as("when its next order is due").isGreaterThan(24 * SECOND_NS);
+  }
+
+  @Test
+  void runawayIsLatchedSoonAfterTheFeedIsLevel() {
+    for (long nowNs = 0; nowNs < 22 * SECOND_NS; nowNs += SECOND_NS / 100) {
+      rig.log.timeNs = nowNs;
+      rig.tick(context -> context.buy(0, 1, 500));
+    }
+
+    assertThat(rig.replica.denials().runaway()).isTrue();
+  }
+
+  @Test
   void orderMadeAtTheBellIsAsOldAsTheBell() {
     rig.onOpen = context -> context.buy(0, 1, 500);
     rig.apply(rig.log.entry(new Entry.Session(0, SECOND_NS, true)));

@@ -4,7 +4,7 @@ import dev.twinlane.engine.ReplicaFields;
 
 /** So many a second of log time, of which a second's worth may come at once. */
 final class Allowance {
-  private static final long SECOND_NS = 1_000_000_000;
+  static final long SECOND_NS = 1_000_000_000;
 
   private final ReplicaFields fields;
   private final ReplicaFields.Field paidNs;

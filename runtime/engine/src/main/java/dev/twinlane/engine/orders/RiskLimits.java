@@ -139,6 +139,12 @@ final class RiskLimits {
    */
   Denial conclude(Denial verdict, int count) {
     long nowNs = runner.timeNs();
+    long marketNs = runner.knownMarketNs();
+    if (nowNs - marketNs > FEED_BEHIND_NS) {
+      // Log time stands still while ticks catch up with a report, which is not the strategy's
+      // haste. Only after that does its allowance fill again.
+      ledger.fields.raise(ReplicaFields.Field.RATE_EXCUSED_NS, nowNs + Allowance.SECOND_NS);
+    }
     if (verdict == Denial.NONE && orders.has(count, nowNs)) {
       orders.spend(count, nowNs);
       return Denial.NONE;
@@ -150,9 +156,8 @@ final class RiskLimits {
       fields.set(ReplicaFields.Field.LAST_DENIAL, denial.ordinal());
       fields.set(ReplicaFields.Field.LAST_DENIAL_NS, nowNs);
     }
-    // Log time stands still while ticks catch up with a report, which is not the strategy's haste.
-    long marketNs = runner.knownMarketNs();
-    if (isBreach(denial) && !(denial == Denial.RATE && nowNs - marketNs > FEED_BEHIND_NS)) {
+    boolean excused = marketNs < fields.get(ReplicaFields.Field.RATE_EXCUSED_NS);
+    if (isBreach(denial) && !(denial == Denial.RATE && excused)) {
       breaches.spend(1, marketNs);
       fields.set(ReplicaFields.Field.RUNAWAY, breaches.has(0, marketNs) ? 0 : 1);
     }
