@@ -8,4 +8,4 @@
 
 **Test.** `SeveralLogNodesTest.theChoiceShutsOutNoLaneWhenEachSiteHasLostALogNode`.
 
-**Cost.** In that state each site trades its own lanes, as it does after the same two losses with no split. No lane is left in which the witness could see one.
+**Cost.** In that state each site trades its own lanes, as it does after the same two losses with no split. If there is a split, [the choice stands](nc6-split-with-no-whole-lane.md).
