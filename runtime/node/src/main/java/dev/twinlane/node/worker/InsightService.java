@@ -14,6 +14,9 @@ import org.agrona.DirectBuffer;
 
 /** Answers {@link InsightMessage} for the replicas of one lane. */
 final class InsightService implements LinkHandler {
+  private static final InsightMessage NO_REPLICA =
+      new InsightMessage.Refusal(WorkerReport.NO_REPLICA.refusal(), false);
+
   private final Replicas replicas;
 
   private InsightService(Replicas replicas) {
@@ -60,12 +63,11 @@ final class InsightService implements LinkHandler {
   private void answer(Link link, int strategy, Function<Replica, InsightMessage> look) {
     ReplicaSlot slot = replicas.find(strategy);
     if (slot == null || !slot.mayAnswer()) {
-      InsightMessage.CODEC.send(
-          link, new InsightMessage.Refusal("it has no replica at hand", false));
+      InsightMessage.CODEC.send(link, NO_REPLICA);
     } else if (slot.busy()) {
       slot.whenStill(() -> answer(link, strategy, look));
     } else {
-      InsightMessage.CODEC.send(link, look.apply(slot.replica()));
+      InsightMessage.CODEC.send(link, slot.read(look).orElse(NO_REPLICA));
     }
   }
 }

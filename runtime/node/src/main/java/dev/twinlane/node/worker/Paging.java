@@ -84,8 +84,11 @@ final class Paging {
         done.accept(page, ages, slot.strategy());
         return;
       }
+      T item = slot.read(read).orElse(null);
+      if (item == null) {
+        continue;
+      }
       Replica replica = slot.replica();
-      T item = read.apply(replica);
       page.add(item);
       ages.add(WorkerReport.age(replica, exchangeTimeNs));
       symbols += ROW_SYMBOLS * rows.applyAsInt(item) + replica.deployment().symbols().length;

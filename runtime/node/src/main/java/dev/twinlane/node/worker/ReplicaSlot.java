@@ -10,6 +10,8 @@ import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -256,6 +258,25 @@ final class ReplicaSlot {
   /** Returns whether it has a replica that may be read, at once or after its turn. */
   boolean mayAnswer() {
     return hasReplica() && !lent() && !condemned;
+  }
+
+  /**
+   * Reads the replica for an operator, which must be still. Gives nothing if it may not answer, or
+   * if this very read finds a flipped bit.
+   */
+  <T> Optional<T> read(Function<Replica, T> look) {
+    if (!mayAnswer()) {
+      return Optional.empty();
+    }
+    Replica still = replica();
+    try {
+      return Optional.of(look.apply(still)).filter(any -> still.damage().isEmpty());
+    } catch (RuntimeException e) {
+      if (still.damage().isEmpty()) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   boolean lent() {

@@ -161,6 +161,10 @@ final class Reviser {
     Consumer<Replica.Rehearsal> ended =
         outcome -> {
           returned.accept(slot, replica);
+          if (slot.condemned) {
+            answer.accept(WorkerReport.NO_REPLICA);
+            return;
+          }
           boolean fits = !outcome.problem().isEmpty() || reserveGrowth(slot, next);
           answer.accept(
               new AdminMessage.Rehearsed(

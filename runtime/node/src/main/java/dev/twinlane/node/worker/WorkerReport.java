@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes a worker's lane for operators. */
 final class WorkerReport {
+  static final AdminMessage.Answer NO_REPLICA =
+      new AdminMessage.Answer("it has no replica at hand", true);
+
   private final Replicas replicas;
   private final boolean withPositions;
   private final long exchangeTimeNs;
@@ -65,23 +68,22 @@ final class WorkerReport {
 
   private void add(ReplicaSlot slot) {
     loading += slot.serving() || slot.role() == Control.Role.NONE ? 0 : 1;
-    if (slot.hasReplica()) {
-      Replica replica = slot.replica();
-      statuses.add(
-          new AdminMessage.ReplicaStatus(
-              slot.strategy(),
-              replica.position(),
-              withPositions ? replica.hash() : 0,
-              replica.bytes(),
-              replica.outbox().size(),
-              slot.right.emitting(),
-              slot.cost.overloaded(),
-              Math.round(slot.cost.load() * 1e9),
-              problem(replica),
-              withPositions ? replica.positions() : Map.of(),
-              replica.denials(),
-              slot.latch == null ? "" : slot.latch.describe()));
-    }
+    slot.read(
+            replica ->
+                new AdminMessage.ReplicaStatus(
+                    slot.strategy(),
+                    replica.position(),
+                    withPositions ? replica.hash() : 0,
+                    replica.bytes(),
+                    replica.outbox().size(),
+                    slot.right.emitting(),
+                    slot.cost.overloaded(),
+                    Math.round(slot.cost.load() * 1e9),
+                    problem(replica),
+                    withPositions ? replica.positions() : Map.of(),
+                    replica.denials(),
+                    slot.latch == null ? "" : slot.latch.describe()))
+        .ifPresent(statuses::add);
   }
 
   private void finish() {
@@ -114,21 +116,24 @@ final class WorkerReport {
     if (slot != null && !slot.setback.reason().isEmpty()) {
       done.accept(new AdminMessage.Answer(slot.setback.reason(), true));
     } else if (slot == null || !slot.mayAnswer()) {
-      done.accept(new AdminMessage.Answer("it has no replica at hand", true));
+      done.accept(NO_REPLICA);
     } else if (slot.busy()) {
       slot.whenStill(() -> books(slot, traces, exchangeTimeNs, done));
     } else {
-      Replica replica = slot.replica();
       done.accept(
-          new AdminMessage.Books(
-              replica.position(),
-              age(replica, exchangeTimeNs),
-              problem(replica),
-              traces.of(replica),
-              replica.openOrderCount(),
-              replica.holdings(),
-              replica.denials(),
-              Optional.of(replica.deployment()).filter(any -> !replica.fault().isEmpty())));
+          slot.<AdminMessage>read(
+                  replica ->
+                      new AdminMessage.Books(
+                          replica.position(),
+                          age(replica, exchangeTimeNs),
+                          problem(replica),
+                          traces.of(replica),
+                          replica.openOrderCount(),
+                          replica.holdings(),
+                          replica.denials(),
+                          Optional.of(replica.deployment())
+                              .filter(any -> !replica.fault().isEmpty())))
+              .orElse(NO_REPLICA));
     }
   }
 

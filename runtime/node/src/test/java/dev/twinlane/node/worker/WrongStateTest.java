@@ -3,13 +3,24 @@ package dev.twinlane.node.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.ReplicaFields;
+import dev.twinlane.fakes.FakeEndpoint;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Dialer;
+import dev.twinlane.io.Names;
+import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.state.Block;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** State that is known or suspected to be wrong sends nothing. */
 class WrongStateTest {
@@ -34,6 +45,60 @@ class WrongStateTest {
     rig.runMs(20);
     rig.fenced(rig.grant());
     assertThat(rig.sent).as("sent by the replica that was rebuilt").containsExactly(first, second);
+  }
+
+  static Stream<AdminMessage> questions() {
+    return Stream.of(
+        new AdminMessage.GetInventories(0),
+        new AdminMessage.GetValuations(0),
+        new AdminMessage.Describe(0),
+        new AdminMessage.GetStatus(true));
+  }
+
+  @ParameterizedTest
+  @MethodSource("questions")
+  void noAnswerThatAFlippedBitHasTouchedLeaves(AdminMessage question) {
+    rig.tick(1, 0);
+    List<AdminMessage> answers = new ArrayList<>();
+    FakeEndpoint<Asker> operator =
+        rig.world.start(
+            Names.OPERATOR,
+            env ->
+                new Asker(
+                    new Dialer(
+                        env,
+                        Surroundings.WORKER + "/0",
+                        AdminMessage.SERVICE,
+                        (link, buffer, offset, length) ->
+                            answers.add(AdminMessage.CODEC.decode(buffer, offset, length)))));
+    rig.runMs(50);
+    operator.call(asker -> AdminMessage.CODEC.send(asker.dialer.link(), question));
+    rig.runMs(50);
+    Memory memory = rig.replica.memory();
+    Block block = memory.retain();
+    long head = Ledger.tailOffset(rig.replica.deployment()) - rig.replica.deployment().stateBytes();
+    for (long at = 0; at < head; at += Long.BYTES) {
+      block.put(at, block.get(at) ^ (1 << 4));
+    }
+    block.release();
+    operator.call(asker -> AdminMessage.CODEC.send(asker.dialer.link(), question));
+    rig.runMs(50);
+
+    assertThat(answers).map(WrongStateTest::showsAReplica).containsExactly(true, false);
+  }
+
+  private record Asker(Dialer dialer) implements Agent {
+    @Override
+    public long poll(long nowNs) {
+      return dialer.poll(nowNs);
+    }
+  }
+
+  private static boolean showsAReplica(AdminMessage answer) {
+    return answer instanceof AdminMessage.Books
+        || (answer instanceof AdminMessage.Inventories page && !page.inventories().isEmpty())
+        || (answer instanceof AdminMessage.Valuations sums && !sums.valuations().isEmpty())
+        || (answer instanceof AdminMessage.WorkerStatus status && !status.replicas().isEmpty());
   }
 
   @Test
