@@ -5,7 +5,7 @@ made the strategy order 104 shares for 1.
 
 **Cause.** Log nodes kept the log's latest deployment as the one to return to. Only replicas know that a change failed.
 
-**Fix.** An upgrade that follows a failed change names the code in force. A rollback that failed can be repeated.
+**Fix.** An upgrade that follows a failed change names the code in force.
 
 **Test.** `RollbackTest.parametersThatFailedAreNotReturnedTo`.
 

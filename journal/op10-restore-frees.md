@@ -5,7 +5,7 @@ Found by the review before this round. Runaway, reduce-only and paused strategie
 **Cause.** Only state and timers were carried over.
 
 **Fix.** While all is halted, `restore` pauses each strategy that was paused, latched off or faulted, and makes those reduce-only that were. It
-detaches the saved state last, so a repeat finds and finishes what a killed run left (one part of OP16).
+detaches the saved state last, so a repeat finds and finishes what a killed run left (one part of OP16). So is one that a report had contradicted, a lead from the tester of the operator's tools (`WrongOrderTest`).
 
 **Test.** `RestoreTest.restraintsComeBackAndTheOldClusterIsRefused`. The first case, `restore-frees-restrained.sh`, now passes.
 

@@ -111,6 +111,8 @@ class ListingTest {
       assertThat(cell(both, "early +S0", 4)).isEqualTo(cell(both, "late +S0", 4));
       assertThat(both.succeeded()).doesNotContain("OLD PRICE");
 
+      assertThat(cluster.run("strategies early").out()).contains("is not at the market's price");
+
       cluster.run("subscribe late --drop S0").succeeded();
       cluster.await("positions", "OLD PRICE: no holder gets the ticks of S0");
       assertThat(cluster.run("exposure").out())

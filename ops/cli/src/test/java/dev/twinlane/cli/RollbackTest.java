@@ -96,6 +96,17 @@ class RollbackTest {
   }
 
   @Test
+  void aRollbackThatFailedCanBeRepeated() throws Exception {
+    run("set one --param lot=1");
+    run(upgrade + "First --param lot=2");
+    logUnrehearsed(Entry.Change.Action.ROLLBACK, draft -> draft.parameters.put("lot", "104"));
+    cluster.await("show one", "FAULTED");
+    run("resume one");
+    run("rollback one");
+    assertThat(run("fleet")).contains("\"lot\" = \"1\"");
+  }
+
+  @Test
   void aResumeThatFailsLeavesNoHiddenPause() throws Exception {
     run("pause one");
     logUnrehearsed(Entry.Change.Action.RESUME);

@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Strategies, their positions and their open orders, as the workers have them now. */
 final class BookRoutes {
@@ -65,9 +66,19 @@ final class BookRoutes {
           one.risk().denials(),
           one.cancelledUnsent(),
           one.code().isEmpty() ? null : one.code(),
-          one.state() == StrategyState.HALTED ? "halted " + one.detail() : one.detail());
+          note(one, value));
     }
     return listing.reply("strategies");
+  }
+
+  private static String note(StrategyHealth one, @Nullable Valuation value) {
+    String state = one.state() == StrategyState.HALTED ? "halted " + one.detail() : one.detail();
+    return value == null || value.unpriced() == 0
+        ? state
+        : (state.isEmpty() ? "" : state + "; ")
+            + "the profit of "
+            + value.unpriced()
+            + " positions is not at the market's price";
   }
 
   private Reply positions(Request request) {

@@ -22,9 +22,11 @@ public final class Restraints {
     return fields.get(Field.REDUCE_ONLY) != 0;
   }
 
-  /** Returns whether it is paused or latched off, which only {@code resume} ends. */
+  /** Returns whether it is paused, latched off or contradicted, which only {@code resume} ends. */
   public boolean awaitsResume() {
-    return fields.get(Field.PAUSED) != 0 || fields.get(Field.RUNAWAY) != 0;
+    return fields.get(Field.PAUSED) != 0
+        || fields.get(Field.RUNAWAY) != 0
+        || !fields.contradiction().isEmpty();
   }
 
   boolean isPaused() {

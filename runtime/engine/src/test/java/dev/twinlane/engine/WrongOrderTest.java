@@ -61,6 +61,7 @@ class WrongOrderTest {
     rig.report(Report.Type.ACCEPTED, order);
     Denial denial = rig.ask(context -> context.buy(0, 1, 500).denial());
     assertThat(denial).isEqualTo(Denial.PAUSED);
+    assertThat(rig.replica.ledger().restraints.awaitsResume()).as("for a restore").isTrue();
 
     rig.apply(
         rig.log.entry(

@@ -138,7 +138,7 @@ public sealed interface Entry {
       SET_POSITIONS,
       /** Like {@link #REVISE}, and a rollback will return to what it replaces. */
       UPGRADE,
-      /** Like {@link #REVISE}, and leaves nothing to return to. */
+      /** Like {@link #REVISE}, and leaves no earlier code to return to. */
       ROLLBACK
     }
   }

@@ -22,7 +22,7 @@ final class Layout {
   private static final Pattern OF_CONTRACT =
       Pattern.compile(
           "strike(price|px)?|(expiry|expiration|maturity)(date|dt)?|(contract|delivery)month"
-              + "|putcall|callput|cpflag|opt(ion)?type|series|isin|cusip");
+              + "|put(or)?call|call(or)?put|cp|(option)?right|cpflag|opt(ion)?type|series|isin|cusip");
 
   private final int[] places = new int[Column.values().length];
   private final int width;

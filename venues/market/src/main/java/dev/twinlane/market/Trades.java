@@ -13,14 +13,12 @@ import java.util.function.Consumer;
  * repeats the last trade beside the quotes, and whose volume counts from the start of the day.
  */
 final class Trades {
-  /** Sizes that rise so often, and never fall, are hardly those of single trades. */
-  private static final int TELLING_RISES = 8;
-
   private static final Set<String> VOLUME = Set.of("volume", "vol");
   private static final double UNKNOWN = -1;
 
   /** What a symbol's earlier rows said. */
   static final class Last {
+    private final VolumeTrend trend = new VolumeTrend();
     private boolean seen;
     private long price = -1;
     private double size;
@@ -41,19 +39,26 @@ final class Trades {
   private final int sizeCell;
   private final int totalCell;
 
+  /** Whether only the values can tell that a {@code volume} is each trade's size. */
+  private final boolean inDoubt;
+
+  private final VolumeTrend trend = new VolumeTrend();
+
   Trades(Layout layout, Numbers numbers, List<List<String>> firstRows, Consumer<String> notes) {
     this.layout = layout;
     this.numbers = numbers;
     this.notes = notes;
     boolean snapshots = layout.hasQuotes() && !layout.has(Column.KIND);
     boolean last = Column.plain(layout.heading(Column.PRICE)).startsWith("last");
-    boolean running = isRunning(firstRows, snapshots && last);
+    inDoubt =
+        layout.has(Column.PRICE)
+            && !layout.isGiven(Column.SIZE)
+            && !layout.has(Column.TOTAL)
+            && VOLUME.contains(Column.plain(layout.heading(Column.SIZE)));
+    boolean running = inDoubt && isRunning(firstRows, snapshots && last);
     sizeCell = running ? Layout.ABSENT : layout.of(Column.SIZE);
     repeats = snapshots && (last || sizeCell == Layout.ABSENT);
-    totalCell =
-        running
-            ? layout.of(Column.SIZE)
-            : repeats || sizeCell == Layout.ABSENT ? layout.of(Column.TOTAL) : Layout.ABSENT;
+    totalCell = layout.of(running ? Column.SIZE : Column.TOTAL);
     if (totalCell != Layout.ABSENT) {
       notes.accept(
           "The volume is read as a running total, so each rise is one trade at the row's price."
@@ -84,12 +89,15 @@ final class Trades {
   double traded(Row row, long timeNs, long price, boolean quoted, Last last) {
     double size = size(row);
     boolean old = !last.seen || (price == last.price && size == last.size);
+    if (inDoubt && sizeCell != Layout.ABSENT && size > 0) {
+      checkNotRunning(row, size, last);
+    }
     last.seen = true;
     last.price = price;
-    last.size = size;
-    if (totalCell != Layout.ABSENT) {
-      double rise = rise(row, timeNs, last);
-      return rise > 0 && sizeCell != Layout.ABSENT ? size : rise;
+    last.size = size > 0 ? size : last.size;
+    if (totalCell != Layout.ABSENT && (sizeCell == Layout.ABSENT || !row.isEmpty(totalCell))) {
+      double rise = rise(row, timeNs, size, last);
+      return sizeCell == Layout.ABSENT ? rise : Math.min(size, rise);
     } else if (size == 0) {
       notes.accept("Trades of size 0 are left out.");
     } else if (repeats && quoted && (old || price == 0)) {
@@ -104,49 +112,58 @@ final class Trades {
     return sizeCell == Layout.ABSENT ? TickSink.UNLIMITED : numbers.read(row, sizeCell, "size");
   }
 
-  /** What traded before a symbol's first row, or the first of a new count, has no known price. */
-  private double rise(Row row, long timeNs, Last last) {
+  /**
+   * What traded before a symbol's first row, or the first of a new count, has no known price,
+   * unless it is all that row's own trade.
+   */
+  private double rise(Row row, long timeNs, double size, Last last) {
     double total = numbers.read(row, totalCell, "volume");
     double before = last.total;
     boolean paused = timeNs - last.timeNs > QuoteReader.LAPSE_NS;
-    last.total = total;
-    last.timeNs = timeNs;
     if (total < before && !paused && totalCell == layout.of(Column.SIZE)) {
       throw row.refusal(totalCell, "volume", "it has fallen, so " + choice());
     }
-    return before == UNKNOWN || total <= before
-        ? 0
+    if (total == 0 && before > 0 && !paused) {
+      // It stands for no news. If a new count has begun, the next row shows that too.
+      return 0;
+    }
+    last.total = total;
+    last.timeNs = timeNs;
+    return before == UNKNOWN || total < before
+        ? (sizeCell != Layout.ABSENT && !repeats && total == size ? size : 0)
         : BigDecimal.valueOf(total).subtract(BigDecimal.valueOf(before)).doubleValue();
   }
 
   /** Returns whether the column that was taken for the size is a running total. */
-  private boolean isRunning(List<List<String>> rows, boolean expected) {
-    if (!layout.has(Column.PRICE)
-        || layout.isGiven(Column.SIZE)
-        || layout.has(Column.TOTAL)
-        || !VOLUME.contains(Column.plain(layout.heading(Column.SIZE)))) {
-      return false;
-    }
+  private boolean isRunning(List<List<String>> rows, boolean snapshots) {
+    boolean expected = snapshots;
     Map<String, Double> before = new HashMap<>();
-    int rises = 0;
-    int falls = 0;
+    VolumeTrend first = new VolumeTrend();
     for (List<String> row : rows) {
       double volume = numbers.guess(layout.cell(row, Column.SIZE));
       if (volume > 0) {
-        Double earlier =
-            before.put(
-                layout.cell(row, Column.SYMBOL) + "\n" + layout.cell(row, Column.SUFFIX), volume);
-        rises += earlier != null && volume > earlier ? 1 : 0;
-        falls += earlier != null && volume < earlier ? 1 : 0;
+        String symbol = layout.cell(row, Column.SYMBOL) + "\n" + layout.cell(row, Column.SUFFIX);
+        first.note(before.getOrDefault(symbol, 0.0), volume);
+        before.put(symbol, volume);
+        // A row that has no quotes is a trade of its own.
+        expected &= !(layout.cell(row, Column.BID) + layout.cell(row, Column.ASK)).isBlank();
       }
     }
-    boolean rising = rises >= TELLING_RISES * falls;
-    if (expected) {
-      return rising;
-    } else if (rising && rises >= TELLING_RISES) {
-      throw new MalformedException("the volume keeps rising, so " + choice());
+    if (expected && first.rises()) {
+      return true;
+    } else if (first.isTelling() && (first.rises() || (expected && first.creeps()))) {
+      throw new MalformedException("the volume looks like a total, so " + choice());
     }
     return false;
+  }
+
+  /** In a file of many symbols, none may come twice in the first rows. */
+  private void checkNotRunning(Row row, double size, Last last) {
+    trend.note(last.size, size);
+    last.trend.note(last.size, size);
+    if (trend.rises() && last.trend.rises() && last.trend.isTelling()) {
+      throw row.refusal(sizeCell, "volume", "it looks like a total, so " + choice());
+    }
   }
 
   private String choice() {

@@ -166,6 +166,39 @@ class VendorLayoutsTest {
     assertThat(read(rows, column("total", "3")).size(0)).isEqualTo(1);
   }
 
+  @Test
+  void nothingTradesWhileATotalStandsStill() throws IOException {
+    String head = "time,price,size,cum_volume\n";
+
+    assertThat(trades(head + "9:30,3,5,900\n9:30,3,5,900\n9:30,3,5,0\n9:30,3,5,900\n9:30,3,2,902"))
+        .containsExactly("0 X TRADE 2 30000");
+    assertThat(trades(head + "9:30,3,5,5\n9:30,3,5,10")).hasSize(2);
+    assertThat(trades("time,bid,ask,last,last_size\n9:30,2,3,9,1\n9:30,2,3,9,0\n9:30,2,3,9,1"))
+        .isEmpty();
+  }
+
+  @Test
+  void aTotalIsRefusedThoughItShowsLateOrFalls() {
+    StringBuilder many = new StringBuilder("time,symbol,last,volume");
+    StringBuilder rolling = new StringBuilder("time,bid,ask,last,volume");
+    for (int round = 0; round < 12; round++) {
+      rolling.append("\n9:30,2,3,9,").append(90_000 - 7 * round);
+      for (int symbol = 0; symbol < 5000; symbol++) {
+        many.append("\n9:30,S").append(symbol).append(",9,").append(50_000 + round);
+      }
+    }
+
+    assertThatThrownBy(() -> ticks(many.toString())).hasMessageContaining("looks like a total");
+    assertThatThrownBy(() -> ticks(rolling.toString())).hasMessageContaining("looks like a total");
+  }
+
+  @Test
+  void aPutAndACallAreNotOneSymbol() {
+    String rows = "time,symbol,right,price,size\n9:30,Z,P,4,1\n9:30,Z,C,2,1";
+
+    assertThatThrownBy(() -> ticks(rows)).hasMessageContaining("two instruments");
+  }
+
   private List<String> trades(String rows) throws IOException {
     return ticks(rows).stream().filter(tick -> tick.contains("TRADE")).toList();
   }

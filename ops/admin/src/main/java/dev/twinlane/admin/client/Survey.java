@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +28,8 @@ public record Survey(
     Map<String, WorkerStatus> workers,
     @Nullable WitnessStatus witness,
     Map<String, String> unreachable) {
+  private static final long LATE_SECONDS = 2;
+
   /** Returns the more advanced of the two sites' views of a lane, if either answered. */
   public Optional<LaneStatus> lane(int lane) {
     return lanes.values().stream()
@@ -73,13 +76,26 @@ public record Survey(
       return Optional.of(
           "lane " + lane + " has no leader in reach, so its part may be old or missing");
     }
-    boolean hears = leaders(lane).anyMatch(view -> view.hasInputs() || !view.marketOpen());
-    return hears
+    LaneStatus view = lane(lane).orElseThrow();
+    long lateSeconds = TimeUnit.NANOSECONDS.toSeconds(latenessNs(view));
+    String cause =
+        leaders(lane).noneMatch(LaneStatus::hasInputs)
+            ? "does not hear the exchange"
+            : lateSeconds >= LATE_SECONDS ? "is " + lateSeconds + " s behind the exchange" : "";
+    return cause.isEmpty() || !view.marketOpen()
         ? Optional.empty()
         : Optional.of(
-            "lane "
-                + lane
-                + " does not hear the exchange, so its latest orders and fills may be missing");
+            "lane " + lane + " " + cause + ", so its latest orders and fills may be missing");
+  }
+
+  /** A worker may have answered long after the lane, so its own lag is the most that counts. */
+  private long latenessNs(LaneStatus view) {
+    return workers.entrySet().stream()
+        .filter(worker -> Names.laneOf(worker.getKey()) == view.member().lane())
+        .map(Map.Entry::getValue)
+        .mapToLong(worker -> Math.min(worker.lagNs(), worker.clockNs() - view.timeNs()))
+        .max()
+        .orElse(0);
   }
 
   /** Says what it means for a lane's books that it has lost history. */

@@ -42,6 +42,7 @@ public final class StrategyText {
     if (!deployment.retired()) {
       lines.add(line("code", deployment.className() + " in jar " + deployment.jarHash()));
       now.formerCode()
+          .filter(code -> !code.equals(deployment.code()))
           .ifPresent(
               code -> lines.add(line("before", code.className() + " in jar " + code.jarHash())));
       Spec spec = Spec.of(deployment, symbols);

@@ -145,9 +145,22 @@ class HealthTest {
     lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
     var replica =
         new ReplicaStatus(0, 9, 0, 0, 0, true, false, 0, "it threw", Map.of(), Denials.NONE, "");
-    var worker = new WorkerStatus(9, 0, 0, 0, 0, 0, 0, null, List.of(replica));
+    var worker = new WorkerStatus(9, 0, 0, 0, 0, 0, 0, null, List.of(replica), 0);
 
     assertOnly(StrategyState.FAULTED, Map.of("north.worker1/0", worker));
+  }
+
+  @Test
+  void aLaneThatIsBehindTheExchangeIsDoubted() {
+    lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
+    long lateNs = 11_000_000_000L;
+    var level = new WorkerStatus(9, lateNs, 0, 0, 0, 0, 0, null, List.of(), lateNs);
+    var behindAlone = new WorkerStatus(2, lateNs, 0, 0, 0, 0, 0, null, List.of(), 0);
+
+    assertThat(new Survey(lanes, Map.of("north.worker1/0", level), null, Map.of()).doubt(0))
+        .hasValueSatisfying(doubt -> assertThat(doubt).contains("is 11 s behind the exchange"));
+    assertThat(new Survey(lanes, Map.of("north.worker1/0", behindAlone), null, Map.of()).doubt(0))
+        .isEmpty();
   }
 
   @Test
@@ -180,7 +193,7 @@ class HealthTest {
     lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
     var replica =
         new ReplicaStatus(0, 9, 0, 0, 0, true, true, 1_300_000_000, "", Map.of(), Denials.NONE, "");
-    var worker = new WorkerStatus(9, 0, 0, 0, 0, 0, 0, null, List.of(replica));
+    var worker = new WorkerStatus(9, 0, 0, 0, 0, 0, 0, null, List.of(replica), 0);
     Health health =
         Health.of(ONE_LANE, new Survey(lanes, Map.of("north.worker1/0", worker), null, Map.of()));
 

@@ -54,7 +54,7 @@ function standby({ standbyReady, standbyLagMs }) {
 }
 
 function money(pnl, unpriced) {
-  const title = unpriced ? `${unpriced} positions have no price yet, and are valued at cost` : null;
+  const title = unpriced ? `${unpriced} positions have no live price, and are valued at their last, or at cost` : null;
   return h("span", { class: pnl < 0 ? "loss" : "", title }, unpriced ? "≈ " : "", profit(pnl));
 }
 

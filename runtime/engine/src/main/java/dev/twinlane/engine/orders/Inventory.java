@@ -50,8 +50,7 @@ public record Inventory(
     for (int symbol = 0; symbol < holdings.size(); symbol++) {
       Holding held = holdings.get(symbol);
       if (held.quantity() != 0 || held.realizedPnl() != 0) {
-        boolean frozen =
-            replica.deployment().retired() || !replica.subscription().isSubscribed(symbol);
+        boolean frozen = Valuation.isFrozen(replica, symbol);
         positions.add(new Marked(held, replica.ledger().prices.last(symbol), frozen));
       }
     }

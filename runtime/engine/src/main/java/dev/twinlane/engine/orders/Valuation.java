@@ -11,7 +11,8 @@ import dev.twinlane.engine.SubscribedSymbols;
  * @param longValue what the long positions are worth
  * @param shortValue what the short positions would cost to close
  * @param dayPnl how much the whole profit has grown since the trading day opened
- * @param unpriced how many positions have no mark yet, and are valued at their cost
+ * @param unpriced how many positions have no live mark: those that have had no tick are valued at
+ *     their cost, and those that get no more at their last
  */
 public record Valuation(
     int strategy,
@@ -23,6 +24,10 @@ public record Valuation(
     double unrealizedPnl,
     double dayPnl,
     int unpriced) {
+  static boolean isFrozen(Replica replica, int symbol) {
+    return replica.deployment().retired() || !replica.subscription().isSubscribed(symbol);
+  }
+
   /** Reads the replica, which no other thread may have. */
   public static Valuation of(Replica replica) {
     Positions positions = replica.ledger().positions;
@@ -41,7 +46,7 @@ public record Valuation(
       dayPnl += (double) positions.dayPnl(symbol, mark);
       if (held != 0) {
         double value = mark == 0 ? (double) positions.cost(symbol) : (double) held * mark;
-        unpriced += mark == 0 ? 1 : 0;
+        unpriced += mark == 0 || isFrozen(replica, symbol) ? 1 : 0;
         netShares += held;
         longValue += Math.max(0, value);
         shortValue += Math.max(0, -value);

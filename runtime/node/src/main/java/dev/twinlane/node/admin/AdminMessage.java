@@ -163,16 +163,17 @@ public sealed interface AdminMessage {
                     Arrays.stream(added).forEach(draft::subscribe);
                     Arrays.stream(added).forEach(draft::unsubscribe);
                   });
-      // Only a rollback gives other code and leaves none to return to. If it failed, it can be
-      // repeated.
-      Optional<Deployment.Code> former =
-          formerCode.isEmpty() && !kept.hasSameCode(deployment)
-              ? Optional.of(deployment.code())
-              : formerCode;
       return books.faultedUnder().isEmpty()
           ? this
           : new Description(
-              kept, changes, position, operator, paused, halt, former, !kept.isSameAs(deployment));
+              kept,
+              changes,
+              position,
+              operator,
+              paused,
+              halt,
+              formerCode,
+              !kept.isSameAs(deployment));
     }
   }
 
@@ -428,6 +429,7 @@ public sealed interface AdminMessage {
    * @param loading how many of its strategies have no caught-up replica yet
    * @param memoryBytes all the memory of its machine or container
    * @param dataBytes the data sets that this lane holds
+   * @param clockNs the exchange's clock as it knows it
    */
   record WorkerStatus(
       long position,
@@ -438,7 +440,8 @@ public sealed interface AdminMessage {
       long memoryBytes,
       long dataBytes,
       Snapshots.Counts snapshots,
-      List<ReplicaStatus> replicas)
+      List<ReplicaStatus> replicas,
+      long clockNs)
       implements AdminMessage {
     public WorkerStatus with(int allLoading, List<ReplicaStatus> all) {
       return new WorkerStatus(
@@ -450,7 +453,8 @@ public sealed interface AdminMessage {
           memoryBytes,
           dataBytes,
           snapshots,
-          all);
+          all,
+          clockNs);
     }
   }
 

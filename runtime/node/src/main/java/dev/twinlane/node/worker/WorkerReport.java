@@ -101,7 +101,8 @@ final class WorkerReport {
               replicas.memoryBytes(),
               replicas.dataBytes(),
               replicas.snapshots().counts(),
-              statuses);
+              statuses,
+              exchangeTimeNs);
       done.accept(
           next == 0 ? status : new AdminMessage.Part(AdminMessage.CODEC.toBytes(status), next));
     }

@@ -18,7 +18,8 @@ import java.util.stream.Stream;
  * @param operator who asked for it
  * @param formerFiles the jars and data sets of earlier deployments that a replica may still run
  *     under, since a change that fails leaves the old one in force
- * @param formerCode what it ran before its last upgrade, until it goes back to that
+ * @param formerCode what it ran before its last upgrade, until the change after it has gone back to
+ *     that
  */
 public record ChangeHistory(
     List<Entry.Change> last,
@@ -48,9 +49,19 @@ public record ChangeHistory(
         former,
         switch (change.action()) {
           case UPGRADE -> Optional.of(change.replaced().orElse(before.code()));
-          case ROLLBACK -> Optional.empty();
+          // It may fail, and must then be repeatable. If it does not, a repeat changes nothing.
+          case ROLLBACK -> formerCode;
+          case REVISE ->
+              followsRollback(change.deployment(), before)
+                  ? Optional.empty()
+                  : codeBefore(change.deployment(), before);
           default -> codeBefore(change.deployment(), before);
         });
+  }
+
+  private boolean followsRollback(Deployment next, Deployment before) {
+    return next.hasSameCode(before)
+        && last.stream().anyMatch(change -> change.action() == Entry.Change.Action.ROLLBACK);
   }
 
   /** An older log does not say which of its changes are upgrades and which are rollbacks. */
