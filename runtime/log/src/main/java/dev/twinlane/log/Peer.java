@@ -79,9 +79,11 @@ public final class Peer implements LinkHandler {
     return inTouch() && !has(Flags.RECOVERING);
   }
 
-  /** Returns whether the peer is out of touch, or can store nothing. */
+  /**
+   * At the witness, returns whether a site is out of touch, cut from the other, or stores nothing.
+   */
   boolean absent() {
-    return !inTouch() || has(Flags.STALLED | Flags.NO_ROOM);
+    return !inTouch() || !has(Flags.HEARS_THIRD) || has(Flags.STALLED | Flags.NO_ROOM);
   }
 
   /** Returns whether the peer is active, and its disk takes batches. */

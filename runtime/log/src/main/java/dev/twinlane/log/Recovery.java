@@ -207,8 +207,7 @@ final class Recovery {
       return "";
     } else if (verdict.unsound() || member.generations.superseded()) {
       return "the disk is not current: it was found old, empty or damaged, so both other members must answer";
-    } else if (behind() && !member.puller.lacksRoom()) {
-      // A full member is always behind, and only a leader that it elects can free it.
+    } else if (behind() && !awaitsRoom()) {
       return "another member has a better log, which this one must get first";
     }
     return member
@@ -218,11 +217,16 @@ final class Recovery {
         .orElse("");
   }
 
-  /** Returns whether it waits for a silent peer, and would take an operator's word instead. */
+  /** Returns whether it waits for a silent peer or for room, and would take an operator's word. */
   boolean couldBeVouchedFor() {
     return phase == Phase.CATCHING_UP
-        && (awaitsSilent(0) || awaitsSilent(1))
+        && (awaitsSilent(0) || awaitsSilent(1) || awaitsRoom())
         && vouchRefusal().isEmpty();
+  }
+
+  /** A full witness is always behind, and only a leader that it elects can free it. */
+  private boolean awaitsRoom() {
+    return member.site == null && behind() && member.puller.lacksRoom();
   }
 
   private boolean awaitsSilent(int index) {
@@ -255,6 +259,9 @@ final class Recovery {
                 ? ", since this disk is old, empty or damaged"
                 : "; if that is gone for good and this disk is current, vouch for it");
       }
+    }
+    if (awaitsRoom() && couldBeVouchedFor()) {
+      return "it has no room to catch up; give it more, or vouch for its disk if that is current";
     }
     if (member.repair.problem().isEmpty() && member.repair.suspect() && !behind()) {
       return "reading the whole log back, since this disk has shown damage";
