@@ -1,0 +1,11 @@
+# OP16: a full witness blamed a missing site
+
+Found by the review before this round. Another program filled the witness's disk. `WitnessFull` said to bring back a site, with none missing.
+
+**Cause.** The witness's quota follows its disk, and reaching it had one text.
+
+**Fix.** While both sites store, a full witness raises `DiskFull`, and its texts say to give it room.
+
+**Test.** `ArchiveAwayScriptsTest.fullWitnessBlamesNoSiteWhileBothAreThere`.
+
+**Cost.** None.
