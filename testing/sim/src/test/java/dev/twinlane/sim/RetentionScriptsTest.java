@@ -247,6 +247,7 @@ class RetentionScriptsTest {
   @Seeds
   void snapshotsAreTakenEarlyWhenTheLogHasNoRoom(long seed) {
     Script script = withFullArchivesAndNoSnapshotDue(seed);
+    script.giveTheTrailItsOwnRoom();
     outlast(script);
     script.powerOff(100, NORTH_WORKER, SOUTH_WORKER);
 
@@ -258,7 +259,6 @@ class RetentionScriptsTest {
     setting.snapshotIntervalMs = Integer.MAX_VALUE;
     setting.marketNs = 45 * SECOND_NS;
     Script script = new Script(setting);
-    script.giveTheTrailItsOwnRoom();
     for (String log : List.of(NORTH_LOG, SOUTH_LOG)) {
       script.node(log).archive().setCapacityBytes(script.node(log).archive().usedBytes() + 1);
       script.node(log).data().setCapacityBytes(DISK_BYTES);
