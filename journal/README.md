@@ -99,6 +99,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Testing power loss on real machines](power-loss.md)
 - [What "flat" and "bounded" mean](soak.md)
 - [Reading the code against what it relies on](conformance.md)
+- [Switches that are off by default](switches.md)
 - [Tests that were changed](changed-tests.md)
 
 ## Faults that were found, and why the tests had missed them
@@ -117,3 +118,102 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Bugs that the simulator found](bugs-simulator.md)
 - [A monotonic clock that stands still](bugs-standing-clock.md)
 - [Bugs in memory and snapshots](bugs-state.md)
+
+## Bugs by ID
+
+Each tells how the bug showed, who found it, its cause, the fix, its test and its cost. The reviews and the testers were models.
+
+- [DB1: one halt hid another](db1-one-halt-hid-another.md)
+- [DB3 to DB6: the dashboard misled](db3-db6-the-page-misled.md)
+- [EM1, TS4: both sites traded in a split](em1-both-sites-in-a-split.md)
+- [EM2: an exchange with an old journal halted nothing](em2-exchange-with-an-old-journal.md)
+- [EM3: an order resent from `onCancelledUnsent` counted as fresh](em3-resent-on-old-prices.md)
+- [EM4: an order that was held up traded past its age limit](em4-late-orders.md)
+- [EM5: a new strategy never traded if its home could not load it](em5-first-grant.md)
+- [EM6, PR7: a split went to a site whose workers were too slow](em6-pr7-split-to-slow-workers.md)
+- [EM7: a slow twin never took over from a dead emitter](em7-slow-twin.md)
+- [EM8: a halt that only a worker held stayed on its side of a split](em8-halt-at-a-worker.md)
+- [EM10: a slow clock voided every lease](em10-slow-clock.md)
+- [EM11: a repeated cancellation counted twice](em11-cancellation-counted-twice.md)
+- [G1, ST5: jars filled the workers' heaps](g1-st5-jars.md)
+- [G3: requests within the limits ran a desk out of memory](g3-desk-memory.md)
+- [G5: commands sent the operator's secret to a revoked certificate](g5-revoked-desk.md)
+- [G6: a late mount left the node down](g6-late-mount.md)
+- [K1: one strategy traded with another's size](k1-shared-statics.md)
+- [K2: runaway code inside a library call hung the lane](k2-unmetered-libraries.md)
+- [K3, ST6: a full heap became a strategy's fault](k3-st6-machine-errors.md)
+- [K4: state in a lambda's captured array passed the check](k4-state-behind-lambdas.md)
+- [K5: limits failed in a symbol that was dropped](k5-dropped-symbols.md)
+- [K6: `set-positions` gave false profits](k6-set-positions.md)
+- [K8: three layouts of market data gave false fills](k8-market-layouts.md)
+- [K9: the harness sent other orders than a cluster](k9-one-rule-for-sending.md)
+- [L1, L2, L5, L9, EM9: two sound members elected nobody](l1-l2-l5-l9-lasting-faults.md)
+- [L3: an old log disk passed as current](l3-old-disk-with-its-counter.md)
+- [L4: a summary over 16 MiB stopped the only good log node](l4-large-summary.md)
+- [L6: a lost segment file let uncommitted batches through](l6-lost-segment-file.md)
+- [L7: a log that was not yet read back passed for sound](l7-unread-log.md)
+- [L8: `vouch` took a disk that was known to be bad](l8-vouch-for-a-bad-disk.md)
+- [NA1: an export passed for whole while its lane was late](na1-export-behind-the-exchange.md)
+- [NA2: six more market files gave false fills](na2-more-market-layouts.md)
+- [NA3: `strategies` gave a profit at a frozen price, unmarked](na3-frozen-profit.md)
+- [NA4: a rollback that failed could not be repeated](na4-failed-rollback.md)
+- [NA5: `positions` gave a flipped bit as the position](na5-flipped-bit-in-an-answer.md)
+- [NC1, NC2: a full witness could not be freed](nc1-nc2-freeing-the-witness.md)
+- [NC3: an old tie-break shut out a lane's majority](nc3-choice-shut-out-a-lane.md)
+- [NC6: both sites traded in a split that left no lane with both log nodes](nc6-split-with-no-whole-lane.md)
+- [NC14: an export passed for whole while the exchange was unheard](nc14-exchange-unheard.md)
+- [NK1, NK2: after an outage, reports overtook the backlog of ticks](nk1-reports-overtook-ticks.md)
+- [NK3: a ticker of digits bought another company's shares](nk3-digits-as-rank.md)
+- [NK4: two routes answered 200 and did nothing](nk4-routes-that-did-nothing.md)
+- [NK5: a strategy that was resumed on a later day traded before it heard `onOpen`](nk5-ticks-before-the-open.md)
+- [NK6: a replaced market file swapped symbols' names](nk6-replaced-market-file.md)
+- [NK8: the timers of a missed night fired after the next open](nk8-timers-of-a-missed-night.md)
+- [NK10: a command that a paused desk held ended a later halt](nk10-commands-held-at-a-desk.md)
+- [NK11: strategies still shared a static table](nk11-statics-behind-copies.md)
+- [NK12 and NK13: the check missed hidden state, and refused sound lambdas](nk12-nk13-check-of-lambdas.md)
+- [NK14: a stalled feed still latched a sound strategy as a runaway](nk14-runaway-after-a-stalled-feed.md)
+- [NK15: a method reference to a library was not charged](nk15-method-references.md)
+- [NO1: a strategy stayed paused while the status said that it trades](no1-hidden-pause.md)
+- [NO2: `rollback` went back two upgrades](no2-rollback-too-far.md)
+- [NO3: `rollback` started code that had failed and never ran](no3-failed-code-in-force.md)
+- [NO4: a live backup lacked the newest orders](no4-live-backup-lacked-trail.md)
+- [NO5: an export ended where a stale node did](no5-export-from-a-stale-node.md)
+- [NO6: an export that broke off looked whole](no6-export-cut-short.md)
+- [NO10: `rollback` started parameters that had failed](no10-rollback-to-failed-parameters.md)
+- [NO13: `retire` booked positions that had failed](no13-retire-booked-failed-positions.md)
+- [NO14: `maintenance end` said "back at work" and ended nothing](no14-maintenance-of-an-older-release.md)
+- [OP1, PR4: a lagging replica's books passed for the present](op1-pr4-old-books.md)
+- [OP2, K7: `unhedged` missed a naked leg, and listed flat books](op2-k7-unhedged.md)
+- [OP3: "yes" to `apply` did more than it had shown](op3-apply-did-more-than-shown.md)
+- [OP5: `restore` reused order IDs](op5-restore-reuses-ids.md)
+- [OP7: a fleet entry that named its jar by hash was never tried](op7-untried-starts.md)
+- [OP8: two equal fleet entries traded different symbols](op8-hidden-indexes.md)
+- [OP10: `restore` freed restrained strategies](op10-restore-frees.md)
+- [OP11: snapshots stopped while the twin was down](op11-backups-froze.md)
+- [OP12: a restored strategy heard `onReconfigure`](op12-restore-reconfigures.md)
+- [OP13: `deploy` of a retired or changed strategy said "is deployed"](op13-deploy-again.md)
+- [OP14: an entry that was too large left `apply` partly done](op14-apply-half-done.md)
+- [OP15: exposure used a frozen price](op15-frozen-mark.md)
+- [OP16: `restore` refused a retired strategy's positions](op16-restore-of-retired.md)
+- [PR1: a lifting ended a halt that came after it](pr1-lifting-ended-a-later-halt.md)
+- [PR2, DB2: an old command was logged over a newer one](pr2-db2-old-commands.md)
+- [PR6: READY, while every intent expired](pr6-ready-while-all-expire.md)
+- [PR9: one long lease delayed every takeover](pr9-long-lease-limit.md)
+- [Restore: a second `onOpen`, and a position that could not be closed](restore-within-the-day.md)
+- [SR1: a rebooted site never caught up with a backlog larger than its disk](sr1-backlog-larger-than-the-disk.md)
+- [SR6: the right went to replicas that were seconds behind](sr6-right-to-a-replica-behind.md)
+- [SR7, PR10, NC7, NC10: a full data disk stopped a log node or the witness](sr7-nc7-disk-kept-full.md)
+- [SR8: a failed snapshot waited for the next interval](sr8-failed-snapshot.md)
+- [SR9: one desk's full disk failed commands at random](sr9-full-desk.md)
+- [SR10: with a far witness, a site's loss let intents expire](sr10-far-witness.md)
+- [ST1: a flipped bit sent wrong orders, and ended the strategy](st1-flipped-bit.md)
+- [ST4: state on one disk after TrustAlone](st4-state-on-one-disk.md)
+- [ST7, OP9: a change that did not fit was logged](st7-op9-growth.md)
+- [ST8: a lone replica's divergence became trusted](st8-lone-trust.md)
+- [ST9: a replica known to differ got the right to emit](st9-replica-known-to-differ.md)
+- [ST10: a rebuild without twice the memory never ended](st10-rebuild-lacks-memory.md)
+- [ST12: a flipped bit in a data set suspended its readers](st12-flipped-data-set.md)
+- [ST13: a data set that did not fit blocked all later ones](st13-data-set-blocks-others.md)
+- [TS5: P9 was excused too easily](ts5-excuses-of-p9.md)
+- [TS6, TS7, TS9: what CI's audit missed, and what failed by chance](ts6-ts9-the-audit-in-ci.md)
+- [TS8: tests excused lost halts and hid alerts](ts8-excused-halts.md)

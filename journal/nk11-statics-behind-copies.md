@@ -5,7 +5,7 @@ with `size=1` sent orders of 500.
 
 **Cause.** A class was shared unless the analysis saw a write, and it loses track of arrays in many ways.
 
-**Fix.** The burden is reversed. A class is shared only if each static field holds a constant, or a flat array that is only read where it lies.
+**Fix.** The burden is reversed. A class is shared only if each static field holds a constant, or an array that is only ever read.
 
 **Test.** `StrategyCodeTest.aStrategyNeverSeesAnothersSettings`.
 

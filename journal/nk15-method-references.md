@@ -5,7 +5,7 @@ that `indexOf(c, from)` was charged the whole text each time, so parsing a long 
 
 **Cause.** Charges are written at call instructions, and a reference has none.
 
-**Fix.** Each such reference now points at a small method that is charged. `indexOf` costs what it passes.
+**Fix.** Each such reference now points at a small method that is charged. `indexOf` costs what it passes. A regular expression costs each look at its text, since it can backtrack without end.
 
 **Test.** `StrategyCodeTest.aRunawayIsStoppedInsideALibraryToo`, `codeThatKeepsNothingIsAdmitted`.
 

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compiles strategies, packs them as a user would, and loads them. */
 class StrategyCodeTest {
@@ -131,6 +132,8 @@ class StrategyCodeTest {
           static final java.util.List<long[]> ALL = java.util.List.of(new long[1]); | ALL.iterator().next()[0] | ALL.get(0)[0]
           static final long[] ALL = {0}; | (new long[][] {ALL})[0][0] | ALL[0]
           static final long[] ALL = {0}; | ((java.util.function.Supplier<long[]>) () -> ALL).get()[0] | ALL[0]
+          static final long[][] ALL = {{0}}; static long[] same(long[] row) { return (new long[][] {row})[0]; } | same(ALL[0])[0] | ALL[0][0]
+          static final long[][] ALL = {{0}}; static void put(long n, long[] row) { (new long[][] {row})[0][0] = n; } | long n; put(s.symbolCount(), ALL[0]); n | ALL[0][0]
           enum Box { ONE; final long[] n = {0}; } | Box.values()[0].n[0] | Box.ONE.n[0]
           """)
   void aStrategyNeverSeesAnothersSettings(String members, String set, String read)
@@ -163,6 +166,7 @@ class StrategyCodeTest {
           '' | java.util.function.Consumer<long[]> sort = java.util.Arrays::sort; long[] a = new long[50_000]; for (int i = 0; i < 40_000; i++) sort.accept(a); | too many steps
           final java.util.List<Long> all = java.util.Arrays.asList(new Long[50_000]); | java.util.function.Predicate<Long> has = all::contains; for (long i = 0; i < 40_000; i++) has.test(i); | too many steps
           final String text = "a".repeat(50_000); | for (int i = 0; i < 40_000; i++) text.indexOf('b', 1); | too many steps
+          '' | "a".repeat(60).matches("(.*a){30}b"); | too many steps
           final long[] table = new long[1_000_000]; | for (int i = 0; i < 1000; i++) java.util.Arrays.equals(table, table); | too many steps
           '' | long[] a = new long[50_000]; for (int i = 0; i < 40_000; i++) java.util.Arrays.fill(a, 1, 50_000, i); | too many steps
           '' | java.math.BigInteger n = java.math.BigInteger.TEN; while (true) { n = n.multiply(n); } | too many steps
@@ -239,10 +243,28 @@ class StrategyCodeTest {
           final java.util.List<long[]> all = java.util.List.of(new long[1]); | for (long[] a : all) a.clone()[0]++;
           final long[][] all = {{0}}; | long[][] deep = all.clone(); deep[0] = deep[0].clone(); deep[0][0]++;
           final String text = "12,".repeat(20_000); | for (int at = 0; at >= 0; ) at = text.indexOf(',', at + 1);
+          '' | if (!String.join("-", "a,b,,".split(",")).replaceAll("b+", "c").replaceFirst("a", "d").matches("d-c")) throw new IllegalStateException();
           interface Text { java.util.function.BiPredicate<String, String> HAS = String::contains; } | if (!Text.HAS.test("ab", "b")) throw new IllegalStateException();
           """)
   void codeThatKeepsNothingIsAdmitted(String members, String onTick) throws IOException {
     assertThat(afterOneTick(code(members, onTick).admit("Mine"), 2).fault()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("W37: the check loses track of an array that is put into another")
+  void stateThatIsChangedThroughAnotherArrayIsNotAdmitted() throws IOException {
+    StrategyCode code = code("final long[] seen = {0};", "long[][] all = {seen}; all[0][0]++;");
+    assertThatThrownBy(() -> code.admit("Mine")).hasMessageContaining("keep what changes in state");
+  }
+
+  @Test
+  void aTableThatIsOnlyReadIsHeldOnce() throws IOException {
+    StrategyCode code =
+        code(
+            "static final double[][] WEIGHTS = {{1, 2}};"
+                + " static double sum(long n, double[] row) { for (double w : row) { n += (long) w; } return n; }",
+            "for (double[] row : WEIGHTS) { sum((long) WEIGHTS[0][1], row); }");
+    assertThat(code.create("Mine")).hasSameClassAs(code.create("Mine"));
   }
 
   @Test

@@ -4,7 +4,7 @@ import dev.twinlane.api.Strategy;
 
 /**
  * Defines a jar's classes, with budgets written into them. Beside them it shows only the JDK, the
- * API and the {@link Meter}.
+ * API, the {@link Meter} and {@link Searches}.
  */
 final class JarLoader extends ClassLoader {
   final Program program;
@@ -25,7 +25,9 @@ final class JarLoader extends ClassLoader {
 
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
-    if (isApi(name) || name.equals(Meter.class.getName())) {
+    if (isApi(name)
+        || name.equals(Meter.class.getName())
+        || name.equals(Searches.class.getName())) {
       return Meter.class.getClassLoader().loadClass(name);
     }
     String internalName = name.replace('.', '/');

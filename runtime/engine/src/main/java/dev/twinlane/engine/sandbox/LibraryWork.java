@@ -22,9 +22,10 @@ final class LibraryWork {
   private static final Pattern RANGED =
       Pattern.compile("java/util/Arrays\\.\\w+\\(\\[(\\w|L[^;]+;)II.*|.*/LongMap\\.forEach\\(JJ.*");
 
-  /** A parser calls these again and again on one text, so they cost only what they pass. */
+  /** Those that {@link Searches} has. */
   private static final Pattern SEARCHES_ON =
-      Pattern.compile("java/lang/String\\.indexOf\\((I|Ljava/lang/String;)I\\)I");
+      Pattern.compile(
+          "java/lang/String\\.(indexOf\\((I|Ljava/lang/String;)I\\)I|(matches|split|replaceAll|replaceFirst)\\(.*)");
 
   private static final Pattern GROWS =
       Pattern.compile("java/math/.*\\.(pow|shiftLeft|setBit|setScale|movePoint.*|divide)");
@@ -43,7 +44,12 @@ final class LibraryWork {
       boolean isInterface,
       ToIntFunction<Type> newSlot) {
     if (SEARCHES_ON.matcher(call.owner() + "." + call.name() + call.descriptor()).matches()) {
-      meter(code, "indexOf", "(Ljava/lang/String;" + call.descriptor().substring(1));
+      code.visitMethodInsn(
+          Opcodes.INVOKESTATIC,
+          Type.getInternalName(Searches.class),
+          call.name(),
+          "(Ljava/lang/String;" + call.descriptor().substring(1),
+          false);
       return;
     }
     if (isCharged(call)) {

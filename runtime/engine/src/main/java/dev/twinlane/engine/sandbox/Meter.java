@@ -110,21 +110,6 @@ public final class Meter {
     }
   }
 
-  /** Stands in for {@link String#indexOf(int, int)}. */
-  public static int indexOf(String text, int wanted, int from) {
-    return passedTo(text.indexOf(wanted, from), text, from);
-  }
-
-  /** Stands in for {@link String#indexOf(String, int)}. */
-  public static int indexOf(String text, String wanted, int from) {
-    return passedTo(text.indexOf(wanted, from), text, from);
-  }
-
-  private static int passedTo(int found, String text, int from) {
-    pass((found < 0 ? text.length() : found) - (long) Math.max(0, from));
-    return found;
-  }
-
   /** Charges for making a number of about so many digits. */
   public static void grow(int digits) {
     multiply(4L * Math.abs((long) digits));
