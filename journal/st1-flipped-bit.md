@@ -19,4 +19,11 @@ leaves all the same, the sound replicas book it from its report, pause and cance
 | `a89045da`, before | 153 | 149 to 172 |
 | `fcad8c0c`, with parity and the shared undo log | 209 | 192 to 224 |
 
+`scenarios/open.toml` on the same kind of machine, three runs of each in turn, with every node on it. Every promise held, and none of about 192,000 intents a run expired.
+
+| Commit | p50 from tick to order, ms | p99, ms |
+|---|---|---|
+| `a89045da` | 3.3, 3.6, 3.3 | 5.7, 8.3, 6.2 |
+| `fcad8c0c` | 3.7, 4.5, 3.5 | 13.1, 11.2, 7.2 |
+
 **Not covered.** Two flips in one word, or one in a register or on the heap, are found only at the next checkpoint. A second execution would catch those, and was not tried.

@@ -5,10 +5,10 @@ Found by the review before this round. `set --state-mb` passed where `deploy` wa
 **Cause.** Only new strategies were checked for room, and data sets counted nowhere.
 
 **Fix.** All that a command grows must fit the workers' room together, less the data sets that they hold. Both workers also set the growth aside when the change is prepared, which covers
-two commands at once. A worker allocates no more than its machine has.
+two commands at once. A further data set is counted once the workers have loaded it, before anything is logged. A worker allocates no more than its machine has.
 
-**Test.** `PlannerTest.strategiesThatGrowMustFitTogether` and `ReservationsTest`, which fail with the sum or the reservation taken out. `LaggingBooksTest` has the refusal on real processes.
+**Test.** `PlannerTest.strategiesThatGrowMustFitTogether` and `ReservationsTest`, which fail with the sum or the reservation taken out. `GrowthTest` covers data sets, and `LaggingBooksTest` has the refusal on real processes.
 
 **Rerun.** `growth-beyond-memory.sh` and `state-beyond-room.sh` exit with 0.
 
-**Cost.** A reservation lasts for up to a minute after a dry run or a refused command, and can refuse another change meanwhile. A field in wire version 3.
+**Cost.** A reservation lasts for up to a minute after a dry run or a refused command, and can refuse another change meanwhile. A refused data set takes its room for two minutes. One that replaces another of its name is held only to what the machine has. A field in wire version 3.

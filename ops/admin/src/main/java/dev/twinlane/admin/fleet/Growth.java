@@ -2,6 +2,7 @@ package dev.twinlane.admin.fleet;
 
 import dev.twinlane.admin.placement.Layout;
 import dev.twinlane.admin.placement.Planner;
+import dev.twinlane.engine.SavedState;
 import dev.twinlane.node.admin.AdminMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,21 @@ final class Growth {
     return steps.stream().anyMatch(step -> bytes(step) > 0);
   }
 
-  /** Throws {@link BadInputException} for the first strategy that does not fit. */
+  /**
+   * Returns whether a step names one more data set. A saved state is left out, since it goes again
+   * at once.
+   */
+  static boolean addsData(Step step) {
+    AdminMessage.Description before = step.before();
+    Set<String> had = before == null ? Set.of() : before.deployment().data().keySet();
+    return step.next().data().keySet().stream()
+        .anyMatch(name -> !had.contains(name) && !name.equals(SavedState.DATA_SET));
+  }
+
+  /**
+   * Throws {@link BadInputException} for the first strategy that does not fit. New data sets count
+   * once the layout's workers have loaded them.
+   */
   static void checkRoom(Layout layout, List<Step> steps) {
     List<Layout.Tenant> tenants = new ArrayList<>(layout.tenants());
     Set<String> running = tenants.stream().map(Layout.Tenant::name).collect(Collectors.toSet());
@@ -36,6 +51,9 @@ final class Growth {
         planner.grow(layout.tenant(step.name()), bytes(step));
       }
     }
+    steps.stream()
+        .filter(Growth::addsData)
+        .forEach(step -> planner.checkData(step.worker(), step.name()));
   }
 
   private static long bytes(Step step) {

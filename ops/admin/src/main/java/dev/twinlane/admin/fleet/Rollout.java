@@ -3,7 +3,9 @@ package dev.twinlane.admin.fleet;
 import dev.twinlane.admin.client.Aged;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.StrategyClient;
+import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health;
+import dev.twinlane.admin.placement.Layout;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
@@ -50,7 +52,13 @@ final class Rollout {
     if (Growth.isIn(steps)) {
       Growth.checkRoom(roster.layout(), steps);
     }
-    return Outcome.join(Parallel.map(steps, step -> rehearse(step, dataBytes)));
+    Outcome tried = Outcome.join(Parallel.map(steps, step -> rehearse(step, dataBytes)));
+    if (steps.stream().anyMatch(Growth::addsData)) {
+      // Only the workers know each set's size, and which they held already.
+      Survey loaded = roster.operator.surveyWhenLed(roster.timeout);
+      Growth.checkRoom(Layout.of(roster.operator.config(), loaded), steps);
+    }
+    return tried;
   }
 
   /** A leader checks each command as it comes, which is too late for those before it. */

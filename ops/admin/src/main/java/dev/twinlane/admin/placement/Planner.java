@@ -82,6 +82,18 @@ public final class Planner {
     }
   }
 
+  /** Requires that a worker's states still fit, now that it holds a strategy's data sets. */
+  public void checkData(int worker, String name) {
+    if (!fits(layout.pair(worker), 0)) {
+      throw new BadInputException(
+          "the data sets of "
+              + name
+              + " leave worker "
+              + worker
+              + " too little room for its strategies' state");
+    }
+  }
+
   private void requireFit(Pair pair, String need, long bytes) {
     if (!fits(pair, bytes)) {
       String free = size(Math.max(0, pair.roomBytes() - usedBytes[pair.number()]));

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** State that is known or suspected to be wrong sends nothing. */
 class WrongStateTest {
@@ -45,6 +46,22 @@ class WrongStateTest {
     rig.runMs(20);
     rig.fenced(rig.grant());
     assertThat(rig.sent).as("sent by the replica that was rebuilt").containsExactly(first, second);
+  }
+
+  @Test
+  @ExpectedToFail("ST1: two flipped bits in one word pass its parity, so a wrong order can leave")
+  void twoFlippedBitsInOneWordAreFoundBeforeItsOrderLeaves() {
+    long price = 777_777;
+    rig.tick(price, 0);
+    Block block = rig.replica.memory().retain();
+    for (long at = 0; at < rig.replica.bytes(); at += Long.BYTES) {
+      if (block.get(at) == price) {
+        block.put(at, price ^ 0b11);
+      }
+    }
+    block.release();
+    rig.fenced(rig.grant());
+    assertThat(rig.sent).as("sent by the spoiled replica").isEmpty();
   }
 
   static Stream<AdminMessage> questions() {

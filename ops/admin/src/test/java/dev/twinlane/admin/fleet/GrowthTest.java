@@ -1,0 +1,47 @@
+package dev.twinlane.admin.fleet;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.twinlane.admin.placement.Layout;
+import dev.twinlane.engine.SavedState;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Deployment;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class GrowthTest {
+  private static final long STATE_BYTES = 8 << 20;
+
+  @Test
+  void aDataSetMustLeaveRoomForTheStates() {
+    assertThatCode(() -> deploy("weights", STATE_BYTES)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> deploy("weights", STATE_BYTES - 1))
+        .hasMessageContaining("the data sets of s leave worker 1 too little room");
+  }
+
+  @Test
+  void aSavedStateHoldsUpNoRestore() {
+    assertThatCode(() -> deploy(SavedState.DATA_SET, 0)).doesNotThrowAnyException();
+  }
+
+  private static void deploy(String dataSet, long roomLeftBytes) {
+    Deployment first =
+        new Deployment(
+                0,
+                "s",
+                0,
+                Site.NORTH,
+                1,
+                "",
+                "S",
+                Map.of(),
+                new int[0],
+                STATE_BYTES,
+                Deployment.Limits.DEFAULTS)
+            .with(draft -> draft.data.put(dataSet, "a".repeat(64)));
+    Layout layout = new Layout(1, List.of(new Layout.Pair(1, roomLeftBytes, "", false)), List.of());
+    Growth.checkRoom(layout, List.of(Step.deploying(first, "", false)));
+  }
+}
