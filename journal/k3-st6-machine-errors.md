@@ -11,5 +11,6 @@ Long undo logs are shared within a thread. A worker loads no further strategy wh
 **Test.** `MachineErrorTest` and `MemoryTest.memoriesShareOneLongUndoLog`, which fail with the distinction or the sharing taken out. The 80% limit has no test.
 
 **Rerun.** `k3-tables-fill-the-heap.sh` and `large-events-fill-the-heap.sh` exit with 0. The machine had 125 GB, so the heap could [grow](g1-st5-jars.md) to 7.8 GB.
+The first also passes with heaps held to 752 MB: three of its 13 strategies are refused, and the other ten outlast a worker's restart.
 
 **Cost.** A load that finds the heap over 80% full forces a collection, which stops every strategy of that worker.

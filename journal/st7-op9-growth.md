@@ -9,6 +9,6 @@ two commands at once. A further data set is counted once the workers have loaded
 
 **Test.** `PlannerTest.strategiesThatGrowMustFitTogether` and `ReservationsTest`, which fail with the sum or the reservation taken out. `GrowthTest` covers data sets, and `LaggingBooksTest` has the refusal on real processes.
 
-**Rerun.** `growth-beyond-memory.sh` and `state-beyond-room.sh` exit with 0.
+**Rerun.** `growth-beyond-memory.sh` and `state-beyond-room.sh` exit with 0. On real processes, an `attach` of 100 MB with about 40 MB of room left passed before, and is now refused.
 
 **Cost.** A reservation lasts for up to a minute after a dry run or a refused command, and can refuse another change meanwhile. A refused data set takes its room for two minutes. One that replaces another of its name is held only to what the machine has. A field in wire version 3.
