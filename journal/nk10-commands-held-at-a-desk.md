@@ -11,4 +11,6 @@ The deadline covers what has no basis, such as `vouch` and `close-market`. A hal
 **Test.** `OvertakenCommandsTest` confirms a rival command while a desk holds each of four actions. It fails without the basis, and without the deadline.
 The tester's script passes for all three commands.
 
-**Cost.** One more request. If a desk needs over 5 s for it, the command fails and does nothing. A program that sends no `seen` is still exposed.
+**Cost.** One more request. If a desk needs over 5 s for it, the command fails and does nothing.
+
+**Left.** A program that sends no `seen` is still exposed. Its held request has the same bytes as a fresh one, so a desk could only refuse them all.

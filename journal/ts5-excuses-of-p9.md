@@ -11,6 +11,9 @@ as telling of an outage.
 - An outage needs an alert that says that orders do not go out. Its 2 s grow only by what the desk and the slowest node waited.
 - A run in which waits excuse more intents than were judged fails.
 
+**What failed.** At first the sum alone decided. An independent review planted 10 ms a look at every process, and both checkers passed an expired intent. So the old
+trigger is needed as well: some process of the way waited for half a look.
+
 Threads are left out by name, and not picked by name, because Linux keeps 15 characters, and all of a worker's own threads share those.
 
 **Test.** `test_excuses.py`, whose first three tests were the first case, `KeepsTradingTest` and `StarvationTest`. Each rule has a planted breach.

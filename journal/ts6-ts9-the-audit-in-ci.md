@@ -5,6 +5,8 @@ Found by the review before this round. CI's audit gave no operator's command and
 **Now in the short set.** Two operated runs and one with both sites overloaded. From 16 cores, eight more runs at 40 ms, half of them operated. The set fails below
 least counts of takeovers, commands, halts and compared listings.
 
+On 32 quiet cores all 28 runs passed. They had 186 confirmed commands, 21 halts, 688 takeovers and 612 whole listings amid faults.
+
 **The books during faults.** The exchange writes `book.csv`, each change to what rests or is held. The audit asks both desks for positions, orders, exposure and the
 status throughout, and each answer must fit a moment within its stated age. `test_books.py` plants a lie for each rule.
 

@@ -4,7 +4,7 @@ Found by the review before this round. In the simulator, harm to any disk excuse
 `PartSlow` cleared, and so missed any alert that cleared with it.
 
 **Fix.** A node that confirmed a halt is excused only if its own file of halts was harmed. Only a halt that no node still owes is given again. The three tests judge
-the first status, less that one alert.
+the first status, less that one alert, which must then clear.
 
 **Test.** 200 seeds hold under the stricter check.
 

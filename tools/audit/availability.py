@@ -182,17 +182,20 @@ def _starved(record: Record, starvation: Starvation, wait: Wait) -> bool:
     faults = [f for f in record.faults if f.start <= wait.due and wait.known < f.over]
     failover = _failover(record)
 
-    def starved(way: Way, start: float) -> float:
-        processes = ("shaper", "exchange", way.log, way.partner, *way.workers)
-        return sum(starvation.of(process, start, wait.due) for process in processes)
-
     def is_late(way: Way) -> bool:
+        processes = ("shaper", "exchange", way.log, way.partner, *way.workers)
+        if not any(starvation.starves(process, wait.known, wait.due) for process in processes):
+            return False
+
+        def starved(start: float) -> float:
+            return sum(starvation.of(process, start, wait.due) for process in processes)
+
         # Waits as long as the failure timeout can set off a failover too.
-        lately = starved(way, wait.known - failover)
+        lately = starved(wait.known - failover)
         if lately >= record.failure_timeout:
             added = lately + failover
         else:
-            added = starved(way, wait.known) + (0 if wait.steady else failover)
+            added = starved(wait.known) + (0 if wait.steady else failover)
         return lately > 0 and wait.known + way.takes(faults) + added + ALLOWANCE_S > wait.due
 
     left = [w for w in ways(record, wait.intent["strategy"]) if w.takes(faults) <= GOOD_TIME_S]

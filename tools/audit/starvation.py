@@ -10,6 +10,8 @@ from .record import Record, seconds
 
 # The usual time between two of the lab's looks, and the most that one takes.
 LOOK_S = 0.2
+# Waits count only this near to one that took half the time between two looks, or a whole `LOOK_S`.
+NEAR_S = 2.0
 
 
 class Starvation:
@@ -19,6 +21,16 @@ class Starvation:
         for row in (row for row in record.health if row["finding"] == "starved"):
             wait = seconds(row["waited_ns"]) if "waited_ns" in row else LOOK_S
             self._waits[row["subject"]].append((seconds(row["time_ns"]), wait))
+
+    def starves(self, process: str, start: float, end: float) -> bool:
+        """Whether a process was short of cores around a span. Any machine has small waits."""
+        last_look = self._looks[bisect.bisect_left(self._looks, end + NEAR_S)]
+        for time, wait in self._waits.get(process, ()):
+            earlier = bisect.bisect_left(self._looks, time)
+            since = time - self._looks[earlier - 1] if earlier else LOOK_S
+            if start - NEAR_S <= time <= last_look and wait >= min(since / 2, LOOK_S):
+                return True
+        return False
 
     def of(self, process: str, start: float, end: float) -> float:
         """The most by which waits can have delayed a process in a span.
@@ -39,5 +51,8 @@ class Starvation:
     def of_status(self, desk: str, start: float, end: float) -> float:
         """Likewise for a desk's status, which waits for the desk and then for the slowest node."""
         nodes = (name for name in self._waits if name != "exchange" and not name.endswith(".desk"))
-        slowest = max((self.of(node, start, end) for node in nodes), default=0)
-        return self.of(desk, start, end) + slowest
+
+        def delay(process: str) -> float:
+            return self.of(process, start, end) if self.starves(process, start, end) else 0
+
+        return delay(desk) + max(map(delay, nodes), default=0)

@@ -99,9 +99,15 @@ final class LocalCluster implements AutoCloseable {
 
   /**
    * Returns one status, without the alert that calls a part slow, which any may be for a moment.
+   * That alert must then clear.
    */
-  Outcome statusWithNoSlowPart() {
+  Outcome statusWithNoSlowPart() throws InterruptedException {
     Outcome status = run("status");
+    long startNs = System.nanoTime();
+    for (String now = status.out(); now.contains("PartSlow"); now = run("status").out()) {
+      assertThat(System.nanoTime() - startNs).as(now).isLessThan(PATIENCE.toNanos());
+      Thread.sleep(300);
+    }
     String rest = status.out().replaceAll("(?m)^ALERT .*\\bPartSlow\\b.*\\n", "");
     return new Outcome(status.exitCode(), rest, status.err());
   }

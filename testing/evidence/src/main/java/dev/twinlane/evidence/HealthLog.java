@@ -44,6 +44,9 @@ public final class HealthLog {
   /** The usual time between two looks, and the most that one takes. */
   private static final long LOOK_NS = 200_000_000;
 
+  /** How near to a span a process must have been short of cores, for any waits to count. */
+  private static final long NEAR_NS = 2_000_000_000;
+
   /** The alerts that say that some strategy's orders do not go out. */
   private static final Set<String> STOP_ALERTS =
       Set.of(
@@ -125,6 +128,24 @@ public final class HealthLog {
   }
 
   /**
+   * Returns whether, around a span, a process waited for half the time between two looks or for a
+   * whole usual one. Any machine has smaller waits.
+   */
+  public boolean starves(String process, Span span) {
+    return waitedNs
+        .getOrDefault(process, Collections.emptyNavigableMap())
+        .subMap(span.fromNs() - NEAR_NS, true, nextLookNs(span.toNs() + NEAR_NS), true)
+        .entrySet()
+        .stream()
+        .anyMatch(
+            look -> {
+              Long earlierNs = looks.lowerKey(look.getKey());
+              long sinceNs = earlierNs == null ? LOOK_NS : look.getKey() - earlierNs;
+              return look.getValue() >= Math.min(sinceNs / 2, LOOK_NS);
+            });
+  }
+
+  /**
    * Returns the most by which waits for a core can have delayed a process in a span. That is what
    * it waited then, and the backlog from before, which it works off while it does not wait.
    */
@@ -152,6 +173,7 @@ public final class HealthLog {
   public long statusStarvedNs(Span span) {
     return waitedNs.keySet().stream()
         .filter(process -> !process.equals(Names.EXCHANGE) && !Names.isDesk(process))
+        .filter(process -> starves(process, span))
         .mapToLong(process -> starvedNs(process, span))
         .reduce(0, Math::max);
   }

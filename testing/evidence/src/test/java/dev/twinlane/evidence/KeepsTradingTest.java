@@ -32,6 +32,11 @@ class KeepsTradingTest {
         named("a slow worker's link", s -> s.delay("north.log", "north.worker1", 900, 0, NEVER)),
         named("one starved site", s -> s.starved("north.log", 200, 7000, 9000)),
         named("waits for a core that are too short", s -> s.starved("shaper", 30, 7000, 9000)),
+        named(
+            "small waits for a core at every process",
+            s ->
+                Stream.of("shaper", "exchange", "witness", "north.log", "south.log")
+                    .forEach(process -> s.starved(process, 90, 0, 20_000))),
         named("waits for a core that are long past", s -> s.starved("shaper", 200, 6000, 6600)),
         named("a slow log disk", s -> s.slow("slow-disk", "south.log", "", 1000, 4000, NEVER)),
         named("hiccups", s -> s.slow("hiccup", "north", "exchange", 900, 4000, NEVER)),

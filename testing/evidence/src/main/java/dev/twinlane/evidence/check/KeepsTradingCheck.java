@@ -173,8 +173,9 @@ public final class KeepsTradingCheck extends Check {
     Span life = life(intent);
     long starvedNs = way.starvedNs(health, new Span(life.fromNs() - failoverNs, life.toNs()));
     boolean upset = starvedNs >= run.failureTimeoutNs();
-    return way.worstNs(life) + (upset ? starvedNs : way.starvedNs(health, life))
-        > leftNs(intent, upset);
+    return way.starves(health, life)
+        && way.worstNs(life) + (upset ? starvedNs : way.starvedNs(health, life))
+            > leftNs(intent, upset);
   }
 
   /** Returns whether a halt, the day's end, a full witness or its own code held an intent back. */

@@ -105,9 +105,15 @@ final class Way {
 
   /** Returns the most that its processes' waits for a core can have added to it in a span. */
   long starvedNs(HealthLog health, Span span) {
-    return Stream.concat(Stream.of(HealthLog.SHAPER), nodes.stream())
-        .mapToLong(process -> health.starvedNs(process, span))
-        .sum();
+    return processes().mapToLong(process -> health.starvedNs(process, span)).sum();
+  }
+
+  boolean starves(HealthLog health, Span span) {
+    return processes().anyMatch(process -> health.starves(process, span));
+  }
+
+  private Stream<String> processes() {
+    return Stream.concat(Stream.of(HealthLog.SHAPER), nodes.stream());
   }
 
   @Override
