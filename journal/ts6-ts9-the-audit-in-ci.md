@@ -8,7 +8,7 @@ least counts of takeovers, commands, halts and compared listings.
 On 32 quiet cores all 28 runs passed. They had 186 confirmed commands, 21 halts, 688 takeovers and 612 whole listings amid faults.
 
 **The books during faults.** The exchange writes `book.csv`, each change to what rests or is held. The audit asks both desks for positions, orders, exposure and the
-status throughout, and each answer must fit a moment within its stated age. `test_books.py` plants a lie for each rule.
+status throughout, and each answer must fit a moment within its stated age. `test_books.py` plants a lie for each rule. On real processes, a desk that was made to drop its gaps failed the overloaded run. One that was made to say `ageMs` 0 passed it, since that overload leaves no rows to date.
 
 | What went wrong at first | Cause | Cure |
 |---|---|---|
