@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,6 +87,38 @@ class WatchedDiskTest {
     }
     assertThatThrownBy(() -> archive.readOnly().open("none"))
         .isInstanceOf(NoSuchFileException.class);
+  }
+
+  @Test
+  void pagesInARowTakeFewCallsAndShowLaterWrites() throws IOException {
+    byte[] content = new byte[200 * Disk.BLOCK_BYTES + 7];
+    new Random(1).nextBytes(content);
+    DiskFile real = new DirectoryDisk(root).open("volume");
+    real.write(0, ByteBuffer.wrap(content));
+    AtomicInteger calls = new AtomicInteger();
+    DiskFile counted =
+        (DiskFile)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {DiskFile.class},
+                (proxy, method, arguments) -> {
+                  calls.incrementAndGet();
+                  return method.invoke(real, arguments);
+                });
+    try (DiskFile file = new WatchedFile(counted, new Watchdog("it", AMPLE))) {
+      ByteBuffer all = ByteBuffer.allocate(content.length);
+      ByteBuffer page = ByteBuffer.allocate(Disk.BLOCK_BYTES);
+      while (file.read(all.position(), page.clear()) > 0) {
+        all.put(page.flip());
+      }
+      assertThat(all.flip()).isEqualTo(ByteBuffer.wrap(content));
+      assertThat(calls.get()).isLessThan(10);
+
+      long at = content.length - 7L;
+      file.write(at, ByteBuffer.wrap(new byte[] {(byte) ~content[(int) at]}));
+      file.read(at, page.clear().limit(1));
+      assertThat(page.get(0)).isNotEqualTo(content[(int) at]);
+    }
   }
 
   @Test
