@@ -13,5 +13,5 @@ a split whenever no running log node can talk with one of the other site.
 
 **Not taken.** Choosing a site whenever each is alone in some lane. That needs no new link, but stops half the strategies when there is no split.
 
-**A reset link to the witness.** The tester suspected that this ends the choice for a while. It passes the choice straight to the other site, as a crash would, and the sites' orders do not overlap:
+**A reset link to the witness.** The tester suspected that this ends the choice for a while. The choice never falls to nobody, and [passes on](nc12-nc15-choice-and-backlog.md) only if the link stays down:
 `SplitScriptsTest.resetOfTheChosenSitesLinkToTheWitnessNeverLetsBothTrade`.

@@ -38,6 +38,9 @@ final class TieBreak {
   /** After a start, the chosen site has this long to dial in before it counts as failed. */
   private static final long START_GRACE_NS = 3_000_000_000L;
 
+  /** A chosen site whose backlog shrinks this often is catching up. */
+  private static final long FETCH_PAUSE_NS = 1_000_000_000L;
+
   private final Environment environment;
   private final List<Member> lanes;
   private final long timeoutNs;
@@ -50,6 +53,15 @@ final class TieBreak {
 
   /** Stands in for the choice while a site that comes back may be about to find the other. */
   private @Nullable Site provisional;
+
+  /** Whether the choice fell to the chosen site only because the other had failed. */
+  private boolean standIn;
+
+  /** What the chosen site lacked at the last look, and how fit it was before it began to fetch. */
+  private long backlog;
+
+  private int fitnessAtRest;
+  private long fetchesUntilNs;
 
   /** The last time at which there was no reason to change the choice. */
   private long settledNs;
@@ -121,12 +133,13 @@ final class TieBreak {
   }
 
   private void review(Site current, Rift.Stage stage, long nowNs) {
+    watchBacklog(current, nowNs);
     Reason present = reasonToEnd(current, stage, nowNs);
     if (present != reason) {
       reason = present;
       settledNs = nowNs;
     }
-    if (reason == Reason.NONE || nowNs - settledNs < patienceNs(reason)) {
+    if (reason == Reason.NONE || nowNs - settledNs < patienceNs(reason, current)) {
       return;
     }
     environment.event(
@@ -138,6 +151,7 @@ final class TieBreak {
       save();
     } else {
       choose(current.other());
+      standIn = reason == Reason.FAILED;
     }
     reason = Reason.NONE;
   }
@@ -145,6 +159,10 @@ final class TieBreak {
   private void choose(Site site) {
     chosen = site;
     provisional = null;
+    standIn = false;
+    backlog = backlog(site);
+    fitnessAtRest = fitness(site);
+    fetchesUntilNs = environment.nowNs() + FETCH_PAUSE_NS;
     environment.alarm(
         "the sites cannot hear each other; " + site.label() + " is chosen to lead all lanes");
     save();
@@ -153,9 +171,7 @@ final class TieBreak {
   /** A provisional choice is kept once it leads a lane, and so may be trading. */
   private Site candidate() {
     Site site = provisional;
-    if (site != null
-        && able(site)
-        && lanes.stream().anyMatch(lane -> leads(lane, lane.peers[site.ordinal()]))) {
+    if (site != null && able(site) && leadsAny(site)) {
       return site;
     }
     return merit(Site.SOUTH) > merit(Site.NORTH) ? Site.SOUTH : Site.NORTH;
@@ -165,16 +181,21 @@ final class TieBreak {
     return Math.max(timeoutNs / 2, Math.min(5 * timeoutNs, LOST_PACKET_NS - timeoutNs));
   }
 
-  private long patienceNs(Reason why) {
+  private long patienceNs(Reason why, Site site) {
     return switch (why) {
       case HEALED -> Math.max(HEALED_TIMEOUTS * timeoutNs, backOffNs);
       case UNFIT -> UNFIT_TIMEOUTS * timeoutNs;
-      case NONE, FAILED -> 0;
+      case BEHIND -> leadsAny(site) ? UNFIT_TIMEOUTS * timeoutNs : 0;
+      // One lost packet, or as short a pause, must not make both sites trade in one split.
+      case FAILED -> splitPatienceNs();
+      case NONE -> 0;
     };
   }
 
   private Reason reasonToEnd(Site site, Rift.Stage stage, long nowNs) {
-    if (!able(site)) {
+    // A backlog that fills the link makes its site look late, and even deaf.
+    boolean fetching = nowNs < fetchesUntilNs && heardInEveryLane(site);
+    if (!able(site) && !fetching) {
       // With a log node lost at each site, each must lead the lanes that are left to it.
       boolean shutsOut = stage == Rift.Stage.NONE && aloneInALane(site.other());
       return (able(site.other()) || shutsOut) && nowNs >= graceEndsNs ? Reason.FAILED : Reason.NONE;
@@ -183,7 +204,45 @@ final class TieBreak {
     if (healed(site.other())) {
       return Reason.HEALED;
     }
-    return able(site.other()) && fitness(site.other()) > fitness(site) ? Reason.UNFIT : Reason.NONE;
+    if (!able(site.other())) {
+      return Reason.NONE;
+    }
+    int lead = fitness(site.other()) - (fetching ? fitnessAtRest : fitness(site));
+    if (standIn && lead >= 0 && backlog > 2 * backlog(site.other())) {
+      return Reason.BEHIND;
+    }
+    return lead > 0 ? Reason.UNFIT : Reason.NONE;
+  }
+
+  private void watchBacklog(Site site, long nowNs) {
+    long left = backlog(site);
+    fetchesUntilNs = left == 0 ? 0 : left < backlog ? nowNs + FETCH_PAUSE_NS : fetchesUntilNs;
+    backlog = left;
+  }
+
+  /** Returns how many entries a site must fetch from here before it can lead every lane. */
+  private long backlog(Site site) {
+    long entries = 0;
+    for (int i = 0; i < lanes.size(); i++) {
+      Member lane = lanes.get(i);
+      Peer peer = lane.peers[site.ordinal()];
+      entries += leads(lane, peer) ? 0 : Math.max(0, lane.store.last() - peer.last);
+    }
+    return entries;
+  }
+
+  private boolean heardInEveryLane(Site site) {
+    for (int i = 0; i < lanes.size(); i++) {
+      Peer peer = lanes.get(i).peers[site.ordinal()];
+      if (peer.session.link() == null || !peer.heardWithin(timeoutNs)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean leadsAny(Site site) {
+    return lanes.stream().anyMatch(lane -> leads(lane, lane.peers[site.ordinal()]));
   }
 
   private boolean aloneInALane(Site site) {
@@ -287,7 +346,8 @@ final class TieBreak {
     NONE(""),
     HEALED("the split has healed"),
     FAILED("it has failed"),
-    UNFIT("it cannot trade");
+    UNFIT("it cannot trade"),
+    BEHIND("it has yet to catch up, and the other site is back");
 
     final String text;
 

@@ -96,6 +96,63 @@ class SplitScriptsTest {
     assertThat(script.stage.checks.orders().waits().cancelled()).isEqualTo(expired);
   }
 
+  @Seeds
+  void shortPauseOfTheChosenLogNodeMovesNothing(long seed) {
+    Script script = script(seed);
+    script.network.cut(NORTH_LOG, SOUTH_LOG);
+    script.runMs(1500);
+    long fromNs = script.nowNs() - SECOND_NS / 2;
+    Site chosen = tradersSince(script, fromNs).get(0);
+
+    script.node(Names.logNode(chosen)).pauseFor(170 * MILLISECOND_NS);
+    script.runMs(2000);
+
+    assertThat(tradersSince(script, fromNs)).containsExactly(chosen);
+  }
+
+  @Seeds
+  void choiceComesBackAfterALapseIfTheOtherSiteIsFarBehind(long seed) {
+    Script script = longSplitOnNarrowLinks(seed);
+    Site chosen = tradersSince(script, script.nowNs() - SECOND_NS).get(0);
+
+    script.network.hiccup(Names.logNode(chosen), Names.WITNESS, 260 * MILLISECOND_NS);
+    long fromNs = script.nowNs();
+    int expired = script.stage.checks.orders().waits().cancelled();
+    script.runMs(3000);
+
+    assertThat(tradersSince(script, fromNs)).containsExactly(chosen);
+    assertThat(script.stage.checks.orders().waits().cancelled()).isEqualTo(expired);
+  }
+
+  @Seeds
+  void siteThatMustCatchUpOverANarrowLinkKeepsTheChoiceMeanwhile(long seed) {
+    Script script = longSplitOnNarrowLinks(seed);
+    Site chosen = tradersSince(script, script.nowNs() - SECOND_NS).get(0);
+    int choices = script.node(Names.WITNESS).alarms().size();
+
+    script.powerOff(60_000, Names.worker(chosen, 1));
+    script.runMs(3500);
+    assertThat(script.node(Names.WITNESS).alarms()).as("choices so far").hasSize(choices + 1);
+    script.runMs(4500);
+
+    assertThat(tradersSince(script, script.nowNs() - SECOND_NS)).containsExactly(chosen.other());
+  }
+
+  private static Script longSplitOnNarrowLinks(long seed) {
+    Setting setting = new Setting(seed);
+    setting.marketNs = 60 * SECOND_NS;
+    setting.logMemoryBytes = 4 << 20;
+    setting.maxAgeNs = 500 * MILLISECOND_NS;
+    Script script = new Script(setting);
+    script.network.cut(NORTH_LOG, SOUTH_LOG);
+    script.runMs(10_000);
+    for (String log : List.of(NORTH_LOG, SOUTH_LOG)) {
+      script.network.throttle(Names.WITNESS, log, 400_000);
+    }
+    script.runMs(1000);
+    return script;
+  }
+
   @Test
   void splitIsJudgedThoughTheScriptRunsInShortSteps() {
     Script script = script(1);
