@@ -3,11 +3,11 @@ package dev.twinlane.node.lane;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
-import dev.twinlane.node.link.Renewal;
 
 /**
  * Whether this site's workers keep up with their own log node well enough to trade. It is the part
- * of their delay that would remain if the tie-break chose this site.
+ * of their delay that would remain if the tie-break chose this site. A worker is judged by its
+ * quickest replica, since one slow strategy is no reason to move all the others.
  *
  * <p>It can be measured only while the log moves. A site that is not chosen gets no log, so a bad
  * verdict is remembered. It is forgotten in the end, to try the site again if the chosen one is no
@@ -56,9 +56,7 @@ final class SitePace {
     for (int i = 0; i < state.strategies().size(); i++) {
       StrategyRecord hosted = state.strategies().get(i);
       WorkerHealth.Seat seat = seats.at(here, hosted.worker());
-      Renewal renewal = seat.latest();
-      long reachedNs = renewal.arrivalNs - renewal.delayNs(hosted.strategy());
-      long lagNs = logTimeNs - reachedNs - (nowNs - seat.heardNs());
+      long lagNs = logTimeNs - seat.latest().reachedNs - (nowNs - seat.heardNs());
       long allowedNs = Math.min(hosted.current().limits().maxAgeNs(), LONGEST_LAG_NS);
       if (seat.able(hosted.strategy(), nowNs)
           && lagNs > Math.max(allowedNs, seats.settings().readyLagNs())) {

@@ -45,8 +45,8 @@ public final class Renewal {
   /** The time from tick to order of its ready strategies, but for those that are slower. */
   public long delayNs;
 
-  /** When an order sent as it asked would arrive, on the venue's clock. Delays count up to this. */
-  public long arrivalNs;
+  /** The log time that the worker has reached, leaving aside a strategy that is slow by itself. */
+  public long reachedNs;
 
   private long[] ready = new long[1];
   private int words;
@@ -108,7 +108,7 @@ public final class Renewal {
     buffer.putLong(35, waitingNs);
     buffer.putLong(43, echoNs);
     buffer.putLong(51, delayNs);
-    buffer.putLong(59, arrivalNs);
+    buffer.putLong(59, reachedNs);
     int at = HEADER_BYTES;
     for (int i = 0; i < words; i++, at += Long.BYTES) {
       buffer.putLong(at, ready[i]);
@@ -138,7 +138,7 @@ public final class Renewal {
     waitingNs = bounded(buffer.getLong(offset + 35));
     echoNs = bounded(buffer.getLong(offset + 43));
     delayNs = bounded(buffer.getLong(offset + 51));
-    arrivalNs = buffer.getLong(offset + 59);
+    reachedNs = buffer.getLong(offset + 59);
     clearStrategies();
     growTo(count);
     int at = offset + HEADER_BYTES;

@@ -45,13 +45,18 @@ final class Renewer {
     // An echo that is overdue may be held up on the way out, and then so is an order.
     long arrivalNs = means.venue().arrivalTimeNs(nowNs) + means.venue().echoes().overdueNs(nowNs);
     long leastNs = Long.MAX_VALUE;
+    int ready = 0;
+    boolean overloaded = false;
     for (int i = 0; i < slots.size(); i++) {
       if (slots.get(i).ready()) {
+        ready++;
+        overloaded = slots.get(i).cost.overloaded();
         leastNs = Math.min(leastNs, slots.get(i).delayMeter().read(arrivalNs, clockGapNs, nowNs));
       }
     }
     renewal.delayNs = leastNs == Long.MAX_VALUE ? 0 : leastNs;
-    renewal.arrivalNs = arrivalNs;
+    // One strategy that needs more than a core would need it at the twin too.
+    renewal.reachedNs = ready == 1 && overloaded ? arrivalNs : arrivalNs - renewal.delayNs;
     renewal.clearStrategies();
     for (int i = 0; i < slots.size(); i++) {
       ReplicaSlot slot = slots.get(i);

@@ -1,0 +1,11 @@
+# NT2: one overloaded strategy moved the choice in a split
+
+Found by the tester of takeovers, in the fix of EM6. Both sites were sound, and one strategy needed more than a core. From 30 s into the split the choice kept passing, and all strategies were silent for 1.3 s in every 3.3 s.
+
+**Cause.** `SitePace` called a site late if any one strategy was. The other site forgot its own verdict after 30 s, and then ranked higher.
+
+**Fix.** A worker is judged by its quickest replica, and not at all if its only one is overloaded.
+
+**Test.** `SplitWithSickWorkerTest.oneOverloadedStrategyMovesNoOthers`, both cases of which failed before.
+
+**Left.** If all of a worker's several strategies in a lane are overloaded at both sites, the choice passes after 30 s, and again at doubling intervals.
