@@ -6,7 +6,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from . import checker, runner
+from . import checker, runner, timing
 from .faults import SITES, Fault
 from .record import Record, Row
 
@@ -184,6 +184,13 @@ class CheckerTest(unittest.TestCase):
             record = sound(*faults)
             record.logs, record.lanes = ("log", "log2"), {"b": 1}
             self.assert_broken(record, *broken)
+
+    def test_p5_neither_site_trades_in_a_split_that_leaves_no_lane_whole(self) -> None:
+        losses = Fault("kill", "south.log", -9, 9), Fault("kill", "north.log2", -9, 9)
+        record = sound(*losses, SPLIT)
+        record.logs, record.lanes = ("log", "log2"), {"b": 1}
+        expire(record, "ab", 2, 9)
+        self.assertIn("neither site", "".join(timing.one_site_in_a_split(record)))
 
     def test_p5_neither_site_trades_in_a_split(self) -> None:
         record = sound(SPLIT)

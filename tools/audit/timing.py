@@ -63,8 +63,15 @@ def one_site_in_a_split(record: Record) -> Iterator[str]:
         sites = {o["site"] for o in orders if start < seconds(o["time_ns"]) < end}
         if len(sites) == len(SITES):
             yield f"both sites traded in the split that began at {phase.start:.2f} s"
-        expected = end - start > ORDER_GAP_S and _is_calm(before) and due(record, start, end)
-        if not sites and expected and any(map(phase.is_split, record.logs)):
+        # Log nodes that have long been dead leave the others able to trade.
+        dead = {f for f in before.faults if f.do == "kill" and ".log" in f.target}
+        was, now = (
+            Phase(p.start, p.end, tuple(f for f in p.faults if f not in dead))
+            for p in (before, phase)
+        )
+        only_split = dead <= set(phase.faults) and any(map(now.is_split, record.logs))
+        expected = end - start > ORDER_GAP_S and _is_calm(was) and due(record, start, end)
+        if not sites and expected and only_split:
             yield f"neither site traded in the split that began at {phase.start:.2f} s"
 
 

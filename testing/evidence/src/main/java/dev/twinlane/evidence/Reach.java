@@ -123,11 +123,21 @@ public final class Reach {
     return split(lane, timeNs) || sitesApart(timeNs);
   }
 
+  /** Returns the spans, with no change of faults within them, in which a split strands lanes. */
+  public List<Span> strandingSpans() {
+    return steadySpans().filter(span -> strandsLanes(span.fromNs())).toList();
+  }
+
+  /** Returns whether a lane's log node at a site could talk with the witness as a span began. */
+  public boolean reachesWitness(Site site, int lane, Span span) {
+    return talk(logNodes.name(site, lane), Names.WITNESS, span.fromNs());
+  }
+
   /**
    * Returns whether the sites are apart and neither can lead every lane. Only one may trade, so the
    * lanes that are left to the other stand still.
    */
-  public boolean strandsLanes(long timeNs) {
+  private boolean strandsLanes(long timeNs) {
     return sitesApart(timeNs)
         && Stream.of(Site.values())
             .allMatch(site -> logNodesAt(site).anyMatch(n -> !talk(n, Names.WITNESS, timeNs)))

@@ -119,6 +119,16 @@ class KeepsTradingTest {
   }
 
   @Test
+  void splitThatStrandsLanesMayCostTheIntentsOfOnlyOneSite() throws IOException {
+    s.twoLogNodes().fault("kill", "south.log", 500, 9000).fault("kill", "north.log2", 500, 9000);
+    s.cut("north", "south", false, 1000, 9000).save(8000, "cancelled-unsent");
+    assertThat(s.judge(directory).passed()).isTrue();
+
+    s.save("twap", "tick", 8000, 500, "cancelled-unsent");
+    assertThat(broken()).contains("was never sent");
+  }
+
+  @Test
   void aHedgeMayNotWaitForSecondsThoughItNeverExpires() throws IOException {
     s.send(s.save("maker", "report", 4000, NEVER, "accepted"), 10, "north", 6100, "accepted");
 

@@ -64,10 +64,14 @@ public final class KeepsTradingCheck extends Check {
     Arrays.fill(takenNs, Fault.NEVER);
     run.faults().forEach(fault -> changesNs.addAll(List.of(fault.startNs(), fault.endNs())));
     Map<Seat, List<Way>> ways = new HashMap<>();
+    Stranding stranding = new Stranding(run, log);
     waysByStrategy =
         log.strategies.stream()
             .map(KeepsTradingCheck::seat)
-            .map(seat -> ways.computeIfAbsent(seat, s -> Way.of(run, health, s.lane, s.workers)))
+            .map(
+                seat ->
+                    ways.computeIfAbsent(
+                        seat, s -> Way.of(run, health, stranding, s.lane, s.workers)))
             .toList();
   }
 

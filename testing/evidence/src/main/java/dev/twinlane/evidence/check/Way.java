@@ -3,7 +3,6 @@ package dev.twinlane.evidence.check;
 import dev.twinlane.evidence.Conditions;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.evidence.HealthLog;
-import dev.twinlane.evidence.Reach;
 import dev.twinlane.evidence.Span;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -51,7 +50,13 @@ final class Way {
   private final List<Span> catchingUp;
 
   private Way(
-      Conditions run, HealthLog health, Site site, int lane, List<String> workers, String partner) {
+      Conditions run,
+      HealthLog health,
+      Stranding stranding,
+      Site site,
+      int lane,
+      List<String> workers,
+      String partner) {
     this.site = site;
     this.partner = partner;
     this.workers = workers;
@@ -67,7 +72,6 @@ final class Way {
             .toList();
     long idleNs = idleNs(run.roundTrips());
     costFromNs.put(Long.MIN_VALUE, idleNs);
-    Reach reach = new Reach(run.faults(), run.logNodes());
     run.faults().stream()
         .flatMapToLong(fault -> LongStream.of(fault.startNs(), fault.endNs()))
         .filter(timeNs -> timeNs != Fault.NEVER)
@@ -75,17 +79,26 @@ final class Way {
             timeNs ->
                 costFromNs.put(
                     timeNs,
-                    reach.strandsLanes(timeNs) ? CLOSED_NS : costNs(run.faults(), timeNs, idleNs)));
+                    stranding.stops(site, timeNs)
+                        ? CLOSED_NS
+                        : costNs(run.faults(), timeNs, idleNs)));
     catchingUp = Span.union(catchingUp(run, health, log, run.logNodes().name(site.other(), lane)));
   }
 
   /** Returns the four ways of a strategy that has been on these workers. */
-  static List<Way> of(Conditions run, HealthLog health, int lane, Collection<Integer> workers) {
+  static List<Way> of(
+      Conditions run,
+      HealthLog health,
+      Stranding stranding,
+      int lane,
+      Collection<Integer> workers) {
     List<Way> ways = new ArrayList<>();
     for (Site site : Site.values()) {
       List<String> names = workers.stream().map(number -> Names.worker(site, number)).toList();
-      ways.add(new Way(run, health, site, lane, names, run.logNodes().name(site.other(), lane)));
-      ways.add(new Way(run, health, site, lane, names, Names.WITNESS));
+      ways.add(
+          new Way(
+              run, health, stranding, site, lane, names, run.logNodes().name(site.other(), lane)));
+      ways.add(new Way(run, health, stranding, site, lane, names, Names.WITNESS));
     }
     return ways;
   }
