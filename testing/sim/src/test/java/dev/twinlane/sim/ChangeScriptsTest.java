@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operators change strategy 0 at chosen moments. */
 class ChangeScriptsTest {
@@ -49,6 +51,21 @@ class ChangeScriptsTest {
     script.finish();
     assertThat(script.count("change REVISE")).isEqualTo(5);
     assertThat(script.count("grant")).isEqualTo(ALL);
+    assertThat(script.count("cancelled")).isZero();
+  }
+
+  /** Holding the workers' background threads for a second stands in for copying a GiB. */
+  @Test
+  @ExpectedToFail("COPY: both twins stop at a change that copies the state, so its intents expire")
+  void changeThatCopiesALargeStateCancelsNothing() {
+    Script script = new Script(Setting.northTrades(1));
+    List<String> workers = List.of(Script.NORTH_WORKER, Script.SOUTH_WORKER);
+    workers.forEach(worker -> script.node(worker).stallDisk(true));
+    script.command(script.change(draft -> draft.stateBytes += 4096));
+    script.runMs(1000);
+    workers.forEach(worker -> script.node(worker).stallDisk(false));
+    script.runMs(1000);
+
     assertThat(script.count("cancelled")).isZero();
   }
 
