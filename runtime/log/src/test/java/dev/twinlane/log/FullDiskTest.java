@@ -28,6 +28,20 @@ class FullDiskTest {
   }
 
   @Test
+  void logThatFillsItsDiskLeavesRoomForALargeSummary() {
+    Cluster cluster = onSmallDisks();
+    cluster.summaryBytes = 20_000;
+    byte[] summary = new byte[cluster.summaryBytes];
+    for (Site site : Site.values()) {
+      cluster.endpoint(site, 0).call(driver -> driver.log.trim(1, summary));
+    }
+    cluster.runMs(40_000);
+    assertThat(ArchiveTest.has(cluster, SOUTH, Trouble.Kind.DISK_FULL)).isTrue();
+
+    trimAndGoOn(cluster);
+  }
+
+  @Test
   void membersWhoseDisksAnotherProgramHasFilledStartAndTrim() {
     Cluster cluster = onSmallDisks();
     cluster.runMs(2_000);

@@ -41,6 +41,7 @@ public final class DiskReserve implements Job {
   private long measureAtNs;
   private boolean busy;
   private boolean wasLow;
+  private volatile long summaryBytes;
 
   // These belong to the job while it runs.
   private Disk.Space measured;
@@ -91,6 +92,11 @@ public final class DiskReserve implements Job {
 
   public Optional<Trouble> trouble() {
     return low() ? Optional.of(Trouble.of(Trouble.Kind.DISK_FULL, describe())) : Optional.empty();
+  }
+
+  /** Has the last room hold a summary of this size, without which nothing can be trimmed. */
+  public void expectSummary(int bytes) {
+    summaryBytes = bytes;
   }
 
   void appended(int bytes) {
@@ -151,12 +157,17 @@ public final class DiskReserve implements Job {
     return Limits.blocks((int) Math.min(share, Math.min(limits.segmentBytes, MAX_FILE_BYTES)));
   }
 
+  /** Batches may take half of it, and the summary may have grown since it was last seen. */
   private long floorBytes(Disk.Space of) {
-    return (long) limits.lanesPerDisk * fileBytes(of) / 2;
+    long forSummaries = limits.lanesPerDisk * (3 * summaryBytes + Disk.BLOCK_BYTES);
+    return Math.max(
+        (long) limits.lanesPerDisk * fileBytes(of) / 2,
+        Math.min(forSummaries, bytesOf(of.totalBytes()) * 3 / 8));
   }
 
   private void releaseIfFull() throws IOException {
-    if (held && measured.freeBytes() < 3 * floorBytes(measured)) {
+    long filesBytes = (long) limits.lanesPerDisk * fileBytes(measured);
+    if (held && measured.freeBytes() < floorBytes(measured) + filesBytes) {
       disk.delete(name);
       disk.sync();
       held = false;
