@@ -11,3 +11,10 @@ Found by the tester of the core. In both, nothing traded and no command helped.
 fail before the fix. On real processes with a witness of 16 MB, both stories now end with trading, and with North ready again after its return.
 
 **Cost.** A site can be gone in some lanes only. The command says in which.
+
+## What the lasting faults of the simulator added
+
+A full witness said that no site was missing while one stored nothing, or was cut from the other, so nothing named `site-gone`. Such a site now counts as missing.
+
+A full witness that rebooted in a split heard both sites, and waited for room for good. It now asks for a vouch (`fullWitnessThatRebootsInASplitAsksForAVouch`). Only the witness
+can be vouched for while it is behind: a site makes its own room by trimming.
