@@ -7,15 +7,22 @@ import dev.twinlane.fakes.FakeVolume;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.Topology;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Faults of disks. Those that lose data keep within the {@link LossBudget}. */
 final class DiskFaults {
   /** Counted when an archive may give up segments before their time. */
   static final String ARCHIVE_SHORTENED = "archive short of room";
+
+  /** Counted when a site's archive may no longer give back all that it took. */
+  static final String ARCHIVE_ROTTEN = "archive rotten";
 
   private static final long UPLOADS_BYTES = 4 << 20;
 
@@ -23,6 +30,11 @@ final class DiskFaults {
   private final Stage stage;
   private final Dice dice;
   private final LossBudget budget;
+
+  /** The disks that are not endless. */
+  private final Map<FakeVolume, Long> sizes = new HashMap<>();
+
+  private @Nullable FakeNode rotten;
 
   DiskFaults(Stage stage, LossBudget budget, LongSupplier endNs) {
     this.endNs = endNs;
@@ -37,14 +49,80 @@ final class DiskFaults {
             "wiped disk",
             (node, ns) -> budget.spendOpenly(List.of(node)) && stop(node, ns, () -> wipe(node))),
         new Fault("old disk", this::rollBack),
-        new Fault("flipped bits", (node, ns) -> lose(node, ns, () -> flipBits(node))),
-        new Fault("read errors", (node, ns) -> lose(node, ns, () -> spoilBlocks(node))),
+        new Fault(
+            "flipped bits", (node, ns) -> lose(node, ns, () -> flipBits(node, FakeEndpoint::disk))),
+        new Fault(
+            "read errors",
+            (node, ns) -> lose(node, ns, () -> spoilBlocks(node, FakeEndpoint::disk))),
         new Fault("stalled disk", (node, ns) -> toggle(ns, "stall", node::stallDisk)),
         new Fault("slow disk", this::slow),
         new Fault("failing sync", (node, ns) -> toggle(ns, "failing sync", node.data()::failSyncs)),
         new Fault("full disk", this::fill),
         new Fault("disk that stays full", (node, ns) -> fillByAnother(node)),
-        new Fault("archives that stay full", (node, ns) -> shrinkArchives()));
+        new Fault("archives that stay full", (node, ns) -> shrinkArchives()),
+        new Fault("read-only archive", (node, ns) -> ail(ns, archiveNear(node)::setReadOnly)),
+        new Fault("archive out of reach", this::hideArchive),
+        new Fault("rotting archive", (node, ns) -> rot(logNodeNear(node))));
+  }
+
+  /** Gives each log member a data disk that a few seconds of log would fill. */
+  void shrinkLogDisks() {
+    Topology topology = stage.plan.topology();
+    long leastBytes =
+        Math.max(300 << 10, 6L * topology.lanes() * topology.settings().segmentBytes());
+    for (FakeNode node : stage.cluster.nodes()) {
+      if (Cluster.isLogMember(node.name())) {
+        long bytes = dice.anyScale(leastBytes, 3 * leastBytes);
+        stage.events.log(node.name(), "small disk", bytes);
+        sizes.put(node.data(), bytes);
+        node.data().setCapacityBytes(bytes);
+      }
+    }
+  }
+
+  /** Has another program take all the room on a data disk, or give it all back. */
+  void keepFull(FakeNode node, boolean full) {
+    FakeVolume data = node.data();
+    long bytes = sizes.computeIfAbsent(data, any -> data.usedBytes() + (64 << 20));
+    data.setCapacityBytes(bytes);
+    data.setForeignBytes(full ? bytes : 0);
+  }
+
+  private FakeNode logNodeNear(FakeNode node) {
+    return stage.world.node(Names.logNode(stage.siteNear(node)));
+  }
+
+  private FakeVolume archiveNear(FakeNode node) {
+    return logNodeNear(node).archive();
+  }
+
+  private boolean hideArchive(FakeNode node, long durationNs) {
+    stage.operator.onArchiveSpoiled();
+    return ail(durationNs, archiveNear(node)::failReads);
+  }
+
+  private boolean ail(long durationNs, Consumer<Boolean> setting) {
+    stage.events.count(ARCHIVE_SHORTENED);
+    return toggle(dice.oneIn(2) ? durationNs : untilFaultsEndNs(), "ailing archive", setting);
+  }
+
+  /** Nothing mends an archived segment, so the node's disk counts as lost for good. */
+  private boolean rot(FakeNode node) {
+    if (!node.equals(rotten)) {
+      if (!budget.spend(List.of(node))) {
+        return false;
+      }
+      budget.pin(List.of(node), true);
+      rotten = node;
+    }
+    stage.events.count(ARCHIVE_ROTTEN);
+    stage.operator.onArchiveSpoiled();
+    if (dice.oneIn(2)) {
+      flipBits(node, FakeEndpoint::archive);
+    } else {
+      spoilBlocks(node, FakeEndpoint::archive);
+    }
+    return true;
   }
 
   private boolean slow(FakeNode node, long durationNs) {
@@ -89,25 +167,30 @@ final class DiskFaults {
         });
   }
 
-  private void flipBits(FakeNode node) {
-    damage(node, "a bit flips in", (disk, name, at) -> disk.flipBit(name, at, dice.between(0, 7)));
+  private void flipBits(FakeNode node, Function<FakeEndpoint<?>, FakeDisk> which) {
+    damage(
+        node,
+        which,
+        "a bit flips in",
+        (disk, name, at) -> disk.flipBit(name, at, dice.between(0, 7)));
   }
 
-  private void spoilBlocks(FakeNode node) {
-    damage(node, "reads fail in", FakeDisk::makeUnreadable);
+  private void spoilBlocks(FakeNode node, Function<FakeEndpoint<?>, FakeDisk> which) {
+    damage(node, which, "reads fail in", FakeDisk::makeUnreadable);
   }
 
   /** Favours the start of a file, where headers lie and where a preallocated file has data. */
-  private void damage(FakeNode node, String what, Harm harm) {
+  private void damage(
+      FakeNode node, Function<FakeEndpoint<?>, FakeDisk> which, String what, Harm harm) {
     for (int places = (int) dice.anyScale(1, 20); places > 0; places--) {
       FakeEndpoint<?> endpoint = dice.pick(stage.cluster.endpoints(node));
       List<Map.Entry<String, Integer>> files =
-          endpoint.disk().sizes().entrySet().stream().filter(f -> f.getValue() > 0).toList();
+          which.apply(endpoint).sizes().entrySet().stream().filter(f -> f.getValue() > 0).toList();
       if (!files.isEmpty()) {
         Map.Entry<String, Integer> file = dice.pick(files);
         int size = file.getValue();
         int at = dice.oneIn(2) ? dice.between(0, size - 1) : (int) dice.anyScale(1, size) - 1;
-        harm.at(endpoint.disk(), file.getKey(), at);
+        harm.at(which.apply(endpoint), file.getKey(), at);
         stage.events.trace(endpoint.name(), what, file.getKey(), "at", at);
       }
     }
@@ -124,15 +207,17 @@ final class DiskFaults {
     }
     long bytes = volume.usedBytes() + dice.anyScale(1, 64 << 10);
     return toggle(
-        durationNs, "full disk", full -> volume.setCapacityBytes(full ? bytes : Long.MAX_VALUE));
+        durationNs,
+        "full disk",
+        full -> volume.setCapacityBytes(full ? bytes : sizes.getOrDefault(volume, Long.MAX_VALUE)));
   }
 
   /** Another program takes the last byte. Only when the faults end does it give some back. */
   private boolean fillByAnother(FakeNode node) {
     FakeVolume data = node.data();
-    long foreignBytes = dice.anyScale(2 << 20, 8 << 20);
-    data.setCapacityBytes(data.usedBytes() + foreignBytes);
-    data.setForeignBytes(foreignBytes);
+    long bytes = sizes.getOrDefault(data, data.usedBytes() + dice.anyScale(2 << 20, 8 << 20));
+    data.setCapacityBytes(bytes);
+    data.setForeignBytes(Math.max(0, bytes - data.usedBytes()));
     return stage.mendAfter(
         untilFaultsEndNs(), "the other program's files", () -> data.setForeignBytes(0));
   }

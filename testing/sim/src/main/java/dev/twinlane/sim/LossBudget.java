@@ -26,6 +26,8 @@ final class LossBudget {
   /** The groups whose loss is damage that may not have been found yet. */
   private final Set<String> unseen = new TreeSet<>();
 
+  private boolean closed;
+
   LossBudget(Stage stage) {
     this.stage = stage;
   }
@@ -44,7 +46,7 @@ final class LossBudget {
    */
   boolean spendOnTheStatus(List<FakeNode> nodes) {
     forgetRepaired();
-    if (!unseen.isEmpty() || lossesByGroup.values().stream().anyMatch(Loss::pinned)) {
+    if (closed || !unseen.isEmpty() || lossesByGroup.values().stream().anyMatch(Loss::pinned)) {
       return false;
     }
     stage.events.count("loss that only the status allows", allows(nodes) ? 0 : 1);
@@ -55,11 +57,18 @@ final class LossBudget {
   /** Returns whether these nodes may all lose their data now, in a way that shows at once. */
   boolean spendOpenly(List<FakeNode> nodes) {
     forgetRepaired();
-    boolean allowed = allows(nodes);
+    boolean allowed = !closed && allows(nodes);
     if (allowed) {
       nodes.forEach(node -> record(node, false));
     }
     return allowed;
+  }
+
+  /** Allows no further loss, if none is outstanding. Returns whether it did. */
+  boolean close() {
+    forgetRepaired();
+    closed = !anyLost();
+    return closed;
   }
 
   private boolean allows(List<FakeNode> nodes) {

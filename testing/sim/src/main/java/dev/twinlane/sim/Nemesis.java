@@ -40,6 +40,8 @@ final class Nemesis {
   private final LossBudget budget;
   private final NetworkFaults networkFaults;
   private final OperatorFaults operatorFaults;
+  private final DiskFaults diskFaults;
+  private final LastingFault lasting;
   private final List<Fault> enabled = new ArrayList<>();
   private final List<Map.Entry<Events.Moment, Fault>> ambushes = new ArrayList<>();
   private final EnumMap<Events.Moment, Fault> armed = new EnumMap<>(Events.Moment.class);
@@ -53,9 +55,11 @@ final class Nemesis {
     budget = new LossBudget(stage);
     networkFaults = new NetworkFaults(stage);
     operatorFaults = new OperatorFaults(stage, budget);
+    diskFaults = new DiskFaults(stage, budget, () -> endNs);
+    lasting = new LastingFault(stage, budget, networkFaults, diskFaults);
     List<Fault> all = new ArrayList<>(new ProcessFaults(stage).all());
     all.addAll(networkFaults.all());
-    all.addAll(new DiskFaults(stage, budget, () -> endNs).all());
+    all.addAll(diskFaults.all());
     all.addAll(operatorFaults.all());
     all.addAll(new MachineFaults(stage, budget).all());
     all.addAll(new ChangeFaults(stage).all());
@@ -112,6 +116,14 @@ final class Nemesis {
 
   OperatorFaults operatorFaults() {
     return operatorFaults;
+  }
+
+  DiskFaults diskFaults() {
+    return diskFaults;
+  }
+
+  LastingFault lasting() {
+    return lasting;
   }
 
   private boolean finished() {

@@ -30,12 +30,13 @@ final class NetworkFaults {
     List<FakeNode> north = stage.cluster.site(Site.NORTH);
     List<FakeNode> south = stage.cluster.site(Site.SOUTH);
     return List.of(
-        new Fault("cut", (node, ns) -> cut(List.of(node), List.of(peer(node)), ns)),
-        new Fault("one-way cut", this::cutOneWay),
-        new Fault("split", (node, ns) -> cut(north, south, ns)),
-        new Fault("isolated node", (node, ns) -> isolate(List.of(node), ns)),
+        new Fault("cut", (node, ns) -> hold(between(List.of(node), List.of(peer(node))), ns)),
+        new Fault("one-way cut", (node, ns) -> hold(oneWay(node), ns)),
+        new Fault("split", (node, ns) -> hold(between(north, south), ns)),
+        new Fault("isolated node", (node, ns) -> hold(around(List.of(node)), ns)),
         new Fault(
-            "isolated site", (node, ns) -> isolate(stage.cluster.site(stage.siteNear(node)), ns)),
+            "isolated site",
+            (node, ns) -> hold(around(stage.cluster.site(stage.siteNear(node))), ns)),
         new Fault("delay", this::delay),
         new Fault("one-way delay", this::delayOneWay),
         new Fault("hiccup", this::hiccup),
@@ -49,7 +50,7 @@ final class NetworkFaults {
   }
 
   /** Picks a node that this one talks to. */
-  private FakeNode peer(FakeNode node) {
+  FakeNode peer(FakeNode node) {
     List<FakeNode> peers =
         stage.cluster.nodes().stream().filter(other -> talk(node, other)).toList();
     FakeNode peer =
@@ -72,16 +73,16 @@ final class NetworkFaults {
   }
 
   /** Half the time it spares the exchange, so that a cut-off emitter could go on sending. */
-  private boolean isolate(List<FakeNode> nodes, long durationNs) {
+  List<List<String>> around(List<FakeNode> nodes) {
     List<FakeNode> rest = new ArrayList<>(stage.cluster.nodes());
     rest.removeAll(nodes);
     if (dice.oneIn(2) && rest.remove(stage.world.node(Names.EXCHANGE))) {
       stage.events.trace("fault", "it spares the exchange");
     }
-    return cut(nodes, rest, durationNs);
+    return between(nodes, rest);
   }
 
-  private boolean cut(List<FakeNode> side, List<FakeNode> otherSide, long durationNs) {
+  List<List<String>> between(List<FakeNode> side, List<FakeNode> otherSide) {
     List<List<String>> directions = new ArrayList<>();
     for (FakeNode a : side) {
       for (FakeNode b : otherSide) {
@@ -89,32 +90,34 @@ final class NetworkFaults {
         directions.add(List.of(b.name(), a.name()));
       }
     }
-    return hold(directions, durationNs);
+    return directions;
   }
 
-  private boolean cutOneWay(FakeNode node, long durationNs) {
+  List<List<String>> oneWay(FakeNode node) {
     String peer = peer(node).name();
     List<String> direction =
         dice.oneIn(2) ? List.of(node.name(), peer) : List.of(peer, node.name());
     stage.events.trace("fault", "it holds", direction);
-    return hold(List.of(direction), durationNs);
+    return List.of(direction);
   }
 
   private boolean hold(List<List<String>> directions, long durationNs) {
+    return stage.mendAfter(durationNs, "the cut with " + directions.get(0), sever(directions));
+  }
+
+  /** Cuts these directions, and returns what heals them. */
+  Runnable sever(List<List<String>> directions) {
     for (List<String> direction : directions) {
       cuts.merge(direction, 1, Integer::sum);
       network.cutOneWay(direction.get(0), direction.get(1));
     }
-    return stage.mendAfter(
-        durationNs,
-        "the cut with " + directions.get(0),
-        () -> {
-          for (List<String> direction : directions) {
-            if (cuts.merge(direction, -1, Integer::sum) == 0) {
-              network.healOneWay(direction.get(0), direction.get(1));
-            }
-          }
-        });
+    return () -> {
+      for (List<String> direction : directions) {
+        if (cuts.merge(direction, -1, Integer::sum) == 0) {
+          network.healOneWay(direction.get(0), direction.get(1));
+        }
+      }
+    };
   }
 
   private boolean delay(FakeNode node, long durationNs) {

@@ -41,6 +41,7 @@ final class Operator implements Agent {
   private final Map<Integer, Integer> deployments = new TreeMap<>();
 
   private int archivesLost;
+  private boolean archiveSpoiled;
   private Runnable wake = () -> {};
   private ExchangeControl.@Nullable Status exchangeStatus;
 
@@ -84,7 +85,7 @@ final class Operator implements Agent {
         refusal -> {
           // A site may also be getting back a file that an earlier entry brought.
           boolean mayLack = archivesLost > (entry instanceof Entry.Deploy ? lostBefore : 0);
-          if (refusal.contains("not uploaded") && mayLack) {
+          if (refusal.contains("not uploaded") && (mayLack || archiveSpoiled)) {
             world.after(RETRY_NS, () -> submit(lane, entry, files, done));
           } else {
             expectNone(done).accept(refusal);
@@ -123,9 +124,16 @@ final class Operator implements Agent {
     wake.run();
   }
 
-  /** Nothing else excuses a site for lacking a jar that it acknowledged. */
+  /**
+   * Only this and {@link #onArchiveSpoiled} excuse a site for lacking a jar that it acknowledged.
+   */
   void onArchiveLost() {
     archivesLost++;
+  }
+
+  /** An archive's files may fail to be read at any later time. */
+  void onArchiveSpoiled() {
+    archiveSpoiled = true;
   }
 
   /** A site may be back, and leading, by the time that it is declared gone. It then refuses. */
@@ -154,6 +162,23 @@ final class Operator implements Agent {
     wake.run();
   }
 
+  /** Like {@link #ask}, but does not queue behind a command that cannot be committed. */
+  void askApart(String endpoint, AdminMessage request, Consumer<AdminMessage> answered) {
+    AdminLine<AdminMessage> line = line(endpoint);
+    line.ask(
+        request,
+        answer -> {
+          world.after(
+              0,
+              () -> {
+                line.hangUp();
+                lines.remove(line);
+              });
+          answered.accept(answer);
+        });
+    wake.run();
+  }
+
   void openMarket() {
     exchange.ask(new ExchangeControl.Open(), status -> {});
     wake.run();
@@ -161,7 +186,12 @@ final class Operator implements Agent {
 
   /** Has the exchange do something, and tells of its answer. */
   void askExchange(ExchangeControl request, Consumer<ExchangeControl.Status> done) {
-    exchange.ask(request, status -> done.accept((ExchangeControl.Status) status));
+    exchange.ask(
+        request,
+        status -> {
+          exchangeStatus = null;
+          done.accept((ExchangeControl.Status) status);
+        });
     wake.run();
   }
 

@@ -24,8 +24,14 @@ public record Plan(
   static final int SYMBOLS = 6;
 
   static Plan draw(Dice dice) {
+    return draw(dice, 1);
+  }
+
+  /** Draws a plan whose faults go on {@code stretch} times as long as usual. */
+  static Plan draw(Dice dice, int stretch) {
     long timeoutMs = dice.oneIn(12) ? dice.anyScale(300, 1500) : dice.anyScale(40, 300);
-    long faultsNs = dice.between(1500, 4000) * MILLISECOND_NS + 8 * timeoutMs * MILLISECOND_NS;
+    long faultsNs =
+        dice.between(1500, 4000) * MILLISECOND_NS * stretch + 8 * timeoutMs * MILLISECOND_NS;
     Settings settings =
         new Settings(
             timeoutMs,
@@ -54,7 +60,7 @@ public record Plan(
     long marketNs = faultsNs + SECOND_NS;
     int days = dice.oneIn(2) ? 1 : dice.between(2, 8);
     long nightNs = dice.anyScale(1, marketNs / days / 2);
-    double ticksPerSecond = (double) dice.anyScale(200, 2500) * SECOND_NS / marketNs;
+    double ticksPerSecond = (double) stretch * dice.anyScale(200, 2500) * SECOND_NS / marketNs;
     MarketConfig.Bursts bursts =
         dice.oneIn(3) ? new MarketConfig.Bursts(SECOND_NS, 5 * MILLISECOND_NS, 100) : null;
     ExchangeConfig exchange =

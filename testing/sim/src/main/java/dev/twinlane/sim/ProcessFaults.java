@@ -13,7 +13,8 @@ import java.util.function.Consumer;
 
 /** Faults of processes, machines and their clocks. */
 final class ProcessFaults {
-  private static final int MAX_DRIFT_PPM = 500;
+  /** A clock that is this fast runs 10% ahead of one that is this slow. */
+  private static final int MAX_DRIFT_PPM = 47_600;
 
   private final Stage stage;
   private final Dice dice;
@@ -106,7 +107,8 @@ final class ProcessFaults {
   }
 
   private boolean drift(FakeNode node, long durationNs) {
-    node.setDriftPpm(dice.oneIn(2) ? MAX_DRIFT_PPM : -MAX_DRIFT_PPM);
+    long ppm = dice.oneIn(3) ? dice.anyScale(100, MAX_DRIFT_PPM) : MAX_DRIFT_PPM;
+    node.setDriftPpm(dice.oneIn(2) ? ppm : -ppm);
     return true;
   }
 

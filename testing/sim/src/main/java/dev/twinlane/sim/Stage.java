@@ -21,6 +21,7 @@ final class Stage {
 
   private final Map<String, Long> downUntilNs = new HashMap<>();
   private int unmended;
+  private int timed;
 
   Stage(World world, Dice dice, Plan plan, Events events) {
     this.world = world;
@@ -39,15 +40,22 @@ final class Stage {
     return unmended == 0 && cluster.nodes().stream().allMatch(FakeNode::up);
   }
 
+  /** Returns whether the faults that end by the clock have ended. Commands may still wait. */
+  boolean timedFaultsEnded() {
+    return timed == 0;
+  }
+
   /** Ends a fault later. Returns true, for the convenience of a {@link Fault.Blow}. */
   boolean mendAfter(long durationNs, String what, Runnable mend) {
     Runnable mended = begin();
+    timed++;
     world.after(
         durationNs,
         () -> {
           events.trace("fault", "ends:", what);
           mend.run();
           mended.run();
+          timed--;
           checks.emitters().review();
         });
     return true;

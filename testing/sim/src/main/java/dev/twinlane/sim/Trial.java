@@ -54,13 +54,20 @@ final class Trial {
   }
 
   private long run() {
-    Plan plan = Plan.draw(dice);
+    boolean smallDisks = dice.oneIn(4);
+    boolean lasts = dice.oneIn(3);
+    Plan plan = Plan.draw(dice, smallDisks ? dice.between(1, 3) : 1);
     events.trace("plan", plan.topology());
     events.trace("plan", plan.exchange());
     plan.deployments().forEach(deployment -> events.trace("plan", deployment));
     Stage stage = new Stage(world, dice, plan, events);
     Progress progress = new Progress(stage);
     Nemesis nemesis = new Nemesis(stage);
+    OrderFlow flow = new OrderFlow(stage);
+    LastingFault lasting = nemesis.lasting();
+    if (smallDisks) {
+      nemesis.diskFaults().shrinkLogDisks();
+    }
     undeployed = plan.deployments().size();
     int early = undeployed > 1 && lateness.oneIn(4) ? undeployed - 1 : undeployed;
     plan.deployments().subList(0, early).forEach(first -> deploy(stage, first));
@@ -72,11 +79,19 @@ final class Trial {
     for (Deployment late : plan.deployments().subList(early, plan.deployments().size())) {
       world.after(lateness.random().nextLong(plan.faultsNs()), () -> claimAndDeploy(stage, late));
     }
+    if (lasts && !dice.oneIn(3)) {
+      world.after(dice.random().nextLong(plan.faultsNs()), lasting::strike);
+    }
     world.runFor(plan.faultsNs());
-    await(stage, "calm", () -> stage.calm() && undeployed == 0 ? "" : "a command is unanswered");
-    stage.operator.statuses().clear();
-    afterEachLook = nemesis.operatorFaults()::rebuildIfSpoiledDuringRebuild;
-    await(stage, "trading", progress::trading);
+    endure(stage, lasting, flow);
+    mend(stage, nemesis, progress);
+    if (lasts) {
+      lasting.strike();
+      endure(stage, lasting, flow);
+      mend(stage, nemesis, progress);
+    }
+    await(stage, "orders", flow.fromNow());
+    await(stage, "the close", flow::close);
     await(stage, "settled", progress::settled);
     stage.checks.orders().checkCancellations();
     if (archivesAreWhole(plan)) {
@@ -84,6 +99,35 @@ final class Trial {
           .forEach(i -> stage.checks.lane(i).readBack(world));
     }
     return stage.checks.digest();
+  }
+
+  /** Requires orders under the lasting fault, at first and after it has had time to fill disks. */
+  private void endure(Stage stage, LastingFault lasting, OrderFlow flow) {
+    if (!lasting.inForce()) {
+      return;
+    }
+    afterEachLook = () -> {};
+    await(stage, "one fault", () -> stage.timedFaultsEnded() ? "" : "a brief fault goes on");
+    afterEachLook = lasting::followRunbook;
+    await(stage, "orders under a lasting fault", flow.fromNow());
+    long endNs = world.nowNs() + dice.anyScale(World.SECOND_NS / 10, 10 * World.SECOND_NS);
+    await(
+        stage,
+        "a later time",
+        () -> {
+          flow.keepOpen();
+          return world.nowNs() < endNs ? "it is too early" : "";
+        });
+    await(stage, "later orders under a lasting fault", flow.fromNow());
+    lasting.end();
+  }
+
+  private void mend(Stage stage, Nemesis nemesis, Progress progress) {
+    afterEachLook = () -> {};
+    await(stage, "calm", () -> stage.calm() && undeployed == 0 ? "" : "a command is unanswered");
+    stage.operator.statuses().clear();
+    afterEachLook = nemesis.operatorFaults()::rebuildIfSpoiledDuringRebuild;
+    await(stage, "trading", progress::trading);
   }
 
   private void claimAndDeploy(Stage stage, Deployment late) {
@@ -99,6 +143,7 @@ final class Trial {
   private boolean archivesAreWhole(Plan plan) {
     return plan.topology().settings().archiveRetentionMs() == Settings.DEFAULTS.archiveRetentionMs()
         && !events.counts().containsKey(DiskFaults.ARCHIVE_SHORTENED)
+        && !events.counts().containsKey(DiskFaults.ARCHIVE_ROTTEN)
         && !events.counts().containsKey("archive wiped");
   }
 

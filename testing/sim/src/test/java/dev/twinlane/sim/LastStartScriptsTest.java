@@ -12,7 +12,6 @@ import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 
 /** Log that is the only way to rebuild a strategy outlasts any lack of room. */
 class LastStartScriptsTest {
@@ -54,9 +53,9 @@ class LastStartScriptsTest {
     finish(script);
   }
 
-  @Test
-  void laneWhoseTicksPauseForMinutesGoesOnWhenItsWorkersReturn() {
-    Setting setting = setting(1, 150);
+  @Seeds
+  void laneWhoseTicksPauseForMinutesGoesOnWhenItsWorkersReturn(long seed) {
+    Setting setting = setting(seed, 150);
     // A worker that has two snapshots could write the next over one of them.
     setting.snapshotIntervalMs = Integer.MAX_VALUE;
     Script script = new Script(setting);
@@ -74,9 +73,9 @@ class LastStartScriptsTest {
     finish(script);
   }
 
-  @Test
-  void siteThatCouldStoreNothingMoreLearnsThatItsLogMayGo() {
-    Script script = onSmallDisks(1, 60);
+  @Seeds
+  void siteThatCouldStoreNothingMoreLearnsThatItsLogMayGo(long seed) {
+    Script script = onSmallDisks(seed, 60);
     script.node(SOUTH_LOG).data().setCapacityBytes(2 * DISK_BYTES);
     fillArchives(script);
     script.powerOff(2 * OUTAGE_MS, NORTH_WORKER, SOUTH_WORKER);

@@ -17,7 +17,9 @@ class SimTest {
   void promisesHoldUnderDrawnFaults() {
     boolean held = Sim.run(1, 48, false, out);
     assertThat(text())
-        .contains("all 48 seeds held", "election", "cancelled", "log trimmed", "order accepted");
+        .doesNotContain("failed at")
+        .contains("all 48 seeds held", "election", "cancelled", "log trimmed", "order accepted")
+        .contains("lasting fault", "log's disk low", "fault: clock drift");
     assertThat(held).isTrue();
   }
 

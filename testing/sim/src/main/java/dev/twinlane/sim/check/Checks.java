@@ -31,6 +31,8 @@ public final class Checks implements Observer {
           Map.entry("repaired", "log repaired"),
           Map.entry("is chosen to lead", "tie-break"),
           Map.entry("handing over", "lane handed over"),
+          Map.entry("its data disk has only", "log's disk low"),
+          Map.entry("waits for room", "log's write found no room"),
           Map.entry("at its quota", "witness at its quota"),
           Map.entry("replicas differed", "divergence detected"),
           Map.entry("is not used", "damaged snapshot passed over"),
@@ -151,12 +153,19 @@ public final class Checks implements Observer {
 
   @Override
   public void onStop(FakeNode node) {
-    node.failure().ifPresent(e -> events.log(node.name(), "stopped by its disk", e));
+    node.failure().ifPresent(e -> onFailure(node.name(), e));
     if (Cluster.isLogMember(node.name())) {
       unprobed.put(node.name(), world.random().nextInt(1, 20));
     }
     emitters.onStop(node);
     stopped.accept(node);
+  }
+
+  private void onFailure(String node, Exception failure) {
+    if (Cluster.isLogMember(node) && failure.toString().contains("No space left")) {
+      throw new AssertionError(node + " was stopped by a full disk", failure);
+    }
+    events.log(node, "stopped by its disk", failure);
   }
 
   private boolean isMember(String endpoint) {

@@ -10,12 +10,15 @@ import dev.twinlane.sim.Events;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Follows each intent from the replicas that save it to the exchange and back. */
 public final class OrderCheck implements Observer {
+  private static final int FEW = 2;
+
   private final Events events;
   private final LogFacts facts;
   private final Map<Integer, Book> books = new TreeMap<>();
@@ -161,6 +164,27 @@ public final class OrderCheck implements Observer {
     }
   }
 
+  /** Makes {@link #isHeldUp} look only at the intents that are saved from now on. */
+  public void startTally() {
+    books
+        .values()
+        .forEach(book -> book.talliedAfter = book.intents.isEmpty() ? 0 : book.intents.lastKey());
+  }
+
+  /**
+   * Returns whether a strategy has saved intents that can expire, and none has arrived. A few may
+   * be cancelled, since a day can end.
+   */
+  public boolean isHeldUp(int strategy) {
+    Book book = book(strategy);
+    List<Intent> ordinary =
+        book.intents.tailMap(book.talliedAfter, false).values().stream()
+            .filter(one -> one.first == one && one.order.maxAgeNs != Order.NEVER_EXPIRES)
+            .toList();
+    return ordinary.stream().noneMatch(intent -> intent.taken)
+        && (ordinary.size() > FEW || ordinary.stream().anyMatch(intent -> intent.outcome == null));
+  }
+
   /** Returns an intent that has no outcome yet, or empty. */
   public String unfinished() {
     return books.values().stream()
@@ -227,6 +251,7 @@ public final class OrderCheck implements Observer {
     final TreeMap<Long, Intent> intents = new TreeMap<>();
     long epoch;
     long lastTakenId;
+    long talliedAfter;
     int outcomes;
   }
 

@@ -1,0 +1,99 @@
+package dev.twinlane.sim;
+
+import dev.twinlane.exchange.ExchangeControl;
+import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
+import java.util.function.Supplier;
+
+/**
+ * Requires orders, and a status that tells of them. It keeps the market open for that, with as many
+ * further days as it takes.
+ */
+final class OrderFlow {
+  /** Enough for most strategies to decide on an order. */
+  private static final int TICKS = 40;
+
+  private final Stage stage;
+  private boolean ringing;
+
+  OrderFlow(Stage stage) {
+    this.stage = stage;
+  }
+
+  /** Returns a goal: new ticks are logged, and what sound strategies make of them is sent. */
+  Supplier<String> fromNow() {
+    stage.operator.refreshAll();
+    stage.checks.orders().startTally();
+    return new Goal()::obstacle;
+  }
+
+  /** Opens another day if the last has ended. */
+  void keepOpen() {
+    ExchangeControl.Status exchange = stage.operator.exchangeStatus();
+    if (exchange != null && exchange.settled()) {
+      ring(new ExchangeControl.Open(exchange.day() + 1));
+    }
+  }
+
+  /** Returns what stands in the way of closing a day that {@link #keepOpen} has added. */
+  String close() {
+    ExchangeControl.Status exchange = stage.operator.exchangeStatus();
+    if (exchange == null || ringing) {
+      return "the exchange does not answer";
+    } else if (exchange.closed() || exchange.day() <= stage.plan.exchange().days()) {
+      return "";
+    }
+    ring(new ExchangeControl.Close(exchange.day()));
+    return "the market is open";
+  }
+
+  private void ring(ExchangeControl bell) {
+    if (!ringing) {
+      ringing = true;
+      stage.operator.askExchange(bell, status -> ringing = false);
+    }
+  }
+
+  private final class Goal {
+    private long firstTicks = -1;
+    private long feedSequence = Long.MAX_VALUE;
+
+    String obstacle() {
+      keepOpen();
+      ExchangeControl.Status exchange = stage.operator.exchangeStatus();
+      if (exchange != null && firstTicks < 0) {
+        firstTicks = exchange.ticksSent();
+      } else if (exchange != null && exchange.ticksSent() >= firstTicks + TICKS) {
+        feedSequence = Math.min(feedSequence, exchange.nextFeedSequence());
+      }
+      for (int number = 0; number < stage.plan.topology().lanes(); number++) {
+        LaneStatus lane = stage.operator.survey().lane(number).orElse(null);
+        if (lane == null || lane.nextFeedSequence() < feedSequence) {
+          return "lane " + number + " logs no ticks: " + lane;
+        }
+        for (StrategyStatus strategy : lane.strategies()) {
+          String problem = isSound(strategy) ? obstacle(strategy) : "";
+          if (!problem.isEmpty()) {
+            return problem;
+          }
+        }
+      }
+      return "";
+    }
+
+    private String obstacle(StrategyStatus strategy) {
+      if (stage.checks.orders().isHeldUp(strategy.strategy())) {
+        return "no ordinary order arrives from " + strategy;
+      }
+      return strategy.trading() ? "" : "the status does not show as trading " + strategy;
+    }
+
+    /** A healthy way takes well under one failure timeout, and a shorter limit may not be met. */
+    private boolean isSound(StrategyStatus strategy) {
+      long maxAgeNs = stage.plan.deployments().get(strategy.strategy()).limits().maxAgeNs();
+      return strategy.stopped().isEmpty()
+          && strategy.suspended().isEmpty()
+          && maxAgeNs >= stage.plan.timeoutNs();
+    }
+  }
+}
