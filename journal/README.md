@@ -94,6 +94,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [The link shaper](link-shaper.md)
 - [Judging a run from its files](judging-from-files.md)
 - [Judging P9](judging-p9.md)
+- [Checking every promise on real processes](checking-the-promises.md)
 - [Checking the second release](checking-the-second-release.md)
 - [A run's report is static SVG, drawn from buckets](run-report.md)
 - [Testing power loss on real machines](power-loss.md)
@@ -136,7 +137,9 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [EM10: a slow clock voided every lease](em10-slow-clock.md)
 - [EM11: a repeated cancellation counted twice](em11-cancellation-counted-twice.md)
 - [G1, ST5: jars filled the workers' heaps](g1-st5-jars.md)
+- [G2: `explain` stopped both log nodes](g2-explain-stops-nodes.md)
 - [G3: requests within the limits ran a desk out of memory](g3-desk-memory.md)
+- [G4, NC4: an archive that was read-only, failed or hung](g4-nc4-archive-away.md)
 - [G5: commands sent the operator's secret to a revoked certificate](g5-revoked-desk.md)
 - [G6: a late mount left the node down](g6-late-mount.md)
 - [K1: one strategy traded with another's size](k1-shared-statics.md)
@@ -160,7 +163,9 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NA5: `positions` gave a flipped bit as the position](na5-flipped-bit-in-an-answer.md)
 - [NC1, NC2: a full witness could not be freed](nc1-nc2-freeing-the-witness.md)
 - [NC3: an old tie-break shut out a lane's majority](nc3-choice-shut-out-a-lane.md)
+- [NC5: the exchange's archive hung, and trading stopped](nc5-exchange-archive-hangs.md)
 - [NC6: both sites traded in a split that left no lane with both log nodes](nc6-split-with-no-whole-lane.md)
+- [NC12, NC15: in a split, the choice passed to a site that was far behind](nc12-nc15-choice-and-backlog.md)
 - [NC14: an export passed for whole while the exchange was unheard](nc14-exchange-unheard.md)
 - [NK1, NK2: after an outage, reports overtook the backlog of ticks](nk1-reports-overtook-ticks.md)
 - [NK3: a ticker of digits bought another company's shares](nk3-digits-as-rank.md)
@@ -180,12 +185,18 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NO5: an export ended where a stale node did](no5-export-from-a-stale-node.md)
 - [NO6: an export that broke off looked whole](no6-export-cut-short.md)
 - [NO10: `rollback` started parameters that had failed](no10-rollback-to-failed-parameters.md)
+- [NO11, NC13: the witness dropped what the survivor's archive had lost](no11-witness-dropped-last-copy.md)
+- [NO12: maintenance let the last sound copy of a data set go](no12-unread-files.md)
 - [NO13: `retire` booked positions that had failed](no13-retire-booked-failed-positions.md)
 - [NO14: `maintenance end` said "back at work" and ended nothing](no14-maintenance-of-an-older-release.md)
+- [A log that filled its disk left no room for its summary](no-room-for-the-summary.md)
+- [NT1: a table that is only read was copied for each strategy](nt1-tables-copied.md)
+- [NT2: one overloaded strategy moved the choice in a split](nt2-overloaded-strategy-in-a-split.md)
 - [OP1, PR4: a lagging replica's books passed for the present](op1-pr4-old-books.md)
 - [OP2, K7: `unhedged` missed a naked leg, and listed flat books](op2-k7-unhedged.md)
 - [OP3: "yes" to `apply` did more than it had shown](op3-apply-did-more-than-shown.md)
 - [OP5: `restore` reused order IDs](op5-restore-reuses-ids.md)
+- [OP6: a new `archive` halted every lane](op6-archive-moved.md)
 - [OP7: a fleet entry that named its jar by hash was never tried](op7-untried-starts.md)
 - [OP8: two equal fleet entries traded different symbols](op8-hidden-indexes.md)
 - [OP10: `restore` freed restrained strategies](op10-restore-frees.md)
@@ -194,26 +205,37 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [OP13: `deploy` of a retired or changed strategy said "is deployed"](op13-deploy-again.md)
 - [OP14: an entry that was too large left `apply` partly done](op14-apply-half-done.md)
 - [OP15: exposure used a frozen price](op15-frozen-mark.md)
+- [OP16: a full witness blamed a missing site](op16-full-witness.md)
 - [OP16: `restore` refused a retired strategy's positions](op16-restore-of-retired.md)
 - [PR1: a lifting ended a halt that came after it](pr1-lifting-ended-a-later-halt.md)
 - [PR2, DB2: an old command was logged over a newer one](pr2-db2-old-commands.md)
+- [PR5: "safe to stop" ignored a slow witness](pr5-slow-witness.md)
 - [PR6: READY, while every intent expired](pr6-ready-while-all-expire.md)
+- [PR8: a lane that had bounced stayed at a late site](pr8-bounced-lane.md)
 - [PR9: one long lease delayed every takeover](pr9-long-lease-limit.md)
 - [Restore: a second `onOpen`, and a position that could not be closed](restore-within-the-day.md)
 - [SR1: a rebooted site never caught up with a backlog larger than its disk](sr1-backlog-larger-than-the-disk.md)
+- [SR2, PR3: the survivor's disk filled beside an empty archive](sr2-pr3-survivor-fills.md)
+- [SR4: a segment that failed to expire counted as lost](sr4-failed-expiry.md)
+- [SR5: a replica far behind held the log](sr5-replica-far-behind.md)
 - [SR6: the right went to replicas that were seconds behind](sr6-right-to-a-replica-behind.md)
 - [SR7, PR10, NC7, NC10: a full data disk stopped a log node or the witness](sr7-nc7-disk-kept-full.md)
 - [SR8: a failed snapshot waited for the next interval](sr8-failed-snapshot.md)
 - [SR9: one desk's full disk failed commands at random](sr9-full-desk.md)
 - [SR10: with a far witness, a site's loss let intents expire](sr10-far-witness.md)
 - [ST1: a flipped bit sent wrong orders, and ended the strategy](st1-flipped-bit.md)
+- [ST2, OP4: replacing both log machines lost the audit trail](st2-op4-trail-on-one-site.md)
+- [ST3, SR3: full archives lost the record of orders](st3-sr3-full-archives.md)
 - [ST4: state on one disk after TrustAlone](st4-state-on-one-disk.md)
 - [ST7, OP9: a change that did not fit was logged](st7-op9-growth.md)
 - [ST8: a lone replica's divergence became trusted](st8-lone-trust.md)
 - [ST9: a replica known to differ got the right to emit](st9-replica-known-to-differ.md)
 - [ST10: a rebuild without twice the memory never ended](st10-rebuild-lacks-memory.md)
+- [ST11: an emptied archive went unnoticed](st11-lost-jar.md)
 - [ST12: a flipped bit in a data set suspended its readers](st12-flipped-data-set.md)
 - [ST13: a data set that did not fit blocked all later ones](st13-data-set-blocks-others.md)
+- [TS2, TS3: the random seeds asked too little](ts2-ts3-harder-seeds.md)
 - [TS5: P9 was excused too easily](ts5-excuses-of-p9.md)
 - [TS6, TS7, TS9: what CI's audit missed, and what failed by chance](ts6-ts9-the-audit-in-ci.md)
 - [TS8: tests excused lost halts and hid alerts](ts8-excused-halts.md)
+- [Four runs that were not explained](unexplained-runs.md)

@@ -245,3 +245,27 @@ The second reader checked the first four against their diffs, and agrees. The fi
 timeout unless a scenario names it. The simulator and the full audit still do.
 
 The split of `HazardScenariosTest` into four classes changed no line of a test, and `AccessTest` asks its routes at once with the same assertions. The second reader checked both.
+
+## Since the second release
+
+A model that wrote none of these changes read each against its diff, and planted breaches where it had doubts. It found four that were weaker.
+
+| Change | What was weaker | Mended by |
+|---|---|---|
+| Scripts of full disks give the trail its own room | It hid that trading stops when the trail has filled every disk. They had passed by dropping the trail (ST3). | `TrailRoomScriptsTest` has no such exemption. The stop is the known issue S11. |
+| P9's excuse counts measured waits (TS5) | Many small waits excused an expired intent. | One long wait is needed as well. |
+| A split that strands lanes closes their ways (NC6) | A split in which neither site traded passed. | One site's intents are owed. |
+| `PartSlow` is filtered from a status (TS8) | One that never cleared passed. | The tests also wait for it to clear. |
+
+These are weaker, and follow from a fix:
+
+| Change | Why |
+|---|---|
+| `RecoveryTest.crashedProcessNeedsOnlyOnePeer` waits until the member serves | One peer must now confirm the disk (L3). |
+| `SnapshotsTest` keeps the older snapshot only if no log runs on from it | OP11. Two new tests cover the other side. |
+| `AuthoringTest` and the check of P2 allow `too-late` rows | EM4. The check of P7 still judges when each was sent. |
+| `NO_RESTART_RULE`, `HEAR_ONE` and `MARKER_WHILE_RECOVERING` need more edits | Their rules have further guards. |
+| `TRUSTED_ALONE_TOO_SOON` is caught by the count of entries, not by P4 | Lone trust now gives way to shared trust (ST8). |
+| The lease model lets the limit fall sooner | PR9. Its property and its broken rules are the same. |
+
+The simulator's seeds excuse a strategy whose age limit is shorter than its sound links, which the status now shows as not trading (PR6). That allows less delay than the status did before.
