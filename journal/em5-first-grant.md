@@ -6,6 +6,6 @@ Found by the review before this round. The home worker ran, but had no memory fo
 
 **Fix.** It waits 1 s from when the twin is able, or 30 s while the market is closed.
 
-**Test.** `FirstGrantTest`, all six cases of which failed before.
+**Test.** `FirstGrantTest`, all six cases of which failed before. The review's script no longer gets this far: a deployment for which the home worker has no memory is now refused.
 
 **Cost.** A strategy that loads over a second sooner at its twin is moved once.

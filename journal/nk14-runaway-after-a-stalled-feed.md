@@ -6,6 +6,6 @@ Found by the tester of the clients, in an attempt on the fix of NK1. The feed st
 
 **Fix.** A request that finds such a lead excuses them until the feed is a second past that log time.
 
-**Test.** `ReportAheadOfFeedTest.oneOrderASecondIsNoRunawayThoughEachDenialIsTriedAgainAtTheNextTick`. A true runaway is still latched, a second later.
+**Test.** `ReportAheadOfFeedTest.oneOrderASecondIsNoRunawayThoughEachDenialIsTriedAgainAtTheNextTick`. A true runaway is still latched, a second later. The tester's script now passes.
 
 **Cost.** One more field of a replica, under version 2 of the rules.

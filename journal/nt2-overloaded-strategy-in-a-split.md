@@ -6,6 +6,6 @@ Found by the tester of takeovers, in the fix of EM6. Both sites were sound, and 
 
 **Fix.** A worker is judged by its quickest replica, and not at all if its only one is overloaded.
 
-**Test.** `SplitWithSickWorkerTest.oneOverloadedStrategyMovesNoOthers`, both cases of which failed before.
+**Test.** `SplitWithSickWorkerTest.oneOverloadedStrategyMovesNoOthers`, both cases of which failed before. The tester's script now passes.
 
 **Left.** If all of a worker's several strategies in a lane are overloaded at both sites, the choice passes after 30 s, and again at doubling intervals.

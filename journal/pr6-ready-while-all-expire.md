@@ -6,6 +6,6 @@ Found by the review before this round, with an age limit of 40 ms and orders tha
 
 **Fix.** The status and the emitter use one rule, `Order.tooOldToSend`. Two renewals in a row must say so.
 
-**Test.** `SicknessStatusTest.loneWorkerThatIsTooLateOnlyForAShortAgeLimitIsNotTrading`, which failed before.
+**Test.** `SicknessStatusTest.loneWorkerThatIsTooLateOnlyForAShortAgeLimitIsNotTrading`, which failed before. The review's script now passes.
 
 **Cost.** Some of the simulator's seeds draw an age limit that their sound links cannot meet, and the status now says so. The check of progress accepts that one obstacle, if the delay is no more than sound links explain.

@@ -6,6 +6,6 @@ Found by the review before this round. A worker's twin was dead and the leader s
 
 **Fix.** Each holder has its own limit, a quarter above its lease, and lowered every 100 ms to what is left. A twin counts as lost only once the other worker has been heard twice since.
 
-**Test.** `GranterTest.longLeaseOfAnotherWorkerDelaysNoTakeover` and `shortPauseOfTheLeaderIsNotTakenForTheLossOfASite`. `lease.pml` holds with the new rule for lowering, in 2,314,217 states, and its eight broken rules are caught.
+**Test.** `GranterTest.longLeaseOfAnotherWorkerDelaysNoTakeover` and `shortPauseOfTheLeaderIsNotTakenForTheLossOfASite`. `lease.pml` holds with the new rule for lowering, in 2,314,217 states, and its eight broken rules are caught. In the review's scenario no intent now expires.
 
 **Cost.** `LeaseLimit` names its holder, and the summary lists the limits. An older entry reads as a limit for all. While leases are long, a few more entries are logged.

@@ -187,7 +187,7 @@ final class TieBreak {
       case UNFIT -> UNFIT_TIMEOUTS * timeoutNs;
       case BEHIND -> leadsAny(site) ? UNFIT_TIMEOUTS * timeoutNs : 0;
       // One lost packet, or as short a pause, must not make both sites trade in one split.
-      case FAILED -> splitPatienceNs();
+      case FAILED -> Math.max(timeoutNs, splitPatienceNs());
       case NONE -> 0;
     };
   }
