@@ -26,5 +26,8 @@ stops for lack of room fails the seed.
 | A site that filled its own disk had no room for the summary that would let it trim. | [Its own page](no-room-for-the-summary.md) |
 | A log node could not start while its archive failed reads, and a jar that both sites had failed to read once counted as lost for good. | Mended with G4 |
 
+Of seeds 1 to 7,000, one still fails. In 5548 a site's syncs take 0.9 s for good, and a witness quota of 68 KiB holds less log than gathers meanwhile. Orders expire, and the status says to give
+the witness more room, which the simulated operator cannot do.
+
 **Cost.** A seed takes about twice as long. The history is not read back from the files in seeds whose archive ailed. Memory still never runs out in a random seed, and a planted
 divergence still changes no order.
