@@ -214,6 +214,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [PR8: a lane that had bounced stayed at a late site](pr8-bounced-lane.md)
 - [PR9: one long lease delayed every takeover](pr9-long-lease-limit.md)
 - [Restore: a second `onOpen`, and a position that could not be closed](restore-within-the-day.md)
+- [A slow log disk, and a witness that lost touch, tried again](slow-disk-and-lost-touch.md)
 - [SR1: a rebooted site never caught up with a backlog larger than its disk](sr1-backlog-larger-than-the-disk.md)
 - [SR2, PR3: the survivor's disk filled beside an empty archive](sr2-pr3-survivor-fills.md)
 - [SR4: a segment that failed to expire counted as lost](sr4-failed-expiry.md)
