@@ -269,3 +269,9 @@ These are weaker, and follow from a fix:
 | The lease model lets the limit fall sooner | PR9. Its property and its broken rules are the same. |
 
 The simulator's seeds excuse a strategy whose age limit is shorter than its sound links, which the status now shows as not trading (PR6). That allows less delay than the status did before.
+
+A second model read the later changes. These are still weaker than they need be:
+
+- The simulator lets a cut-off emitter send for 110% of its lease in every run. 102% holds where no clock drifts.
+- A seed in which one archive ailed skips the read-back of both sites' history.
+- When a split that strands lanes lasts to a run's end, the lab requires no member to be current.

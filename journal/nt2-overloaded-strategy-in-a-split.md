@@ -9,3 +9,6 @@ Found by the tester of takeovers, in the fix of EM6. Both sites were sound, and 
 **Test.** `SplitWithSickWorkerTest.oneOverloadedStrategyMovesNoOthers`, both cases of which failed before. The tester's script now passes.
 
 **Left.** If all of a worker's several strategies in a lane are overloaded at both sites, the choice passes after 30 s, and again at doubling intervals.
+
+A later review found in the simulator that the fix brings EM6 back for a worker with one strategy in each lane: the slow site kept the choice, and sent 317 orders in 10 s against about 2,320.
+The fix stays, since the old bug silenced every strategy, and took only one that was overloaded.
