@@ -8,8 +8,12 @@ Each run draws three of 32 kinds of fault, while operators work at both desks. I
 | Before any fix, with an earlier form of the check | 43 promises |
 | Halfway | B11 and P5 (NC6, NC12), S4 (EM6), T6 (OP1), T7 (NC14), and T5 by a mistake in the checker |
 | At "Tell the operator how to free a full witness in a split", seed 488703, 15 runs | B11, S8, P9, S5, S7, T2 |
+| At "Say when a small witness lets intents expire", seed 389280, 16 runs | T2 |
 
-The last run's breaches:
+In the fourth, a desk twice showed strategies as halted or waiting while they traded, each time beside a starved process. That was not examined, and is among the known issues.
+All else that the check covers held.
+
+The third run's breaches:
 
 | Promise | What happened | Verdict |
 |---|---|---|
@@ -20,7 +24,7 @@ The last run's breaches:
 
 Not checked by it: B12, O6, O7, O9, O10, O11, O12, S9, S11, S12, S14, S15, D1, D4, D5, D8, D9, C3, C5, C9, C10, C11, C12, T11, T12, A2, A3, A4, A5, A6, R1, R2, R3, R4, R5, R6, R7, R8.
 
-"Held" covers only the evidence that is named, which may be a part of the promise.
+The evidence is the third run's. "Held" covers only the evidence that is named, which may be a part of the promise.
 
 | ID | Verdict | Evidence |
 |---|---|---|
