@@ -270,8 +270,10 @@ These are weaker, and follow from a fix:
 
 The simulator's seeds excuse a strategy whose age limit is shorter than its sound links, which the status now shows as not trading (PR6). That allows less delay than the status did before.
 
-A second model read the later changes. These are still weaker than they need be:
+A second model read the later changes, and found three checks weaker than they need be. Each is now strict, and nobody else has reviewed that.
 
-- The simulator lets a cut-off emitter send for 110% of its lease in every run. 102% holds where no clock drifts.
-- A seed in which one archive ailed skips the read-back of both sites' history.
-- When a split that strands lanes lasts to a run's end, the lab requires no member to be current.
+| Check | Was | Is | Planted breach |
+|---|---|---|---|
+| A cut-off emitter's last send | 110% of its lease | 102%, also while clocks drift, which the worker's own margin covers | `PlantedBreachesTest` |
+| History read back from the files | Skipped once any archive ailed or was wiped | All that follows the last loss of a site whose archive is sound. Of seeds 1 to 2,000, 942 read all of it and 77 a later part. The others have a short retention, or two ailing archives. | `PlantedBreachesTest` |
+| Members at the end of a split that strands lanes | None had to be current | As in any run. Such a lane has one living log node, and the lab settles only once that holds every input. | `StateBreachTest` |

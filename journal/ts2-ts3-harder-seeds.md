@@ -4,7 +4,7 @@ Found by the review before this round. The seeds held with an emitter that cance
 log disks were endless, their archives never rotted or turned read-only, and their clocks drifted by a hundredth of what the fault model allows.
 
 **Fix.** After the faults a trial opens the market again, and requires ticks, orders and a status that shows them. One seed in three keeps one fault while it does so. One in four has
-small log disks. Archives turn read-only, fail their reads and rot. Clocks run up to 10% apart, so a cut-off emitter may send for 110% of its lease, not 102%. A log member that
+small log disks. Archives turn read-only, fail their reads and rot. Clocks run up to 10% apart. A log member that
 stops for lack of room fails the seed.
 
 **Test.** The seeds catch each of these mutants.
@@ -29,5 +29,5 @@ stops for lack of room fails the seed.
 Of seeds 1 to 7,000, one still fails. In 5548 a site's syncs take 0.9 s for good, and a witness quota of 68 KiB holds less log than gathers meanwhile. Orders expire, and the status says to give
 the witness more room, which the simulated operator cannot do.
 
-**Cost.** A seed takes about twice as long. The history is not read back from the files in seeds whose archive ailed. Memory still never runs out in a random seed, and a planted
+**Cost.** A seed takes about twice as long. The history is not read back from the files in seeds in which both archives ailed. Memory still never runs out in a random seed, and a planted
 divergence still changes no order.

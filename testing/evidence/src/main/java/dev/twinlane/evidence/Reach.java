@@ -40,7 +40,7 @@ public final class Reach {
 
   /** Returns whether a node must have caught up by the end, whichever site won a tie-break. */
   public boolean mustBeCurrent(String node, int lane) {
-    return !cutOffAtEnd(node, lane) && !split(lane, END_NS) && !strandsLanes(END_NS);
+    return !cutOffAtEnd(node, lane) && !split(lane, END_NS);
   }
 
   /** Returns the members of a lane that must have caught up by the end. */

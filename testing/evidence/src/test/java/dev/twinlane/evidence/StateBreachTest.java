@@ -67,6 +67,16 @@ class StateBreachTest {
             "maker has no live replica at north",
             s -> wiped(s).edit(Table.REPLICAS, "maker,north.*", "")),
         new Plant(
+            "member behind in a split that strands lanes",
+            "P6",
+            "lane 0 at north.log ended at position 5000",
+            s -> stranded(s).member("north.log", 0, "leader", 5000, "")),
+        new Plant(
+            "witness recovering in a split that strands lanes",
+            "P6",
+            "lane 1 at witness never finished recovering",
+            s -> stranded(s).member("witness", 1, "recovering", 0, "")),
+        new Plant(
             "gave up on a stalled disk",
             "P6",
             "maker has no live replica at north",
@@ -123,6 +133,15 @@ class StateBreachTest {
                 s.fault("corrupt", "witness", 3000, 4000)
                     .member("witness", 0, "recovering", 0, "")),
         new Plant("member silent", "P6", "did not answer", s -> wiped(s).members.remove(0)));
+  }
+
+  /** Each site has lost the log node of another lane, and the sites are apart, all for good. */
+  private static Sample stranded(Sample sample) {
+    return sample
+        .twoLogNodes()
+        .fault("kill", "south.log", 500, Sample.NEVER)
+        .fault("kill", "north.log2", 500, Sample.NEVER)
+        .cut("north", "south", false, 1000, Sample.NEVER);
   }
 
   private static Sample wiped(Sample s) {

@@ -7,10 +7,12 @@ import dev.twinlane.fakes.FakeVolume;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.sim.check.LogCheck;
 import dev.twinlane.wire.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -18,12 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Faults of disks. Those that lose data keep within the {@link LossBudget}. */
 final class DiskFaults {
-  /** Counted when an archive may give up segments before their time. */
-  static final String ARCHIVE_SHORTENED = "archive short of room";
-
-  /** Counted when a site's archive may no longer give back all that it took. */
-  static final String ARCHIVE_ROTTEN = "archive rotten";
-
   private static final long UPLOADS_BYTES = 4 << 20;
 
   private final LongSupplier endNs;
@@ -60,7 +56,7 @@ final class DiskFaults {
         new Fault("full disk", this::fill),
         new Fault("disk that stays full", (node, ns) -> fillByAnother(node)),
         new Fault("archives that stay full", (node, ns) -> shrinkArchives()),
-        new Fault("read-only archive", (node, ns) -> ail(ns, archiveNear(node)::setReadOnly)),
+        new Fault("read-only archive", (node, ns) -> ail(node, ns, FakeVolume::setReadOnly)),
         new Fault("archive out of reach", this::hideArchive),
         new Fault("rotting archive", (node, ns) -> rot(logNodeNear(node))));
   }
@@ -92,18 +88,21 @@ final class DiskFaults {
     return stage.world.node(Names.logNode(stage.siteNear(node)));
   }
 
-  private FakeVolume archiveNear(FakeNode node) {
-    return logNodeNear(node).archive();
+  /** Returns a node's archive, which need no longer keep all that it took. */
+  private FakeVolume ailingArchive(FakeNode node) {
+    stage.tellLanes(node, LogCheck::onArchiveAils);
+    return node.archive();
   }
 
   private boolean hideArchive(FakeNode node, long durationNs) {
     stage.operator.onArchiveSpoiled();
-    return ail(durationNs, archiveNear(node)::failReads);
+    return ail(node, durationNs, FakeVolume::failReads);
   }
 
-  private boolean ail(long durationNs, Consumer<Boolean> setting) {
-    stage.events.count(ARCHIVE_SHORTENED);
-    return toggle(dice.oneIn(2) ? durationNs : untilFaultsEndNs(), "ailing archive", setting);
+  private boolean ail(FakeNode node, long durationNs, BiConsumer<FakeVolume, Boolean> setting) {
+    FakeVolume archive = ailingArchive(logNodeNear(node));
+    long ailsNs = dice.oneIn(2) ? durationNs : untilFaultsEndNs();
+    return toggle(ailsNs, "ailing archive", on -> setting.accept(archive, on));
   }
 
   /** Nothing mends an archived segment, so the node's disk counts as lost for good. */
@@ -115,7 +114,7 @@ final class DiskFaults {
       budget.pin(List.of(node), true);
       rotten = node;
     }
-    stage.events.count(ARCHIVE_ROTTEN);
+    stage.tellLanes(node, LogCheck::onArchiveAils);
     stage.operator.onArchiveSpoiled();
     if (dice.oneIn(2)) {
       flipBits(node, FakeEndpoint::archive);
@@ -149,9 +148,7 @@ final class DiskFaults {
   private void wipe(FakeNode node) {
     node.data().wipe();
     if (Cluster.isLogMember(node.name()) && dice.oneIn(2)) {
-      stage.events.log(node.name(), "archive wiped");
-      node.archive().wipe();
-      stage.operator.onArchiveLost();
+      stage.wipeArchive(node);
     }
   }
 
@@ -201,10 +198,7 @@ final class DiskFaults {
   }
 
   private boolean fill(FakeNode node, long durationNs) {
-    FakeVolume volume = dice.oneIn(4) ? node.archive() : node.data();
-    if (volume.equals(node.archive())) {
-      stage.events.count(ARCHIVE_SHORTENED);
-    }
+    FakeVolume volume = dice.oneIn(4) ? ailingArchive(node) : node.data();
     long bytes = volume.usedBytes() + dice.anyScale(1, 64 << 10);
     return toggle(
         durationNs,
@@ -224,9 +218,8 @@ final class DiskFaults {
 
   /** Both sites' archives fill together. Later each gets room for a few uploads, and no more. */
   private boolean shrinkArchives() {
-    stage.events.count(ARCHIVE_SHORTENED);
     for (Site site : Site.values()) {
-      FakeVolume archive = stage.world.node(Names.logNode(site)).archive();
+      FakeVolume archive = ailingArchive(stage.world.node(Names.logNode(site)));
       archive.setCapacityBytes(archive.usedBytes() + dice.anyScale(1, 256 << 10));
       stage.mendAfter(
           untilFaultsEndNs(),

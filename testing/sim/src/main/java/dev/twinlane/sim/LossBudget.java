@@ -98,6 +98,7 @@ final class LossBudget {
     long[] positions = new long[stage.plan.topology().lanes()];
     Arrays.setAll(positions, stage.checks.facts()::position);
     lossesByGroup.put(group(node), new Loss(node, positions, pinned));
+    stage.tellLanes(node, (lane, site) -> lane.onLoss(site, false));
   }
 
   private static String group(FakeNode node) {

@@ -94,9 +94,7 @@ final class MachineFaults {
     node.powerLoss();
     node.data().wipe();
     if (Cluster.isLogMember(node.name())) {
-      stage.events.log(node.name(), "archive wiped");
-      node.archive().wipe();
-      stage.operator.onArchiveLost();
+      stage.wipeArchive(node);
     }
   }
 

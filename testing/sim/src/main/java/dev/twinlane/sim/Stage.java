@@ -5,9 +5,13 @@ import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.sim.check.Checks;
+import dev.twinlane.sim.check.LogCheck;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What faults act on. It also restarts stopped nodes, as a service manager would. */
 final class Stage {
@@ -74,6 +78,24 @@ final class Stage {
   /** Returns the node's site, or a random one if it has none. */
   Site siteNear(FakeNode node) {
     return Names.siteOf(node.name()).orElseGet(() -> dice.pick(List.of(Site.values())));
+  }
+
+  /** Tells each lane's check of harm to a node, if that is a site's log node. */
+  void tellLanes(FakeNode node, BiConsumer<LogCheck, Site> harm) {
+    if (Cluster.isLogMember(node.name())) {
+      Names.siteOf(node.name()).ifPresent(site -> lanes().forEach(lane -> harm.accept(lane, site)));
+    }
+  }
+
+  Stream<LogCheck> lanes() {
+    return IntStream.range(0, plan.topology().lanes()).mapToObj(checks::lane);
+  }
+
+  void wipeArchive(FakeNode node) {
+    events.log(node.name(), "archive wiped");
+    node.archive().wipe();
+    operator.onArchiveLost();
+    tellLanes(node, (lane, site) -> lane.onLoss(site, true));
   }
 
   private void onStop(FakeNode node) {

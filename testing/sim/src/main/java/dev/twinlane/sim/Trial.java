@@ -9,7 +9,6 @@ import java.io.PrintStream;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One seed: start a cluster, deploy, trade under faults, then wait for it to mend and settle. */
@@ -94,9 +93,8 @@ final class Trial {
     await(stage, "the close", flow::close);
     await(stage, "settled", progress::settled);
     stage.checks.orders().checkCancellations();
-    if (archivesAreWhole(plan)) {
-      IntStream.range(0, plan.topology().lanes())
-          .forEach(i -> stage.checks.lane(i).readBack(world));
+    if (plan.topology().settings().archiveRetentionMs() == Settings.DEFAULTS.archiveRetentionMs()) {
+      stage.lanes().forEach(lane -> lane.readBack(world));
     }
     return stage.checks.digest();
   }
@@ -138,13 +136,6 @@ final class Trial {
 
   private void deploy(Stage stage, Deployment deployment) {
     stage.operator.deploy(deployment, Strategies.jar(), () -> undeployed--);
-  }
-
-  private boolean archivesAreWhole(Plan plan) {
-    return plan.topology().settings().archiveRetentionMs() == Settings.DEFAULTS.archiveRetentionMs()
-        && !events.counts().containsKey(DiskFaults.ARCHIVE_SHORTENED)
-        && !events.counts().containsKey(DiskFaults.ARCHIVE_ROTTEN)
-        && !events.counts().containsKey("archive wiped");
   }
 
   private void await(Stage stage, String goal, Supplier<String> obstacle) {

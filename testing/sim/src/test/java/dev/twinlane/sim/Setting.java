@@ -48,8 +48,9 @@ final class Setting {
   long maxAgeNs = 300 * MILLISECOND_NS;
   Guards guards = Strategies.ANY_PRICE;
 
+  /** {@code -DseedShift=N} plays every script on other seeds than its own. */
   Setting(long seed) {
-    this.seed = seed;
+    this.seed = seed + Long.getLong("seedShift", 0);
   }
 
   /** Returns a setting with one lane, led from South, whose strategies all trade from North. */

@@ -28,7 +28,8 @@ public final class History {
     return read(disks, 1, commitPosition);
   }
 
-  private static Iterable<Batch> read(List<Disk> disks, long from, long commitPosition) {
+  /** Like {@link #read(List, long)}, from the batch that holds {@code from}. */
+  public static Iterable<Batch> read(List<Disk> disks, long from, long commitPosition) {
     return () -> {
       FileWalk walk = new FileWalk();
       try {

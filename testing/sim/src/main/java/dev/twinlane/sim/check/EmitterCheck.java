@@ -128,9 +128,9 @@ public final class EmitterCheck {
     long workerSinceNs = cutOffSinceNs.getOrDefault(Names.nodeOf(endpoint), nowNs);
     long siteSinceNs = cutOffSinceNs.getOrDefault(Names.logNode(site), nowNs);
     long cutOffNs = nowNs - Math.min(workerSinceNs, siteSinceNs);
-    // A lease should do better than the promise, give or take its clock's drift.
+    // A lease should do better than the promise. The worker's own margin must cover any drift.
     long leaseNs = facts.leaseNs(plan.deployments().get(order.strategy).lane());
-    if (cutOffNs > Math.min(PROMISED_NS, leaseNs * 110 / 100)) {
+    if (cutOffNs > Math.min(PROMISED_NS, leaseNs * 102 / 100)) {
       throw violation("P5:", endpoint, "sends", what, "though cut off for", cutOffNs, "ns");
     }
     split.onOrder(site, leaseNs, nowNs);

@@ -30,6 +30,7 @@ public final class LogCheck {
   private final TreeMap<Long, String> leaders = new TreeMap<>();
   private final Long2LongHashMap checksums = new Long2LongHashMap(-1);
   private final CRC32C crc = new CRC32C();
+  private final OwedHistory owed = new OwedHistory();
   private byte[] payload = new byte[0];
   private long seenPosition;
 
@@ -61,6 +62,9 @@ public final class LogCheck {
     if (log.commitPosition() < member.commitPosition) {
       throw violation(endpoint, "lowered its commit position from", member.commitPosition);
     }
+    if (log.firstPosition() > member.commitPosition + 1) {
+      owed.onSkip(Names.siteOf(endpoint).orElseThrow(), log.firstPosition() - 1);
+    }
     member.commitPosition = log.commitPosition();
     if (log.serving() && !member.served) {
       member.served = true;
@@ -77,7 +81,17 @@ public final class LogCheck {
     }
   }
 
-  /** At the end: the sites' files, archives included, give back the whole history. */
+  /** A site's data disk is lost or damaged now, or the log is no longer kept for it. */
+  public void onLoss(Site site, boolean withArchive) {
+    owed.onLoss(site, seenPosition, withArchive);
+  }
+
+  /** A site's archive is short of room, fails or rots. */
+  public void onArchiveAils(Site site) {
+    owed.onArchiveAils(site);
+  }
+
+  /** At the end: the sites' files, archives included, give back all history that either kept. */
   public void readBack(World world) {
     List<Disk> disks = new ArrayList<>();
     long position = 0;
@@ -90,8 +104,11 @@ public final class LogCheck {
       disks.add(node.data().directory(endpoint));
       disks.add(node.archive().directory(endpoint));
     }
-    History.read(disks, position).forEach(batch -> compare("the files", batch));
-    events.count("history read back from files");
+    long after = owed.after();
+    if (after < position) {
+      History.read(disks, after + 1, position).forEach(batch -> compare("the files", batch));
+      events.count(after == 0 ? "history read back from files" : "later history read back");
+    }
   }
 
   private void elected(String endpoint, ReplicatedLog log) {

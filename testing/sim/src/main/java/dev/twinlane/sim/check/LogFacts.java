@@ -85,7 +85,7 @@ public final class LogFacts {
   }
 
   /** Returns the longest that a lease which runs now in a lane may be, by its log. */
-  long leaseNs(int lane) {
+  public long leaseNs(int lane) {
     return leasesNs[lane];
   }
 
