@@ -3,9 +3,11 @@ package dev.twinlane.engine;
 import dev.twinlane.api.Context;
 import dev.twinlane.api.OrderEvent;
 import dev.twinlane.api.Strategy;
+import dev.twinlane.api.Tick;
 
 /** One of a strategy's callbacks, with what it takes beside the context. */
 public record Callback<T>(String name, Call<T> call) {
+  static final Callback<Tick> TICK = new Callback<>("onTick", Strategy::onTick);
   static final Callback<Long> OPEN = new Callback<>("onOpen", (s, c, unused) -> s.onOpen(c));
   static final Callback<Long> CLOSE = new Callback<>("onClose", (s, c, unused) -> s.onClose(c));
   static final Callback<Long> FEED_GAP = new Callback<>("onFeedGap", Strategy::onFeedGap);

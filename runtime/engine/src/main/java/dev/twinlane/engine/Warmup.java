@@ -52,6 +52,7 @@ public final class Warmup {
 
   /** The entries take the way that they take in a worker. */
   private void connect() {
+    replica.runner().setRunsTwice(true);
     Backlog backlog = new Backlog(replica, blocks, () -> {});
     router = new RecordRouter(List.of(backlog));
     reader = new BacklogReader(replica, backlog, new Replayer.Listener() {});

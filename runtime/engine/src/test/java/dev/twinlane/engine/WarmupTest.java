@@ -31,7 +31,8 @@ class WarmupTest {
         new Strategy() {
           @Override
           public void onTick(Context context, Tick tick) {
-            if (ticks.incrementAndGet() % 16 == 0) {
+            ticks.incrementAndGet();
+            if (tick.timeNs() % 16 == 0) {
               context.buy(tick.symbol(), 1, tick.price());
             }
           }
@@ -42,7 +43,8 @@ class WarmupTest {
           }
         };
     assertThat(warm(buyer, 0)).isZero();
-    assertThat(warm(buyer, 100)).isEqualTo(ticks.get()).isEqualTo(1600);
+    assertThat(warm(buyer, 100)).isEqualTo(1600);
+    assertThat(ticks).as("each that buys runs twice, as in a worker").hasValue(1700);
     assertThat(fills).hasValueBetween(20, 80);
   }
 

@@ -147,8 +147,8 @@ final class MemoryTest {
   }
 
   @Property(seed = "3", tries = 100)
-  void flippedBitIsKnownAtTheNextAccessOfItsWord(
-      @ForAll long seed, @ForAll boolean offHeap, @ForAll boolean writes) {
+  void damageToAWordIsKnownAtItsNextAccess(
+      @ForAll long seed, @ForAll boolean offHeap, @ForAll boolean writes, @ForAll boolean oneBit) {
     SplittableRandom random = new SplittableRandom(seed);
     int bytes = offHeap ? OFF_HEAP_BYTES : 8192;
     UnsafeBuffer content = new UnsafeBuffer(new byte[bytes]);
@@ -167,7 +167,7 @@ final class MemoryTest {
     assertThat(memory.damage()).isEmpty();
 
     long offset = Owner.anyOffset(memory, random);
-    flip(memory, offset, 1L << random.nextInt(Long.SIZE));
+    flip(memory, offset, (oneBit ? 1 : random.nextLong() | 1) << random.nextInt(Long.SIZE));
     if (writes) {
       memory.putLong(offset, 1);
     } else {
@@ -177,8 +177,26 @@ final class MemoryTest {
     memory.free();
   }
 
+  /** The content decides the sign with which each flip counts. */
+  @Property(seed = "4", tries = 8)
+  void anyTwoFlippedBitsInALineAreKnown(@ForAll long seed) {
+    byte[] line = new byte[FrozenView.LINE_BYTES];
+    new SplittableRandom(seed).nextBytes(line);
+    for (int first = 0; first < line.length * Byte.SIZE; first++) {
+      for (int second = 0; second < first; second++) {
+        Memory memory = new Memory(line.length);
+        memory.load(0, new UnsafeBuffer(line), line.length, 0);
+        flip(memory, (long) (first / Long.SIZE) * Long.BYTES, 1L << first);
+        flip(memory, (long) (second / Long.SIZE) * Long.BYTES, 1L << second);
+        memory.getLong(0);
+        assertThat(memory.damage()).as("bits %d and %d", first, second).contains("flipped");
+        memory.free();
+      }
+    }
+  }
+
   @Test
-  void scanFindsTwoFlippedBitsInOneWord() {
+  void scanFindsDamageThatNothingHasRead() {
     Memory memory = new Memory(200_000);
     flip(memory, 150_000, 3);
     memory.scan();

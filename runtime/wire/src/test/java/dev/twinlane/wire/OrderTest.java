@@ -1,6 +1,7 @@
 package dev.twinlane.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.twinlane.api.Side;
 import dev.twinlane.io.Codec;
@@ -46,6 +47,7 @@ class OrderTest {
     Submission submission = new Submission();
     submission.epoch = epoch;
     fill(submission.order, new Random(seed));
+    submission.seal(submission.order);
     submission.write(buffer, OFFSET);
     Submission read = new Submission();
     read.read(buffer, OFFSET, Submission.BYTES);
@@ -53,6 +55,24 @@ class OrderTest {
     Order copy = new Order();
     copy.copyFrom(read.order);
     assertThat(copy).usingRecursiveComparison().isEqualTo(submission.order);
+  }
+
+  @Property(seed = "4", tries = 20)
+  void aSubmissionWithAFlippedBitIsRefusedOrReadsTheSame(@ForAll long seed) {
+    Submission sent = new Submission();
+    fill(sent.order, new Random(seed));
+    sent.seal(sent.order);
+    for (int bit = Byte.SIZE; bit < Submission.BYTES * Byte.SIZE; bit++) {
+      sent.write(buffer, 0);
+      buffer.putByte(bit / Byte.SIZE, (byte) (buffer.getByte(bit / Byte.SIZE) ^ (1 << (bit % 8))));
+      Submission read = new Submission();
+      Throwable refusal = catchThrowable(() -> read.read(buffer, 0, Submission.BYTES));
+      if (refusal == null) {
+        assertThat(read).as("bit %d", bit).usingRecursiveComparison().isEqualTo(sent);
+      } else {
+        assertThat(refusal).isInstanceOf(MalformedException.class);
+      }
+    }
   }
 
   @Property(seed = "3", tries = 50)

@@ -6,6 +6,7 @@ import static dev.twinlane.exchange.Rig.frame;
 import static dev.twinlane.exchange.Rig.idle;
 import static dev.twinlane.exchange.Rig.order;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.twinlane.api.Side;
 import dev.twinlane.fakes.FakeEndpoint;
@@ -17,6 +18,7 @@ import dev.twinlane.wire.VenueMessage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -88,7 +90,8 @@ class BadPeerTest {
     FakeEndpoint<Peer> operator = rig.connect(Names.OPERATOR, ExchangeControl.SERVICE);
     Random random = new Random(1);
     for (int i = 0; i < 1500; i++) {
-      sendDamaged(emitter, frame(5, order(i, Side.SELL, 50, 900_000)), random);
+      byte[] order = resealed(damaged(frame(5, order(i, Side.SELL, 50, 900_000)), random));
+      emitter.call(peer -> peer.send(order));
       sendDamaged(
           operator, ExchangeControl.CODEC.toBytes(new ExchangeControl.GetStatus(true)), random);
       for (FakeEndpoint<Peer> reader : readers) {
@@ -105,7 +108,20 @@ class BadPeerTest {
   }
 
   private static void sendDamaged(FakeEndpoint<Peer> from, byte[] frame, Random random) {
+    from.call(peer -> peer.send(damaged(frame, random)));
+  }
+
+  private static byte[] damaged(byte[] frame, Random random) {
     frame[random.nextInt(frame.length)] = (byte) random.nextInt();
-    from.call(peer -> peer.send(frame));
+    return frame;
+  }
+
+  /** Lets an order's odd values past the check of its seal. */
+  private static byte[] resealed(byte[] frame) {
+    Submission parsed = new Submission();
+    Throwable unused = catchThrowable(() -> parsed.read(new UnsafeBuffer(frame), 0, frame.length));
+    int sealAt = frame.length - Long.BYTES;
+    System.arraycopy(frame(parsed.epoch, parsed.order), sealAt, frame, sealAt, Long.BYTES);
+    return frame;
   }
 }

@@ -142,6 +142,7 @@ final class Rig implements Observer {
     Submission submission = new Submission();
     submission.epoch = epoch;
     submission.order.copyFrom(order);
+    submission.seal(order);
     byte[] frame = new byte[Submission.BYTES];
     submission.write(new UnsafeBuffer(frame), 0);
     return frame;

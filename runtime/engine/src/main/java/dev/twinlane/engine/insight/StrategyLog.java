@@ -27,10 +27,14 @@ public final class StrategyLog {
 
   private final List<Slot> ring = new ArrayList<>();
   private long count;
+  private boolean muted;
   private @Nullable Consumer<Line> follower;
 
   /** Adds a line, in which the first {@code numbers} of the two count. */
   public void add(long position, long timeNs, String text, int numbers, long first, long second) {
+    if (muted) {
+      return;
+    }
     String kept = text.length() > MOST_CHARS ? text.substring(0, MOST_CHARS) : text;
     if (ring.size() < LINES) {
       ring.add(new Slot());
@@ -45,6 +49,11 @@ public final class StrategyLog {
     if (follower != null) {
       follower.accept(line(slot));
     }
+  }
+
+  /** Drops what is added while a callback runs for the second time. */
+  public void mute(boolean muted) {
+    this.muted = muted;
   }
 
   /** Returns the lines that it keeps, the oldest first. */

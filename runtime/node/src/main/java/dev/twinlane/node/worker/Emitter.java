@@ -42,6 +42,7 @@ final class Emitter {
   private final Submission submission = new Submission();
   private final Report cancellation = new Report();
   private final Order oldest = new Order();
+  private final Order reread = new Order();
   private final Cancellations cancellations = new Cancellations();
 
   private final long grantedNs;
@@ -207,7 +208,14 @@ final class Emitter {
     return order.id < replica.outbox().lastTakenId();
   }
 
+  /**
+   * The seal comes from a second read, so the venue refuses an order that has changed on its way.
+   */
   private void send() {
+    if (!replica.outbox().next(decidedId, reread)) {
+      return; // The replica is damaged, and its outbox shows nothing more.
+    }
+    submission.seal(reread);
     means.venue.send(submission);
     if (submission.order.cause == Order.Cause.TICK) {
       means.environment.orderSent(ageNs(submission.order));

@@ -102,6 +102,7 @@ final class ReplicaSlot {
   Entry.@Nullable Halt latch;
 
   final Setback setback = new Setback();
+  final SecondRuns secondRuns = new SecondRuns();
   final DenialNotes denialNotes = new DenialNotes();
 
   private Entry.@Nullable SnapshotsHeld held;
@@ -293,6 +294,7 @@ final class ReplicaSlot {
     state = State.STOPPED;
     stoppedAt = next.position();
     setback.clear();
+    secondRuns.applyTo(next);
     right.follow(next);
   }
 

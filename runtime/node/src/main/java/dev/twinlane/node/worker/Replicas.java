@@ -177,7 +177,8 @@ final class Replicas implements Agent {
 
   private void condemnIfDamaged(ReplicaSlot slot, Replica replica) {
     String damage = replica.damage();
-    if (!damage.isEmpty()) {
+    if (!damage.isEmpty() && !slot.condemned) {
+      slot.secondRuns.onDamaged(replica, environment);
       condemn(slot, damage);
     }
   }

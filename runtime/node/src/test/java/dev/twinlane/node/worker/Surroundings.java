@@ -45,6 +45,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -63,6 +64,9 @@ final class Surroundings {
   /** The orders that reached the exchange, by ID. */
   final List<Long> sent = new ArrayList<>();
 
+  /** Their quantities. */
+  final List<Long> sentQuantities = new ArrayList<>();
+
   /** The fences that reached the exchange, by epoch. */
   final List<Long> fences = new ArrayList<>();
 
@@ -80,6 +84,9 @@ final class Surroundings {
 
   /** Runs whenever a replica is made. */
   Runnable onDeclare = () -> {};
+
+  /** The quantity of each order, which is asked for whenever the strategy's code runs. */
+  LongSupplier quantity = () -> 1;
 
   /** The position of the last order to rebuild, or 0. */
   long rebuild;
@@ -296,6 +303,7 @@ final class Surroundings {
           if (Codec.tag(buffer, offset) == Submission.TAG) {
             submission.read(buffer, offset, length);
             sent.add(submission.order.id);
+            sentQuantities.add(submission.order.quantity);
             return;
           }
           VenueMessage message = VenueMessage.CODEC.decode(buffer, offset, length);
@@ -369,7 +377,8 @@ final class Surroundings {
 
     @Override
     public void onTick(Context context, Tick tick) {
-      Ticket ticket = context.order(Side.BUY, 0, 1, tick.price());
+      Ticket ticket = context.order(Side.BUY, 0, quantity.getAsLong(), tick.price());
+      context.log("ordered");
       (tick.price() == PAIR_PRICE ? ticket.linkedWith(Side.SELL, 0, 1, 3) : ticket).send();
     }
   }

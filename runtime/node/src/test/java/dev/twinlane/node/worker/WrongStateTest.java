@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.fakes.FakeEndpoint;
+import dev.twinlane.fakes.Observer;
 import dev.twinlane.io.Agent;
+import dev.twinlane.io.Codec;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
@@ -15,12 +17,17 @@ import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Submission;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** State that is known or suspected to be wrong sends nothing. */
@@ -49,7 +56,6 @@ class WrongStateTest {
   }
 
   @Test
-  @ExpectedToFail("ST1: two flipped bits in one word pass its parity, so a wrong order can leave")
   void twoFlippedBitsInOneWordAreFoundBeforeItsOrderLeaves() {
     long price = 777_777;
     rig.tick(price, 0);
@@ -62,6 +68,91 @@ class WrongStateTest {
     block.release();
     rig.fenced(rig.grant());
     assertThat(rig.sent).as("sent by the spoiled replica").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void orderWithAFlipInEitherRunLeavesOnlyOnceItIsRight(int struckRun) {
+    beginUnderTheLatestRules();
+    AtomicInteger runs = new AtomicInteger();
+    rig.quantity = () -> runs.incrementAndGet() == struckRun ? 100 ^ 1024 : 100;
+    rig.tick(1, 0);
+    assertThat(rig.sent).as("sent by the spoiled replica").isEmpty();
+
+    rig.runMs(20);
+    rig.fenced(rig.grant());
+    assertThat(rig.sentQuantities).containsExactly(100L);
+    assertThat(rig.replica.log().lines()).hasSize(1);
+    assertThat(rig.world.node(Surroundings.WORKER).alarms())
+        .singleElement()
+        .matches(alarm -> alarm.contains("two runs of onTick differed"));
+  }
+
+  @Test
+  void secondRunThatThrowsIsNotTheStrategysFault() {
+    beginUnderTheLatestRules();
+    AtomicInteger runs = new AtomicInteger();
+    rig.quantity = () -> 100 / (runs.incrementAndGet() == 2 ? 0 : 1);
+    rig.tick(1, 0);
+    assertThat(rig.sent).isEmpty();
+
+    rig.runMs(20);
+    rig.fenced(rig.grant());
+    assertThat(rig.sentQuantities).containsExactly(100L);
+  }
+
+  @Test
+  void codeWhoseRunsAlwaysDifferIsNotRebuiltForEver() {
+    beginUnderTheLatestRules();
+    AtomicInteger hidden = new AtomicInteger();
+    rig.onDeclare = () -> hidden.set(0);
+    rig.quantity = hidden::incrementAndGet;
+    rig.tick(1, 0);
+    rig.runMs(400);
+    rig.tick(1, 0);
+    rig.fenced(rig.grant());
+    assertThat(rig.replica.damage()).isEmpty();
+    assertThat(rig.sentQuantities).endsWith(2L);
+    assertThat(rig.world.node(Surroundings.WORKER).alarms())
+        .anyMatch(alarm -> alarm.contains("keeps hidden state"));
+  }
+
+  @Test
+  void orderThatChangesOnItsWayOutIsRefused() {
+    beginUnderTheLatestRules();
+    rig.world.observe(
+        new Observer() {
+          @Override
+          public void onReceive(Route route, DirectBuffer buffer, int offset, int length) {
+            if (route.to().equals(Names.EXCHANGE) && Codec.tag(buffer, offset) == Submission.TAG) {
+              Submission flipped = new Submission();
+              flipped.read(buffer, offset, length);
+              flipped.order.quantity ^= 1024;
+              flipped.write(new UnsafeBuffer(buffer), offset);
+            }
+          }
+        });
+    rig.tick(1, 0);
+    assertThat(rig.sent).isEmpty();
+    assertThat(rig.world.node(Names.EXCHANGE).alarms()).anyMatch(alarm -> alarm.contains("seal"));
+  }
+
+  /** Both runs read the same wrong value, as they would of a parameter or a tick in a queue. */
+  @Test
+  @ExpectedToFail(
+      "ST1: a flip that stays on the heap strikes both runs, so a wrong order can leave")
+  void lastingFlipInAStrategysFieldSendsNoWrongOrder() {
+    beginUnderTheLatestRules();
+    rig.quantity = () -> 100;
+    rig.tick(1, 0);
+    rig.quantity = () -> 100 ^ 1024;
+    rig.tick(1, 0);
+    assertThat(rig.sentQuantities).containsOnly(100L);
+  }
+
+  private void beginUnderTheLatestRules() {
+    rig.log.add(new Entry.Rules(Entry.Rules.LATEST, 0));
+    rig.fenced(rig.grant());
   }
 
   static Stream<AdminMessage> questions() {

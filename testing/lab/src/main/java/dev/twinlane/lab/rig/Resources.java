@@ -8,6 +8,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.lab.scenario.Action;
 import dev.twinlane.lab.scenario.Scenario;
 import dev.twinlane.lab.scenario.Workload;
+import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Settings;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -36,7 +37,7 @@ public final class Resources {
     int lanes = scenario.cluster().lanes();
     double stateBytes = 2 * workload.deployments().stream().mapToDouble(Replica::memoryBytes).sum();
     double memoryBytes =
-        stateBytes
+        Memory.footprint((long) stateBytes)
             + JVM_BYTES * (scenario.cluster().nodes().size() + 1)
             + 3.0 * lanes * settings.logMemoryBytes();
     require(scenario.name(), "memory", memoryBytes, availableMemoryBytes());
