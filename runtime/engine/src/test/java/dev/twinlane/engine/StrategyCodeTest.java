@@ -8,10 +8,7 @@ import dev.twinlane.engine.sandbox.JarCheck;
 import dev.twinlane.engine.sandbox.ReachedClasses;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.BadInputException;
-import dev.twinlane.wire.Deployment;
-import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,64 +17,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
-import java.util.stream.Stream;
-import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Compiles strategies, packs them as a user would, and loads them. */
-class StrategyCodeTest {
-  @TempDir Path directory;
-
-  private byte[] jar(String className, String source) throws IOException {
-    Path file = Files.writeString(directory.resolve(className + ".java"), source);
-    ByteArrayOutputStream errors = new ByteArrayOutputStream();
-    String classPath = System.getProperty("java.class.path");
-    int status =
-        ToolProvider.getSystemJavaCompiler()
-            .run(
-                null,
-                null,
-                errors,
-                "--release",
-                "17",
-                "-proc:none",
-                "-cp",
-                classPath,
-                file.toString());
-    assertThat(status).as(errors.toString(StandardCharsets.UTF_8)).isZero();
-    return pack();
-  }
-
-  private byte[] pack() throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (JarOutputStream jar = new JarOutputStream(bytes);
-        Stream<Path> files = Files.list(directory)) {
-      for (Path file : files.sorted().toList()) {
-        jar.putNextEntry(new JarEntry(file.getFileName().toString()));
-        Files.copy(file, jar);
-      }
-    }
-    return bytes.toByteArray();
-  }
-
-  private StrategyCode code(String members, String onTick) throws IOException {
-    String source =
-        """
-        import dev.twinlane.api.*;
-        public class Mine implements Strategy { %s
-          public void onTick(Context context, Tick tick) { %s }
-        }
-        """;
-    return new StrategyCode(jar("Mine", source.formatted(members, onTick)));
-  }
-
+/** Which jars load, and what a refusal says. */
+class StrategyCodeTest extends CompiledStrategies {
   @Test
   void librariesThatAStrategyDoesNotReachAreNotKept() throws IOException {
     jar("Unused", "public class Unused implements dev.twinlane.api.Strategy {}");
@@ -96,185 +41,6 @@ class StrategyCodeTest {
 
     assertThat(afterTicks(maker.apply("Mine"), 100).fault()).contains("reached");
     assertThatThrownBy(() -> maker.apply("Unused")).isInstanceOf(BadInputException.class);
-  }
-
-  private static Replica afterTicks(Strategy strategy, long... prices) {
-    Replica replica =
-        Replica.start(TestLog.deployment(0, Deployment.Limits.DEFAULTS, 5), 1, strategy);
-    List<TestLog.Quote> quotes =
-        Arrays.stream(prices).mapToObj(p -> new TestLog.Quote(5, p)).toList();
-    new Replayer(List.of(replica), new Replayer.Listener() {})
-        .apply(new TestLog().ticks(quotes), 0);
-    return replica;
-  }
-
-  private static Replica afterOneTick(Strategy strategy, int rules) {
-    Replica replica =
-        Replica.start(TestLog.deployment(0, Deployment.Limits.DEFAULTS, 5), 1, strategy);
-    Replayer replayer = new Replayer(List.of(replica), new Replayer.Listener() {});
-    TestLog log = new TestLog();
-    replayer.apply(log.entry(new Entry.Rules(rules, 0)), 0);
-    replayer.apply(log.ticks(List.of(new TestLog.Quote(5, 1))), 0);
-    return replica;
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          static class Box { long n; } static final Box BOX = new Box(); | BOX.n | BOX.n
-          static class Box { final long[] n = {0}; } static final Box BOX = new Box(); | BOX.n[0] | BOX.n[0]
-          static final long[] ALL = {0}; final long[] mine = ALL; | mine[0] | ALL[0]
-          enum Box { ONE; long n; } | Box.ONE.n | Box.ONE.n
-          static final Mine ONE = new Mine(); long n; | ONE.n | ONE.n
-          static final long[][] ALL = {{0}}; | ALL.clone()[0][0] | ALL[0][0]
-          static final java.util.List<long[]> ALL = java.util.List.of(new long[1]); | ALL.iterator().next()[0] | ALL.get(0)[0]
-          static final long[] ALL = {0}; | (new long[][] {ALL})[0][0] | ALL[0]
-          static final long[] ALL = {0}; | ((java.util.function.Supplier<long[]>) () -> ALL).get()[0] | ALL[0]
-          static final long[][] ALL = {{0}}; static long[] same(long[] row) { return (new long[][] {row})[0]; } | same(ALL[0])[0] | ALL[0][0]
-          static final long[][] ALL = {{0}}; static void put(long n, long[] row) { (new long[][] {row})[0][0] = n; } | long n; put(s.symbolCount(), ALL[0]); n | ALL[0][0]
-          enum Box { ONE; final long[] n = {0}; } | Box.values()[0].n[0] | Box.ONE.n[0]
-          """)
-  void aStrategyNeverSeesAnothersSettings(String members, String set, String read)
-      throws IOException {
-    String declare = "public void declare(Setup s) { %s = s.symbolCount(); }".formatted(set);
-    StrategyCode code = code(members + declare, "context.buy(0, %s, 1);".formatted(read));
-    Replica small =
-        Replica.start(TestLog.deployment(0, Deployment.Limits.DEFAULTS, 5), 1, code.create("Mine"));
-    Replica.start(
-        TestLog.deployment(1, Deployment.Limits.DEFAULTS, 5, 6, 7), 1, code.create("Mine"));
-    new Replayer(List.of(small), new Replayer.Listener() {})
-        .apply(new TestLog().ticks(List.of(new TestLog.Quote(5, 1))), 0);
-    Order order = new Order();
-    assertThat(small.outbox().next(0, order)).isTrue();
-    assertThat(order.quantity).isOne();
-  }
-
-  @ParameterizedTest
-  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          void a() { java.util.List.of(1).forEach(x -> a()); } | a(); | more than 200 nested calls
-          void a(int n) { java.util.List.of(1).forEach(this::a); } | a(0); | more than 200 nested calls
-          public String toString() { return "" + this; } | String s = "" + this; | more than 200 nested calls
-          void a(int n) { if (n < 40) java.util.List.of(1, 2).forEach(x -> a(n + 1)); } | a(0); | too many steps
-          LongMap map; public void declare(Setup s) { map = s.map("m", 64); } | for (int i = 0; i < 200_000; i++) map.forEach((k, v) -> {}); | too many steps
-          LongMap map; public void declare(Setup s) { map = s.map("m", 64); } | java.util.function.Consumer<LongMap.Visitor> scan = map::forEach; for (int i = 0; i < 200_000; i++) scan.accept((k, v) -> {}); | too many steps
-          '' | java.util.function.Consumer<long[]> sort = java.util.Arrays::sort; long[] a = new long[50_000]; for (int i = 0; i < 40_000; i++) sort.accept(a); | too many steps
-          final java.util.List<Long> all = java.util.Arrays.asList(new Long[50_000]); | java.util.function.Predicate<Long> has = all::contains; for (long i = 0; i < 40_000; i++) has.test(i); | too many steps
-          final String text = "a".repeat(50_000); | for (int i = 0; i < 40_000; i++) text.indexOf('b', 1); | too many steps
-          '' | "a".repeat(60).matches("(.*a){30}b"); | too many steps
-          final long[] table = new long[1_000_000]; | for (int i = 0; i < 1000; i++) java.util.Arrays.equals(table, table); | too many steps
-          '' | long[] a = new long[50_000]; for (int i = 0; i < 40_000; i++) java.util.Arrays.fill(a, 1, 50_000, i); | too many steps
-          '' | java.math.BigInteger n = java.math.BigInteger.TEN; while (true) { n = n.multiply(n); } | too many steps
-          '' | java.math.BigInteger.TEN.pow(500_000_000); | too many steps
-          """)
-  void aRunawayIsStoppedInsideALibraryToo(String members, String bug, String budget)
-      throws IOException {
-    Replica replica = afterOneTick(code(members, bug).admit("Mine"), Entry.Rules.LATEST);
-    assertThat(replica.fault()).isEqualTo("onTick at position 3 took " + budget);
-  }
-
-  @Test
-  void anOlderLogIsNotChargedForALibrarysWork() throws IOException {
-    StrategyCode code =
-        code(
-            "void a(int n) { if (n < 300) java.util.List.of(1).forEach(x -> a(n + 1)); }", "a(0);");
-    assertThat(afterOneTick(code.create("Mine"), 1).fault()).isEmpty();
-    assertThat(afterOneTick(code.create("Mine"), 2).fault()).contains("nested calls");
-    StrategyCode atStart =
-        code(
-            "void a() { java.util.List.of(1).forEach(x -> a()); } public void onStart(Context c) { a(); }",
-            "");
-    assertThatThrownBy(
-            () ->
-                atStart.checkStarts(
-                    TestLog.deployment(0, Deployment.Limits.DEFAULTS, 5)
-                        .with(draft -> draft.className = "Mine")))
-        .hasMessageContaining("nested calls");
-  }
-
-  @Test
-  void aHandlerCannotHideAnErrorOfTheMachine() throws IOException {
-    StrategyCode code =
-        code(
-            "",
-            "try { throw new StackOverflowError(); } catch (Throwable t) {} context.buy(0, 1, 1);");
-    assertThat(afterOneTick(code.admit("Mine"), 2).fault()).contains("StackOverflowError");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          Runnable r; public void declare(Setup s) { long[] n = {0}; r = () -> n[0]++; } | r.run();
-          static Runnable make() { long[] n = {0}; return () -> n[0]++; } final Runnable r = make(); | r.run();
-          record Box(Runnable r) {} static final Box B; static { long[] n = {0}; B = new Box(() -> n[0]++); } | B.r().run();
-          final Runnable r; public Mine() { long[] n = {0}; Runnable in = () -> n[0]++; r = () -> in.run(); } | r.run();
-          final java.util.List<long[]> all = java.util.List.of(new long[1]); | all.forEach(a -> a[0]++);
-          final long[] seen = {0}; final java.util.function.Consumer<long[]> add = a -> a[0]++; | add.accept(seen);
-          interface Get { long[] get(); } final Get g; public Mine() { long[] n = {0}; g = () -> n; } | g.get()[0]++;
-          final java.util.List<long[]> all = java.util.List.of(new long[1]); | for (long[] a : all) a[0]++;
-          final long[][] all = {{0}}; | all.clone()[0][0]++;
-          final Runnable[] r = new Runnable[2]; static Runnable make() { long[] n = {0}; return () -> n[0]++; } public Mine() { java.util.Arrays.setAll(r, i -> make()); } | r[0].run();
-          final Runnable r; public Mine() { java.util.function.Supplier<Runnable> s = () -> { long[] n = {0}; return () -> n[0]++; }; r = s.get(); } | r.run();
-          interface Step { void run(long[] a); } static void with(long[] a, Step s) { s.run(a); } final long[] seen = {0}; | with(seen, a -> a[0]++);
-          """)
-  void stateBehindALambdaIsNotAdmittedThoughALoggedJarStillLoads(String members, String onTick)
-      throws IOException {
-    StrategyCode code = code(members, onTick);
-    assertThatThrownBy(() -> code.admit("Mine")).hasMessageContaining("keep what changes in state");
-    assertThat(code.create("Mine")).isNotNull();
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          interface Make { long[] of(long n); } final Make m = n -> new long[] {n}; | m.of(1)[0]++;
-          interface Make { long[] of(long n); } static long[] pair(long n) { return new long[] {n, 0}; } final Make m = Mine::pair; | java.util.Arrays.sort(m.of(1));
-          final java.util.function.Consumer<long[]> sort = java.util.Arrays::sort; | sort.accept(new long[] {2, 1});
-          interface Step { void run(long[] a, long[] b); } static void with(long[] a, long[] b, Step s) { s.run(a, b); } final long[] in = {1}; | with(in, new long[1], (a, b) -> b[0] = a[0]);
-          final java.util.List<long[]> all = java.util.List.of(new long[1]); | for (long[] a : all) a.clone()[0]++;
-          final long[][] all = {{0}}; | long[][] deep = all.clone(); deep[0] = deep[0].clone(); deep[0][0]++;
-          final String text = "12,".repeat(20_000); | for (int at = 0; at >= 0; ) at = text.indexOf(',', at + 1);
-          '' | if (!String.join("-", "a,b,,".split(",")).replaceAll("b+", "c").replaceFirst("a", "d").matches("d-c")) throw new IllegalStateException();
-          interface Text { java.util.function.BiPredicate<String, String> HAS = String::contains; } | if (!Text.HAS.test("ab", "b")) throw new IllegalStateException();
-          """)
-  void codeThatKeepsNothingIsAdmitted(String members, String onTick) throws IOException {
-    assertThat(afterOneTick(code(members, onTick).admit("Mine"), 2).fault()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail("W37: the check loses track of an array that is put into another")
-  void stateThatIsChangedThroughAnotherArrayIsNotAdmitted() throws IOException {
-    StrategyCode code = code("final long[] seen = {0};", "long[][] all = {seen}; all[0][0]++;");
-    assertThatThrownBy(() -> code.admit("Mine")).hasMessageContaining("keep what changes in state");
-  }
-
-  @Test
-  void aTableThatIsOnlyReadIsHeldOnce() throws IOException {
-    StrategyCode code =
-        code(
-            "static final double[][] WEIGHTS = {{1, 2}};"
-                + " static double sum(long n, double[] row) { for (double w : row) { n += (long) w; } return n; }",
-            "for (double[] row : WEIGHTS) { sum((long) WEIGHTS[0][1], row); }");
-    assertThat(code.create("Mine")).hasSameClassAs(code.create("Mine"));
-  }
-
-  @Test
-  void aLambdaMayAddUpInALocalArray() throws IOException {
-    String sum = "long[] sum = {0}; java.util.List.of(1L, 2L).forEach(x -> sum[0] += x);";
-    StrategyCode code =
-        code(
-            "long n; public void declare(Setup s) { " + sum + " n = sum[0]; }",
-            sum + "if (sum[0] != n) throw new IllegalStateException();");
-    assertThat(afterOneTick(code.admit("Mine"), 2).fault()).isEmpty();
   }
 
   @Test
@@ -320,31 +86,6 @@ class StrategyCodeTest {
     assertThat(replica.outbox().next(0, order)).isTrue();
     assertThat(List.of(order.quantity, order.price)).containsExactly(1001L, 111L);
     assertThat(code.create("Mine")).isNotSameAs(strategy).hasSameClassAs(strategy);
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          '' | while (true) {} | too many steps
-          '' | for (int i = 0; i < 9; i++) try { while (true) {} } catch (Throwable t) {} | too many steps
-          '' | while (true) { long[] garbage = new long[100_000]; } | too many steps
-          '' | String s = "x"; while (true) { s = s + s; } | too many steps
-          '' | long[] a = {1}; while (true) { a = java.util.Arrays.copyOf(a, 2 * a.length); } | too many steps
-          '' | long[][] grid = new long[100_000][100_000]; | too many steps
-          '' | "x".repeat(2_000_000_000); | too many steps
-          '' | Object[] huge = new Object[2_000_000_000]; | too many steps
-          int a() { return b(); } int b() { return a(); } | a(); | more than 200 nested calls
-          void a() { try { a(); } finally { a(); } } | a(); | more than 200 nested calls
-          void a() { Runnable r = () -> a(); r.run(); } | a(); | more than 200 nested calls
-          """)
-  void aRunawayEventIsStoppedAndDiscarded(String members, String bug, String budget)
-      throws IOException {
-    Replica replica =
-        afterTicks(code(members, "context.buy(0, 1, 1); " + bug).create("Mine"), 1, 2);
-    assertThat(replica.fault()).isEqualTo("onTick at position 2 took " + budget);
-    assertThat(replica.outbox().size()).isZero();
   }
 
   @ParameterizedTest

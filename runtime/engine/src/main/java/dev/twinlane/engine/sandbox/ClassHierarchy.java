@@ -22,6 +22,7 @@ final class ClassHierarchy {
 
   private final Program program;
   private final Map<String, Set<String>> lines = new HashMap<>();
+  private final Map<String, List<MethodNode>> calledByLibrary = new HashMap<>();
   private final Map<String, List<Declared>> bySignature;
 
   ClassHierarchy(Program program) {
@@ -55,9 +56,42 @@ final class ClassHierarchy {
     names.addAll(type.interfaces);
   }
 
-  /** Returns whether a class is the strategy's own, or one that it descends from. */
-  boolean isStrategy(ClassNode type) {
-    return line(program.classes().iterator().next().name).contains(type.name);
+  /** Returns a class's own method with that name and descriptor, unless it is abstract. */
+  List<MethodNode> declared(String type, String signature) {
+    return bySignature.getOrDefault(signature, List.of()).stream()
+        .filter(declared -> declared.owner.equals(type))
+        .map(Declared::method)
+        .filter(method -> (method.access & Opcodes.ACC_ABSTRACT) == 0)
+        .toList();
+  }
+
+  /** Returns the jar's method that an object of a class runs, or the defaults that it may. */
+  List<MethodNode> resolve(String type, String signature) {
+    // Loading refuses a class that is its own ancestor, but the check may come first.
+    return Stream.iterate(type, name -> program.reached(name).map(t -> t.superName).orElse(name))
+        .limit(line(type).size())
+        .map(name -> declared(name, signature))
+        .filter(found -> !found.isEmpty())
+        .findFirst()
+        .orElseGet(
+            () -> line(type).stream().flatMap(name -> declared(name, signature).stream()).toList());
+  }
+
+  /** Returns the methods of an object of a class that the JDK or the API may call. */
+  List<MethodNode> calledByLibrary(String type) {
+    return calledByLibrary.computeIfAbsent(
+        type,
+        first ->
+            line(type).stream()
+                .flatMap(name -> program.reached(name).stream())
+                .flatMap(parent -> parent.methods.stream())
+                .filter(method -> overridesLibrary(type, method))
+                .toList());
+  }
+
+  /** Returns the method of the JDK or the API that a call runs unless the jar overrides it. */
+  Optional<Program.Member> ofLibrary(Program.Member call) {
+    return program.has(call.owner()) ? foreign(call) : Optional.of(call);
   }
 
   /** Returns the jar's methods that a call may run. */
@@ -72,9 +106,9 @@ final class ClassHierarchy {
   }
 
   /** Returns whether the JDK or the API may call a method, other than as a strategy's callback. */
-  boolean overridesLibrary(ClassNode type, MethodNode method) {
+  boolean overridesLibrary(String type, MethodNode method) {
     return (method.access & (Opcodes.ACC_STATIC | Opcodes.ACC_PRIVATE)) == 0
-        && line(type.name).stream()
+        && line(type).stream()
             .filter(name -> !name.equals(Type.getInternalName(Strategy.class)))
             .flatMap(name -> platformClass(name).stream())
             .flatMap(parent -> Arrays.stream(parent.getMethods()))

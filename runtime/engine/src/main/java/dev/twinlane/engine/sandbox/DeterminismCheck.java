@@ -7,7 +7,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -33,33 +32,22 @@ final class DeterminismCheck {
   private final ClassHierarchy family;
   private final FieldWrites writes;
   private final ToStringCheck spellings;
-  private final Set<MethodNode> calledByDeclare;
-
-  /** Those that run where the strategy's fields and static ones may be set. */
-  private final Set<MethodNode> calledBySetUp;
-
+  private final Set<MethodNode> calledByDeclare = new HashSet<>();
+  private final Set<AbstractInsnNode> lateWrites = new HashSet<>();
   private final Set<String> problems = new LinkedHashSet<>();
 
-  private DeterminismCheck(Program program, boolean admitting) {
+  private DeterminismCheck(Program program) {
     family = new ClassHierarchy(program);
-    writes = new FieldWrites(program, family, admitting);
+    writes = new FieldWrites(program, family);
     spellings = new ToStringCheck(program, family);
-    calledByDeclare = calledBy(program, type -> "declare");
-    calledBySetUp =
-        calledBy(program, type -> "declare|<clinit>" + (family.isStrategy(type) ? "|<init>" : ""));
-  }
-
-  /** Returns the methods whose names match their class's pattern, and all that those call. */
-  private Set<MethodNode> calledBy(Program program, Function<ClassNode, String> names) {
-    Set<MethodNode> called = new HashSet<>();
     ArrayDeque<MethodNode> next = new ArrayDeque<>();
     program.classes().stream()
-        .flatMap(
-            type -> type.methods.stream().filter(method -> method.name.matches(names.apply(type))))
+        .flatMap(type -> type.methods.stream())
+        .filter(method -> method.name.equals("declare"))
         .forEach(next::add);
     while (!next.isEmpty()) {
       MethodNode method = next.remove();
-      if (called.add(method)) {
+      if (calledByDeclare.add(method)) {
         for (AbstractInsnNode instruction : method.instructions) {
           if (instruction instanceof MethodInsnNode) {
             next.addAll(family.targets(Program.members(instruction).get(0)));
@@ -67,7 +55,6 @@ final class DeterminismCheck {
         }
       }
     }
-    return called;
   }
 
   /**
@@ -75,13 +62,22 @@ final class DeterminismCheck {
    * cluster is {@code admitting} must pass more than code that is in a log already.
    */
   static List<String> problems(Program program, boolean admitting) {
-    DeterminismCheck check = new DeterminismCheck(program, admitting);
+    DeterminismCheck check = new DeterminismCheck(program);
     for (ClassNode type : program.classes()) {
       if ((type.version & 0xffff) > Opcodes.V17) {
         check.problems.add(
             type.name.replace('/', '.') + " is for a newer Java; compile it with --release 17");
       }
       type.methods.forEach(method -> check.check(type, method));
+    }
+    // Following every object takes longer, and can only be done through the allowed JDK.
+    if (admitting && check.problems.isEmpty() && !program.classes().isEmpty()) {
+      check.lateWrites.addAll(LateWrites.in(program, check.family));
+      if (!check.lateWrites.isEmpty()) {
+        program
+            .classes()
+            .forEach(type -> type.methods.forEach(method -> check.check(type, method)));
+      }
     }
     return List.copyOf(check.problems);
   }
@@ -149,9 +145,10 @@ final class DeterminismCheck {
     for (String field : writes.forbidden(method, instruction)) {
       found.add("changes the field " + field + "; keep what changes in state from declare()");
     }
-    if (calledBySetUp.contains(method) && writes.storesChangingLambda(instruction)) {
+    if (lateWrites.contains(instruction)) {
       found.add(
-          "keeps a lambda that changes an array or a list; keep what changes in state from declare()");
+          "may change an array, a list or an object that outlives the callback;"
+              + " keep what changes in state from declare()");
     }
     if (instruction.getOpcode() == Opcodes.MONITORENTER) {
       found.add("synchronized " + AllowedJdk.NO_THREADS);

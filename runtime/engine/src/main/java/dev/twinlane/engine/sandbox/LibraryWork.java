@@ -3,7 +3,6 @@ package dev.twinlane.engine.sandbox;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -14,7 +13,7 @@ final class LibraryWork {
       Pattern.compile(
           "java/util/Arrays\\.(?!binarySearch|asList|copyOf).*"
               + "|java/(util/List|util/Collection|lang/Iterable)\\.(contains.*|.*[iI]ndexOf|equals|forEach|sort|toArray|copyOf|replaceAll)"
-              + "|java/lang/String\\.(contains|.*[iI]ndexOf|split|replace.*|matches|toCharArray)"
+              + "|java/lang/String\\.(contains|.*[iI]ndexOf|replace|toCharArray)"
               + "|java/lang/System\\.arraycopy|java/math/Big.*\\.(?!<init>).*"
               + "|dev/twinlane/api/LongMap\\.forEach");
 
@@ -33,7 +32,11 @@ final class LibraryWork {
   private LibraryWork() {}
 
   static boolean isCharged(Program.Member call) {
-    return PASSES.matcher(call.owner() + "." + call.name()).matches();
+    return searchesOn(call) || PASSES.matcher(call.owner() + "." + call.name()).matches();
+  }
+
+  private static boolean searchesOn(Program.Member call) {
+    return SEARCHES_ON.matcher(call.owner() + "." + call.name() + call.descriptor()).matches();
   }
 
   /** Writes a call and its charge. {@code newSlot} finds a local variable that no frame names. */
@@ -43,7 +46,7 @@ final class LibraryWork {
       Program.Member call,
       boolean isInterface,
       ToIntFunction<Type> newSlot) {
-    if (SEARCHES_ON.matcher(call.owner() + "." + call.name() + call.descriptor()).matches()) {
+    if (searchesOn(call)) {
       code.visitMethodInsn(
           Opcodes.INVOKESTATIC,
           Type.getInternalName(Searches.class),
@@ -62,12 +65,7 @@ final class LibraryWork {
   private static void charge(
       MethodVisitor code, int opcode, Program.Member call, ToIntFunction<Type> newSlot) {
     String name = call.owner() + "." + call.name();
-    List<Type> types =
-        Stream.concat(
-                Stream.of(Type.getObjectType(call.owner()))
-                    .filter(receiver -> opcode != Opcodes.INVOKESTATIC),
-                Stream.of(Type.getArgumentTypes(call.descriptor())))
-            .toList();
+    List<Type> types = call.argumentTypes(opcode != Opcodes.INVOKESTATIC);
     int[] slots = types.stream().mapToInt(newSlot).toArray();
     for (int i = slots.length - 1; i >= 0; i--) {
       code.visitVarInsn(types.get(i).getOpcode(Opcodes.ISTORE), slots[i]);

@@ -62,7 +62,7 @@ final class Metering extends LocalVariablesSorter {
                 loops(method)
                     || !method.tryCatchBlocks.isEmpty()
                     || program.mayRecurse(type, method),
-                program.isLambdaBody(method) || family.overridesLibrary(type, method),
+                program.isLambdaBody(method) || family.overridesLibrary(type.name, method),
                 super.visitMethod(access, name, descriptor, signature, exceptions));
           }
         });

@@ -37,7 +37,15 @@ import org.objectweb.asm.tree.analysis.Value;
 /** The classes of a jar that one strategy's code can reach, and who calls whom among them. */
 final class Program {
   /** A field or method that an instruction names. A class literal has no name. */
-  record Member(String owner, String name, String descriptor) {}
+  record Member(String owner, String name, String descriptor) {
+    /** Returns the types of the values that a call takes. */
+    List<Type> argumentTypes(boolean hasReceiver) {
+      return Stream.concat(
+              Stream.of(Type.getObjectType(owner)).filter(receiver -> hasReceiver),
+              Stream.of(Type.getArgumentTypes(descriptor)))
+          .toList();
+    }
+  }
 
   private final Function<String, byte @Nullable []> jar;
   private final Map<String, ClassNode> reached = new LinkedHashMap<>();

@@ -1,0 +1,126 @@
+package dev.twinlane.engine.sandbox;
+
+import static dev.twinlane.engine.sandbox.ObjectFlow.ELEMENTS;
+
+import dev.twinlane.engine.sandbox.ObjectFlow.Made;
+import dev.twinlane.engine.sandbox.ObjectFlow.Site;
+import dev.twinlane.engine.sandbox.ObjectFlow.Variable;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.analysis.Frame;
+import org.objectweb.asm.tree.analysis.SourceValue;
+
+/**
+ * Says how objects pass through a call of the JDK or the API, by its descriptor. A parameter of
+ * type {@code Object} is an element. Any other holds elements, or is a function that is called with
+ * them.
+ */
+final class LibraryFlow {
+  /** What a function such as {@code f.andThen(g)} is made of, as if it were a field. */
+  private static final String FUNCTIONS = "()";
+
+  private static final Type OBJECT = Type.getType(Object.class);
+  private static final Pattern HOLDS_NOTHING = Pattern.compile("java/(lang/String|math/\\w+)");
+  private static final Pattern COPIES = Pattern.compile(".*\\.(clone|copyOf\\w*|arraycopy)");
+  private static final Pattern SHOWS_FIRST = Pattern.compile("java/util/\\w+\\.(asList|subList)");
+  private static final Pattern REFILLS = Pattern.compile("java/util/Arrays\\.(fill|setAll)");
+
+  /** The result has only what the function returns. */
+  private static final Pattern MAPS = Pattern.compile("java/util/Optional\\.(map|flatMap)");
+
+  /** The function returns no element, but what holds one. */
+  private static final Pattern FLATTENS = Pattern.compile("java/util/Optional\\.(or|flatMap)");
+
+  private final ObjectFlow flow;
+  private final LateWrites code;
+  private final Set<AbstractInsnNode> refilled = new HashSet<>();
+
+  LibraryFlow(ObjectFlow flow, LateWrites code) {
+    this.flow = flow;
+    this.code = code;
+  }
+
+  /**
+   * Notes the copies into which a method puts new rows. That is how a deep copy is made, so they
+   * are taken to keep none of the original's.
+   */
+  void noteDeepCopies(MethodNode method, Frame<SourceValue>[] frames) {
+    for (int i = 0; i < frames.length; i++) {
+      AbstractInsnNode instruction = method.instructions.get(i);
+      if (frames[i] == null) {
+        continue;
+      }
+      if (instruction.getOpcode() == Opcodes.AASTORE) {
+        List<SourceValue> taken = Operands.top(frames[i], 3);
+        if (taken.get(2).insns.stream().allMatch(MethodInsnNode.class::isInstance)) {
+          refilled.addAll(taken.get(0).insns);
+        }
+      } else if (instruction instanceof MethodInsnNode call
+          && REFILLS.matcher(call.owner + "." + call.name).matches()
+          && Type.getArgumentCount(call.desc) == 2) {
+        refilled.addAll(Operands.given(call, frames[i]).get(0).insns);
+      }
+    }
+  }
+
+  void call(
+      Site site,
+      Program.Member called,
+      boolean hasReceiver,
+      List<Variable> given,
+      Variable result) {
+    if (!flow.isFirst(called, site, given, result)) {
+      return;
+    }
+    String name = called.owner() + "." + called.name();
+    boolean copies = COPIES.matcher(name).matches();
+    Variable elements = flow.variable(site, called, ELEMENTS);
+    Variable functions = flow.variable(site, called, FUNCTIONS);
+    Variable out = MAPS.matcher(name).matches() ? flow.variable(site, called) : elements;
+    Variable returned = flow.variable(site, called, "returned");
+    if (FLATTENS.matcher(name).matches()) {
+      returned.load(ELEMENTS, out);
+    } else {
+      returned.passTo(out);
+    }
+    List<Type> types = called.argumentTypes(hasReceiver);
+    for (int i = 0; i < Math.min(types.size(), given.size()); i++) {
+      if (types.get(i).equals(OBJECT) && !copies) {
+        given.get(i).passTo(elements);
+      } else if (!(copies && refilled.contains(site.instruction()))) {
+        given.get(i).load(ELEMENTS, elements);
+        given.get(i).passTo(functions);
+      }
+    }
+    if (flow.isFirst(functions)) {
+      functions.load(FUNCTIONS, functions);
+      functions.forEach(function -> code.callBack(site, function, elements, returned));
+    }
+    for (Variable changed : JdkWriters.changed(called, given)) {
+      code.change(site, changed);
+      changed.store(ELEMENTS, elements);
+      if (called.name().equals("toArray")) {
+        changed.passTo(result);
+      }
+    }
+    Type type = Type.getReturnType(called.descriptor());
+    if (SHOWS_FIRST.matcher(name).matches()) {
+      given.get(0).passTo(result);
+    } else if (type.equals(OBJECT) && !copies) {
+      out.passTo(result);
+    } else if (type.getSort() >= Type.ARRAY
+        && !HOLDS_NOTHING.matcher(type.getInternalName()).matches()) {
+      Made made = new Made(site, type.getInternalName());
+      result.add(made);
+      out.passTo(flow.variable(made, ELEMENTS));
+      functions.passTo(flow.variable(made, FUNCTIONS));
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package dev.twinlane.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.twinlane.engine.sandbox.StrategyCode;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runaway code faults its own strategy. */
+class BudgetsTest extends CompiledStrategies {
+  @ParameterizedTest
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          void a() { java.util.List.of(1).forEach(x -> a()); } | a(); | more than 200 nested calls
+          void a(int n) { java.util.List.of(1).forEach(this::a); } | a(0); | more than 200 nested calls
+          public String toString() { return "" + this; } | String s = "" + this; | more than 200 nested calls
+          void a(int n) { if (n < 40) java.util.List.of(1, 2).forEach(x -> a(n + 1)); } | a(0); | too many steps
+          LongMap map; public void declare(Setup s) { map = s.map("m", 64); } | for (int i = 0; i < 200_000; i++) map.forEach((k, v) -> {}); | too many steps
+          LongMap map; public void declare(Setup s) { map = s.map("m", 64); } | java.util.function.Consumer<LongMap.Visitor> scan = map::forEach; for (int i = 0; i < 200_000; i++) scan.accept((k, v) -> {}); | too many steps
+          '' | java.util.function.Consumer<long[]> sort = java.util.Arrays::sort; long[] a = new long[50_000]; for (int i = 0; i < 40_000; i++) sort.accept(a); | too many steps
+          final java.util.List<Long> all = java.util.Arrays.asList(new Long[50_000]); | java.util.function.Predicate<Long> has = all::contains; for (long i = 0; i < 40_000; i++) has.test(i); | too many steps
+          final String text = "a".repeat(50_000); | for (int i = 0; i < 40_000; i++) text.indexOf('b', 1); | too many steps
+          '' | "a".repeat(60).matches("(.*a){30}b"); | too many steps
+          final long[] table = new long[1_000_000]; | for (int i = 0; i < 1000; i++) java.util.Arrays.equals(table, table); | too many steps
+          '' | long[] a = new long[50_000]; for (int i = 0; i < 40_000; i++) java.util.Arrays.fill(a, 1, 50_000, i); | too many steps
+          '' | java.math.BigInteger n = java.math.BigInteger.TEN; while (true) { n = n.multiply(n); } | too many steps
+          '' | java.math.BigInteger.TEN.pow(500_000_000); | too many steps
+          """)
+  void aRunawayIsStoppedInsideALibraryToo(String members, String bug, String budget)
+      throws IOException {
+    Replica replica = afterOneTick(code(members, bug).admit("Mine"), Entry.Rules.LATEST);
+    assertThat(replica.fault()).isEqualTo("onTick at position 3 took " + budget);
+  }
+
+  @Test
+  void anOlderLogIsNotChargedForALibrarysWork() throws IOException {
+    StrategyCode code =
+        code(
+            "void a(int n) { if (n < 300) java.util.List.of(1).forEach(x -> a(n + 1)); }", "a(0);");
+    assertThat(afterOneTick(code.create("Mine"), 1).fault()).isEmpty();
+    assertThat(afterOneTick(code.create("Mine"), 2).fault()).contains("nested calls");
+    StrategyCode atStart =
+        code(
+            "void a() { java.util.List.of(1).forEach(x -> a()); } public void onStart(Context c) { a(); }",
+            "");
+    assertThatThrownBy(
+            () ->
+                atStart.checkStarts(
+                    TestLog.deployment(0, Deployment.Limits.DEFAULTS, 5)
+                        .with(draft -> draft.className = "Mine")))
+        .hasMessageContaining("nested calls");
+  }
+
+  @Test
+  void aHandlerCannotHideAnErrorOfTheMachine() throws IOException {
+    StrategyCode code =
+        code(
+            "",
+            "try { throw new StackOverflowError(); } catch (Throwable t) {} context.buy(0, 1, 1);");
+    assertThat(afterOneTick(code.admit("Mine"), 2).fault()).contains("StackOverflowError");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          '' | while (true) {} | too many steps
+          '' | for (int i = 0; i < 9; i++) try { while (true) {} } catch (Throwable t) {} | too many steps
+          '' | while (true) { long[] garbage = new long[100_000]; } | too many steps
+          '' | String s = "x"; while (true) { s = s + s; } | too many steps
+          '' | long[] a = {1}; while (true) { a = java.util.Arrays.copyOf(a, 2 * a.length); } | too many steps
+          '' | long[][] grid = new long[100_000][100_000]; | too many steps
+          '' | "x".repeat(2_000_000_000); | too many steps
+          '' | Object[] huge = new Object[2_000_000_000]; | too many steps
+          int a() { return b(); } int b() { return a(); } | a(); | more than 200 nested calls
+          void a() { try { a(); } finally { a(); } } | a(); | more than 200 nested calls
+          void a() { Runnable r = () -> a(); r.run(); } | a(); | more than 200 nested calls
+          """)
+  void aRunawayEventIsStoppedAndDiscarded(String members, String bug, String budget)
+      throws IOException {
+    Replica replica =
+        afterTicks(code(members, "context.buy(0, 1, 1); " + bug).create("Mine"), 1, 2);
+    assertThat(replica.fault()).isEqualTo("onTick at position 2 took " + budget);
+    assertThat(replica.outbox().size()).isZero();
+  }
+}
