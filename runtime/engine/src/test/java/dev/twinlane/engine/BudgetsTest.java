@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runaway code faults its own strategy. */
 class BudgetsTest extends CompiledStrategies {
@@ -29,6 +30,18 @@ class BudgetsTest extends CompiledStrategies {
           '' | java.util.function.Consumer<long[]> sort = java.util.Arrays::sort; long[] a = new long[50_000]; for (int i = 0; i < 40_000; i++) sort.accept(a); | too many steps
           final java.util.List<Long> all = java.util.Arrays.asList(new Long[50_000]); | java.util.function.Predicate<Long> has = all::contains; for (long i = 0; i < 40_000; i++) has.test(i); | too many steps
           final String text = "a".repeat(50_000); | for (int i = 0; i < 40_000; i++) text.indexOf('b', 1); | too many steps
+          '' | "".matches("(?:a?\\u007cb?)".repeat(50) + "c"); | too many steps
+          '' | "ax".replaceAll("ax*+" + "$?".repeat(60) + "c", ""); | too many steps
+          '' | "ax".split("ax*+" + "(a?)?".repeat(60) + "c"); | too many steps
+          final String text = "a".repeat(40_000); | text.repeat(50_000); | too many steps
+          final String text = "a".repeat(50_000); | text.replace("a", text); | too many steps
+          final String text = "a".repeat(50_000); | text.replaceAll("a", text); | too many steps
+          final String text = "a".repeat(50_000); final String all = "$0".repeat(50_000); | text.replaceFirst("a+", all); | too many steps
+          final String text = "a".repeat(50_000); | String.join(text, new String[50_000]); | too many steps
+          '' | "a\\nb".indent(2_000_000_000); | too many steps
+          '' | java.util.function.IntFunction<String> make = "x"::repeat; make.apply(1_000_000); | too many steps
+          '' | java.util.function.BinaryOperator<String> add = String::concat; String s = "x"; for (int i = 0; i < 22; i++) s = add.apply(s, s); | too many steps
+          interface Copy { long[] of(long[] a, int n); } | Copy copy = java.util.Arrays::copyOf; copy.of(new long[1], 1_000_000); | too many steps
           '' | "a".repeat(60).matches("(.*a){30}b"); | too many steps
           final long[] table = new long[1_000_000]; | for (int i = 0; i < 1000; i++) java.util.Arrays.equals(table, table); | too many steps
           '' | long[] a = new long[50_000]; for (int i = 0; i < 40_000; i++) java.util.Arrays.fill(a, 1, 50_000, i); | too many steps
@@ -39,6 +52,32 @@ class BudgetsTest extends CompiledStrategies {
       throws IOException {
     Replica replica = afterOneTick(code(members, bug).admit("Mine"), Entry.Rules.LATEST);
     assertThat(replica.fault()).isEqualTo("onTick at position 3 took " + budget);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void textsComeOutAsTheJdkMakesThem(int rules) throws IOException {
+    String made =
+        """
+        String.join(";", "a|b)c^d$e".split("[|)^$]")) + "a|b".replaceAll("\\\\|", "-")
+            + "A)b".replaceFirst("(?i)(a)\\\\)(B|c)$", "$2$1") + "a|b".split("\\\\Q|\\\\E", 2)[1]
+            + "abab".matches("^(?<x>ab)\\\\k<x>\\\\b") + "ab".replace("", ".") + "x".indent(1).repeat(2)
+            + String.join(",", java.util.Arrays.asList("p", null))
+        """;
+    String wanted = "a;b;c;d;ea-bbAbtrue.a.b. x\\n x\\np,null";
+    StrategyCode code =
+        code(
+            "",
+            "String s = %s; if (!s.equals(\"%s\")) throw new IllegalStateException(s);"
+                .formatted(made, wanted));
+    assertThat(afterOneTick(code.admit("Mine"), rules).fault()).isEmpty();
+  }
+
+  @Test
+  void anOlderLogIsNotChargedForWhatAReferenceMakes() throws IOException {
+    StrategyCode code =
+        code("", "java.util.function.IntFunction<String> f = \"x\"::repeat; f.apply(1_000_000);");
+    assertThat(afterOneTick(code.create("Mine"), 1).fault()).isEmpty();
   }
 
   @Test

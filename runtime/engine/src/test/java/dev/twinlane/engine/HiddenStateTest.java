@@ -91,7 +91,7 @@ class HiddenStateTest extends CompiledStrategies {
           static long[] same(long[] a) { return java.util.Objects.requireNonNull(a); } static long[] checked(long[] a) { return same(a); } final long[] in = {1}; | checked(new long[1])[0] = checked(in)[0];
           static class Sum { final long[] a; Sum(long[] in) { a = in.clone(); a[0]++; } } final Sum first = new Sum(new long[1]); | new Sum(first.a);
           final long[] in = {2, 1}; | Integer[] order = {0, 1}; java.util.Arrays.sort(order, java.util.Comparator.comparingLong(i -> in[i]));
-          final long[] in = {1}; final java.util.function.UnaryOperator<long[]> copy = a -> a.clone(); | copy.apply(in)[0]++;
+          final long[] in = {1}; | long[][] all = {in}; java.util.function.UnaryOperator<long[]> copy = a -> a.clone(); copy.apply(all[0])[0]++;
           final String text = "12,".repeat(20_000); | for (int at = 0; at >= 0; ) at = text.indexOf(',', at + 1);
           '' | if (!String.join("-", "a,b,,".split(",")).replaceAll("b+", "c").replaceFirst("a", "d").matches("d-c")) throw new IllegalStateException();
           interface Text { java.util.function.BiPredicate<String, String> HAS = String::contains; } | if (!Text.HAS.test("ab", "b")) throw new IllegalStateException();
@@ -129,6 +129,29 @@ class HiddenStateTest extends CompiledStrategies {
     StrategyCode code = code("final long[] seen = {0}; " + members, onTick);
     assertThatThrownBy(() -> code.admit("Mine")).hasMessageContaining("keep what changes in state");
     assertThat(code.create("Mine")).isNotNull();
+  }
+
+  @Test
+  void aTreeOfManyClassesIsFollowedWithinBounds() throws IOException {
+    StringBuilder members =
+        new StringBuilder("interface Node { void add(long[] sum); Node copy(); }");
+    StringBuilder parse = new StringBuilder("static Node parse(int n) {");
+    for (int i = 0; i < 40; i++) {
+      members.append(
+          """
+          record N#(Node a, Node b) implements Node {
+            public void add(long[] sum) { sum[0]++; a.add(sum); b.add(sum); }
+            public Node copy() { return new N#(a.copy(), b.copy()); }
+          }
+          """
+              .replace("#", Integer.toString(i)));
+      parse.append("if (n == %d) return new N%d(parse(n + 1), parse(n + 2));".formatted(i, i));
+    }
+    members.append(parse).append("return null; } final long[] seen = {0}; Node root;");
+    members.append("public void declare(Setup s) { root = parse(38).copy(); }");
+    assertThat(code(members.toString(), "root.add(new long[1]);").admit("Mine")).isNotNull();
+    StrategyCode hiding = code(members.toString(), "long[][] all = {seen}; root.add(all[0]);");
+    assertThatThrownBy(() -> hiding.admit("Mine")).hasMessageContaining("keep what changes");
   }
 
   @Test

@@ -15,8 +15,8 @@ import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
- * A reference such as {@code map::forEach} has no call instruction at which {@link LibraryWork}
- * could be charged. This points each at a new method of its class that has one.
+ * A reference such as {@code map::forEach} has no call instruction at which it could be charged.
+ * This points each at a new method of its class that has one.
  */
 final class ChargedReferences {
   private record Bridge(Method method, Handle target) {}
@@ -27,7 +27,7 @@ final class ChargedReferences {
   ChargedReferences(ClassNode type) {
     for (MethodNode method : type.methods) {
       for (AbstractInsnNode instruction : method.instructions) {
-        if (Program.lambdaBody(instruction).filter(LibraryWork::isCharged).isPresent()) {
+        if (Program.lambdaBody(instruction).filter(Metering::isCharged).isPresent()) {
           redirect(type, (InvokeDynamicInsnNode) instruction);
         }
       }
@@ -57,7 +57,9 @@ final class ChargedReferences {
             (type.access & Opcodes.ACC_INTERFACE) != 0);
   }
 
-  /** Adds the new methods. They cost no steps, so an older log replays as it did. */
+  /**
+   * Adds the new methods. They cost nothing under older rules, so an older log replays as it did.
+   */
   void writeTo(ClassVisitor type) {
     for (Bridge bridge : bridges) {
       Handle target = bridge.target;
@@ -71,14 +73,11 @@ final class ChargedReferences {
               access, bridge.method.getName(), bridge.method.getDescriptor(), null, null);
       GeneratorAdapter writer = new GeneratorAdapter(access, bridge.method, code);
       writer.loadArgs();
-      LibraryWork.call(
-          code,
-          opcode,
-          new Program.Member(target.getOwner(), target.getName(), target.getDesc()),
-          target.isInterface(),
-          writer::newLocal);
+      code.visitMethodInsn(
+          opcode, target.getOwner(), target.getName(), target.getDesc(), target.isInterface());
       writer.returnValue();
-      code.accept(type);
+      code.accept(
+          Metering.ofReference(code, type.visitMethod(access, code.name, code.desc, null, null)));
     }
   }
 }

@@ -43,6 +43,12 @@ final class LateWrites {
     VIRTUAL
   }
 
+  /** How many calls back the runs of a method are told apart. */
+  private static final int DEPTH = 2;
+
+  /** Bounds the time and memory that telling them apart may take. */
+  private static final long MAX_STEPS = 100_000;
+
   /** Stands for whatever is thrown. */
   private static final AbstractInsnNode THROWN = new InsnNode(Opcodes.ATHROW);
 
@@ -51,11 +57,13 @@ final class LateWrites {
 
   private final ObjectFlow flow = new ObjectFlow();
   private final ClassHierarchy family;
+  private final int depth;
   private final LibraryFlow library = new LibraryFlow(flow, this);
   private final Map<MethodNode, Frame<SourceValue>[]> frames = new HashMap<>();
   private final Set<AbstractInsnNode> found = new HashSet<>();
 
-  private LateWrites(Program program, ClassHierarchy family) {
+  private LateWrites(Program program, ClassHierarchy family, int depth) {
+    this.depth = depth;
     this.family = family;
     for (ClassNode type : program.classes()) {
       for (MethodNode method : type.methods) {
@@ -67,21 +75,29 @@ final class LateWrites {
 
   /** Returns the instructions that make such changes. */
   static Set<AbstractInsnNode> in(Program program, ClassHierarchy family) {
-    LateWrites writes = new LateWrites(program, family);
+    // Less depth misses nothing, but may take one object for another.
+    for (int depth = DEPTH; ; depth--) {
+      LateWrites writes = new LateWrites(program, family, depth);
+      if (writes.search(program)) {
+        return writes.found;
+      }
+    }
+  }
+
+  private boolean search(Program program) {
     Path setUp = new Path(true, List.of());
     for (ClassNode type : program.classes()) {
-      family.declared(type.name, "<clinit>()V").forEach(method -> writes.enter(method, setUp));
+      family.declared(type.name, "<clinit>()V").forEach(method -> enter(method, setUp));
     }
     String type = program.classes().iterator().next().name;
     Made strategy = new Made(new Site(new InsnNode(Opcodes.NEW), setUp), type);
-    writes.runOn(strategy, "<init>()V", setUp);
+    runOn(strategy, "<init>()V", setUp);
     for (Method callback : Strategy.class.getMethods()) {
       Path path = new Path(callback.getName().equals("declare"), List.of());
-      writes.runOn(strategy, callback.getName() + Type.getMethodDescriptor(callback), path);
+      runOn(strategy, callback.getName() + Type.getMethodDescriptor(callback), path);
     }
-    writes.noteMade(strategy);
-    writes.flow.settle();
-    return writes.found;
+    noteMade(strategy);
+    return flow.settle(depth == 0 ? Long.MAX_VALUE : MAX_STEPS);
   }
 
   private void runOn(Made receiver, String signature, Path path) {
@@ -125,12 +141,18 @@ final class LateWrites {
           () -> {
             Frame<SourceValue>[] before = frames.get(method);
             for (int i = 0; before != null && i < before.length; i++) {
-              if (before[i] != null) {
+              if (before[i] != null && movesObjects(method.instructions.get(i).getOpcode())) {
                 follow(method, new Site(method.instructions.get(i), path), before[i]);
               }
             }
           });
     }
+  }
+
+  private static boolean movesObjects(int opcode) {
+    return opcode == Opcodes.AALOAD
+        || (opcode >= Opcodes.IASTORE && opcode <= Opcodes.SASTORE)
+        || (opcode >= Opcodes.ARETURN && opcode <= Opcodes.MULTIANEWARRAY);
   }
 
   private void follow(MethodNode method, Site site, Frame<SourceValue> before) {
@@ -272,7 +294,7 @@ final class LateWrites {
   }
 
   private void run(Site site, MethodNode method, List<Variable> given, Variable result) {
-    Path path = site.path().then(site.instruction());
+    Path path = site.path().then(site.instruction(), depth);
     enter(method, path);
     for (int i = 0; i < given.size(); i++) {
       given.get(i).passTo(flow.variable(method, path, Operands.ARGUMENTS.get(i)));

@@ -21,10 +21,11 @@ final class LibraryWork {
   private static final Pattern RANGED =
       Pattern.compile("java/util/Arrays\\.\\w+\\(\\[(\\w|L[^;]+;)II.*|.*/LongMap\\.forEach\\(JJ.*");
 
-  /** Those that {@link Searches} has. */
-  private static final Pattern SEARCHES_ON =
+  /** Those that {@link ChargedStrings} has. */
+  private static final Pattern STOOD_IN_FOR =
       Pattern.compile(
-          "java/lang/String\\.(indexOf\\((I|Ljava/lang/String;)I\\)I|(matches|split|replaceAll|replaceFirst)\\(.*)");
+          "java/lang/String\\.(indexOf\\((I|Ljava/lang/String;)I\\)I|replace\\(L.*"
+              + "|(matches|split|replaceAll|replaceFirst|repeat|indent|join)\\(.*)");
 
   private static final Pattern GROWS =
       Pattern.compile("java/math/.*\\.(pow|shiftLeft|setBit|setScale|movePoint.*|divide)");
@@ -32,11 +33,11 @@ final class LibraryWork {
   private LibraryWork() {}
 
   static boolean isCharged(Program.Member call) {
-    return searchesOn(call) || PASSES.matcher(call.owner() + "." + call.name()).matches();
+    return hasStandIn(call) || PASSES.matcher(call.owner() + "." + call.name()).matches();
   }
 
-  private static boolean searchesOn(Program.Member call) {
-    return SEARCHES_ON.matcher(call.owner() + "." + call.name() + call.descriptor()).matches();
+  private static boolean hasStandIn(Program.Member call) {
+    return STOOD_IN_FOR.matcher(call.owner() + "." + call.name() + call.descriptor()).matches();
   }
 
   /** Writes a call and its charge. {@code newSlot} finds a local variable that no frame names. */
@@ -46,12 +47,14 @@ final class LibraryWork {
       Program.Member call,
       boolean isInterface,
       ToIntFunction<Type> newSlot) {
-    if (searchesOn(call)) {
+    if (hasStandIn(call)) {
       code.visitMethodInsn(
           Opcodes.INVOKESTATIC,
-          Type.getInternalName(Searches.class),
+          Type.getInternalName(ChargedStrings.class),
           call.name(),
-          "(Ljava/lang/String;" + call.descriptor().substring(1),
+          Type.getMethodDescriptor(
+              Type.getReturnType(call.descriptor()),
+              call.argumentTypes(opcode != Opcodes.INVOKESTATIC).toArray(Type[]::new)),
           false);
       return;
     }

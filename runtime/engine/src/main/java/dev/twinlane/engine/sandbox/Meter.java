@@ -64,6 +64,26 @@ public final class Meter {
     meter.check();
   }
 
+  /** Charges like {@link #allocate}, for a method reference. */
+  public static void allocateByReference(int elements) {
+    if (current().countsWork) {
+      allocate(elements);
+    }
+  }
+
+  /** Ends the callback before it makes a text that it could not pay for. */
+  static void afford(long characters) {
+    Meter meter = current();
+    if (meter.countsWork && characters > meter.stepsLeft / STEPS_PER_ELEMENT) {
+      meter.stepsLeft = Math.min(meter.stepsLeft, -1);
+      meter.check();
+    }
+  }
+
+  boolean countsWork() {
+    return countsWork;
+  }
+
   /** Charges a call, and returns the depth to go back to. */
   public int enter() {
     nest();
@@ -90,6 +110,13 @@ public final class Meter {
   /** Charges for a pass over some elements. One pass over any amount of state is affordable. */
   public static void pass(long elements) {
     current().spend(Math.min(Math.max(0, elements), LEAST_WORK / 2));
+  }
+
+  /**
+   * Like {@link #pass}, for elements that are made, of which there may be too many for one call.
+   */
+  static void passAll(long elements) {
+    current().spend(elements);
   }
 
   /** Charges for what a call of the JDK or the API may do with an argument. */

@@ -34,11 +34,30 @@ final class Metering extends LocalVariablesSorter {
   private boolean atHandler;
   private int meterSlot;
   private int depthSlot;
+  private String allocates = "allocate";
 
   private Metering(MethodNode method, boolean costsAStep, boolean calledBack, MethodVisitor next) {
     super(Opcodes.ASM9, method.access, method.desc, next);
     this.costsAStep = costsAStep;
     holdsMeter = costsAStep || calledBack;
+  }
+
+  /** For the method that {@link ChargedReferences} writes in place of a reference. */
+  static Metering ofReference(MethodNode method, MethodVisitor next) {
+    Metering metering = new Metering(method, false, false, next);
+    metering.allocates = "allocateByReference";
+    return metering;
+  }
+
+  /** Returns whether a call of a library costs anything. */
+  static boolean isCharged(Program.Member call) {
+    return LibraryWork.isCharged(call)
+        || makesString(call.owner(), call.descriptor())
+        || (call.owner().equals("java/util/Arrays") && call.name().startsWith("copyOf"));
+  }
+
+  private static boolean makesString(String owner, String descriptor) {
+    return owner.equals(STRING) && descriptor.endsWith(")L" + STRING + ";");
   }
 
   static byte[] rewrite(ClassNode type, Program program, ClassHierarchy family) {
@@ -201,7 +220,7 @@ final class Metering extends LocalVariablesSorter {
         new Program.Member(owner, name, descriptor),
         isInterface,
         this::newLocalMapping);
-    if (owner.equals(STRING) && descriptor.endsWith(")L" + STRING + ";")) {
+    if (makesString(owner, descriptor)) {
       chargeString();
     }
   }
@@ -234,7 +253,7 @@ final class Metering extends LocalVariablesSorter {
 
   private void chargeAllocation(int... pushLength) {
     Arrays.stream(pushLength).forEach(mv::visitInsn);
-    call(Opcodes.INVOKESTATIC, "allocate", "(I)V");
+    call(Opcodes.INVOKESTATIC, allocates, "(I)V");
   }
 
   private void unwind(int pushLevelsToKeep) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.objectweb.asm.tree.AbstractInsnNode;
 
 /** Works out which objects each variable may hold, from rules on how they pass between them. */
@@ -20,9 +21,9 @@ final class ObjectFlow {
    * table during set-up and a local array later.
    */
   record Path(boolean inSetUp, List<AbstractInsnNode> lastCalls) {
-    Path then(AbstractInsnNode call) {
+    Path then(AbstractInsnNode call, int depth) {
       return new Path(
-          inSetUp, lastCalls.isEmpty() ? List.of(call) : List.of(call, lastCalls.get(0)));
+          inSetUp, Stream.concat(Stream.of(call), lastCalls.stream()).limit(depth).toList());
     }
   }
 
@@ -37,6 +38,10 @@ final class ObjectFlow {
     private final Set<Made> objects = new HashSet<>();
     private final List<Consumer<Made>> rules = new ArrayList<>();
     private final Set<Variable> targets = new HashSet<>();
+
+    private Variable() {
+      steps++;
+    }
 
     void add(Made object) {
       if (objects.add(object)) {
@@ -68,6 +73,7 @@ final class ObjectFlow {
   private final Map<List<Object>, Variable> variables = new HashMap<>();
   private final Set<List<Object>> begun = new HashSet<>();
   private final ArrayDeque<Runnable> work = new ArrayDeque<>();
+  private long steps;
 
   /** Returns the same variable for equal names. */
   Variable variable(Object... name) {
@@ -80,13 +86,15 @@ final class ObjectFlow {
   }
 
   void later(Runnable step) {
+    steps++;
     work.add(step);
   }
 
-  /** Applies the rules until no variable grows. */
-  void settle() {
-    while (!work.isEmpty()) {
+  /** Applies the rules until no variable grows. Returns false if that would take too many steps. */
+  boolean settle(long maxSteps) {
+    while (!work.isEmpty() && steps <= maxSteps) {
       work.remove().run();
     }
+    return steps <= maxSteps;
   }
 }
