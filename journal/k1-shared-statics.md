@@ -9,7 +9,7 @@ all its strategies.
 **Fix.** `SharedStatics` finds whether such a write is possible. If so, `StrategyCode` gives each instance a class loader of its own. Refusing the
 class would have stopped running strategies at the upgrade.
 
-**Test.** `StrategyCodeTest.aStrategyNeverSeesAnothersSettings`. The first case, `k1-shared-settings.sh`, now passes.
+**Test.** `HiddenStateTest.aStrategyNeverSeesAnothersSettings`. The first case, `k1-shared-settings.sh`, now passes.
 
 **Cost.** Such classes are compiled once for each strategy; this was not measured. A log in which strategies did share a value replays with each one's
 own, since the old result depended on the order of loading.

@@ -8,7 +8,7 @@ gave two hashes for one input.
 **Fix.** Each lambda body and each override of a library method counts as a nested call. They and the bulk calls (`LibraryWork`) draw on a second
 budget, so that code within the documented steps keeps working. It applies from version 2 of the rules, and to the trial start of a new strategy.
 
-**Test.** `StrategyCodeTest.aRunawayIsStoppedInsideALibraryToo`, `anOlderLogIsNotChargedForALibrarysWork`. The first case,
+**Test.** `BudgetsTest.aRunawayIsStoppedInsideALibraryToo`, `anOlderLogIsNotChargedForALibrarysWork`. The first case,
 `k2-callback-hangs-workers.sh`, `k2-same-input-two-results.sh`, now passes.
 
 **Cost.** A lambda looks the meter up at each call; this was not measured. Version 2 of the rules. A log of an earlier release that already holds such

@@ -8,7 +8,7 @@ Found by the review before this round. One restart suspended such a strategy for
 what it is called with. A worker applies this at each deployment and upgrade. A jar that is in a log still loads under the old check. A handler that
 catches a `VirtualMachineError` no longer hides it.
 
-**Test.** `StrategyCodeTest.stateBehindALambdaIsNotAdmittedThoughALoggedJarStillLoads`, `aHandlerCannotHideAnErrorOfTheMachine`. The first case,
+**Test.** `HiddenStateTest.stateBehindALambdaIsNotAdmittedThoughALoggedJarStillLoads`, `aHandlerCannotHideAnErrorOfTheMachine`. The first case,
 `k4-captured-array.sh`, now passes.
 
 **Cost.** Some jars that passed are refused when they are deployed again.

@@ -13,4 +13,9 @@ The tester's script passes for all three commands.
 
 **Cost.** One more request. If a desk needs over 5 s for it, the command fails and does nothing.
 
-**Left.** A program that sends no `seen` is still exposed. Its held request has the same bytes as a fresh one, so a desk could only refuse them all.
+**Programs that send no `seen`.** A desk now notices its own pauses, and how long a request waited for a thread or for its disk (`Hindsight`). A request that it
+may have held gets the positions that the desk knew before. `HeldRequestsTest` stops a real desk with a lifting in its socket. The cost: a fresh request in the
+2 s after a pause undoes nothing that was logged during the pause, and must be repeated.
+
+**Left.** A request with no `seen` that a link held has the same bytes and timing at the desk as a fresh one. So no fix exists but to refuse all such requests,
+which would break every program that follows the released API. `HeldRequestsTest` shows it.

@@ -7,6 +7,6 @@ with `size=1` sent orders of 500.
 
 **Fix.** The burden is reversed. A class is shared only if each static field holds a constant, or an array that is only ever read.
 
-**Test.** `StrategyCodeTest.aStrategyNeverSeesAnothersSettings`.
+**Test.** `HiddenStateTest.aStrategyNeverSeesAnothersSettings`.
 
 **Cost.** More classes are loaded and compiled once for each strategy. This was not measured; the examples are still shared.

@@ -7,6 +7,6 @@ passed (NK12). Changing a new array that the strategy's own lambda returned was 
 
 **Fix.** The check follows the elements of shallow copies, and judges a call of an interface by the lambdas that implement it.
 
-**Test.** `StrategyCodeTest.stateBehindALambdaIsNotAdmittedThoughALoggedJarStillLoads`, `codeThatKeepsNothingIsAdmitted`.
+**Test.** `HiddenStateTest.stateBehindALambdaIsNotAdmittedThoughALoggedJarStillLoads`, `codeThatKeepsNothingIsAdmitted`.
 
 **Cost.** Lambdas of one signature are judged together. The check is still no proof: the manual lists what it misses.

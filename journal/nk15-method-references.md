@@ -7,6 +7,6 @@ that `indexOf(c, from)` was charged the whole text each time, so parsing a long 
 
 **Fix.** Each such reference now points at a small method that is charged. `indexOf` costs what it passes. A regular expression costs each look at its text, since it can backtrack without end.
 
-**Test.** `StrategyCodeTest.aRunawayIsStoppedInsideALibraryToo`, `codeThatKeepsNothingIsAdmitted`.
+**Test.** `BudgetsTest.aRunawayIsStoppedInsideALibraryToo`, `codeThatKeepsNothingIsAdmitted`.
 
 **Cost.** One more frame in such calls.

@@ -6,6 +6,6 @@ Found by a tester, in an attempt on the fix of NK11. With a static `double[][]` 
 
 **Fix.** `TableUses` follows rows, and calls of the jar's own methods.
 
-**Test.** `StrategyCodeTest.aTableThatIsOnlyReadIsHeldOnce`, and two more cases of `aStrategyNeverSeesAnothersSettings`.
+**Test.** `HiddenStateTest.aTableThatIsOnlyReadIsHeldOnce`, and two more cases of `aStrategyNeverSeesAnothersSettings`.
 
 **Cost.** A table in a list or an object is still copied. The changelog says to move a large one to a data set.

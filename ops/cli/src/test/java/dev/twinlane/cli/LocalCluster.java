@@ -169,6 +169,14 @@ final class LocalCluster implements AutoCloseable {
     nodes.remove(node).destroyForcibly().onExit().join();
   }
 
+  /** Sends a node a signal, such as STOP or CONT. */
+  void signal(String node, String signal) throws IOException, InterruptedException {
+    String command = "kill -" + signal + " " + nodes.get(node).pid();
+    if (new ProcessBuilder("sh", "-c", command).start().waitFor() != 0) {
+      throw new IOException(command + " failed");
+    }
+  }
+
   void powerOff(String node) throws IOException {
     stop(node);
     if (Names.isDesk(node)) {

@@ -5,6 +5,7 @@ import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Route;
+import dev.twinlane.desk.http.Sight;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -31,17 +32,17 @@ public record ControlRoutes(Desk desk) {
 
   List<Route> routes() {
     return List.of(
-        Route.action("/api/handover", Handover.class, this::handover),
+        Route.based("/api/handover", Handover.class, this::handover),
         Route.action("/api/snapshot", Snapshot.class, this::snapshot),
-        Route.action("/api/site-gone", SiteGone.class, this::siteGone));
+        Route.based("/api/site-gone", SiteGone.class, this::siteGone));
   }
 
-  private Reply handover(Handover body, String user) throws IOException {
+  private Reply handover(Handover body, String user, Sight sight) throws IOException {
     Duration timeout = Timeouts.of(body.timeoutSeconds, 30);
     Workers workers = Workers.named(body.target, desk.config().topology());
     Entry order = new Entry.Handover(workers.site(), workers.worker(), !body.undo, user);
     if (body.undo) {
-      desk.operator().commandAllLanes(order, Basis.of(desk.operator(), body.seen), timeout);
+      desk.operator().commandAllLanes(order, sight.basis(body.seen), timeout);
       return Reply.message(undone(body.target, workers));
     }
     requireTwinsAtWork(workers);
@@ -54,7 +55,7 @@ public record ControlRoutes(Desk desk) {
       }
     }
     return Reply.message(
-        "No strategy emits from " + body.target + " until the handover is undone.");
+        "No strategy emits from " + body.target + " now. Until the handover is undone, it emits only in place of a twin that is down or behind.");
   }
 
   private String undone(String target, Workers workers) {
@@ -112,14 +113,14 @@ public record ControlRoutes(Desk desk) {
     return Reply.message("Snapshots are ordered on " + body.target + ".");
   }
 
-  private Reply siteGone(SiteGone body, String user) throws IOException {
+  private Reply siteGone(SiteGone body, String user, Sight sight) throws IOException {
     Duration timeout = Timeouts.of(body.timeoutSeconds, 10);
     Site site =
         Stream.of(Site.values())
             .filter(one -> one.label().equals(body.site))
             .findAny()
             .orElseThrow(() -> new BadInputException("site must be north or south"));
-    Basis seen = Basis.of(desk.operator(), body.seen);
+    Basis seen = sight.basis(body.seen);
     // Each lane judges for itself, so one could log what another refuses. All are looked at first.
     long startNs = System.nanoTime();
     Topology topology = desk.config().topology();

@@ -30,6 +30,7 @@ public final class Desk implements AutoCloseable {
   private final Monitor monitor;
   private final TelemetryPoller telemetry;
   private final ActionLog actions;
+  private final Hindsight hindsight;
   private @Nullable SymbolNames symbols;
 
   public Desk(Path clusterDirectory, String name, Console console) {
@@ -51,6 +52,8 @@ public final class Desk implements AutoCloseable {
             });
     views.onView(
         view -> monitor.onStatus(view.survey(), view.health(), view.timeMs(), view.askedNs()));
+    hindsight = new Hindsight(operator);
+    views.onView(hindsight::onView);
     telemetry = new TelemetryPoller(operator, monitor);
     actions = new ActionLog(data, name, text -> console.alarm(name, text));
   }
@@ -119,17 +122,19 @@ public final class Desk implements AutoCloseable {
 
   /** Makes the routes. Call it once. */
   public Router router() {
-    return new Router(Api.routes(this), actions, this::onBug);
+    return new Router(Api.routes(this), actions, hindsight::at, this::onBug);
   }
 
   /** Starts to watch the cluster. */
   void start() {
+    hindsight.start();
     telemetry.start();
     views.start();
   }
 
   @Override
   public void close() {
+    hindsight.close();
     telemetry.close();
     views.close();
     operator.close();

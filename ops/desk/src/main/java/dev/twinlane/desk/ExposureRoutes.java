@@ -7,6 +7,7 @@ import dev.twinlane.desk.Stocktaking.Stock;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Route;
+import dev.twinlane.desk.http.Sight;
 import dev.twinlane.desk.http.TextTable;
 import dev.twinlane.engine.orders.Inventory;
 import dev.twinlane.engine.orders.UnevenLeg;
@@ -46,12 +47,12 @@ public final class ExposureRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.action("/api/reduce-only", ReduceOnly.class, this::reduceOnly),
+        Route.based("/api/reduce-only", ReduceOnly.class, this::reduceOnly),
         Route.report("/api/exposure", this::exposure, "strategy", "fresh"),
         Route.report("/api/unhedged", this::unhedged, "strategy", "fresh"));
   }
 
-  private Reply reduceOnly(ReduceOnly body, String user) throws IOException {
+  private Reply reduceOnly(ReduceOnly body, String user, Sight sight) throws IOException {
     Duration timeout = Timeouts.of(body.timeoutSeconds, 30);
     if (body.strategy.isEmpty() || (body.cancelOrders && !body.on)) {
       throw new BadInputException(
@@ -61,7 +62,7 @@ public final class ExposureRoutes {
     Entry order = new Entry.ReduceOnly(body.strategy, body.on, body.cancelOrders, user);
     boolean all = body.strategy.equals(Entry.Halt.ALL);
     Operator operator = desk.operator();
-    Basis seen = body.on ? null : Basis.of(operator, body.seen);
+    Basis seen = body.on ? null : sight.basis(body.seen);
     if (all && seen == null) {
       operator.commandAllLanes(order, timeout);
     } else if (seen == null) {

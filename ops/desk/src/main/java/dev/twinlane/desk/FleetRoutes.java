@@ -16,6 +16,7 @@ import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.desk.http.Route;
+import dev.twinlane.desk.http.Sight;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.link.DataMessage;
@@ -138,19 +139,19 @@ public record FleetRoutes(Desk desk) {
   }
 
   private Route change(String action, Work<Fleet, Change> work) {
-    return Route.action(
+    return Route.based(
             "/api/" + action,
             Change.class,
-            (body, user) -> reply(work.run(fleet(body, user), body)))
+            (body, user, sight) -> reply(work.run(fleet(body, user, sight), body)))
         .withBodyOfUpTo(MAX_FLEET_BYTES);
   }
 
   private Route steer(String action, Work<Steering, Steer> work) {
-    return Route.action(
+    return Route.based(
         "/api/" + action,
         Steer.class,
-        (body, user) -> {
-          Basis seen = Basis.of(desk.operator(), body.seen);
+        (body, user, sight) -> {
+          Basis seen = sight.basis(body.seen);
           return reply(work.run(new Steering(roster(body.timeoutSeconds), seen, user), body));
         });
   }
@@ -166,7 +167,7 @@ public record FleetRoutes(Desk desk) {
 
   private Response plan(Request request) throws IOException {
     Change body = Json.parse(request.body(), Change.class);
-    Fleet fleet = fleet(body, request.user().name());
+    Fleet fleet = fleet(body, request.user().name(), request.sight());
     String action = request.text("action");
     Plan plan =
         body.target == null
@@ -221,8 +222,8 @@ public record FleetRoutes(Desk desk) {
     }
   }
 
-  private Fleet fleet(Change body, String user) {
-    Basis seen = Basis.of(desk.operator(), body.seen);
+  private Fleet fleet(Change body, String user, Sight sight) {
+    Basis seen = sight.basis(body.seen);
     return new Fleet(roster(body.timeoutSeconds), seen, user);
   }
 

@@ -1,11 +1,11 @@
 package dev.twinlane.desk;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.HaltOutcome;
 import dev.twinlane.admin.client.Lifting;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Route;
+import dev.twinlane.desk.http.Sight;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.Json;
 import dev.twinlane.wire.Entry;
@@ -50,7 +50,7 @@ public record HaltRoutes(Desk desk) {
   List<Route> routes() {
     return List.of(
         Route.action("/api/halt", Halt.class, this::halt).asUrgent(),
-        Route.action("/api/lift", Lift.class, this::lift));
+        Route.based("/api/lift", Lift.class, this::lift));
   }
 
   private Reply halt(Halt body, String user) throws IOException {
@@ -73,11 +73,10 @@ public record HaltRoutes(Desk desk) {
     return reply(desk.operator().halt(order, timeout), body.cancelOrders);
   }
 
-  private Reply lift(Lift body, String user) throws IOException {
+  private Reply lift(Lift body, String user, Sight sight) throws IOException {
     Duration timeout = Timeouts.of(body.timeoutSeconds, 30);
     Lifting.Wish wish =
-        new Lifting.Wish(
-            named(body.strategy), Basis.of(desk.operator(), body.seen), body.halts, user);
+        new Lifting.Wish(named(body.strategy), sight.basis(body.seen), body.halts, user);
     Lifting lifting =
         Lifting.run(desk.operator(), () -> desk.surveyWhenLed(timeout), wish, timeout);
     Lifted answer = new Lifted(String.join(" ", lifting.describe()), lifting);

@@ -5,6 +5,7 @@ import dev.twinlane.admin.client.Maintenance;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Route;
+import dev.twinlane.desk.http.Sight;
 import dev.twinlane.io.Names;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,7 +25,7 @@ public record RepairRoutes(Desk desk) {
         Route.action("/api/rebuild", Rebuild.class, this::rebuild),
         Route.action("/api/vouch", OfNode.class, this::vouch),
         Route.action("/api/maintenance/begin", OfNode.class, this::begin),
-        Route.action("/api/maintenance/end", End.class, this::end));
+        Route.based("/api/maintenance/end", End.class, this::end));
   }
 
   private Reply rebuild(Rebuild body, String user) throws IOException {
@@ -45,9 +46,9 @@ public record RepairRoutes(Desk desk) {
         body.node + " is safe to stop. Once it runs again: twinlane maintenance end " + body.node);
   }
 
-  private Reply end(End body, String user) throws IOException {
+  private Reply end(End body, String user, Sight sight) throws IOException {
     Maintenance maintenance = new Maintenance(desk.operator(), body.node, user);
-    Basis seen = Basis.of(desk.operator(), body.seen);
+    Basis seen = sight.basis(body.seen);
     boolean begun = desk.views().fresh().health().maintenance().contains(body.node);
     maintenance.end(seen, Timeouts.of(body.timeoutSeconds, 600));
     List<String> idle =

@@ -21,12 +21,10 @@ public record Basis(List<Long> positions) {
             .toList());
   }
 
-  /** Returns what a request says that it has seen, or else how far the log goes now. */
+  /** Returns what a request says that it has seen. */
   public static Basis of(Operator operator, List<Long> seen) {
     int lanes = operator.config().topology().lanes();
-    if (seen.isEmpty()) {
-      return now(operator);
-    } else if (seen.size() != lanes) {
+    if (seen.size() != lanes) {
       throw new BadInputException(
           "seen must have one position for each of the " + lanes + " lanes");
     }

@@ -245,10 +245,13 @@ public final class Dispatcher extends Handler.Abstract {
                         // The route has its own timeout, which may be longer than a connection may
                         // idle.
                         request.addIdleTimeoutListener(timeout -> false);
+                        long readNs = System.nanoTime();
                         on(
                             threads,
                             () ->
-                                deliver(router.answer(user, request.getMethod(), target(), body)));
+                                deliver(
+                                    router.answer(
+                                        user, request.getMethod(), target(), body, readNs)));
                       })));
     }
 

@@ -9,7 +9,7 @@ import java.util.Map;
  *
  * @param values the query's, and those of the {@code {names}} in the route's path
  */
-public record Request(Users.User user, Map<String, String> values, byte[] body) {
+public record Request(Users.User user, Map<String, String> values, byte[] body, Sight sight) {
   /** Returns a value, which is empty if it was not given. */
   public String text(String name) {
     return values.getOrDefault(name, "");

@@ -56,6 +56,11 @@ public record Route(
     Reply run(T body, String user) throws IOException;
   }
 
+  /** Does what {@code user} asks, on the basis of what they saw. */
+  public interface BasedAction<T> {
+    Reply run(T body, String user, Sight sight) throws IOException;
+  }
+
   public static Route get(String path, Handler handler, String... keys) {
     return new Route(GET, path, List.of(keys), Kind.READ, MAX_JSON_BYTES, handler);
   }
@@ -74,6 +79,11 @@ public record Route(
 
   /** Makes an action whose body is a record. A key that is left out is empty, 0 or false. */
   public static <T> Route action(String path, Class<T> body, Action<T> action) {
+    return based(path, body, (given, user, sight) -> action.run(given, user));
+  }
+
+  /** Makes an action that must undo nothing which its sender had not seen. */
+  public static <T> Route based(String path, Class<T> body, BasedAction<T> action) {
     return new Route(
         POST,
         path,
@@ -82,7 +92,7 @@ public record Route(
         MAX_JSON_BYTES,
         request ->
             action
-                .run(Json.parse(request.body(), body), request.author())
+                .run(Json.parse(request.body(), body), request.author(), request.sight())
                 .as(Reply.Format.of(request)));
   }
 

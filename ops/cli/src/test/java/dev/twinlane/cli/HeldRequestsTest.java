@@ -1,0 +1,102 @@
+package dev.twinlane.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.admin.client.Credentials;
+import dev.twinlane.host.Address;
+import dev.twinlane.server.ClusterFiles;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A program lifts a halt without saying what it has seen, and a later halt overtakes it. */
+@Timeout(300)
+class HeldRequestsTest {
+  private static final String DESK = "north.desk";
+  private static final String LIFT = "{\"strategy\": \"*\"}";
+
+  @TempDir Path directory;
+  private LocalCluster cluster;
+
+  @BeforeEach
+  void haltARunningCluster() throws Exception {
+    cluster = new LocalCluster(directory);
+    cluster.startOnDemoMarket();
+    cluster
+        .run(
+            "deploy --jar "
+                + LocalCluster.JAR
+                + " --class dev.twinlane.examples.MarketMaker --home north --symbols 0 --name a")
+        .succeeded();
+    cluster.await("halt --all --reason early", "The log holds");
+    cluster.start("node --print-command", DESK);
+    cluster.await("actions", "halt");
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void oneThatAPausedDeskHeldLeavesTheLaterHalt() throws Exception {
+    cluster.signal(DESK, "STOP");
+    try (Socket held = connect()) {
+      sendLift(held);
+      cluster.await("halt --all --reason late", "The log holds");
+      Thread.sleep(2500); // the length of the pause
+      cluster.signal(DESK, "CONT");
+      assertThat(answer(held)).contains("STILL HALTED", "late");
+    }
+    assertThat(cluster.run("show a").out()).contains("late");
+
+    while (cluster.run("show a").out().contains("HALTED")) {
+      try (Socket fresh = connect()) {
+        sendLift(fresh);
+        assertThat(answer(fresh)).startsWith("HTTP/1.1 200");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("NK10: a desk cannot tell a request that a link held from a fresh one")
+  void oneThatALinkHeldLeavesTheLaterHalt() throws Exception {
+    try (Socket held = connect()) {
+      cluster.await("halt --all --reason late", "The log holds");
+      Thread.sleep(2500); // the link's delay
+      sendLift(held);
+      assertThat(answer(held)).contains("STILL HALTED");
+    }
+  }
+
+  private Socket connect() throws IOException {
+    Address desk = ClusterFiles.read(directory).desk(DESK).listen();
+    return new Socket(desk.host(), desk.port());
+  }
+
+  private void sendLift(Socket socket) throws IOException {
+    String request =
+        String.join(
+            "\r\n",
+            "POST /api/lift HTTP/1.1",
+            "Host: desk",
+            "Connection: close",
+            "Authorization: " + Credentials.read(directory.resolve(Credentials.FILE)).header(),
+            "Content-Type: application/json",
+            "Content-Length: " + LIFT.length(),
+            "",
+            LIFT);
+    socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static String answer(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+  }
+}
