@@ -228,7 +228,9 @@ class DashboardTest extends DashboardRig {
     assertThat(cluster.run("status").out()).doesNotContain("drained");
 
     button("Hand over south").click();
-    confirm("Hand over", "No strategy emits from south now. Until the handover is undone, it emits only");
+    confirm(
+        "Hand over",
+        "No strategy emits from south now. Until the handover is undone, it emits only");
     awaitText("#trading", "3 from North · 0 from South");
     button("Undo the handover of south").click();
     confirm("Undo", "may return");

@@ -55,7 +55,9 @@ public record ControlRoutes(Desk desk) {
       }
     }
     return Reply.message(
-        "No strategy emits from " + body.target + " now. Until the handover is undone, it emits only in place of a twin that is down or behind.");
+        "No strategy emits from "
+            + body.target
+            + " now. Until the handover is undone, it emits only in place of a twin that is down or behind.");
   }
 
   private String undone(String target, Workers workers) {

@@ -242,7 +242,7 @@ export const siteGone = (site, board) => ({
 export const handover = (target, obstacle) => ({
   title: `Hand over ${target}`,
   verb: "Hand over",
-  effect: `Every emitter at ${target} moves to the other site, and stays there until this is undone.`,
+  effect: `Every emitter at ${target} moves to the other site until this is undone. It still steps in for a twin that is down or behind.`,
   fields: () => obstacle && line("warning", `The cluster is not whole: ${obstacle}.`),
   path: "/api/handover",
   body: () => ({ target }),
