@@ -59,7 +59,11 @@ public final class ChargedStrings {
     TrialMatch.run(
         text,
         regex,
-        matcher -> matcher.results().limit(limit > 0 ? limit : Long.MAX_VALUE).count());
+        matcher -> {
+          for (int found = 0; (limit <= 0 || found <= limit) && matcher.find(); found++) {
+            Meter.pass(1);
+          }
+        });
     return text.split(regex, limit);
   }
 
