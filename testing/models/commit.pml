@@ -16,6 +16,9 @@
 #ifndef DELAYED
 #define DELAYED 0         /* whether an append between the sites can outlive its sender's term */
 #endif
+#ifndef FULL
+#define FULL 0            /* whether the witness can end its recovery with no room to catch up */
+#endif
 
 #define W 2
 #define FOLLOWER 0
@@ -43,6 +46,7 @@ byte acked[3];                  /* the best claim that reached a leader in its t
 byte flyTerm[2], flyLog[2];     /* one delayed append from each site */
 bool recovering[3];
 byte heard, target;             /* who has answered the recovering member, and their best log */
+byte owed;                      /* the best log that the witness has heard of and had no room for */
 byte crashes, oldDisks;
 byte committed, led;            /* history, which only the checks read */
 byte x, y, t, l;                /* scratch */
@@ -123,6 +127,12 @@ byte x, y, t, l;                /* scratch */
 #define BETTER(p, n) (RANK(lg[p]) > RANK(lg[n]))
 #endif
 
+#ifdef M_VOTE_WHILE_BEHIND
+#define OWED 0
+#else
+#define OWED target
+#endif
+
 inline stepDown(n) { role[n] = FOLLOWER; acked[n] = 0; matched[n] = 0 }
 
 inline seeTerm(n, seen) {
@@ -191,6 +201,7 @@ inline decide(n, p, q) {
 /* Claims and commits only add to `committed`, so after every step they all happen at once. Then no
  * member that could win a vote, or give its log to a site that could, may lack a committed entry. */
 inline settle() {
+  if :: RANK(CUT(lg[W], synced[W])) >= owed -> owed = 0 :: else fi;
   claim(0); claim(1); claim(W);
   decide(0, 1, W); decide(1, 0, W); decide(W, 0, 1);
   for (x : 0 .. 2) {
@@ -200,14 +211,15 @@ inline settle() {
   printf("| committed %d,%d\n", committed & 7, committed >> 3);
   for (x : 0 .. 2) { for (y : 0 .. 2) {
     CHECK("BROKE committed-entry-can-be-lost\n",
-          x == y || recovering[x] || recovering[y] || RANK(lg[x]) < RANK(lg[y]) || PREFIX(committed, lg[x]))
+          x == y || recovering[x] || recovering[y] || RANK(lg[x]) < RANK(lg[y]) ||
+          ((x == W || y == W) && RANK(lg[x]) < owed) || PREFIX(committed, lg[x]))
   } };
   t = 0; l = 0
 }
 
 /* What site c and member n do to each other: vote, pass on a term, append. */
 #define PAIR(c, n) \
-  :: d_step { role[c] == CANDIDATE && !recovering[n] && RANK(lg[c]) >= RANK(lg[n]) && \
+  :: d_step { role[c] == CANDIDATE && !recovering[n] && RANK(lg[c]) >= RANK(lg[n]) && (n != W || RANK(lg[c]) >= owed) && \
               (term[c] > term[n] || (term[c] == term[n] && !voted[n])) -> \
        seeTerm(n, term[c]); voted[n] = true; role[c] = ELECTED } \
   :: d_step { role[c] != FOLLOWER && term[c] > term[n] -> seeTerm(n, term[c]) } \
@@ -237,7 +249,8 @@ inline settle() {
 /* What any member n does: sync, lose power, lose its disk, recover. */
 #define MEMBER(n, p, q) RECOVER(n, p) RECOVER(n, q) \
   :: d_step { synced[n] < LEN(lg[n]) -> synced[n]++ } \
-  :: d_step { crashes < CRASHES -> crashes++; lg[n] = CUT(lg[n], synced[n]); stepDown(n); TRUST_COUNTER(n) } \
+  :: d_step { crashes < CRASHES -> crashes++; lg[n] = CUT(lg[n], synced[n]); stepDown(n); TRUST_COUNTER(n); \
+       if :: n == W && owed -> owed = 0; recovering[W] = true; heard = 1 << W :: else fi } \
   :: d_step { oldDisks < OLD_DISKS && term[n] -> oldDisk(n, 0) } \
   :: d_step { oldDisks < OLD_DISKS && synced[n] -> oldDisk(n, 1) } \
   :: d_step { recovering[n] && HEARD_ENOUGH(n) && RANK(CUT(lg[n], synced[n])) >= target -> \
@@ -249,6 +262,8 @@ active proctype world() {
        if
        SITE(0, 1) SITE(1, 0)
        MEMBER(0, 1, W) MEMBER(1, 0, W) MEMBER(W, 0, 1)
+       :: d_step { FULL && recovering[W] && heard == 7 ->
+            recovering[W] = false; owed = OWED; heard = 0; target = 0; voted[W] = true }
        fi;
        d_step { settle() }
      }

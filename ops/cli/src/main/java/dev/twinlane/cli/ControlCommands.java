@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The operator's commands that take one request each. */
@@ -43,13 +44,19 @@ final class ControlCommands {
     @Parameters(paramLabel = "NODE", description = "north.log, south.log or witness.")
     String node = "";
 
+    @Option(
+        names = "--moved",
+        description =
+            "The disk has moved to another machine, and the old one is emptied, rebooted or gone for good.")
+    boolean moved;
+
     Vouch(PrintStream out) {
       super(out, TIMEOUT_SECONDS);
     }
 
     @Override
     protected int run(ApiClients api) throws IOException {
-      return act(api, "/api/vouch", new RepairRoutes.OfNode(node, timeoutSeconds));
+      return act(api, "/api/vouch", new RepairRoutes.Vouch(node, moved, timeoutSeconds));
     }
   }
 

@@ -18,12 +18,15 @@ public record RepairRoutes(Desk desk) {
   /** {@code seen} has each lane's position when the user looked. */
   public record End(String node, List<Long> seen, int timeoutSeconds) {}
 
+  /** {@code moved} says that the machine on which the disk last served has no copy left. */
+  public record Vouch(String node, boolean moved, int timeoutSeconds) {}
+
   public record Rebuild(String strategy, int timeoutSeconds) {}
 
   List<Route> routes() {
     return List.of(
         Route.action("/api/rebuild", Rebuild.class, this::rebuild),
-        Route.action("/api/vouch", OfNode.class, this::vouch),
+        Route.action("/api/vouch", Vouch.class, this::vouch),
         Route.action("/api/maintenance/begin", OfNode.class, this::begin),
         Route.based("/api/maintenance/end", End.class, this::end));
   }
@@ -35,8 +38,8 @@ public record RepairRoutes(Desk desk) {
         body.strategy + " is being rebuilt, and trades again once its replicas agree.");
   }
 
-  private Reply vouch(OfNode body, String user) throws IOException {
-    desk.operator().vouch(body.node, Timeouts.of(body.timeoutSeconds, 10));
+  private Reply vouch(Vouch body, String user) throws IOException {
+    desk.operator().vouch(body.node, body.moved, Timeouts.of(body.timeoutSeconds, 10));
     return Reply.message(body.node + " now trusts its disk.");
   }
 

@@ -15,8 +15,8 @@ import org.HdrHistogram.Histogram;
 
 /** The real {@link Environment}: a host's clock, sockets and threads, with its directories. */
 public final class HostEnvironment implements Environment {
-  /** An agent's three directories. */
-  public record Disks(Disk data, Disk archive, Disk scratch) {}
+  /** An agent's three directories, and the {@link #machine} that has the last. */
+  public record Disks(Disk data, Disk archive, Disk scratch, String machine) {}
 
   private static final long MAX_AGE_US = 60_000_000;
 
@@ -76,6 +76,11 @@ public final class HostEnvironment implements Environment {
   @Override
   public Disk scratch() {
     return disks.scratch;
+  }
+
+  @Override
+  public String machine() {
+    return disks.machine;
   }
 
   @Override

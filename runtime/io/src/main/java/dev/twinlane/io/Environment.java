@@ -21,6 +21,9 @@ public interface Environment {
   /** Returns a directory in memory, which survives a crash of the process but not a reboot. */
   Disk scratch();
 
+  /** Names the machine and the place of {@link #scratch} on it. A reboot does not change it. */
+  String machine();
+
   /** Starts a thread for blocking work. */
   Background background(String name);
 

@@ -56,7 +56,11 @@ final class Generations {
 
   /** Returns whether this member has been through a recovery that this disk knows nothing of. */
   boolean superseded() {
-    return ownHeard > known.of(member.site);
+    return ownHeard > own();
+  }
+
+  long own() {
+    return known.of(member.site);
   }
 
   boolean durable() {
@@ -65,14 +69,18 @@ final class Generations {
 
   /** Takes the next generation for this member. */
   void advance() {
-    known = known.with(member.site, Math.max(ownHeard, known.of(member.site)) + 1);
+    known = known.with(member.site, Math.max(ownHeard, own()) + 1);
     save();
   }
 
   /** A disk that is stalled is not waited for, or it would keep the two others from a majority. */
   boolean notedBy(Peer peer) {
-    return peer.generations.counts().of(member.site) == known.of(member.site)
+    return peer.generations.counts().of(member.site) == own()
         && (peer.generations.durable() || peer.has(Flags.STALLED));
+  }
+
+  boolean savedBy(Peer peer) {
+    return notedBy(peer) && peer.generations.durable();
   }
 
   void onNews(PeerMessage.Lineage news) {
@@ -87,7 +95,7 @@ final class Generations {
   }
 
   private void learn(Counts other) {
-    known = known.highest(other).with(member.site, known.of(member.site));
+    known = known.highest(other).with(member.site, own());
   }
 
   private void keepInScratch() {

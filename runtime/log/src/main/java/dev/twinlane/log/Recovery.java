@@ -17,11 +17,19 @@ import java.util.stream.Stream;
  * <p>A {@link Session} is the probe, and any heartbeat on it is an answer.
  */
 final class Recovery {
+  /** How long a peer that is expected may stay silent. */
+  private static final long PATIENCE_NS = 1_000_000_000L;
+
   private final Member member;
   private final LogStore store;
   private final Answer[] answers = {new Answer(), new Answer()};
   private final DiskVerdict verdict;
+  private final LastService lastService;
   private boolean generationTaken;
+
+  /** Whether it was vouched for before it had all that the answers showed. */
+  private boolean vouchedBehind;
+
   private boolean crowded;
   private Phase phase = Phase.CATCHING_UP;
 
@@ -32,6 +40,7 @@ final class Recovery {
     SyncCounter counter = store.writer.counter;
     Optional<SyncCounter.Reading> reading = counter.read();
     this.verdict = new DiskVerdict(store);
+    this.lastService = new LastService(member);
     boolean provedOld =
         reading
             .filter(r -> ballot.serial() < r.ballot() || !store.matches(r.position(), r.term()))
@@ -47,8 +56,12 @@ final class Recovery {
     }
     counter.ballotSynced(ballot.serial());
     counter.logSynced(store.last(), store.lastTerm());
-    if (reading.isPresent() && !verdict.unsound()) {
+    long generation = member.generations.own();
+    if (reading.isPresent() && !verdict.unsound() && lastService.wasHereIn(generation)) {
       counter.enable();
+      if (lastService.missing()) {
+        store.writer.submit(() -> lastService.record(generation), () -> {});
+      }
       phase = Phase.CONFIRMING;
     } else {
       counter.remove();
@@ -80,7 +93,17 @@ final class Recovery {
   }
 
   boolean ended() {
-    return phase == Phase.ENDED;
+    return phase == Phase.UNCOUNTED || phase == Phase.ENDED;
+  }
+
+  /**
+   * Returns whether a site lacks entries that this member has heard of and had no room for. Its
+   * disk may once have held them, so it votes as if it still did.
+   */
+  boolean knowsBetterThan(Peer site) {
+    return vouchedBehind
+        && (answers[0].beats(site.lastTerm, site.last)
+            || answers[1].beats(site.lastTerm, site.last));
   }
 
   /** Returns whether the log that it fetches has crowded its disk, so that it has to trim. */
@@ -99,9 +122,7 @@ final class Recovery {
    */
   void onAnswer(Peer peer) {
     Answer answer = answers[peer == member.peers[0] ? 0 : 1];
-    if (!answer.given
-        || peer.lastTerm < answer.lastTerm
-        || (peer.lastTerm == answer.lastTerm && peer.last < answer.last)) {
+    if (!answer.given || answer.beats(peer.lastTerm, peer.last)) {
       answer.given = true;
       answer.lastTerm = peer.lastTerm;
       answer.last = peer.last;
@@ -120,17 +141,54 @@ final class Recovery {
         && member.ballot.durable()
         && member.generations.durable()
         && store.durable() == store.last()) {
-      phase = Phase.COUNTING;
-      store.writer.submit(
-          () -> {
-            verdict.erase();
+      record();
+    } else if (phase == Phase.UNCOUNTED && mayCount()) {
+      phase = Phase.ENDED;
+      vouchedBehind = false;
+      store.writer.submit(store.writer.counter::enable, () -> {});
+    } else if (phase == Phase.UNCOUNTED) {
+      reopenIfStuck();
+    }
+  }
+
+  private void record() {
+    phase = Phase.RECORDING;
+    long generation = member.generations.own();
+    boolean counted = mayCount() && !vouchedBehind;
+    store.writer.submit(
+        () -> {
+          verdict.erase();
+          lastService.record(generation);
+          if (counted) {
             store.writer.counter.enable();
-          },
-          () -> {
-            phase = Phase.ENDED;
-            member.note(
-                "recovered, up to position " + store.last() + " in term " + member.ballot.term());
-          });
+          }
+        },
+        () -> {
+          phase = counted ? Phase.ENDED : Phase.UNCOUNTED;
+          member.note(
+              "recovered, up to position " + store.last() + " in term " + member.ballot.term());
+        });
+  }
+
+  /**
+   * The counter lets the next life skip recovery. That life would forget the answers, and a
+   * generation that no peer has saved could be taken again on another machine.
+   */
+  private boolean mayCount() {
+    return (member.generations.savedBy(member.peers[0])
+            || member.generations.savedBy(member.peers[1]))
+        && !(vouchedBehind && (behind() || store.durable() < store.last()));
+  }
+
+  /** To do without the one site that it could vote for takes the operator's word anew. */
+  private void reopenIfStuck() {
+    for (int i = 0; i < answers.length; i++) {
+      Peer left = member.peers[1 - i];
+      if (!member.peers[i].heardWithin(PATIENCE_NS) && left.active() && knowsBetterThan(left)) {
+        answers[i] = new Answer();
+        vouchedBehind = false;
+        phase = Phase.CATCHING_UP;
+      }
     }
   }
 
@@ -196,13 +254,17 @@ final class Recovery {
     phase = Phase.SYNCING;
   }
 
-  private boolean behind() {
+  boolean behind() {
     return store.isBehind(answers[0].lastTerm, answers[0].last)
         || store.isBehind(answers[1].lastTerm, answers[1].last);
   }
 
-  /** Returns why an operator's word cannot be taken, or an empty string. */
-  String vouchRefusal() {
+  /**
+   * Returns why an operator's word cannot be taken, or an empty string.
+   *
+   * @param moved whether it includes that no other machine has a copy of the disk left
+   */
+  String vouchRefusal(boolean moved) {
     if (phase != Phase.CATCHING_UP) {
       return "";
     } else if (verdict.unsound() || member.generations.superseded()) {
@@ -214,14 +276,22 @@ final class Recovery {
         .repair
         .problem()
         .or(() -> member.repair.unread().filter(any -> member.repair.suspect()))
+        .or(() -> lastService.elsewhere().filter(any -> !moved).map(Recovery::copyLeftOn))
         .orElse("");
+  }
+
+  private static String copyLeftOn(String machine) {
+    return "this disk last served on "
+        + machine
+        + ", where a copy would still pass as current; empty the node's data there, or reboot that"
+        + " machine, and then vouch with --moved";
   }
 
   /** Returns whether it waits for a silent peer or for room, and would take an operator's word. */
   boolean couldBeVouchedFor() {
     return phase == Phase.CATCHING_UP
         && (awaitsSilent(0) || awaitsSilent(1) || awaitsRoom())
-        && vouchRefusal().isEmpty();
+        && vouchRefusal(true).isEmpty();
   }
 
   /** A full witness is always behind, and only a leader that it elects can free it. */
@@ -238,6 +308,7 @@ final class Recovery {
   void vouch() {
     if (phase == Phase.CATCHING_UP) {
       member.note("an operator vouched for the disk");
+      vouchedBehind = behind();
       settle();
     } else if (phase == Phase.CONFIRMING) {
       trustCounter();
@@ -282,7 +353,9 @@ final class Recovery {
     CONFIRMING,
     CATCHING_UP,
     SYNCING,
-    COUNTING,
+    RECORDING,
+    /** It serves, but a crash would make it recover again. */
+    UNCOUNTED,
     ENDED
   }
 
@@ -291,5 +364,9 @@ final class Recovery {
     boolean noted;
     long lastTerm;
     long last;
+
+    boolean beats(long otherTerm, long otherLast) {
+      return lastTerm > otherTerm || (lastTerm == otherTerm && last > otherLast);
+    }
   }
 }

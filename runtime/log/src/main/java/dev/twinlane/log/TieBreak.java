@@ -295,7 +295,7 @@ final class TieBreak {
     for (int i = 0; i < lanes.size(); i++) {
       Member lane = lanes.get(i);
       Peer peer = lane.peers[site.ordinal()];
-      if (!peer.active() || (!peer.has(Flags.LEADER) && peer.last < lane.store.first() - 1)) {
+      if (!peer.active() || (!peer.has(Flags.LEADER) && lane.cannotSupply(peer))) {
         return false;
       }
     }

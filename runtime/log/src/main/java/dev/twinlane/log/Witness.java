@@ -95,10 +95,10 @@ public final class Witness implements Agent {
     return lanes.stream().map(lane -> MemberStatus.of(lane, troubles)).toList();
   }
 
-  /** Ends recovery on an operator's word that the disk is current. Returns a refusal, or empty. */
-  public String vouch() {
+  /** See {@link ReplicatedLog#vouch}. */
+  public String vouch(boolean moved) {
     for (Member lane : lanes) {
-      String refusal = lane.recovery.vouchRefusal();
+      String refusal = lane.recovery.vouchRefusal(moved);
       if (!refusal.isEmpty()) {
         return "lane " + lane.lane + ": " + refusal;
       }

@@ -47,7 +47,7 @@ class RecoveryTest {
     assertThat(cluster.log(NORTH).status().waiting()).contains("south.log", "vouch");
     assertThat(cluster.log(NORTH).reader(1).next()).isNull();
 
-    cluster.endpoint(NORTH, 0).call(driver -> assertThat(driver.log.vouch()).isEmpty());
+    cluster.endpoint(NORTH, 0).call(driver -> assertThat(driver.log.vouch(false)).isEmpty());
     cluster.awaitProgress();
     cluster.checkHistory();
   }
@@ -60,7 +60,7 @@ class RecoveryTest {
     cluster.runMs(2_000);
     assertThat(cluster.leads(NORTH, 0)).isFalse();
 
-    cluster.witness.call(agent -> assertThat(agent.vouch()).isEmpty());
+    cluster.witness.call(agent -> assertThat(agent.vouch(false)).isEmpty());
     cluster.awaitProgress();
   }
 
@@ -74,7 +74,7 @@ class RecoveryTest {
     north.restart();
     cluster.runMs(500);
 
-    assertThat(cluster.log(NORTH).vouch()).contains("not current");
+    assertThat(cluster.log(NORTH).vouch(false)).contains("not current");
     assertThat(north.alarms()).anyMatch(alarm -> alarm.contains("old, empty or damaged"));
   }
 
@@ -145,7 +145,7 @@ class RecoveryTest {
 
     assertThat(cluster.log(NORTH).lastPosition()).isGreaterThan(last - 50);
     assertThat(cluster.log(NORTH).serving()).isFalse();
-    assertThat(cluster.log(NORTH).vouch()).isNotEmpty();
+    assertThat(cluster.log(NORTH).vouch(false)).isNotEmpty();
     south.restart();
     witness.restart();
     cluster.awaitProgress();

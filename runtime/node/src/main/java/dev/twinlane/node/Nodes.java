@@ -68,8 +68,9 @@ public final class Nodes {
           } else if (request instanceof AdminMessage.StandAside wish) {
             aside.set(wish.aside());
             AdminMessage.CODEC.send(link, AdminMessage.Answer.DONE);
-          } else if (request instanceof AdminMessage.Vouch) {
-            AdminMessage.CODEC.send(link, new AdminMessage.Answer(witness.vouch(), false));
+          } else if (request instanceof AdminMessage.Vouch vouch) {
+            AdminMessage.CODEC.send(
+                link, new AdminMessage.Answer(witness.vouch(vouch.moved()), false));
           } else {
             throw new BadInputException("the witness takes no commands");
           }

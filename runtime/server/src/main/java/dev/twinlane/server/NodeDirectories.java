@@ -29,6 +29,8 @@ import java.util.UUID;
 public final class NodeDirectories implements Closeable {
   private static final String OWNER_FILE = "owner";
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+  private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
+  private static final Path MACHINE_ID = Path.of("/etc/machine-id");
 
   /** Longer than a busy server takes for one call, and soon enough for an alert. */
   private static final Duration ARCHIVE_PATIENCE = Duration.ofSeconds(5);
@@ -40,6 +42,7 @@ public final class NodeDirectories implements Closeable {
   private final Watchdog watchdog;
   private final FileChannel lock;
   private final Path scratch;
+  private final String machine;
 
   /** Locks and claims the directories, or throws {@link BadInputException}. */
   NodeDirectories(ClusterConfig config, String name) throws IOException {
@@ -57,6 +60,7 @@ public final class NodeDirectories implements Closeable {
       }
       claimArchiveAtStart();
       scratch = privateDirectory(node.scratch(), node.data().resolve(OWNER_FILE)).resolve(bootId());
+      machine = machine(node.scratch());
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
@@ -77,7 +81,8 @@ public final class NodeDirectories implements Closeable {
         isExchange
             ? DirectoryDisk.archive(own)
             : new WatchedDisk(own, watchdog, () -> openArchive(own)),
-        new DirectoryDisk(scratch.resolve(ClusterConfig.directoryName(endpoint))));
+        new DirectoryDisk(scratch.resolve(ClusterConfig.directoryName(endpoint))),
+        machine);
   }
 
   @Override
@@ -168,8 +173,18 @@ public final class NodeDirectories implements Closeable {
     return directory;
   }
 
+  /** Clones may share an ID, and a replacement may get the old name. The ID is not for display. */
+  private static String machine(Path scratch) throws IOException {
+    String id = Integer.toHexString(firstLine(MACHINE_ID).orElse("").hashCode());
+    return firstLine(HOST_NAME).orElse("a host") + " (" + id + ", " + scratch.toRealPath() + ")";
+  }
+
+  private static Optional<String> firstLine(Path file) throws IOException {
+    return Files.isReadable(file) ? Optional.of(Files.readString(file).strip()) : Optional.empty();
+  }
+
   /** Where the kernel names no boot, every start counts as one, which is slower but safe. */
   private static String bootId() throws IOException {
-    return Files.exists(BOOT_ID) ? Files.readString(BOOT_ID).strip() : UUID.randomUUID().toString();
+    return firstLine(BOOT_ID).orElseGet(() -> UUID.randomUUID().toString());
   }
 }

@@ -27,6 +27,7 @@ public final class FakeNode {
   private @Nullable Exception failure;
   private @Nullable Runnable interruption;
   private int callsToInterruption;
+  private String machine = "the first machine";
   private boolean up = true;
   private boolean silent;
   private boolean paused;
@@ -91,6 +92,15 @@ public final class FakeNode {
 
   public FakeVolume scratch() {
     return scratch;
+  }
+
+  /** Names the machine for later lives. The caller gives the volumes that machine's contents. */
+  public void moveTo(String otherMachine) {
+    machine = otherMachine;
+  }
+
+  public String machine() {
+    return machine;
   }
 
   /** Kills the process. Files keep all that was written, and peers see their links reset. */

@@ -79,6 +79,11 @@ final class Life implements Environment, Network {
   }
 
   @Override
+  public String machine() {
+    return node.machine();
+  }
+
+  @Override
   public Background background(String name) {
     FakeBackground background = new FakeBackground(world, this);
     backgrounds.add(background);

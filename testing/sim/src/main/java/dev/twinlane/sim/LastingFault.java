@@ -134,7 +134,7 @@ final class LastingFault {
 
   private void vouchIfAsked(String endpoint, MemberStatus member) {
     if (has(member, Trouble.Kind.UNVOUCHED)) {
-      ask(endpoint, new AdminMessage.Vouch(), "vouch");
+      ask(endpoint, new AdminMessage.Vouch(false), "vouch");
     }
   }
 

@@ -42,7 +42,7 @@ class RecoveryScriptsTest {
     assertThat(script.lane(SOUTH_LOG).member().waiting()).contains("north", "vouch");
     assertThat(script.tap.sentSince(stoppedNs)).isEmpty();
 
-    assertThat(script.ask("south.log/0", new AdminMessage.Vouch()))
+    assertThat(script.ask("south.log/0", new AdminMessage.Vouch(false)))
         .isEqualTo(AdminMessage.Answer.DONE);
     script.awaitTradingFrom(Site.SOUTH);
     assertThat(script.node(NORTH_LOG).up()).isFalse();

@@ -248,7 +248,7 @@ public final class Operator implements AutoCloseable {
   }
 
   /** Tells a recovering log node or the witness that its disk is current. */
-  public void vouch(String node, Duration timeout) throws IOException {
+  public void vouch(String node, boolean moved, Duration timeout) throws IOException {
     config().node(node);
     if (node.equals(Names.EXCHANGE) || Names.workerOf(node) > 0) {
       throw new BadInputException("only a log node or the witness can be vouched for, not " + node);
@@ -257,7 +257,7 @@ public final class Operator implements AutoCloseable {
     List<String> refusals = new ArrayList<>();
     for (String endpoint : endpoints) {
       try {
-        insist(List.of(endpoint), new AdminMessage.Vouch(), timeout, timeout);
+        insist(List.of(endpoint), new AdminMessage.Vouch(moved), timeout, timeout);
       } catch (BadInputException refused) {
         refusals.add(refused.getMessage()); // the other lanes may still need it
       }

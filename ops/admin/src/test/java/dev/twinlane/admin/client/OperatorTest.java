@@ -77,7 +77,7 @@ class OperatorTest extends ScriptedNodes {
   void vouchingReachesEveryLaneThoughOneRefuses() throws Exception {
     serve("north.log/0", request -> new Answer("its disk is damaged", false));
     serve("north.log/1", request -> Answer.DONE);
-    assertThatThrownBy(() -> operator.vouch("north.log", PATIENCE))
+    assertThatThrownBy(() -> operator.vouch("north.log", false, PATIENCE))
         .hasMessage("its other lanes took your word, but north.log/0 refused: its disk is damaged");
     assertThat(heard).contains("north.log/1 Vouch");
   }

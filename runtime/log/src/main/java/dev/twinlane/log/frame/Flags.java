@@ -52,7 +52,7 @@ public final class Flags {
   /** The witness could elect the sending site, which would first fetch what it lacks from there. */
   public static final int ELECTABLE = 1 << 18;
 
-  /** The witness has dropped entries that the receiver lacks. */
+  /** The witness has dropped entries that the receiver lacks, or had no room for them. */
   public static final int TOO_FAR_BEHIND = 1 << 19;
 
   /** The sender's site could act on it in time. Only the tie-break asks. */

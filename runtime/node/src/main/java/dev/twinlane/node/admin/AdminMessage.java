@@ -281,8 +281,12 @@ public sealed interface AdminMessage {
     LIFTED
   }
 
-  /** Tells a recovering log node or witness that its disk is current. */
-  record Vouch() implements AdminMessage {}
+  /**
+   * Tells a recovering log node or witness that its disk is current.
+   *
+   * @param moved whether the operator adds that the machine it came from has no copy left
+   */
+  record Vouch(boolean moved) implements AdminMessage {}
 
   /**
    * Tells a log node's lane or the witness that it is about to be stopped, or no longer is. Until

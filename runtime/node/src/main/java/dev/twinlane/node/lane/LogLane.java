@@ -321,8 +321,8 @@ public final class LogLane implements Agent {
               get.names().stream().map(state.claims::get).filter(Objects::nonNull).toList()));
     } else if (request instanceof AdminMessage.Latch latch) {
       halts.onRequest(latch, leadership != null, answer -> AdminMessage.CODEC.send(link, answer));
-    } else if (request instanceof AdminMessage.Vouch) {
-      AdminMessage.CODEC.send(link, new AdminMessage.Answer(log.vouch(), false));
+    } else if (request instanceof AdminMessage.Vouch vouch) {
+      AdminMessage.CODEC.send(link, new AdminMessage.Answer(log.vouch(vouch.moved()), false));
     } else if (request instanceof AdminMessage.ReadBack) {
       log.readBack();
       jars.lookAgain();

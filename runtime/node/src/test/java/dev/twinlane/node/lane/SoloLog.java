@@ -238,7 +238,7 @@ final class SoloLog implements ReplicatedLog {
   }
 
   @Override
-  public String vouch() {
+  public String vouch(boolean moved) {
     throw new UnsupportedOperationException();
   }
 

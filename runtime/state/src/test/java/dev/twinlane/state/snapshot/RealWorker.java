@@ -61,7 +61,7 @@ final class RealWorker implements Agent, AutoCloseable {
                 failed::completeExceptionally),
             made -> {
               Disk disk = new DirectoryDisk(root.resolve(node));
-              HostEnvironment.Disks disks = new HostEnvironment.Disks(disk, disk, disk);
+              HostEnvironment.Disks disks = new HostEnvironment.Disks(disk, disk, disk, "here");
               started.complete(
                   new Owner(new HostEnvironment(made, endpoint, disks, console), config, 8));
               return this;

@@ -69,6 +69,11 @@ final class AilingEnvironment implements Environment {
   }
 
   @Override
+  public String machine() {
+    return real.machine();
+  }
+
+  @Override
   public Background background(String name) {
     return real.background(name);
   }

@@ -71,7 +71,7 @@ final class OperatorActions {
       case VOUCH -> {
         for (String node : nodes) {
           if (begins && !workers.contains(node) && !node.equals(Names.EXCHANGE)) {
-            insist(() -> operator.vouch(node, ATTEMPT));
+            insist(() -> operator.vouch(node, false, ATTEMPT));
           }
         }
       }
