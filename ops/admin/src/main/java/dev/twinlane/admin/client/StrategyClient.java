@@ -108,12 +108,7 @@ public final class StrategyClient {
 
   /** Returns the strategy as one log node has it. */
   public AdminMessage.Description describe(String endpoint) throws IOException {
-    return operator.insist(
-        List.of(endpoint),
-        new AdminMessage.Describe(strategy),
-        AdminMessage.Description.class,
-        ATTEMPT,
-        Duration.ZERO);
+    return describeAt(endpoint, AdminMessage.Description.class);
   }
 
   /**
@@ -353,12 +348,12 @@ public final class StrategyClient {
   }
 
   private AdminMessage.Books booksAt(String endpoint) throws IOException {
-    return operator.insist(
-        List.of(endpoint),
-        new AdminMessage.Describe(strategy),
-        AdminMessage.Books.class,
-        ATTEMPT,
-        Duration.ZERO);
+    return describeAt(endpoint, AdminMessage.Books.class);
+  }
+
+  /** A log node answers with the description, and a worker with the books. */
+  private <T extends AdminMessage> T describeAt(String endpoint, Class<T> answer) throws IOException {
+    return operator.insist(List.of(endpoint), new AdminMessage.Describe(strategy), answer, ATTEMPT, Duration.ZERO);
   }
 
   private Aged<AdminMessage.Books> aged(AdminMessage.Books books) {
