@@ -107,6 +107,8 @@ class ListingTest {
       String frozen = cell(cluster.run("positions early"), "early +S0", 4);
 
       until(() -> !cell(cluster.run("exposure"), "S0", 4).equals(frozen));
+      assertThat(cluster.run("positions early").succeeded()).doesNotContain("OLD PRICE");
+      cluster.run("exposure early").succeeded();
       Outcome both = cluster.run("positions");
       assertThat(cell(both, "early +S0", 4)).isEqualTo(cell(both, "late +S0", 4));
       assertThat(both.succeeded()).doesNotContain("OLD PRICE");

@@ -103,6 +103,15 @@ final class Stocktaking {
     return new Stock(chosen, inventories, oldestNs / 1_000_000, gaps);
   }
 
+  /** Returns the prices that the strategies that are not behind know between them. */
+  Marks marks() {
+    return new Marks(
+        take(desk.views().latest()).inventories.values().stream()
+            .filter(one -> !one.isOld(desk.config().topology().settings()))
+            .map(Aged::value)
+            .toList());
+  }
+
   private static List<String> behind(List<Aged<Inventory>> all, Settings settings) {
     List<Aged<Inventory>> old = all.stream().filter(one -> one.isOld(settings)).toList();
     String names = Alert.some(old.stream().map(one -> one.value().name()).sorted().toList(), ", ");

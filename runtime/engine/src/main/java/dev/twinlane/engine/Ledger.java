@@ -115,7 +115,7 @@ public final class Ledger {
     int common = Math.min(other.symbolCount(), subscription.symbolCount());
     for (int symbol = 0; symbol < common; symbol++) {
       if (fields.followsRules(2) && !other.isSubscribed(symbol)) {
-        prices.forgetQuotes(symbol);
+        prices.noteMissedTicks(symbol);
       }
     }
   }

@@ -352,8 +352,10 @@ public final class StrategyClient {
   }
 
   /** A log node answers with the description, and a worker with the books. */
-  private <T extends AdminMessage> T describeAt(String endpoint, Class<T> answer) throws IOException {
-    return operator.insist(List.of(endpoint), new AdminMessage.Describe(strategy), answer, ATTEMPT, Duration.ZERO);
+  private <T extends AdminMessage> T describeAt(String endpoint, Class<T> answer)
+      throws IOException {
+    return operator.insist(
+        List.of(endpoint), new AdminMessage.Describe(strategy), answer, ATTEMPT, Duration.ZERO);
   }
 
   private Aged<AdminMessage.Books> aged(AdminMessage.Books books) {

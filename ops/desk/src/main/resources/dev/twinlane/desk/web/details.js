@@ -149,8 +149,13 @@ export function strategyDetails(strategy, board, problem, confirm, onClose) {
       part(
         "positions",
         "Positions",
-        live("/api/positions?", ({ positions, gaps }) =>
-          table(POSITIONS, positions, gaps, "It holds nothing."),
+        live("/api/positions?", ({ positions, gaps, oldMarks }) =>
+          table(
+            POSITIONS,
+            positions,
+            [...gaps, ...oldMarks.map((symbol) => `the mark of ${symbol} is an old price`)],
+            "It holds nothing.",
+          ),
         ),
       ),
       part(

@@ -24,7 +24,7 @@ public record Inventory(
   /**
    * A holding, and the price of the last tick that the strategy got in its symbol, or 0.
    *
-   * @param frozen whether it gets no more, having dropped the symbol or retired
+   * @param frozen whether it has missed ticks since, having dropped the symbol or retired
    */
   public record Marked(Holding holding, long mark, boolean frozen) {}
 

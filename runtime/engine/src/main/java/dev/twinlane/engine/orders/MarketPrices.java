@@ -12,7 +12,8 @@ import java.util.Arrays;
  * saved, which spares a hashed write for each delivery.
  */
 public final class MarketPrices {
-  // A row starts with a price for each kind of tick. That of an empty side is 0.
+  // A row starts with a price for each kind of tick. That of an empty side is 0. The last
+  // price follows, and is negated once ticks have been missed.
   private static final int KINDS = TickKind.values().length;
   private static final int LAST = KINDS;
   private static final int WIDTH = KINDS + 1;
@@ -60,7 +61,12 @@ public final class MarketPrices {
 
   /** Returns the price of the last tick of any kind that had one, or 0. */
   public long last(int symbol) {
-    return rows[symbol * WIDTH + LAST];
+    return Math.abs(rows[symbol * WIDTH + LAST]);
+  }
+
+  /** Returns whether it has missed ticks of a symbol since the last price. */
+  boolean isOld(int symbol) {
+    return rows[symbol * WIDTH + LAST] < 0;
   }
 
   /** Returns the quote that an order on this side would meet, or else the last trade, or else 0. */
@@ -86,8 +92,9 @@ public final class MarketPrices {
     }
   }
 
-  /** Forgets all but the last price of one symbol. */
-  public void forgetQuotes(int symbol) {
+  /** Forgets all but the last price of one symbol, and takes that for old. */
+  public void noteMissedTicks(int symbol) {
+    rows[symbol * WIDTH + LAST] = -last(symbol);
     Arrays.fill(rows, symbol * WIDTH, symbol * WIDTH + KINDS, 0);
     changed = true;
   }
@@ -100,7 +107,7 @@ public final class MarketPrices {
     changed = false;
     int kinds = fields.followsRevisedRules() ? KINDS : 0;
     for (int symbol = 0; symbol < savedLast.length(); symbol++) {
-      savedLast.update(symbol, last(symbol));
+      savedLast.update(symbol, rows[symbol * WIDTH + LAST]);
       for (int kind = 0; kind < kinds; kind++) {
         savedQuotes.update((long) symbol * KINDS + kind, rows[symbol * WIDTH + kind]);
       }

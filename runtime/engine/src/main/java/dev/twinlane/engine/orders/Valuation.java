@@ -25,7 +25,9 @@ public record Valuation(
     double dayPnl,
     int unpriced) {
   static boolean isFrozen(Replica replica, int symbol) {
-    return replica.deployment().retired() || !replica.subscription().isSubscribed(symbol);
+    return replica.deployment().retired()
+        || !replica.subscription().isSubscribed(symbol)
+        || replica.ledger().prices.isOld(symbol);
   }
 
   /** Reads the replica, which no other thread may have. */
