@@ -60,7 +60,7 @@ final class BoardRoutes {
             request.user().name(),
             request.user().role(),
             drawn.view.timeMs(),
-            (System.nanoTime() - drawn.view.askedNs()) / 1_000_000,
+            drawn.view.ageMs(),
             drawn.board));
   }
 

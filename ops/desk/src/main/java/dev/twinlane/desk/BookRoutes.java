@@ -68,7 +68,8 @@ final class BookRoutes {
           one.code().isEmpty() ? null : one.code(),
           note(one, value));
     }
-    return listing.reply("strategies");
+    return listing.reply(
+        "strategies", Map.of("ageMs", Math.max(stock.ageMs(), stock.stateAgeMs())));
   }
 
   private static String note(StrategyHealth one, @Nullable Valuation value) {

@@ -11,6 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The one source of {@link View}s, so that many readers cost the nodes no more than one. */
@@ -112,15 +113,23 @@ public final class StatusPoller implements AutoCloseable {
     long periodNs = PERIOD_NS;
     while (!Thread.currentThread().isInterrupted()) {
       View view = since(System.nanoTime() - periodNs);
-      Set<String> stops =
-          view.health().alerts().stream()
-              .filter(alert -> isBrief(alert.name().hold()))
-              .map(alert -> alert.name() + alert.subject())
-              .collect(Collectors.toSet());
+      Set<String> stops = stops(view.health());
       periodNs = known.containsAll(stops) ? PERIOD_NS : SECOND_LOOK.toNanos();
       known = stops;
       LockSupport.parkNanos(view.askedNs() + periodNs - System.nanoTime());
     }
+  }
+
+  /** A strategy that is only delayed so far has no alert yet. */
+  private static Set<String> stops(Health health) {
+    return Stream.concat(
+            health.alerts().stream()
+                .filter(alert -> isBrief(alert.name().hold()))
+                .map(alert -> alert.name() + alert.subject()),
+            health.strategies().stream()
+                .filter(strategy -> !strategy.canSend())
+                .map(strategy -> "worker " + strategy.worker()))
+        .collect(Collectors.toSet());
   }
 
   private static boolean isBrief(Duration hold) {

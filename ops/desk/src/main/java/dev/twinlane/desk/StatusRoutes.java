@@ -1,5 +1,6 @@
 package dev.twinlane.desk;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health;
@@ -28,6 +29,9 @@ public record StatusRoutes(Desk desk) {
   /** What ties an action to this moment: each lane's position if asked, and a {@link Deadline}. */
   public record Now(List<Long> seen, String startBy) {}
 
+  /** The cluster's health, and how long ago the nodes were asked. */
+  record Status(@JsonUnwrapped Health health, long ageMs) {}
+
   List<Route> routes() {
     return List.of(
         Route.report("/api/status", this::status, "fresh"),
@@ -36,11 +40,14 @@ public record StatusRoutes(Desk desk) {
   }
 
   private Reply status(Request request) {
-    Health health = desk.views().view(request.flag("fresh")).health();
+    View view = desk.views().view(request.flag("fresh"));
+    Health health = view.health();
+    long ageMs = view.ageMs();
     String source =
-        "Seen from " + (Names.isDesk(desk.name()) ? desk.name() : "here, with no desk") + ".";
+        "Seen %s ms ago from %s."
+            .formatted(ageMs, Names.isDesk(desk.name()) ? desk.name() : "here, with no desk");
     return new Reply(
-        health,
+        new Status(health, ageMs),
         () -> Stream.concat(StatusText.lines(health).stream(), Stream.of("", source)).toList(),
         health.ready());
   }

@@ -28,12 +28,14 @@ final class Stocktaking {
    *
    * @param inventories in the order of their numbers
    * @param ageMs how far the oldest of them is behind the exchange's clock
+   * @param stateAgeMs how long ago the nodes were asked for the strategies' states
    * @param gaps what is missing, and why
    */
   record Stock(
       List<StrategyHealth> strategies,
       Map<Integer, Inventory> inventories,
       long ageMs,
+      long stateAgeMs,
       List<String> gaps) {}
 
   private record Taken(View view, Map<Integer, Aged<Inventory>> inventories) {}
@@ -100,7 +102,7 @@ final class Stocktaking {
       gaps.add(
           "the replicas differ, and these may be the wrong one's: " + StatusText.names(disputed));
     }
-    return new Stock(chosen, inventories, oldestNs / 1_000_000, gaps);
+    return new Stock(chosen, inventories, oldestNs / 1_000_000, taken.view.ageMs(), gaps);
   }
 
   /** Returns the prices that the strategies that are not behind know between them. */

@@ -13,6 +13,11 @@ import java.io.IOException;
  * @param askedNs the same, by {@link System#nanoTime}
  */
 public record View(long timeMs, long askedNs, Survey survey, Health health) {
+  /** Returns how long ago the nodes were asked. */
+  long ageMs() {
+    return (System.nanoTime() - askedNs) / 1_000_000;
+  }
+
   /** Finds a strategy. Without a leader in each lane, it cannot say that there is none. */
   Health.StrategyHealth strategy(String name, Topology topology) throws IOException {
     for (Health.StrategyHealth one : health.strategies()) {

@@ -157,6 +157,15 @@ class AccessTest {
   }
 
   @Test
+  void theStatusSaysHowOldItIs() throws Exception {
+    assertThat(send(vic, "GET", "/api/status", "").body())
+        .startsWith("{\"ready\":false")
+        .containsPattern("\"ageMs\":\\d+");
+    assertThat(send(vic, "GET", "/api/status?format=text", "").body())
+        .containsPattern("Seen \\d+ ms ago from north.desk");
+  }
+
+  @Test
   void anActionIsRecordedWithItsUserAndOutcome() throws Exception {
     assertRefused("/api/handover", HANDOVER, 503, "not confirmed");
 

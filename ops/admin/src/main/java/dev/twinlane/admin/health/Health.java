@@ -52,6 +52,9 @@ public record Health(
   /** How the {@code waiting} of a suspended strategy starts. */
   public static final String SUSPENDED = "suspended: ";
 
+  /** The same of one whose orders have stopped, and are not merely delayed. */
+  static final String NOT_TRADING = "not trading: ";
+
   /**
    * One strategy.
    *
@@ -65,7 +68,7 @@ public record Health(
    * @param code the start of its jar's hash, or empty if it is retired
    * @param away why it does not emit from home, or empty
    * @param stopped "halted", "runaway", "paused", "retired" or empty
-   * @param waiting why no site can send its orders or it has no ready standby, or empty
+   * @param waiting why its orders are delayed or stopped, or it has no ready standby, or empty
    */
   public record StrategyHealth(
       int number,

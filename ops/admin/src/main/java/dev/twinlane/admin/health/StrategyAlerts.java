@@ -72,7 +72,8 @@ final class StrategyAlerts {
   private void checkReadiness(StrategyHealth strategy, StrategyStatus status) {
     if (!status.suspended().isEmpty()) {
       add(AlertKind.STRATEGY_SUSPENDED, strategy, status.suspended());
-    } else if (!strategy.canSend() || strategy.state() == StrategyState.WAITING) {
+    } else if (strategy.state() == StrategyState.WAITING
+        || !(strategy.canSend() || status.emission().flowing())) {
       share(
           strategy.epoch() == 0 ? AlertKind.STRATEGY_NOT_STARTED : AlertKind.STRATEGY_NOT_TRADING,
           "worker " + strategy.worker(),

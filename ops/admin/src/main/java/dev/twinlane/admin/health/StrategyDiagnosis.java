@@ -104,7 +104,7 @@ final class StrategyDiagnosis {
       return new Verdict(StrategyState.FAULTED, problem);
     }
     String detail = risk.halt().isEmpty() ? waiting : "a halt is on its way " + risk.halt();
-    if (!status.trading() || !survey.hasLeader(lane) || !withoutTicks(lane).isEmpty()) {
+    if (waiting.startsWith(Health.NOT_TRADING)) {
       return new Verdict(StrategyState.WAITING, detail);
     } else if (status.reduceOnly()) {
       return new Verdict(StrategyState.REDUCE_ONLY, detail);
@@ -117,32 +117,28 @@ final class StrategyDiagnosis {
     Site emitter = status.emitter().equals(away.label()) ? away : status.home();
     if (!status.suspended().isEmpty()) {
       return Health.SUSPENDED + status.suspended();
-    } else if (!survey.hasLeader(lane)) {
-      return "not trading: lane " + lane + " has no leader";
-    } else if (!withoutTicks(lane).isEmpty()) {
-      return "not trading: " + withoutTicks(lane);
-    } else if (!status.trading()) {
-      return "not trading: " + status.emission().obstacle();
     }
-    return status.standbyReady()
-        ? Copies.single(topology, survey, lane, status)
-        : "no standby: " + obstacle(emitter.other(), status, lane);
-  }
-
-  /** Returns why a lane's leader logs no ticks, or empty. */
-  private String withoutTicks(int lane) {
+    String held = status.emission().flowing() ? "delayed: " : Health.NOT_TRADING;
+    if (!survey.hasLeader(lane)) {
+      return held + "lane " + lane + " has no leader";
+    }
     for (Map.Entry<String, LaneStatus> log : survey.lanes().entrySet()) {
       MemberStatus member = log.getValue().member();
       if (member.lane() == lane && member.role().equals("leader")) {
         String leader = Names.nodeOf(log.getKey()) + ", the leader of lane " + lane;
         if (member.troubles().stream().anyMatch(one -> one.kind() == Trouble.Kind.DISK_FULL)) {
-          return leader + ", has a full disk, and logs no ticks";
+          return Health.NOT_TRADING + leader + ", has a full disk, and logs no ticks";
         } else if (!log.getValue().hasInputs()) {
-          return leader + ", does not hear the exchange";
+          return held + leader + ", does not hear the exchange";
         }
       }
     }
-    return "";
+    if (!status.trading()) {
+      return held + status.emission().obstacle();
+    }
+    return status.standbyReady()
+        ? Copies.single(topology, survey, lane, status)
+        : "no standby: " + obstacle(emitter.other(), status, lane);
   }
 
   /** Returns the first thing amiss on the way from the log to one site's replica. */

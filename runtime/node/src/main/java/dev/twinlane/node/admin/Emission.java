@@ -5,8 +5,10 @@ package dev.twinlane.node.admin;
  *
  * @param delayNs the time from tick to order that its emitter last measured, or -1 if there is none
  * @param obstacle why it cannot send now, naming the part at fault, or empty
+ * @param flowing whether its orders went out in time a moment ago, so that an obstacle has only
+ *     delayed them so far
  * @param away why it does not emit from home, or empty
  */
-public record Emission(long delayNs, String obstacle, String away) {
-  public static final Emission NONE = new Emission(-1, "", "");
+public record Emission(long delayNs, String obstacle, boolean flowing, String away) {
+  public static final Emission NONE = new Emission(-1, "", false, "");
 }

@@ -37,13 +37,14 @@ record EmissionReport(LaneState state, WorkerHealth seats, long nowNs) {
     return paths;
   }
 
-  Emission of(StrategyRecord hosted) {
+  Emission of(StrategyRecord hosted, boolean flowing) {
     GrantState right = hosted.right;
     WorkerHealth.Seat emitter = seats.at(right.site(), hosted.worker());
     boolean measured = right.holder() == emitter.holder() && emitter.able(hosted.strategy(), nowNs);
     return new Emission(
         measured ? emitter.latest().delayNs(hosted.strategy()) : -1,
         obstacle(hosted),
+        flowing,
         right.holder() == 0 || right.site() == hosted.deployment.home() ? "" : away(hosted));
   }
 

@@ -27,9 +27,10 @@ final class LaneReport {
       boolean hasInputs,
       boolean caughtUp,
       LaneState state,
-      WorkerHealth seats,
+      LeaseTraffic traffic,
       LogRetention retention,
       long nowNs) {
+    WorkerHealth seats = traffic.seats;
     // The renewals are of the present, so they say nothing of a state that is behind.
     boolean present = log.serving() && caughtUp;
     // Strategies only ever join at the end of the list.
@@ -57,7 +58,7 @@ final class LaneReport {
             shortestAgeNs(all),
             from == 0 ? new EmissionReport(state, seats, nowNs).paths() : List.of(),
             all.subList(from, to).stream()
-                .map(h -> strategy(h, state, seats, present, nowNs))
+                .map(h -> strategy(h, state, traffic, present, nowNs))
                 .toList());
     return to == all.size()
         ? status
@@ -86,7 +87,9 @@ final class LaneReport {
   }
 
   private static AdminMessage.StrategyStatus strategy(
-      StrategyRecord hosted, LaneState state, WorkerHealth seats, boolean present, long nowNs) {
+      StrategyRecord hosted, LaneState state, LeaseTraffic traffic, boolean present, long nowNs) {
+    WorkerHealth seats = traffic.seats;
+    boolean flowing = traffic.flows.flowing(hosted.strategy(), nowNs);
     Deployment deployment = hosted.current();
     GrantState right = hosted.right;
     WorkerHealth.Seat emitter = seats.at(right.site(), hosted.worker());
@@ -94,8 +97,8 @@ final class LaneReport {
     String suspension = state.suspension(hosted);
     Emission emission =
         present
-            ? new EmissionReport(state, seats, nowNs).of(hosted)
-            : new Emission(-1, "the log node is catching up", "");
+            ? new EmissionReport(state, seats, nowNs).of(hosted, flowing)
+            : new Emission(-1, "the log node is catching up", flowing, "");
     return new AdminMessage.StrategyStatus(
         deployment.strategy(),
         deployment.name(),

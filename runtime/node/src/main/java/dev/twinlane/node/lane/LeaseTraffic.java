@@ -20,6 +20,7 @@ final class LeaseTraffic {
   final WorkerHealth seats;
   final TwinComparisons comparisons;
   final SitePace pace;
+  final OrderFlows flows;
   private final Site here;
   private final ReplicatedLog log;
   private final Settings settings;
@@ -41,6 +42,7 @@ final class LeaseTraffic {
     this.seats = seats;
     comparisons = new TwinComparisons(seats, settings);
     pace = new SitePace(here, seats);
+    flows = new OrderFlows(seats);
     relay = new ConfirmationRelay(workers);
   }
 
@@ -94,6 +96,9 @@ final class LeaseTraffic {
   void poll(LaneState state, long nowNs) {
     relay.release(log.term(), state.position);
     comparisons.poll(state, nowNs);
+    if (state.position >= log.commitPosition()) {
+      flows.poll(state, nowNs);
+    }
   }
 
   /** Returns whether this site's workers could emit for every strategy, were they confirmed. */

@@ -302,7 +302,7 @@ public final class LogLane implements Agent {
               inputs.heard(nowNs),
               fitness.caughtUp(),
               state,
-              seats,
+              traffic,
               retention,
               nowNs));
     } else if (request instanceof AdminMessage.Describe describe) {

@@ -1,0 +1,69 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.node.lane.state.GrantState;
+import dev.twinlane.node.lane.state.LaneState;
+import dev.twinlane.node.lane.state.StrategyRecord;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Remembers when each strategy's orders last went out in time, or would have if it had made any.
+ * One moment cannot tell that: a lease lapses and is renewed, and a replica that is behind sends
+ * all the while.
+ */
+final class OrderFlows {
+  /** A shorter break delays orders, and is no stop. A desk looks again after as long. */
+  private static final long LONGEST_BREAK_NS = 250_000_000;
+
+  private static final long LOOK_EVERY_NS = 20_000_000;
+
+  /** A replica that stands still seems to move by less, as its renewals' ways differ. */
+  private static final long LEAST_STEP_NS = 50_000_000;
+
+  private final WorkerHealth seats;
+  private final Int2ObjectHashMap<Flow> flows = new Int2ObjectHashMap<>();
+  private long lookAtNs;
+
+  private static final class Flow {
+    /** When the ticks came about that its emitter had reached, on this node's clock. */
+    long reachedNs = Long.MIN_VALUE;
+
+    long flowsUntilNs;
+  }
+
+  OrderFlows(WorkerHealth seats) {
+    this.seats = seats;
+  }
+
+  /** The state must reflect all that is committed. */
+  void poll(LaneState state, long nowNs) {
+    if (nowNs >= lookAtNs) {
+      lookAtNs = nowNs + LOOK_EVERY_NS;
+      for (int i = 0; i < state.strategies().size(); i++) {
+        look(state.strategies().get(i));
+      }
+    }
+  }
+
+  boolean flowing(int strategy, long nowNs) {
+    Flow flow = flows.get(strategy);
+    return flow != null && nowNs < flow.flowsUntilNs;
+  }
+
+  private void look(StrategyRecord hosted) {
+    GrantState right = hosted.right;
+    WorkerHealth.Seat seat = seats.at(right.site(), hosted.worker());
+    if (right.holder() != seat.holder()
+        || !right.fenced()
+        || !seat.latest().leased
+        || !seat.latest().ready(hosted.strategy())
+        || seat.tooLateFor(hosted)) {
+      return;
+    }
+    Flow flow = flows.computeIfAbsent(hosted.strategy(), (int unused) -> new Flow());
+    long reachedNs = seat.heardNs() - seat.latest().delayNs(hosted.strategy());
+    if (reachedNs >= flow.reachedNs + LEAST_STEP_NS) {
+      flow.reachedNs = reachedNs;
+      flow.flowsUntilNs = seat.heardNs() + LONGEST_BREAK_NS;
+    }
+  }
+}
