@@ -36,6 +36,9 @@ public final class LeaderChoice {
    */
   private static final long KEEP_REFUTED_NS = 250_000_000L;
 
+  /** Once such a lane has come straight back too, only being in time for this long frees it. */
+  private static final long OVERLOAD_OVER_NS = 1_000_000_000L;
+
   private static final int MOST_VISITS = 3;
   private static final long VISIT_REMEMBERED_NS = 30_000_000_000L;
 
@@ -54,6 +57,9 @@ public final class LeaderChoice {
   private int visits = -1;
   private boolean gaveUp;
   private long keepUntilNs;
+
+  /** How many of the last terms here began, in a row, with the lane coming straight back. */
+  private int bounces;
 
   /**
    * Makes the judge of one site.
@@ -75,6 +81,7 @@ public final class LeaderChoice {
     visits = home ? 0 : Math.min(MOST_VISITS, earlier + (otherWasSlower ? 2 : 1));
     // Under overload each site is late only while it leads, and would pass the lane back for ever.
     boolean bounced = !home && gaveUp && nowNs - ledNs < BOUNCE_NS;
+    bounces = bounced ? bounces + 1 : 0;
     keepUntilNs = bounced ? nowNs + LONGEST_STABLE_NS : 0;
     gaveUp = false;
     wellForNs = 0;
@@ -94,9 +101,9 @@ public final class LeaderChoice {
     // A change at both sites shows here first, so no lead counts for more than it has lasted.
     laterForNs = laterNs == 0 ? 0 : laterForNs + spanNs;
     wellForNs = laterNs == 0 ? wellForNs + spanNs : 0;
-    if (Math.max(wellForNs, laterNs) > KEEP_REFUTED_NS) {
-      keepUntilNs = 0;
-    }
+    boolean refuted =
+        bounces > 1 ? wellForNs > OVERLOAD_OVER_NS : Math.max(wellForNs, laterNs) > KEEP_REFUTED_NS;
+    keepUntilNs = refuted ? 0 : keepUntilNs;
     laterNs = Math.min(laterNs, laterForNs + MARGIN_NS);
     long soonerNs = Math.max(0, otherNs - ownNs - marginNs / 2);
     regret -= regret * spanNs / FORGETTING_NS;

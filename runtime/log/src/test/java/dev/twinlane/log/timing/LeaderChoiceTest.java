@@ -3,12 +3,17 @@ package dev.twinlane.log.timing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaderChoiceTest {
   private static final long MS = 1_000_000;
   private static final long USUAL_MS = 3;
 
-  private final LeaderChoice choice = new LeaderChoice(40 * MS, true);
+  private final LeaderChoice home = new LeaderChoice(40 * MS, true);
+  private final LeaderChoice away = new LeaderChoice(40 * MS, false);
+  private LeaderChoice choice = home;
   private long nowNs = 1000 * MS;
   private boolean moved;
 
@@ -43,6 +48,40 @@ class LeaderChoiceTest {
     run(USUAL_MS, 60_000, 1000);
     stallLeaderThrice();
     assertThat(moved).isTrue();
+  }
+
+  /** Only the leader takes the ticks, so under overload the other site always looks quick. */
+  @ParameterizedTest
+  @ValueSource(longs = {100, 400, 3000})
+  void laneThatMakesEitherLeaderLateSoonStopsBouncing(long lateMs) {
+    assertThat(overload(lateMs, 24_000)).as("handovers").isLessThanOrEqualTo(9);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1100, 300", "0, 8100"})
+  void laneThatWasKeptInAnOverloadCanLeaveAfterIt(long wellMs, long leavesWithinMs) {
+    overload(400, 4000);
+    assertThat(choice).isSameAs(away);
+    run(USUAL_MS, USUAL_MS, wellMs);
+    run(800, USUAL_MS, leavesWithinMs);
+    assertThat(moved).isTrue();
+  }
+
+  /** Returns how often the lane changed sites. Each new leader is in time for a moment. */
+  private int overload(long lateMs, long durationMs) {
+    int handovers = 0;
+    long electedNs = nowNs;
+    for (int ms = 0; ms < durationMs; ms++) {
+      run(nowNs - electedNs < 50 * MS ? USUAL_MS : lateMs, USUAL_MS, 1);
+      if (moved) {
+        moved = false;
+        handovers++;
+        electedNs = nowNs;
+        choice = choice.equals(home) ? away : home;
+        choice.onElected(true, nowNs);
+      }
+    }
+    return handovers;
   }
 
   private void stallLeaderThrice() {

@@ -1,0 +1,56 @@
+package dev.twinlane.sim;
+
+import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import static dev.twinlane.fakes.World.SECOND_NS;
+import static dev.twinlane.sim.Script.NORTH_LOG;
+import static dev.twinlane.sim.Script.NORTH_WORKER;
+import static dev.twinlane.sim.Script.SOUTH_LOG;
+import static dev.twinlane.sim.Script.SOUTH_WORKER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.admin.health.Alert;
+import dev.twinlane.admin.health.AlertKind;
+import dev.twinlane.admin.health.Health;
+import dev.twinlane.admin.health.StrategyState;
+import dev.twinlane.io.Names;
+import dev.twinlane.wire.Order;
+import java.util.List;
+
+/** Ticks reach both sites ever later, and workers stall, as on machines that lack cores. */
+class PeakScriptsTest {
+  @Seeds
+  void peakMovesNoEmitterHoldsNoHedgeIsToldAndEnds(long seed) {
+    Setting setting = Setting.northTrades(seed);
+    setting.marketNs = 20 * SECOND_NS;
+    Script script = new Script(setting);
+    long grants = script.count("grant");
+    long fromNs = script.nowNs();
+    for (int step = 1; step <= 100; step++) {
+      delayFeeds(script, step * 30 * MILLISECOND_NS);
+      if (step > 30 && step % 10 == 0) {
+        script.node(step % 20 == 0 ? SOUTH_WORKER : NORTH_WORKER).pauseFor(300 * MILLISECOND_NS);
+      }
+      script.runMs(100);
+    }
+    Health health = script.health();
+
+    assertThat(health.strategies()).allMatch(one -> one.state() == StrategyState.WAITING);
+    assertThat(health.alerts()).extracting(Alert::name).contains(AlertKind.STRATEGY_NOT_TRADING);
+    assertThat(script.tap.sentSince(fromNs + 2 * SECOND_NS))
+        .as("hedges and cancels while other orders expire")
+        .anyMatch(seen -> seen.order().maxAgeNs == Order.NEVER_EXPIRES);
+
+    delayFeeds(script, 0);
+    script.runMs(4000);
+    long cancelled = script.count("cancelled");
+    script.finish();
+    assertThat(script.count("cancelled")).as("expired after the peak").isEqualTo(cancelled);
+    assertThat(script.count("grant")).as("grants").isEqualTo(grants);
+  }
+
+  private static void delayFeeds(Script script, long extraNs) {
+    for (String log : List.of(NORTH_LOG, SOUTH_LOG)) {
+      script.network.slowOneWay(Names.EXCHANGE, log, extraNs);
+    }
+  }
+}
