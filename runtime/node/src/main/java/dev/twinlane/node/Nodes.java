@@ -16,6 +16,7 @@ import dev.twinlane.node.venue.SimulatedSource;
 import dev.twinlane.node.venue.SimulatedVenue;
 import dev.twinlane.node.venue.Venue;
 import dev.twinlane.node.worker.WorkerLane;
+import dev.twinlane.node.worker.WorkerLoad;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Topology;
@@ -47,11 +48,25 @@ public final class Nodes {
     return new LogLane(environment, topology, logConfig(topology), site, lane, inputs, hooks);
   }
 
-  /** Makes one lane of a worker, at {@code <site>.worker<n>/<lane>}. */
+  /** Makes the lane of a worker that has no other. */
   public static Agent workerLane(
       Environment environment, Topology topology, WorkerSeat seat, WorkerHooks hooks) {
+    return workerLane(environment, topology, seat, new WorkerLoad(), hooks);
+  }
+
+  /**
+   * Makes one lane of a worker, at {@code <site>.worker<n>/<lane>}.
+   *
+   * @param load the same for all lanes of the worker
+   */
+  public static Agent workerLane(
+      Environment environment,
+      Topology topology,
+      WorkerSeat seat,
+      WorkerLoad load,
+      WorkerHooks hooks) {
     Venue venue = new SimulatedVenue(environment, topology, seat.lane());
-    return new WorkerLane(environment, topology, seat, hooks, venue);
+    return new WorkerLane(environment, topology, seat, load, hooks, venue);
   }
 
   /** Makes the witness, at {@code witness}. */

@@ -18,6 +18,7 @@ import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.lane.feed.RecentFeed;
+import dev.twinlane.node.worker.WorkerLoad;
 import dev.twinlane.state.MemoryBudget;
 import dev.twinlane.state.PageSupply;
 import dev.twinlane.trail.StoredTrail;
@@ -37,6 +38,7 @@ final class RunningNode implements Closeable {
   private final Decorators decorators;
   private final NodeDirectories directories;
   private final RecentFeed recentFeed;
+  private final WorkerLoad workerLoad = new WorkerLoad();
   private final AddressBook addresses;
   private final List<Host> hosts = new ArrayList<>();
 
@@ -112,6 +114,7 @@ final class RunningNode implements Closeable {
       return Nodes.logLane(environment, topology, site, lane, recentFeed, new LaneHooks() {});
     }
     WorkerHooks hooks = decorators.workerHooks(Names.endpoint(node, lane));
-    return Nodes.workerLane(environment, topology, new WorkerSeat(site, worker, lane), hooks);
+    return Nodes.workerLane(
+        environment, topology, new WorkerSeat(site, worker, lane), workerLoad, hooks);
   }
 }

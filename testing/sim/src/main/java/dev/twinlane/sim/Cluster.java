@@ -11,6 +11,7 @@ import dev.twinlane.market.Market;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.lane.feed.RecentFeed;
+import dev.twinlane.node.worker.WorkerLoad;
 import dev.twinlane.sim.check.Checks;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Topology;
@@ -27,6 +28,7 @@ public final class Cluster {
   private final Plan plan;
   private final List<FakeEndpoint<?>> endpoints = new ArrayList<>();
   private final Map<Site, RecentFeed> feeds = new EnumMap<>(Site.class);
+  private final Map<String, WorkerLoad> loads = new HashMap<>();
   private final Map<List<String>, Long> delaysNs = new HashMap<>();
   private final List<FakeNode> nodes;
 
@@ -97,7 +99,9 @@ public final class Cluster {
     for (int worker = 1; worker <= topology.workersPerSite(); worker++) {
       WorkerSeat seat = new WorkerSeat(site, worker, lane);
       String name = Names.endpoint(Names.worker(site, worker), lane);
-      start(name, env -> Nodes.workerLane(env, topology, seat, checks.replicas().hooks(name)));
+      WorkerLoad load = loads.computeIfAbsent(Names.nodeOf(name), any -> new WorkerLoad());
+      start(
+          name, env -> Nodes.workerLane(env, topology, seat, load, checks.replicas().hooks(name)));
     }
   }
 

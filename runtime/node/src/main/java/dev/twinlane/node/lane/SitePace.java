@@ -3,11 +3,13 @@ package dev.twinlane.node.lane;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.node.link.Renewal;
 
 /**
  * Whether this site's workers keep up with their own log node well enough to trade. It is the part
  * of their delay that would remain if the tie-break chose this site. A worker is judged by its
- * quickest replica, since one slow strategy is no reason to move all the others.
+ * quickest replica, since one slow strategy is no reason to move all the others. Nor are strategies
+ * that would be overloaded at the other site too.
  *
  * <p>It can be measured only while the log moves. A site that is not chosen gets no log, so a bad
  * verdict is remembered. It is forgotten in the end, to try the site again if the chosen one is no
@@ -20,10 +22,14 @@ final class SitePace {
   /** A worker that answers later than this can hardly keep a lease, whatever age limits allow. */
   private static final long LONGEST_LAG_NS = 1_000_000_000L;
 
+  /** By then a worker has measured whether a replica that falls behind is overloaded. */
+  private static final long MEASURING_NS = 1_600_000_000L;
+
   private final Site here;
   private final WorkerHealth seats;
   private long logTimeNs;
   private boolean late;
+  private long inTimeNs;
   private long lateUntilNs;
   private long memoryNs = FIRST_MEMORY_NS;
 
@@ -53,16 +59,39 @@ final class SitePace {
   }
 
   private boolean anyIsLate(LaneState state, long nowNs) {
+    boolean measuring = false;
     for (int i = 0; i < state.strategies().size(); i++) {
       StrategyRecord hosted = state.strategies().get(i);
       WorkerHealth.Seat seat = seats.at(here, hosted.worker());
       long lagNs = logTimeNs - seat.latest().reachedNs - (nowNs - seat.heardNs());
       long allowedNs = Math.min(hosted.current().limits().maxAgeNs(), LONGEST_LAG_NS);
       if (seat.able(hosted.strategy(), nowNs)
-          && lagNs > Math.max(allowedNs, seats.settings().readyLagNs())) {
-        return true;
+          && lagNs > Math.max(allowedNs, seats.settings().readyLagNs())
+          && !twinIsNoBetter(seat, seats.at(here.other(), hosted.worker()))) {
+        if (nowNs - inTimeNs >= MEASURING_NS || !mayBeOneSlowStrategy(seat.latest())) {
+          return true;
+        }
+        measuring = true;
       }
     }
+    inTimeNs = measuring ? inTimeNs : nowNs;
     return false;
+  }
+
+  private boolean mayBeOneSlowStrategy(Renewal renewal) {
+    return renewal.readyCount() == 1 && renewal.waitingNs <= seats.settings().readyLagNs();
+  }
+
+  /**
+   * A twin that was heard during an overload has said how it copes with the same ticks. Without its
+   * word, a worker that copes with some other strategy is taken to be sound.
+   */
+  private static boolean twinIsNoBetter(WorkerHealth.Seat seat, WorkerHealth.Seat twin) {
+    if (seat.latest().overload == Renewal.Overload.NONE) {
+      return false;
+    }
+    return twin.heardNs() > seat.copedNs() && twin.latest().readyForAny()
+        ? twin.latest().overload != Renewal.Overload.NONE
+        : seat.latest().overload == Renewal.Overload.LANE;
   }
 }

@@ -94,6 +94,7 @@ final class WorkerHealth {
     private long promptSinceNs;
     private long stallNs;
     private long stalledNs;
+    private long copedNs;
 
     private Seat(Settings settings) {
       this.settings = settings;
@@ -114,6 +115,7 @@ final class WorkerHealth {
       }
       heardBeforeNs = nowNs - heardNs >= settings.renewalNs() / 2 ? heardNs : heardBeforeNs;
       heardNs = nowNs;
+      copedNs = latest.overload == Renewal.Overload.NONE ? nowNs : copedNs;
       if (!wasFresh || latest.holder != previous.holder) {
         steadySinceNs = nowNs;
         previous.read(buffer, offset, length);
@@ -169,6 +171,11 @@ final class WorkerHealth {
     /** Returns for how long, besides, its quickest replicas have been nearly level with the log. */
     long promptNs() {
       return heardNs - promptSinceNs;
+    }
+
+    /** Returns when it last said that not all of its replicas were overloaded. */
+    long copedNs() {
+      return copedNs;
     }
 
     /** Returns whether it could be granted a strategy, however far behind it is. */

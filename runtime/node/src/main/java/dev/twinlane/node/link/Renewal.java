@@ -15,11 +15,21 @@ import org.agrona.collections.Long2LongHashMap;
 public final class Renewal {
   public static final int TAG = 5;
 
-  private static final int HEADER_BYTES = 67;
+  private static final int HEADER_BYTES = 68;
   private static final int SLOWER_BYTES = 2 * Long.BYTES;
 
   /** Far beyond any measurement, and low enough that sums of them cannot overflow. */
   private static final long LONGEST_NS = 1L << 50;
+
+  private static final Overload[] OVERLOADS = Overload.values();
+
+  /** Where every ready replica needs more than a core. */
+  public enum Overload {
+    NONE,
+    /** In this lane, while the worker copes with a strategy of another. */
+    LANE,
+    WORKER
+  }
 
   public Site site = Site.NORTH;
   public int worker;
@@ -45,8 +55,10 @@ public final class Renewal {
   /** The time from tick to order of its ready strategies, but for those that are slower. */
   public long delayNs;
 
-  /** The log time that the worker has reached, leaving aside a strategy that is slow by itself. */
+  /** The log time that its quickest replica has reached. */
   public long reachedNs;
+
+  public Overload overload = Overload.NONE;
 
   private long[] ready = new long[1];
   private int words;
@@ -73,6 +85,14 @@ public final class Renewal {
 
   public boolean readyForAny() {
     return words > 0;
+  }
+
+  public int readyCount() {
+    int count = 0;
+    for (int i = 0; i < words; i++) {
+      count += Long.bitCount(ready[i]);
+    }
+    return count;
   }
 
   public long delayNs(int strategy) {
@@ -109,6 +129,7 @@ public final class Renewal {
     buffer.putLong(43, echoNs);
     buffer.putLong(51, delayNs);
     buffer.putLong(59, reachedNs);
+    buffer.putByte(67, (byte) overload.ordinal());
     int at = HEADER_BYTES;
     for (int i = 0; i < words; i++, at += Long.BYTES) {
       buffer.putLong(at, ready[i]);
@@ -139,6 +160,9 @@ public final class Renewal {
     echoNs = bounded(buffer.getLong(offset + 43));
     delayNs = bounded(buffer.getLong(offset + 51));
     reachedNs = buffer.getLong(offset + 59);
+    int overloadCode = Codec.tag(buffer, offset + 67);
+    MalformedException.check(overloadCode < OVERLOADS.length, "a renewal has an unknown overload");
+    overload = OVERLOADS[overloadCode];
     clearStrategies();
     growTo(count);
     int at = offset + HEADER_BYTES;

@@ -16,12 +16,16 @@ final class Renewer {
   private static final long ALIKE_NS = 2_000_000;
 
   private final Emitter.Means means;
+  private final WorkerLoad load;
+  private final int lane;
   private final long clockGapNs;
   private final Renewal renewal = new Renewal();
   private final ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
 
-  Renewer(WorkerSeat seat, Emitter.Means means, Settings settings) {
+  Renewer(WorkerSeat seat, Emitter.Means means, WorkerLoad load, Settings settings) {
     this.means = means;
+    this.load = load;
+    lane = seat.lane();
     clockGapNs = settings.clockGapNs();
     renewal.site = seat.site();
     renewal.worker = seat.worker();
@@ -46,17 +50,17 @@ final class Renewer {
     long arrivalNs = means.venue().arrivalTimeNs(nowNs) + means.venue().echoes().overdueNs(nowNs);
     long leastNs = Long.MAX_VALUE;
     int ready = 0;
-    boolean overloaded = false;
+    int overloaded = 0;
     for (int i = 0; i < slots.size(); i++) {
       if (slots.get(i).ready()) {
         ready++;
-        overloaded = slots.get(i).cost.overloaded();
+        overloaded += slots.get(i).cost.overloaded() ? 1 : 0;
         leastNs = Math.min(leastNs, slots.get(i).delayMeter().read(arrivalNs, clockGapNs, nowNs));
       }
     }
     renewal.delayNs = leastNs == Long.MAX_VALUE ? 0 : leastNs;
-    // One strategy that needs more than a core would need it at the twin too.
-    renewal.reachedNs = ready == 1 && overloaded ? arrivalNs : arrivalNs - renewal.delayNs;
+    renewal.reachedNs = arrivalNs - renewal.delayNs;
+    renewal.overload = load.report(lane, ready, overloaded);
     renewal.clearStrategies();
     for (int i = 0; i < slots.size(); i++) {
       ReplicaSlot slot = slots.get(i);

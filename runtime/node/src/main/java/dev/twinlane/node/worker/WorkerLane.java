@@ -48,7 +48,12 @@ public final class WorkerLane implements Agent {
   private long snapshotsDueAt;
 
   public WorkerLane(
-      Environment environment, Topology topology, WorkerSeat seat, WorkerHooks hooks, Venue venue) {
+      Environment environment,
+      Topology topology,
+      WorkerSeat seat,
+      WorkerLoad load,
+      WorkerHooks hooks,
+      Venue venue) {
     this.settings = topology.settings();
     this.venue = venue;
     control =
@@ -56,7 +61,7 @@ public final class WorkerLane implements Agent {
     means =
         new Emitter.Means(environment, venue, new Lease(environment, venue), new Proposer(control));
     replicas = new Replicas(topology, seat, hooks, means);
-    renewer = new Renewer(seat, means, settings);
+    renewer = new Renewer(seat, means, load, settings);
     pauses = new Pauses(means, control);
     halts = new WorkerHalts(means, replicas);
     venue.onAnswer(this::onAnswer);

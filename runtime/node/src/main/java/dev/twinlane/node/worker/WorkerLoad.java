@@ -1,0 +1,23 @@
+package dev.twinlane.node.worker;
+
+import dev.twinlane.node.link.Renewal.Overload;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Tells a slow worker from slow strategies. All lanes of a worker share it, each on its thread. */
+public final class WorkerLoad {
+  private final Set<Integer> copingLanes = ConcurrentHashMap.newKeySet();
+
+  /** Takes how many of a lane's replicas are ready, and how many of those overloaded. */
+  Overload report(int lane, int ready, int overloaded) {
+    if (overloaded < ready) {
+      copingLanes.add(lane);
+      return Overload.NONE;
+    }
+    copingLanes.remove(lane);
+    if (ready == 0) {
+      return Overload.NONE;
+    }
+    return copingLanes.isEmpty() ? Overload.WORKER : Overload.LANE;
+  }
+}
