@@ -26,7 +26,7 @@ class PeakScriptsTest {
     long grants = script.count("grant");
     long fromNs = script.nowNs();
     for (int step = 1; step <= 100; step++) {
-      delayFeeds(script, step * 30 * MILLISECOND_NS);
+      delayFeeds(script, step * 30L * MILLISECOND_NS);
       if (step > 30 && step % 10 == 0) {
         script.node(step % 20 == 0 ? SOUTH_WORKER : NORTH_WORKER).pauseFor(300 * MILLISECOND_NS);
       }

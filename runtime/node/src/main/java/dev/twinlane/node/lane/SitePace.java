@@ -90,7 +90,8 @@ final class SitePace {
     if (seat.latest().overload == Renewal.Overload.NONE) {
       return false;
     }
-    return twin.heardNs() > seat.copedNs() && twin.latest().readyForAny()
+    boolean twinHasSaid = twin.heardNs() > seat.copedNs() && twin.latest().readyForAny();
+    return twinHasSaid
         ? twin.latest().overload != Renewal.Overload.NONE
         : seat.latest().overload == Renewal.Overload.LANE;
   }
