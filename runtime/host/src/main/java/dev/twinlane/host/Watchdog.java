@@ -37,7 +37,7 @@ public final class Watchdog {
       ThreadLocal.withInitial(() -> Disk.alignedBuffer(BUFFER_BYTES));
 
   /** Blocking work with no result. */
-  interface Task {
+  public interface Task {
     void run() throws IOException;
   }
 
@@ -57,7 +57,7 @@ public final class Watchdog {
     return callInSteps(afterStep -> work.call());
   }
 
-  void run(Task task) throws IOException {
+  public void run(Task task) throws IOException {
     call(
         () -> {
           task.run();

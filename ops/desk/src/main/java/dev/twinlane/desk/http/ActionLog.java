@@ -2,6 +2,7 @@ package dev.twinlane.desk.http;
 
 import dev.twinlane.host.DirectoryDisk;
 import dev.twinlane.host.Failures;
+import dev.twinlane.host.Watchdog;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.Json;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -37,6 +39,9 @@ public final class ActionLog {
 
   /** How long an urgent action's answer waits for its record. */
   private static final long PATIENCE_MS = 1000;
+
+  /** How long a desk's disk may be silent before it counts as failed. */
+  static final Duration DISK_PATIENCE = Duration.ofSeconds(5);
 
   private static final int MAX_DETAIL_CHARS = 1000;
 
@@ -81,11 +86,13 @@ public final class ActionLog {
   }
 
   private final Path directory;
+  private final Watchdog watchdog;
   private final String desk;
   private final Consumer<String> alarm;
 
   public ActionLog(Path directory, String desk, Consumer<String> alarm) {
     this.directory = directory;
+    watchdog = new Watchdog(directory.toString(), DISK_PATIENCE);
     this.desk = desk;
     this.alarm = alarm;
   }
@@ -170,8 +177,12 @@ public final class ActionLog {
     }
   }
 
-  /** A line starts with its break, so that one cut short cannot spoil the next. */
   private void append(Action action) throws IOException {
+    watchdog.run(() -> write(action));
+  }
+
+  /** A line starts with its break, so that one cut short cannot spoil the next. */
+  private void write(Action action) throws IOException {
     DirectoryDisk disk = new DirectoryDisk(directory);
     String line = "\n" + new String(Json.compact(action), StandardCharsets.UTF_8);
     try (FileChannel file =

@@ -2,6 +2,7 @@ package dev.twinlane.desk.http;
 
 import dev.twinlane.admin.client.Users;
 import dev.twinlane.host.Failures;
+import dev.twinlane.host.Watchdog;
 import dev.twinlane.host.WholeFiles;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.Json;
@@ -10,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -30,11 +30,13 @@ public final class Sessions {
   record Stored(List<Session> sessions) {}
 
   private final Path file;
+  private final Watchdog watchdog;
   private final Consumer<String> alarm;
   private final List<Session> sessions = new CopyOnWriteArrayList<>();
 
   public Sessions(Path directory, Consumer<String> alarm) {
     file = directory.resolve(FILE);
+    watchdog = new Watchdog(directory.toString(), ActionLog.DISK_PATIENCE);
     this.alarm = alarm;
     try {
       sessions.addAll(Files.exists(file) ? Json.read(file, Stored.class).sessions : List.of());
@@ -71,11 +73,11 @@ public final class Sessions {
     }
   }
 
-  /** A full disk must not keep an operator from the halt button. */
+  /** A full or hung disk must not keep an operator from the halt button. */
   private void save() {
     try {
-      Files.createDirectories(Objects.requireNonNull(file.getParent()));
-      WholeFiles.replace(file, Json.write(new Stored(sessions)), "rw-------");
+      String text = Json.write(new Stored(sessions));
+      watchdog.run(() -> WholeFiles.replace(file, text, "rw-------"));
     } catch (IOException e) {
       alarm.accept("sign-ins and sign-outs hold only until it restarts: " + Failures.reason(e));
     }

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class ActionLogTest {
@@ -58,6 +59,24 @@ class ActionLogTest {
 
     assertThat(done).containsExactly("halt");
     assertThat(alarms).isNotEmpty().allMatch(alarm -> alarm.contains("user=ann, action=halt"));
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void anActionIsLeftToTheOtherDeskWhenTheDiskHangs() throws Exception {
+    // Opening a pipe that nobody reads hangs.
+    Path pipe = directory.resolve(ActionLog.FILE);
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    List<String> done = new ArrayList<>();
+
+    assertThatThrownBy(
+            () ->
+                log(directory)
+                    .record(wish("pause", false), () -> done.add("pause"), String::valueOf))
+        .hasMessageStartingWith(ActionLog.UNRECORDED);
+
+    assertThat(Files.readString(pipe)).contains(ActionLog.STARTED);
+    assertThat(done).isEmpty();
   }
 
   private ActionLog log(Path where) {

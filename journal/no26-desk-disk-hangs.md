@@ -1,0 +1,13 @@
+# NO26: a desk whose disk hung failed commands at random
+
+Found by the tester of the operator's tools, in an attempt on the fix of SR9. Four of twelve commands timed out or waited for hours, though the other
+desk was well.
+
+**Cause.** The record of an action was written with no time limit, so the desk never said that it had not started it. A sign-in waited for the disk in
+the same way.
+
+**Fix.** Both writes have 5 s. The command then goes on to the other desk, and a sign-in holds until the desk restarts.
+
+**Test.** `ActionLogTest.anActionIsLeftToTheOtherDeskWhenTheDiskHangs`.
+
+**Cost.** A desk whose disk needs over 5 s for a record takes only halts.
