@@ -6,16 +6,18 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.Trouble;
+import dev.twinlane.log.timing.Delay;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Where a site can be declared gone.
  *
- * @param lanes those in which its log node is out of touch, or stores nothing
+ * @param lanes those in which its log node is out of touch, or stores nothing in good time
  * @param doubt why that is not yet known of some lane, or empty
  */
 record Absence(List<Integer> lanes, String doubt) {
@@ -40,7 +42,7 @@ record Absence(List<Integer> lanes, String doubt) {
       MemberStatus own = members.get(Names.endpoint(node, lane));
       MemberStatus survivor = members.get(other);
       boolean heard = survivor != null && !survivor.troubles().contains(Trouble.outOfTouch(node));
-      if (own != null && survivor != null && storesNothing(own, survivor)) {
+      if (own != null && survivor != null && storesTooLittle(own, survivor, topology)) {
         lanes.add(lane);
       } else if (own != null && (heard || leads(own))) {
         atWork = atWork.isEmpty() ? node + " takes part in lane " + lane : atWork;
@@ -56,9 +58,13 @@ record Absence(List<Integer> lanes, String doubt) {
     return new Absence(lanes, doubt);
   }
 
-  private static boolean storesNothing(MemberStatus own, MemberStatus survivor) {
+  private static boolean storesTooLittle(
+      MemberStatus own, MemberStatus survivor, Topology topology) {
+    long timeoutNs = TimeUnit.MILLISECONDS.toNanos(topology.settings().failureTimeoutMs());
     return !leads(own)
         && (has(own, Trouble.Kind.DISK_STALLED)
+            || own.delays().stream()
+                .anyMatch(d -> d.part() == Delay.Part.DISK && d.meanNs() > timeoutNs)
             || (has(own, Trouble.Kind.DISK_FULL)
                 && own.lastPosition() < survivor.commitPosition()));
   }

@@ -9,6 +9,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.Trouble;
+import dev.twinlane.log.timing.Delay;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.util.List;
@@ -25,6 +26,7 @@ class AbsenceTest {
   private static final Trouble FULL = Trouble.of(Trouble.Kind.DISK_FULL, "full");
 
   private final Map<String, MemberStatus> members = new TreeMap<>();
+  private long diskNs;
 
   @BeforeEach
   void allAreAtWork() {
@@ -57,6 +59,15 @@ class AbsenceTest {
     put(NORTH, 0, "follower", 9, STALLED);
     put(NORTH, 1, "follower", 5, FULL);
     assertThat(absence()).isEqualTo(new Absence(List.of(0, 1), ""));
+  }
+
+  @Test
+  void nodeWhoseDiskTakesLongerThanTheFailureTimeoutIsGone() {
+    diskNs = 20_000_000;
+    put(NORTH, 0, "follower", 9);
+    diskNs = 900_000_000;
+    put(NORTH, 1, "follower", 9);
+    assertThat(absence()).isEqualTo(new Absence(List.of(1), ""));
   }
 
   @Test
@@ -93,6 +104,6 @@ class AbsenceTest {
             0,
             0,
             new MemberStatus.Growth(0, 0, 0),
-            List.of()));
+            List.of(new Delay(Delay.Part.DISK, "", 0, diskNs, diskNs))));
   }
 }

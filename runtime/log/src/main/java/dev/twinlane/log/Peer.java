@@ -20,6 +20,7 @@ public final class Peer implements LinkHandler {
   private static final long SILENCE_FADES_NS = 3_000_000_000L;
   private static final long LAPSE_REMEMBERED_NS = 1_000_000_000L;
   private static final long NEVER_NS = Long.MIN_VALUE / 2;
+  private static final int STORES_TOO_LITTLE = Flags.STALLED | Flags.CRAWLS | Flags.NO_ROOM;
 
   final String node;
 
@@ -80,15 +81,16 @@ public final class Peer implements LinkHandler {
   }
 
   /**
-   * At the witness, returns whether a site is out of touch, cut from the other, or stores nothing.
+   * At the witness, returns whether a site is out of touch, cut from the other, or stores too
+   * little.
    */
   boolean absent() {
-    return !inTouch() || !has(Flags.HEARS_THIRD) || has(Flags.STALLED | Flags.NO_ROOM);
+    return !inTouch() || !has(Flags.HEARS_THIRD) || has(STORES_TOO_LITTLE);
   }
 
-  /** Returns whether the peer is active, and its disk takes batches. */
+  /** Returns whether the peer is active, and its disk takes batches in good time. */
   boolean stores() {
-    return canVote() && !has(Flags.NO_ROOM);
+    return active() && !has(STORES_TOO_LITTLE);
   }
 
   /** Returns whether the peer is active, and its disk could save a vote. */

@@ -14,6 +14,8 @@ import java.util.stream.Stream;
  * <p>The counter speaks only for one machine, so one peer must also confirm that the member has not
  * run elsewhere since: see {@link Generations}.
  *
+ * <p>Either way, a site first reads its whole log back, for as long as it has {@link Leave}.
+ *
  * <p>A {@link Session} is the probe, and any heartbeat on it is an answer.
  */
 final class Recovery {
@@ -25,6 +27,8 @@ final class Recovery {
   private final Answer[] answers = {new Answer(), new Answer()};
   private final DiskVerdict verdict;
   private final LastService lastService;
+  private final Leave leave;
+  private boolean readsFirst;
   private boolean generationTaken;
 
   /** Whether it was vouched for before it had all that the answers showed. */
@@ -40,6 +44,7 @@ final class Recovery {
     SyncCounter counter = store.writer.counter;
     Optional<SyncCounter.Reading> reading = counter.read();
     this.verdict = new DiskVerdict(store);
+    this.leave = new Leave(member);
     this.lastService = new LastService(member);
     boolean provedOld =
         reading
@@ -133,7 +138,9 @@ final class Recovery {
     if (member.generations.superseded()) {
       onSuperseded();
     }
-    if (phase == Phase.CONFIRMING && (answers[0].given || answers[1].given)) {
+    boolean answered = answers[0].given || answers[1].given;
+    readsFirst = !ended() && answered && member.repair.unread().isPresent() && leave.lasts();
+    if (phase == Phase.CONFIRMING && answered && !readsFirst) {
       trustCounter();
     } else if (phase == Phase.CATCHING_UP) {
       catchUp();
@@ -232,7 +239,11 @@ final class Recovery {
       for (int i = 0; i < answers.length; i++) {
         answers[i].noted |= member.generations.notedBy(member.peers[i]);
       }
-      if (answers[0].noted && answers[1].noted && !behind() && member.repair.sound()) {
+      if (answers[0].noted
+          && answers[1].noted
+          && !behind()
+          && member.repair.sound()
+          && !readsFirst) {
         settle();
       }
     }
@@ -317,7 +328,9 @@ final class Recovery {
 
   /** Says what recovery waits for, or returns an empty string once it has ended. */
   String waitingFor() {
-    if (phase == Phase.CONFIRMING) {
+    if (readsFirst && (phase == Phase.CONFIRMING || (member.repair.sound() && !behind()))) {
+      return "reading its log back, while the other site trades";
+    } else if (phase == Phase.CONFIRMING) {
       return "waiting to hear from " + member.peers[0].node + " or " + member.peers[1].node;
     } else if (phase != Phase.CATCHING_UP) {
       return ended() ? "" : "syncing the recovered log";

@@ -4,6 +4,7 @@ import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import dev.twinlane.io.UnreadableBlocks;
 import dev.twinlane.log.frame.BatchFrame;
+import dev.twinlane.log.frame.Flags;
 import dev.twinlane.log.store.BatchCursor;
 import dev.twinlane.log.store.BatchView;
 import dev.twinlane.log.store.LogStore;
@@ -16,9 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a peer's copy over committed batches that cannot be read. After each start it also reads
- * the older segments once, at a gentle pace, so that damage is found while a good copy exists, and
- * all of them again on request. Damage seldom comes alone, so a recovering member that has seen any
- * reads them at once.
+ * the older segments once, so that damage is found while a good copy exists, and all of them again
+ * on request. A member that serves reads at a gentle pace, but for what lies past the floor.
  */
 public final class Repair {
   private final Member member;
@@ -26,7 +26,10 @@ public final class Repair {
   private BatchCursor scrub;
   private long unreadThrough;
   private long scrubLast;
-  private boolean scrubbingHoles;
+
+  /** The first pass takes the holes that the start found, or else what is unread past the floor. */
+  private boolean firstPass;
+
   private long scrubAtNs;
   private long askAtNs;
   private int turn = 1;
@@ -37,16 +40,36 @@ public final class Repair {
     this.member = member;
     this.store = member.store;
     StartupScan found = store.found;
-    scrubbingHoles = found.hole != 0;
-    scrub = BatchCursor.overDisk(store, scrubbingHoles ? found.hole : 1);
     unreadThrough = found.scannedFrom - 1;
-    scrubLast = scrubbingHoles ? found.commit : unreadThrough;
+    scrubLast = unreadThrough;
+    long from = 1;
+    if (found.hole != 0) {
+      firstPass = true;
+      from = found.hole;
+      scrubLast = found.commit;
+    } else if (store.floor() < unreadThrough) {
+      firstPass = true;
+      from = store.floor() + 1;
+      unreadThrough = store.floor();
+    }
+    scrub = BatchCursor.overDisk(store, from);
+    store.floorIsHeld = this::holdsFloor;
+  }
+
+  /** Returns whether this disk has unread entries that the witness still keeps. */
+  boolean unreadPastFloor() {
+    return firstPass;
+  }
+
+  /** The witness drops its copy of what is below the floor, so the sites' copies must be read. */
+  private boolean holdsFloor() {
+    return member.site != null && (firstPass || member.peers[0].has(Flags.UNREAD));
   }
 
   /** Reads all that is committed back from the disk, from the start. */
   void readBack() {
     unreadThrough = Math.min(store.commit(), store.durable());
-    if (!scrubbingHoles) {
+    if (!firstPass) {
       scrubLast = unreadThrough;
       scrub = BatchCursor.overDisk(store, 1);
     }
@@ -54,7 +77,7 @@ public final class Repair {
 
   /** Says how far the read-back has come, unless it has ended. */
   Optional<String> unread() {
-    return scrubLast < store.first()
+    return Math.max(scrubLast, firstPass ? unreadThrough : 0) < store.first()
         ? Optional.empty()
         : Optional.of(
             "it is reading its log back, at position " + scrub.position() + " of " + scrubLast);
@@ -73,7 +96,7 @@ public final class Repair {
     } else if (damage != null) {
       return Optional.of(describe(damage));
     }
-    return scrubbingHoles
+    return firstPass && store.found.hole != 0
         ? Optional.of("the log is damaged at position " + store.found.hole)
         : Optional.empty();
   }
@@ -94,6 +117,7 @@ public final class Repair {
 
   void poll() {
     scrub();
+    store.raiseFloor(0); // as far as it was held back
     LogStore.Damage damage = store.damage();
     if (member.lacksSummary()) {
       ask(0, 0);
@@ -189,13 +213,12 @@ public final class Repair {
     while (scrubLast > 0) {
       scrub.seek(Math.max(scrub.position(), store.first()));
       if (scrub.position() > Math.min(scrubLast, store.commit())) {
-        scrubLast = scrubbingHoles ? unreadThrough : 0;
-        scrubbingHoles = false;
+        scrubLast = firstPass ? unreadThrough : 0;
+        firstPass = false;
         scrub.seek(1);
         continue;
       }
-      boolean awaited = scrubbingHoles || (suspect() && member.recovering());
-      if (!awaited && scrub.needsRead()) {
+      if (!firstPass && !member.recovering() && scrub.needsRead()) {
         if (member.nowNs < scrubAtNs) {
           return;
         }

@@ -24,7 +24,7 @@ final class Rift {
     PROVEN
   }
 
-  /** One lane, or the first of each log node. */
+  /** One lane, or all. */
   private final List<Member> lanes;
 
   private final long timeoutNs;

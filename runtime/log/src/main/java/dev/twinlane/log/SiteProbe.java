@@ -47,7 +47,7 @@ final class SiteProbe {
     }
   }
 
-  static boolean isFirstOfItsNode(LogNodes nodes, int lane) {
+  private static boolean isFirstOfItsNode(LogNodes nodes, int lane) {
     return lane == 0 || !nodes.name(Site.NORTH, lane).equals(nodes.name(Site.NORTH, lane - 1));
   }
 

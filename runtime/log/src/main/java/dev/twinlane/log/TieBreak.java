@@ -3,7 +3,6 @@ package dev.twinlane.log;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
-import dev.twinlane.io.LogNodes;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.SmallFiles;
 import dev.twinlane.log.frame.Flags;
@@ -97,12 +96,10 @@ final class TieBreak {
   }
 
   /** Starts to look for splits, once every lane is there. */
-  void start(LogNodes nodes) {
+  void start() {
     lanes.forEach(lane -> rifts.add(new Rift(List.of(lane), splitPatienceNs())));
-    if (nodes.perSite() > 1) {
-      List<Member> probing =
-          lanes.stream().filter(lane -> SiteProbe.isFirstOfItsNode(nodes, lane.lane)).toList();
-      rifts.add(new Rift(probing, splitPatienceNs()));
+    if (lanes.size() > 1) {
+      rifts.add(new Rift(lanes, splitPatienceNs()));
     }
   }
 
@@ -118,7 +115,7 @@ final class TieBreak {
     } else if (stage == Rift.Stage.NONE) {
       provisional = null;
     } else {
-      provisional = candidate();
+      provisional = provisionalCandidate();
     }
   }
 
@@ -166,6 +163,16 @@ final class TieBreak {
     environment.alarm(
         "the sites cannot hear each other; " + site.label() + " is chosen to lead all lanes");
     save();
+  }
+
+  /** Lanes connect one by one, so a site may trade in one before it is able in all. */
+  private Site provisionalCandidate() {
+    for (Site site : Site.values()) {
+      if (leadsAny(site) && !able(site) && (site == provisional || !leadsAny(site.other()))) {
+        return site;
+      }
+    }
+    return candidate();
   }
 
   /** A provisional choice is kept once it leads a lane, and so may be trading. */
@@ -242,7 +249,13 @@ final class TieBreak {
   }
 
   private boolean leadsAny(Site site) {
-    return lanes.stream().anyMatch(lane -> leads(lane, lane.peers[site.ordinal()]));
+    for (int i = 0; i < lanes.size(); i++) {
+      Peer peer = lanes.get(i).peers[site.ordinal()];
+      if (peer.active() && leads(lanes.get(i), peer)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean aloneInALane(Site site) {

@@ -41,7 +41,7 @@ public final class Witness implements Agent {
         LogStore store = new LogStore(environment, limits, lane, null);
         lanes.add(new Member(environment, config, lane, null, seat, store));
       }
-      tieBreak.start(config.logNodes());
+      tieBreak.start();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -112,7 +112,7 @@ class SplitScriptsTest {
 
   @Seeds
   void choiceComesBackAfterALapseIfTheOtherSiteIsFarBehind(long seed) {
-    Script script = longSplitOnNarrowLinks(seed);
+    Script script = longSplitOnNarrowLinks(seed, true);
     Site chosen = tradersSince(script, script.nowNs() - SECOND_NS).get(0);
 
     script.network.hiccup(Names.logNode(chosen), Names.WITNESS, 260 * MILLISECOND_NS);
@@ -126,7 +126,7 @@ class SplitScriptsTest {
 
   @Seeds
   void siteThatMustCatchUpOverANarrowLinkKeepsTheChoiceMeanwhile(long seed) {
-    Script script = longSplitOnNarrowLinks(seed);
+    Script script = longSplitOnNarrowLinks(seed, true);
     Site chosen = tradersSince(script, script.nowNs() - SECOND_NS).get(0);
     int choices = script.node(Names.WITNESS).alarms().size();
 
@@ -138,17 +138,39 @@ class SplitScriptsTest {
     assertThat(tradersSince(script, script.nowNs() - SECOND_NS)).containsExactly(chosen.other());
   }
 
-  private static Script longSplitOnNarrowLinks(long seed) {
+  @Seeds
+  void siteThatWasNotChosenHasKeptUpAndTakesOverAtOnce(long seed) {
+    Script script = longSplitOnNarrowLinks(seed, false);
+    Site chosen = tradersSince(script, script.nowNs() - SECOND_NS).get(0);
+    int choices = script.node(Names.WITNESS).alarms().size();
+
+    script.powerOff(60_000, Names.worker(chosen, 1));
+    script.runMs(1500);
+    assertThat(tradersSince(script, script.nowNs() - SECOND_NS / 2))
+        .containsExactly(chosen.other());
+    script.runMs(6500);
+
+    assertThat(script.node(Names.WITNESS).alarms()).as("choices").hasSize(choices + 1);
+  }
+
+  /** With {@code behind}, the site that is not chosen has been away for most of the split. */
+  private static Script longSplitOnNarrowLinks(long seed, boolean behind) {
     Setting setting = new Setting(seed);
     setting.marketNs = 60 * SECOND_NS;
     setting.logMemoryBytes = 4 << 20;
     setting.maxAgeNs = 500 * MILLISECOND_NS;
     Script script = new Script(setting);
     script.network.cut(NORTH_LOG, SOUTH_LOG);
-    script.runMs(10_000);
+    script.runMs(1000);
+    Site other = tradersSince(script, script.nowNs() - SECOND_NS / 2).get(0).other();
+    if (behind) {
+      script.node(Names.logNode(other)).pause();
+    }
+    script.runMs(behind ? 13_000 : 9000);
     for (String log : List.of(NORTH_LOG, SOUTH_LOG)) {
       script.network.throttle(Names.WITNESS, log, 400_000);
     }
+    script.node(Names.logNode(other)).resume();
     script.runMs(1000);
     return script;
   }

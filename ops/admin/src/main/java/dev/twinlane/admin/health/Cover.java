@@ -250,15 +250,15 @@ public record Cover(Topology topology, String node, Survey survey) {
 
   private static boolean stopsTakeover(Trouble trouble) {
     return switch (trouble.kind()) {
-      case QUOTA_HALF_USED,
-          TIE_BROKEN,
-          UNVOUCHED,
-          ARCHIVE_DAMAGED,
-          ARCHIVE_FILLING,
-          ARCHIVE_FULL,
-          LOG_UNREAD ->
+      case QUOTA_HALF_USED, TIE_BROKEN, UNVOUCHED, ARCHIVE_DAMAGED, ARCHIVE_FILLING, ARCHIVE_FULL ->
           false;
-      case OUT_OF_TOUCH, DISK_STALLED, LOG_DAMAGED, QUOTA_REACHED, IN_MAINTENANCE, DISK_FULL ->
+      case OUT_OF_TOUCH,
+          DISK_STALLED,
+          LOG_DAMAGED,
+          LOG_UNREAD,
+          QUOTA_REACHED,
+          IN_MAINTENANCE,
+          DISK_FULL ->
           true;
     };
   }

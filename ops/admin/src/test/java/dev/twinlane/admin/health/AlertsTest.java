@@ -67,6 +67,12 @@ class AlertsTest {
   }
 
   @Test
+  void siteThatHasNotReadItsLogBackMakesTheOtherIndispensable() {
+    members.put("north.log", member("follower", Trouble.of(Trouble.Kind.LOG_UNREAD, "")));
+    assertThat(alerts()).containsExactly("SiteCannotBeLost south");
+  }
+
+  @Test
   void vouchingIsAskedForOnlyWhileTradingWaitsForIt() {
     members.put("north.log", member("recovering", Trouble.of(Trouble.Kind.UNVOUCHED, "")));
     assertThat(alerts()).contains("MemberRecovering north.log");

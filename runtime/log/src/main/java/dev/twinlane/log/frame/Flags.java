@@ -61,6 +61,12 @@ public final class Flags {
   /** The sender hears some log node of the other site, of this lane or not. */
   public static final int HEARS_SITE = 1 << 21;
 
+  /** The sender has yet to read back entries of which the witness still has a copy. */
+  public static final int UNREAD = 1 << 22;
+
+  /** The sender's disk works, but so slowly that the witness may fill before it has caught up. */
+  public static final int CRAWLS = 1 << 23;
+
   private Flags() {}
 
   public static int when(boolean condition, int flag) {
