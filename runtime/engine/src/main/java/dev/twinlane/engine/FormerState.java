@@ -53,25 +53,28 @@ final class FormerState implements OldState {
 
   private static void copy(NamedState from, NamedState to) {
     if (from.shape().equals(to.shape())) {
-      Region.copy(from.words(), to.words());
+      copyWords(from, to);
       return;
     }
     switch (to.shape().kind()) {
       case TABLE -> copyTable(from, to);
       case MAP -> copyMap(from, to);
       case RING -> copyRing(from.shape().asRing(from.words()), to.shape().asRing(to.words()));
-      default -> Region.copy(from.words(), to.words());
+      default -> copyWords(from, to);
     }
+  }
+
+  private static void copyWords(NamedState from, NamedState to) {
+    to.region().copyColumn(0, 1, from.region(), 0, 1);
   }
 
   private static void copyTable(NamedState from, NamedState to) {
     List<String> before = from.shape().fields();
     List<String> after = to.shape().fields();
-    long rows = Math.min(from.shape().size(), to.shape().size());
     for (int field = 0; field < after.size(); field++) {
       int source = before.indexOf(after.get(field));
-      for (long row = 0; source >= 0 && row < rows; row++) {
-        to.words().set(row * after.size() + field, from.words().get(row * before.size() + source));
+      if (source >= 0) {
+        to.region().copyColumn(field, after.size(), from.region(), source, before.size());
       }
     }
   }

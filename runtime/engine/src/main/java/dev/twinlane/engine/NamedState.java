@@ -13,9 +13,9 @@ public final class NamedState {
 
   private final String name;
   private final StateShape shape;
-  private final LongArray words;
+  private final Region words;
 
-  NamedState(String name, StateShape shape, LongArray words) {
+  NamedState(String name, StateShape shape, Region words) {
     this.name = name;
     this.shape = shape;
     this.words = words;
@@ -23,6 +23,10 @@ public final class NamedState {
 
   public String name() {
     return name;
+  }
+
+  Region region() {
+    return words;
   }
 
   public StateShape shape() {

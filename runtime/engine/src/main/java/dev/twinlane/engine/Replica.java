@@ -300,6 +300,11 @@ public final class Replica implements Stateful {
     return ledger.memory.bytes();
   }
 
+  /** Returns whether a change is still copying its state. {@link #hash} would wait for that. */
+  public boolean isFilling() {
+    return ledger.memory.isFilling();
+  }
+
   public long hash() {
     return memory().hash();
   }

@@ -14,7 +14,7 @@ import java.util.Optional;
 /**
  * One attempt to put a replica under another deployment. Until {@link #keep}, the old replica is
  * unharmed. If the code lays its state out as before, the two share the memory and nothing is
- * copied; otherwise the new one gets a memory of its own.
+ * copied; otherwise the new one gets a memory of its own, which it can use while that is filled.
  */
 final class Revision {
   private final Replica old;
@@ -91,8 +91,7 @@ final class Revision {
 
   private void tryOnCopy() {
     Strategy code = materials.code().get();
-    Memory memory = new Memory(Replica.memoryBytes(next));
-    old.runner().flush();
+    Memory memory = Memory.toFillFrom(old.memory(), Replica.memoryBytes(next));
     new Ledger(next, memory).copyFrom(old.ledger());
     made = new Replica(next, position, code, memory);
     bug = made.declare(materials.data()).or(this::copyState).or(() -> settleIn(next.stateBytes()));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.engine.artifact.ArtifactFinder;
 import dev.twinlane.engine.sandbox.StrategyCode;
+import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -23,6 +24,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Operators change strategy 0 at chosen moments. */
 class ChangeScriptsTest {
   private static final int ALL = Setting.KINDS.size();
+  private static final int MARKET_MAKER = Setting.KINDS.indexOf("market-maker");
+  private static final List<String> WORKERS = List.of(Script.NORTH_WORKER, Script.SOUTH_WORKER);
 
   private static String refusal(Script script, Entry entry) {
     AdminMessage command = new AdminMessage.Command(List.of(Entry.CODEC.toBytes(entry)));
@@ -54,19 +57,60 @@ class ChangeScriptsTest {
     assertThat(script.count("cancelled")).isZero();
   }
 
-  /** Holding the workers' background threads for a second stands in for copying a GiB. */
+  /** Holding the workers' background threads for two seconds stands in for copying 2 GiB. */
+  @Seeds
+  void changeThatCopiesALargeStateCancelsNothing(long seed) {
+    Script script = new Script(Setting.northTrades(seed));
+    Entry.Change change = grow(script, MARKET_MAKER);
+    WORKERS.forEach(worker -> script.node(worker).stallDisk(true));
+    script.command(change);
+    for (String worker : WORKERS) {
+      FakeNode node = script.node(worker);
+      node.stallDisk(false);
+      script.runUntil(() -> node.notes().stream().anyMatch(note -> note.contains("is copied")));
+      node.stallDisk(true);
+    }
+    script.runMs(500);
+    long copyingNs = script.nowNs();
+    long agreed = agreedPosition(script);
+    script.runMs(1500);
+    assertThat(agreedPosition(script)).as("no hash while the copy is held").isEqualTo(agreed);
+    assertThat(script.tap.sentSince(copyingNs))
+        .anyMatch(seen -> seen.order().strategy == MARKET_MAKER);
+
+    WORKERS.forEach(worker -> script.node(worker).stallDisk(false));
+    script.finish();
+    assertThat(agreedPosition(script)).isGreaterThan(agreed);
+    assertThat(script.count("cancelled")).isZero();
+  }
+
+  /** Holding the background threads for a second stands in for code that converts a large state. */
   @Test
-  @ExpectedToFail("COPY: both twins stop at a change that copies the state, so its intents expire")
-  void changeThatCopiesALargeStateCancelsNothing() {
+  @ExpectedToFail("COPY: a long onUpgrade or a large map's new capacity stops both twins")
+  void changeThatTakesLongToMakeCancelsNothing() {
     Script script = new Script(Setting.northTrades(1));
-    List<String> workers = List.of(Script.NORTH_WORKER, Script.SOUTH_WORKER);
-    workers.forEach(worker -> script.node(worker).stallDisk(true));
+    WORKERS.forEach(worker -> script.node(worker).stallDisk(true));
     script.command(script.change(draft -> draft.stateBytes += 4096));
     script.runMs(1000);
-    workers.forEach(worker -> script.node(worker).stallDisk(false));
+    WORKERS.forEach(worker -> script.node(worker).stallDisk(false));
     script.runMs(1000);
 
     assertThat(script.count("cancelled")).isZero();
+  }
+
+  private static Entry.Change grow(Script script, int strategy) {
+    Deployment first = script.stage.plan.deployments().get(strategy);
+    return new Entry.Change(
+        Entry.Change.Action.REVISE, first.with(draft -> draft.stateBytes += 4096), 1, "kim");
+  }
+
+  private static long agreedPosition(Script script) {
+    return script.lane(Script.SOUTH_LOG).strategies().stream()
+        .filter(one -> one.strategy() == MARKET_MAKER)
+        .findAny()
+        .orElseThrow()
+        .twins()
+        .agreedPosition();
   }
 
   @Seeds

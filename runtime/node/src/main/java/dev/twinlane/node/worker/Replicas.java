@@ -43,6 +43,7 @@ final class Replicas implements Agent {
   private final ArtifactCache artifacts;
   private final ReplicaLoader loader;
   private final Reviser reviser;
+  private final Background filling;
   private final FaultTraces faultTraces;
   private final Replay replay;
   private final HashPublisher hashes;
@@ -86,6 +87,7 @@ final class Replicas implements Agent {
             (slot, kept) -> run(slot, kept, true));
     replay = new Replay(environment, seat.logEndpoint(topology), settings, hooks, events);
     hashes = new HashPublisher(seat.site(), means.proposer());
+    filling = environment.bulkBackground("fill");
     faultTraces = new FaultTraces(environment, background);
     reviser =
         new Reviser(environment, artifacts, background, this::exchangeTimeNs, this::onReturned);
@@ -264,10 +266,22 @@ final class Replicas implements Agent {
     Memory former = Objects.requireNonNull(slot.tracked).follow(replica);
     if (!former.equals(replica.memory())) {
       loader.free(former, () -> {});
-      // So that a restart need not repeat the copy.
-      snapshots.take(slot.strategy());
+      fill(slot, replica.memory());
     }
     replay(slot, replica);
+  }
+
+  /** The replica trades meanwhile, but has no hash to compare and cannot be saved. */
+  private void fill(ReplicaSlot slot, Memory memory) {
+    environment.note(slot.deployment.name() + " goes on while its state is copied");
+    Runnable job = memory.filler();
+    filling.submit(
+        () -> {
+          job.run();
+          return slot.strategy();
+        },
+        // So that a restart need not repeat the copy.
+        snapshots::take);
   }
 
   private void replay(ReplicaSlot slot, Replica replica) {
@@ -319,7 +333,7 @@ final class Replicas implements Agent {
   }
 
   private void onCheckpoint(ReplicaSlot slot, Replica replica, long nowNs) {
-    if (slot.condemned) {
+    if (slot.condemned || replica.isFilling()) {
       return;
     }
     letGoOfOlderState(slot, replica);

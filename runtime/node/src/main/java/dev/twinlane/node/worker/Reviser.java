@@ -147,7 +147,7 @@ final class Reviser {
       answer.accept(new AdminMessage.Answer("its replica is not ready", true));
       return true;
     }
-    if (slot.busy() || slot.replica().stoppedBy().isPresent()) {
+    if (slot.busy() || slot.replica().stoppedBy().isPresent() || slot.replica().isFilling()) {
       return false;
     }
     Replica replica = slot.replica();

@@ -73,7 +73,7 @@ final class WorkerReport {
                 new AdminMessage.ReplicaStatus(
                     slot.strategy(),
                     replica.position(),
-                    withPositions ? replica.hash() : 0,
+                    withPositions && !replica.isFilling() ? replica.hash() : 0,
                     replica.bytes(),
                     replica.outbox().size(),
                     slot.right.emitting(),

@@ -168,7 +168,7 @@ final class SnapshotPass extends Pass {
 
   /** Takes the position, the hash and the content at one instant, so they cannot disagree. */
   private boolean freeze(FrozenView frozen) {
-    if (!memory.equals(source.memory())) {
+    if (!memory.equals(source.memory()) || memory.isFilling()) {
       return false;
     }
     if (!memory.damage().isEmpty()) {
