@@ -144,11 +144,20 @@ final class LocalCluster implements AutoCloseable {
 
   /** Starts a node with the command line that {@code printer} gives. */
   void start(String printer, String node) throws IOException {
+    start(printer, node, "");
+  }
+
+  /** Likewise, with JVM options that override the node's own. */
+  void start(String printer, String node, String options) throws IOException {
     String line = printer + " " + node + " --cluster " + Setup.nodeDirectory(directory, node);
     Path script =
         Files.writeString(
             directory.resolve(node + ".sh"), "exec " + Outcome.of(line, directory).succeeded());
-    start(node, new ProcessBuilder("sh", script.toString()));
+    ProcessBuilder process = new ProcessBuilder("sh", script.toString());
+    if (!options.isEmpty()) {
+      process.environment().put("_JAVA_OPTIONS", options);
+    }
+    start(node, process);
   }
 
   private void start(String node, ProcessBuilder process) throws IOException {

@@ -1,6 +1,7 @@
 package dev.twinlane.desk;
 
 import dev.twinlane.admin.client.Basis;
+import dev.twinlane.admin.client.SnapshotOrder;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.desk.http.Reply;
@@ -110,9 +111,9 @@ public record ControlRoutes(Desk desk) {
   private Reply snapshot(Snapshot body, String user) throws IOException {
     Duration timeout = Timeouts.of(body.timeoutSeconds, 10);
     Workers workers = Workers.named(body.target, desk.config().topology());
-    desk.operator()
-        .commandAllLanes(new Entry.TakeSnapshots(workers.site(), workers.worker(), user), timeout);
-    return Reply.message("Snapshots are ordered on " + body.target + ".");
+    Entry.TakeSnapshots order = new Entry.TakeSnapshots(workers.site(), workers.worker(), user);
+    String note = SnapshotOrder.give(desk.operator(), order, timeout);
+    return Reply.message("Snapshots are ordered on " + body.target + "." + note);
   }
 
   private Reply siteGone(SiteGone body, String user, Sight sight) throws IOException {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +49,13 @@ public final class Replica implements Stateful {
    * @param problem why it would fault the strategy, or empty
    * @param fate which state it keeps, adds and drops
    * @param holdings the positions that it would leave, if it sets them
+   * @param copies whether it needs a new memory
    */
-  public record Rehearsal(String problem, String fate, List<Holding> holdings) {}
+  public record Rehearsal(String problem, String fate, List<Holding> holdings, boolean copies) {
+    public static Rehearsal failed(String problem) {
+      return new Rehearsal(problem, "", List.of(), false);
+    }
+  }
 
   Replica(Deployment deployment, long position, Strategy code, Memory memory) {
     this.deployment = deployment;
@@ -249,15 +255,20 @@ public final class Replica implements Stateful {
    * replica or its replayer.
    */
   public Replica revise(Artifacts materials) {
+    return revise(materials, Memory::toLoad);
+  }
+
+  /** Likewise, where {@code room} gives an unused memory of some size, if one is needed. */
+  public Replica revise(Artifacts materials, LongFunction<Memory> room) {
     Entry.Change change = stoppedBy().orElseThrow();
-    Revision revision = new Revision(this, change.action(), change.deployment(), materials);
+    Revision revision = new Revision(this, change.action(), change.deployment(), materials, room);
     stoppedBy = null;
     return revision.keep();
   }
 
   /** Tries a change on the present state, which stays as it is. Slow, like {@link #revise}. */
   public Rehearsal rehearse(Entry.Change.Action action, Deployment next, Artifacts materials) {
-    return new Revision(this, action, next, materials).discard();
+    return new Revision(this, action, next, materials, Memory::toLoad).discard();
   }
 
   void apply(Entry.Change change) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongFunction;
 
 /**
  * One attempt to put a replica under another deployment. Until {@link #keep}, the old replica is
@@ -21,6 +22,7 @@ final class Revision {
   private final Entry.Change.Action action;
   private final Deployment next;
   private final Artifacts materials;
+  private final LongFunction<Memory> room;
   private final FormerState former;
   private final boolean started;
   private final boolean upgrade;
@@ -36,7 +38,13 @@ final class Revision {
    * Does all the work but the last writes. Slow. If the machine lacks memory, it throws and leaves
    * no trace.
    */
-  Revision(Replica old, Entry.Change.Action action, Deployment next, Artifacts materials) {
+  Revision(
+      Replica old,
+      Entry.Change.Action action,
+      Deployment next,
+      Artifacts materials,
+      LongFunction<Memory> room) {
+    this.room = room;
     this.old = old;
     this.next = next;
     this.action = action;
@@ -91,7 +99,7 @@ final class Revision {
 
   private void tryOnCopy() {
     Strategy code = materials.code().get();
-    Memory memory = Memory.toFillFrom(old.memory(), Replica.memoryBytes(next));
+    Memory memory = room.apply(Replica.memoryBytes(next)).fillFrom(old.memory());
     new Ledger(next, memory).copyFrom(old.ledger());
     made = new Replica(next, position, code, memory);
     bug = made.declare(materials.data()).or(this::copyState).or(() -> settleIn(next.stateBytes()));
@@ -163,7 +171,8 @@ final class Revision {
             bug.map(thrown -> step + " " + Runner.describe(thrown))
                 .orElseGet(this::unusedParameters),
             former.fate(made.state()),
-            setsPositions() ? made.holdings() : List.of());
+            setsPositions() ? made.holdings() : List.of(),
+            !sharesMemory());
     release();
     return outcome;
   }

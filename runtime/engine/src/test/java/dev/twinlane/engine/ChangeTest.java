@@ -283,7 +283,10 @@ class ChangeTest implements Replayer.Listener {
     assertThat(upgrade)
         .isEqualTo(
             new Replica.Rehearsal(
-                "", "state kept [ring, map, table], new [ticks], dropped [ticks]", List.of()));
+                "",
+                "state kept [ring, map, table], new [ticks], dropped [ticks]",
+                List.of(),
+                true));
     assertThat(good.problem()).isEmpty();
     assertThat(bad.problem()).isEqualTo("onReconfigure threw java.lang.ArithmeticException");
     assertThat(replica.hash()).isEqualTo(hash);

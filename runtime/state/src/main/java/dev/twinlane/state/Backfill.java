@@ -64,7 +64,7 @@ final class Backfill {
       if (pages.compareAndSet(page, EMPTY, FILLING)) {
         fillOrSpoil(page);
       } else {
-        Thread.yield();
+        Thread.onSpinWait();
       }
     }
   }

@@ -22,7 +22,7 @@ final class BackfillTest {
       source.putLong(at, random.nextLong());
     }
     Memory eager = new Memory(BYTES + 1000);
-    Memory lazy = Memory.toFillFrom(source, eager.bytes());
+    Memory lazy = Memory.toLoad(eager.bytes()).fillFrom(source);
     for (int i = 0; i < 20; i++) {
       assertThat(lazy.getLong(Owner.anyOffset(lazy, random))).isZero();
     }
@@ -64,7 +64,7 @@ final class BackfillTest {
   @Test
   void damageInTheSourceSpoilsTheCopy() {
     Memory source = new Memory(16_384);
-    Memory copy = Memory.toFillFrom(source, source.bytes());
+    Memory copy = Memory.toLoad(source.bytes()).fillFrom(source);
     copy.copyLater(new Memory.Copy(0, 8, 0, 8, 2048));
     Block block = source.retain();
     block.put(9000, 3);
@@ -76,7 +76,7 @@ final class BackfillTest {
   @Test
   void bothMemoriesMayBeFreedBeforeTheSweepRuns() {
     Memory source = new Memory(BYTES);
-    Memory copy = Memory.toFillFrom(source, BYTES);
+    Memory copy = Memory.toLoad(BYTES).fillFrom(source);
     copy.copyLater(new Memory.Copy(0, 8, 0, 8, BYTES / 8));
     Runnable sweep = copy.filler();
     source.free();

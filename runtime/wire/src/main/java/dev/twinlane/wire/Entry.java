@@ -47,7 +47,8 @@ public sealed interface Entry {
               Abandon.class,
               Commanded.class,
               EndHalts.class,
-              Maintenance.class));
+              Maintenance.class,
+              LoneStateCopied.class));
 
   /** Moves log time on and fires timers. It also records where both inputs continue. */
   record Clock(long timeNs, long nextFeedSequence, long nextReportSequence) implements Entry {}
@@ -295,6 +296,12 @@ public sealed interface Entry {
    * replica at {@code site} count as agreed until it holds a trusted snapshot from here on.
    */
   record TrustAlone(int strategy, Site site) implements Entry {}
+
+  /**
+   * A replica is about to start from state that only its twin vouches for. That the two agree from
+   * here on says nothing of what came before.
+   */
+  record LoneStateCopied(int strategy) implements Entry {}
 
   /** A retired strategy runs nowhere, and the log that could rebuild it is gone from both sites. */
   record Abandon(int strategy) implements Entry {}

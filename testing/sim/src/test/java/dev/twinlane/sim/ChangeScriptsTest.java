@@ -9,6 +9,7 @@ import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.AdminMessage.Prepare.Scrutiny;
 import dev.twinlane.node.link.DataMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Draft;
@@ -16,6 +17,7 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Report;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -96,6 +98,45 @@ class ChangeScriptsTest {
     script.runMs(1000);
 
     assertThat(script.count("cancelled")).isZero();
+  }
+
+  @Seeds
+  void changeCopiesIntoTheMemoryThatWasReadied(long seed) {
+    Script script = new Script(Setting.northTrades(seed));
+    Entry.Change change = grow(script, MARKET_MAKER);
+    assertThat(prepare(script, change.deployment(), Scrutiny.COPY))
+        .isEqualTo(AdminMessage.Answer.DONE);
+    long agreed = agreedPosition(script);
+    script.command(change);
+    script.runMs(1500);
+    assertThat(agreedPosition(script)).isGreaterThan(agreed);
+    script.finish();
+  }
+
+  @Test
+  void dataSetThatIsToReplaceAnotherCountsInItsPlace() {
+    Script script = new Script(Setting.northTrades(1));
+    attach(script);
+    script.runMs(1000);
+    long formerBytes = script.worker(Script.NORTH_WORKER).dataBytes();
+    for (long bytes : new long[] {100, formerBytes + 1}) {
+      byte[] data = new byte[(int) bytes];
+      script.submit(
+          new Entry.TakeSnapshots(Site.SOUTH, 0), new Operator.Files(List.of(), List.of(data)));
+      Deployment next =
+          script
+              .change(draft -> draft.data.put(Juggler.NOISE, StrategyCode.hash(data)))
+              .deployment();
+      prepare(script, next, Scrutiny.LOAD);
+      script.runMs(1000);
+      assertThat(script.worker(Script.NORTH_WORKER).dataBytes())
+          .isEqualTo(Math.max(formerBytes, bytes));
+    }
+  }
+
+  private static AdminMessage prepare(Script script, Deployment next, Scrutiny scrutiny) {
+    return script.ask(
+        "north.worker1/0", new AdminMessage.Prepare(next, Optional.empty(), scrutiny));
   }
 
   private static Entry.Change grow(Script script, int strategy) {

@@ -138,6 +138,22 @@ public final class StrategyClient {
         patience);
   }
 
+  /** Has both workers ready the memory that a change will copy into. It can do without. */
+  public void readyCopy(Deployment next) throws IOException {
+    AdminMessage request = new AdminMessage.Prepare(next, Optional.empty(), Scrutiny.COPY);
+    Duration patience = patience(next.stateBytes());
+    Parallel.map(
+        workersInReach(),
+        endpoint -> {
+          try {
+            operator.ask(endpoint, AdminMessage.SERVICE, AdminMessage.CODEC, request, patience);
+            return true;
+          } catch (IOException silent) {
+            return false;
+          }
+        });
+  }
+
   /** Returns what its lane can still take. */
   public LaneRoom laneRoom() throws IOException {
     return new LaneRoom(

@@ -5,6 +5,7 @@ import dev.twinlane.admin.placement.Planner;
 import dev.twinlane.engine.SavedState;
 import dev.twinlane.node.admin.AdminMessage;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -19,14 +20,15 @@ final class Growth {
   }
 
   /**
-   * Returns whether a step names one more data set. A saved state is left out, since it goes again
-   * at once.
+   * Returns whether a step names a data set that is new to it. A saved state is left out, since it
+   * goes again at once.
    */
   static boolean addsData(Step step) {
     AdminMessage.Description before = step.before();
-    Set<String> had = before == null ? Set.of() : before.deployment().data().keySet();
-    return step.next().data().keySet().stream()
-        .anyMatch(name -> !had.contains(name) && !name.equals(SavedState.DATA_SET));
+    Collection<String> had = before == null ? Set.of() : before.deployment().data().values();
+    return step.next().data().entrySet().stream()
+        .anyMatch(
+            set -> !had.contains(set.getValue()) && !set.getKey().equals(SavedState.DATA_SET));
   }
 
   /**

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /** Takes some steps: it tries them all before it logs any, and then logs a few at a time. */
@@ -30,6 +31,12 @@ final class Rollout {
    * until its turn. So a lane of a worker gets only this many changes at once.
    */
   private static final int CHANGES_AT_ONCE = 8;
+
+  /** The kernel supplies a smaller memory in a few milliseconds. */
+  private static final long LARGE_STATE_BYTES = 32 << 20;
+
+  /** The strategies whose rehearsal has shown that a large state is to be copied. */
+  private final Set<String> largeCopies = ConcurrentHashMap.newKeySet();
 
   private final Roster roster;
   private final String who;
@@ -103,6 +110,9 @@ final class Rollout {
         throw new BadInputException(
             step.name() + " is unchanged, since in a dry run " + rehearsal.problem());
       }
+      if (rehearsal.copies() && step.next().stateBytes() >= LARGE_STATE_BYTES) {
+        largeCopies.add(step.name());
+      }
       String whose = steps.size() == 1 ? "" : " for " + step.name();
       Outcome passed = Outcome.of("The dry run passed" + whose + ": " + rehearsal.fate() + ".");
       if (step.action() != Entry.Change.Action.SET_POSITIONS) {
@@ -129,6 +139,7 @@ final class Rollout {
       log(fresh);
       fresh.forEach(step -> outcomes.add(deployed(step)));
       for (List<Step> wave : waves()) {
+        Parallel.map(wave, this::readyCopy);
         log(wave);
         outcomes.addAll(Parallel.map(wave, step -> changed(step, done)));
       }
@@ -177,11 +188,21 @@ final class Rollout {
     Map<Integer, List<Step>> waves = new TreeMap<>();
     for (Step step : steps) {
       if (step.before() != null) {
-        int turn = counts.merge(List.of(step.next().lane(), step.worker()), 1, Integer::sum) - 1;
+        // A worker has room for one large state twice, and not for several.
+        int places = largeCopies.contains(step.name()) ? CHANGES_AT_ONCE : 1;
+        int turn =
+            counts.merge(List.of(step.next().lane(), step.worker()), places, Integer::sum) - places;
         waves.computeIfAbsent(turn / CHANGES_AT_ONCE, any -> new ArrayList<>()).add(step);
       }
     }
     return waves.values();
+  }
+
+  private Step readyCopy(Step step) throws IOException {
+    if (largeCopies.contains(step.name())) {
+      roster.client(step).readyCopy(step.next());
+    }
+    return step;
   }
 
   private void log(List<Step> some) throws IOException {

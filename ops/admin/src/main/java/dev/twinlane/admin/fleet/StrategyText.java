@@ -4,6 +4,8 @@ import dev.twinlane.admin.client.Aged;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.admin.health.Health;
+import dev.twinlane.admin.health.LoneState;
 import dev.twinlane.admin.health.RiskHealth;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.node.admin.AdminMessage;
@@ -22,11 +24,12 @@ public final class StrategyText {
   public static Outcome show(Roster roster, String selection) throws IOException {
     return Outcome.join(
         Parallel.map(
-            roster.select(selection), one -> show(roster.client(one), one.risk(), roster.symbols)));
+            roster.select(selection), one -> show(roster.client(one), one, roster.symbols)));
   }
 
-  private static Outcome show(StrategyClient client, RiskHealth risk, SymbolNames symbols)
-      throws IOException {
+  private static Outcome show(
+      StrategyClient client, Health.StrategyHealth health, SymbolNames symbols) throws IOException {
+    RiskHealth risk = health.risk();
     AdminMessage.Description logged = client.describe();
     Aged<AdminMessage.Books> freshest = client.freshest(logged);
     AdminMessage.Books books = freshest.value();
@@ -38,6 +41,10 @@ public final class StrategyText {
     String state = risk.restraints().isEmpty() ? "active" : String.join(", ", risk.restraints());
     lines.add(line(deployment.name(), deployment.retired() ? "retired" : state));
     risk.describeHalts().forEach(halt -> lines.add(line("HALTED", halt)));
+    String doubt = LoneState.doubt(health);
+    if (!doubt.isEmpty()) {
+      lines.add(line(LoneState.HASHES, doubt));
+    }
     lines.add(line("last", what + who + " at position " + now.position()));
     if (!deployment.retired()) {
       lines.add(line("code", deployment.className() + " in jar " + deployment.jarHash()));

@@ -36,7 +36,8 @@ public record Cover(Topology topology, String node, Survey survey) {
   /** Returns the endpoints whose copies the node's absence leans on. */
   public List<String> keepers() {
     if (Names.workerOf(node) > 0) {
-      return List.of();
+      Site other = Names.siteOf(node).orElseThrow().other();
+      return ClusterConfig.endpointsOf(topology, Names.worker(other, Names.workerOf(node)));
     }
     return lanes(topology, node).stream()
         .flatMap(
@@ -49,6 +50,10 @@ public record Cover(Topology topology, String node, Survey survey) {
   public List<String> unread() {
     List<String> obstacles = new ArrayList<>();
     for (String endpoint : keepers()) {
+      WorkerStatus twin = survey.workers().get(endpoint);
+      if (twin != null && twin.snapshots().unread() > 0) {
+        obstacles.add(endpoint + " is still reading its snapshots back");
+      }
       LaneStatus view = survey.lanes().get(endpoint);
       if (view != null) {
         view.member().troubles().stream()

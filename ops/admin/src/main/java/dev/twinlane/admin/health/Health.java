@@ -62,7 +62,7 @@ public record Health(
    * @param trading whether its state is {@link StrategyState#TRADING}
    * @param canSend whether a site could send its orders now, if it made any
    * @param standbyLagNs -1 if it has no standby
-   * @param hashes "agree", "differ" or "unchecked"
+   * @param hashes "agree", "differ", "unchecked" or {@link LoneState#HASHES}
    * @param unacknowledged how many of its intents that were cancelled unsent nobody has
    *     acknowledged
    * @param code the start of its jar's hash, or empty if it is retired

@@ -45,6 +45,7 @@ public final class StatusText {
         .forEach((how, group) -> lines.add(format("%-8s %s", how, names(group))));
     addGroups(
         lines, strategies, "faulted", s -> s.state() == StrategyState.FAULTED ? s.detail() : "");
+    addGroups(lines, strategies, LoneState.HASHES, LoneState::doubt);
     addGroups(lines, strategies, "away", StrategyHealth::away);
     groups(strategies, s -> s.risk().describeHalts())
         .forEach((halt, group) -> lines.add(format("halt     %s: %s", names(group), halt)));

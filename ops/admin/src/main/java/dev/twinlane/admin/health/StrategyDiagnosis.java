@@ -48,7 +48,7 @@ final class StrategyDiagnosis {
         status.strategy(),
         status.name(),
         verdict.state,
-        detail(verdict, status, risk),
+        withDoubt(detail(verdict, status, risk), status),
         lane,
         status.worker(),
         status.movingTo(),
@@ -59,7 +59,7 @@ final class StrategyDiagnosis {
         status.trading(),
         status.standbyReady(),
         status.twins().standbyLagNs(),
-        status.twins().hashes().name().toLowerCase(Locale.ROOT),
+        hashes(status),
         status.twins().agreedPosition(),
         status.cancelledUnsent(),
         status.mishaps().unacknowledged(),
@@ -68,6 +68,19 @@ final class StrategyDiagnosis {
         stopped,
         waiting,
         risk);
+  }
+
+  private static boolean isCopied(StrategyStatus status) {
+    return status.mishaps().loneStateCopied() && !status.stopped().equals("retired");
+  }
+
+  private static String hashes(StrategyStatus status) {
+    String verdict = status.twins().hashes().name().toLowerCase(Locale.ROOT);
+    return isCopied(status) && !verdict.equals("differ") ? LoneState.HASHES : verdict;
+  }
+
+  private static String withDoubt(String detail, StrategyStatus status) {
+    return isCopied(status) ? (detail.isEmpty() ? "" : detail + "; ") + LoneState.DOUBT : detail;
   }
 
   /** A strategy has one state, so its detail names whatever else would keep it from trading. */

@@ -177,6 +177,11 @@ public final class Metrics {
         "Rebuilds because its replicas differed.",
         logged,
         s -> s.mishaps().mismatches());
+    out.gauge(
+        "strategy_state_copied",
+        "Whether its replicas descend from state that no twin has checked.",
+        logged,
+        s -> bit(s.mishaps().loneStateCopied()));
     var strategies = by(health.strategies(), one -> strategy(one.name()));
     out.gauge(
         "strategy_trading", "Whether its state is trading.", strategies, s -> bit(s.trading()));

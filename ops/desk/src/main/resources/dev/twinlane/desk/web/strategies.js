@@ -27,7 +27,7 @@ const ACTIONS = {
   runaway: [resume, "Reset…"],
   paused: [resume, "Resume…"],
 };
-const HASH_TONES = { differ: "bad", unchecked: "unknown", agree: "good" };
+const HASH_TONES = { differ: "bad", copied: "warning", unchecked: "unknown", agree: "good" };
 
 const sound = (s) => (s.state === "trading" || s.state === "closed") && s.standbyReady;
 const needsAttention = (s) => s.state !== "retired" && !sound(s);

@@ -241,7 +241,9 @@ public sealed interface AdminMessage {
       /** It is new to its strategy, and must pass today's whole check. */
       ADMIT,
       /** It must also start, and have a use for each parameter. */
-      START
+      START,
+      /** Nothing. Its change will copy the state, so the worker readies a memory if it has room. */
+      COPY
     }
   }
 

@@ -12,6 +12,7 @@ import dev.twinlane.io.Since;
  * @param oldestCauseNs no such intent has an earlier cause
  * @param runPosition where the first cancellation stands since none was left unacknowledged, or 0
  * @param runIntents how many were cancelled from there on
+ * @param loneStateCopied whether both replicas descend from state that no twin has checked
  */
 public record Mishaps(
     long mismatches,
@@ -20,8 +21,9 @@ public record Mishaps(
     @Since(2) long unacknowledged,
     @Since(2) long oldestCauseNs,
     @Since(3) long runPosition,
-    @Since(3) long runIntents) {
-  public static final Mishaps NONE = new Mishaps(0, 0, 0, 0, 0, 0, 0);
+    @Since(3) long runIntents,
+    @Since(3) boolean loneStateCopied) {
+  public static final Mishaps NONE = new Mishaps(0, 0, 0, 0, 0, 0, 0, false);
 
   public Mishaps {
     runIntents = Math.max(runIntents, unacknowledged);
@@ -35,12 +37,33 @@ public record Mishaps(
         unacknowledged,
         oldestCauseNs,
         runPosition,
-        runIntents);
+        runIntents,
+        loneStateCopied);
+  }
+
+  public Mishaps withLoneStateCopied() {
+    return new Mishaps(
+        mismatches,
+        lastMismatchNs,
+        lastCancelledNs,
+        unacknowledged,
+        oldestCauseNs,
+        runPosition,
+        runIntents,
+        true);
   }
 
   public Mishaps withCancellation(long position, long timeNs, int intents, long causeNs) {
     return unacknowledged == 0
-        ? new Mishaps(mismatches, lastMismatchNs, timeNs, intents, causeNs, position, intents)
+        ? new Mishaps(
+            mismatches,
+            lastMismatchNs,
+            timeNs,
+            intents,
+            causeNs,
+            position,
+            intents,
+            loneStateCopied)
         : new Mishaps(
             mismatches,
             lastMismatchNs,
@@ -48,13 +71,21 @@ public record Mishaps(
             unacknowledged + intents,
             Math.min(oldestCauseNs, causeNs),
             runPosition,
-            runIntents + intents);
+            runIntents + intents,
+            loneStateCopied);
   }
 
   /** Acknowledges all but the latest {@code unseen}. */
   public Mishaps acknowledgedBut(long unseen) {
     long left = Math.max(0, Math.min(unacknowledged, unseen));
     return new Mishaps(
-        mismatches, lastMismatchNs, lastCancelledNs, left, oldestCauseNs, runPosition, runIntents);
+        mismatches,
+        lastMismatchNs,
+        lastCancelledNs,
+        left,
+        oldestCauseNs,
+        runPosition,
+        runIntents,
+        loneStateCopied);
   }
 }

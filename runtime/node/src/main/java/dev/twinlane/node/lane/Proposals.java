@@ -31,6 +31,7 @@ final class Proposals {
     MalformedException.check(
         entry instanceof Entry.Release
             || entry instanceof Entry.Halt
+            || entry instanceof Entry.LoneStateCopied
             || ((entry instanceof Entry.TrustAlone || entry instanceof Entry.Abandon)
                 && worker == 0)
             || (entry instanceof Entry.Hashes hashes && hashes.site() == site)

@@ -163,7 +163,10 @@ final class WorkerControls implements LinkHandler {
         hosted.agreement.agreed(),
         hosted.agreement.agreedHash(),
         new Control.Comparison(
-            hosted.agreement.alone(), state.gone == site.other(), hosted.agreement.differs()),
+            hosted.agreement.alone(),
+            state.gone == site.other(),
+            hosted.agreement.differs(),
+            hosted.mishaps.loneStateCopied()),
         hosted.held(site, worker),
         hosted.held(site.other()).trusted() >= Math.max(1, oldest - 1),
         log.firstPosition(),

@@ -79,8 +79,10 @@ public sealed interface Control {
    * @param agreedAlone the site whose hash alone counts as agreed, if the other had none to compare
    * @param twinGone whether the other site is declared gone
    * @param differs whether the strategy is suspended because its replicas differ
+   * @param copied whether the log holds a {@link Entry.LoneStateCopied} for it
    */
-  record Comparison(Optional<Site> agreedAlone, boolean twinGone, boolean differs) {}
+  record Comparison(
+      Optional<Site> agreedAlone, boolean twinGone, boolean differs, boolean copied) {}
 
   /**
    * What the log says of one strategy, as of {@code position}.

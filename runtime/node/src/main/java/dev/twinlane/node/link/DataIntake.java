@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes in one data set at a time, at a pace and off the agent's thread, and checks its hash. */
 public final class DataIntake implements Agent {
-  static final String MISMATCH = "its content does not match its hash";
+  public static final String MISMATCH = "its content does not match its hash";
 
   /** A transfer that has stood still this long gives way to another. */
   private static final long IDLE_NS = 3_000_000_000L;

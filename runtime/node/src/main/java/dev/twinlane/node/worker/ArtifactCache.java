@@ -26,10 +26,13 @@ import org.jspecify.annotations.Nullable;
 /** The jars and data sets that one lane of a worker has fetched. Its strategies share them. */
 final class ArtifactCache implements Agent {
   /** How long a file is kept that nothing uses, such as one whose entry is still to come. */
-  private static final long UNUSED_NS = 120_000_000_000L;
+  static final long UNUSED_NS = 120_000_000_000L;
 
   /** How long a data set is sent for after it was last missed. */
   private static final long WANTED_NS = 5_000_000_000L;
+
+  /** A replica that waits for one of its data sets asks for the others more often than this. */
+  private static final long JUST_NOW_NS = 1_000_000_000L;
 
   private final Environment environment;
   private final WorkerHooks hooks;
@@ -139,8 +142,12 @@ final class ArtifactCache implements Agent {
         : new Artifacts(() -> jar.createWarm(deployment, sets), sets);
   }
 
-  long dataBytes() {
-    return data.values().stream().mapToLong(held -> held.content.bytes()).sum();
+  /** Returns the size of those data sets here whose hashes pass a test. */
+  long dataBytes(Predicate<String> counts) {
+    return data.entrySet().stream()
+        .filter(held -> counts.test(held.getKey()))
+        .mapToLong(held -> held.getValue().content.bytes())
+        .sum();
   }
 
   /** Returns why a data set that a deployment names could lately not be loaded, or empty. */
@@ -152,10 +159,15 @@ final class ArtifactCache implements Agent {
         .orElse("");
   }
 
+  boolean lacksMemoryFor(Deployment deployment) {
+    String why = refusal(deployment);
+    return !why.isEmpty() && !why.equals(DataIntake.MISMATCH);
+  }
+
   @Override
   public long poll(long nowNs) {
     if (!damaged.isEmpty()) {
-      damaged.removeIf(this::freeIfUnread);
+      damaged.removeIf(copy -> freeIfUnread(copy, "a damaged copy of a data set"));
     }
     if (!missedNs.isEmpty()) {
       missedNs
@@ -170,10 +182,23 @@ final class ArtifactCache implements Agent {
     return Math.min(jarClient.poll(nowNs), dataClient.poll(nowNs));
   }
 
-  private boolean freeIfUnread(LoadedData copy) {
+  /**
+   * Frees now the data sets that no replica reads or has just asked for, unless they are wanted.
+   */
+  void freeUnread(Predicate<String> wanted) {
+    long nowNs = environment.nowNs();
+    data.entrySet()
+        .removeIf(
+            held ->
+                nowNs - held.getValue().usedNs > JUST_NOW_NS
+                    && !wanted.test(held.getKey())
+                    && freeIfUnread(held.getValue().content, "the data set " + held.getKey()));
+  }
+
+  private boolean freeIfUnread(LoadedData copy, String what) {
     boolean unread = !isRead.test(copy);
     if (unread) {
-      free(copy, "a damaged copy of a data set");
+      free(copy, what);
     }
     return unread;
   }

@@ -43,6 +43,7 @@ final class ReplicaLoader implements Agent {
   private final ArtifactCache library;
   private final BiConsumer<ReplicaSlot, Tracked> loaded;
   private final BiConsumer<ReplicaSlot, Tracked> kept;
+  private final Consumer<ReplicaSlot> starved;
   private final Background background;
   private final List<Build> unsupplied = new ArrayList<>();
   private final List<ReplicaSlot> waiting = new ArrayList<>();
@@ -57,7 +58,9 @@ final class ReplicaLoader implements Agent {
       ArtifactCache library,
       Background background,
       BiConsumer<ReplicaSlot, Tracked> loaded,
-      BiConsumer<ReplicaSlot, Tracked> kept) {
+      BiConsumer<ReplicaSlot, Tracked> kept,
+      Consumer<ReplicaSlot> starved) {
+    this.starved = starved;
     this.environment = environment;
     this.seat = seat;
     this.topology = topology;
@@ -273,8 +276,8 @@ final class ReplicaLoader implements Agent {
       Deployment deployment =
           restored.map(from -> Replica.deploymentIn(from.memory())).orElse(slot.deployment);
       unsupplied.add(new Build(slot, deployment, restored));
-      if (restored.filter(from -> from.fetched() && from.proof() == Proof.ALONE).isPresent()
-          && !slot.standing.comparison().twinGone()) {
+      slot.copiesLoneState = restored.filter(from -> isLoneCopy(from, slot)).isPresent();
+      if (slot.copiesLoneState) {
         environment.alarm(
             deployment.name()
                 + " starts from state that no twin has checked: the log to check it is gone");
@@ -284,12 +287,19 @@ final class ReplicaLoader implements Agent {
     }
   }
 
+  /** A worker that stops right after a fetch finds the copy on its own disk. */
+  private boolean isLoneCopy(Snapshots.Restored from, ReplicaSlot slot) {
+    Control.Comparison comparison = slot.standing.comparison();
+    boolean twins = comparison.agreedAlone().equals(Optional.of(seat.site().other()));
+    return from.proof() == Proof.ALONE && !comparison.twinGone() && (from.fetched() || twins);
+  }
+
   /**
    * Starts to make the replica if its jar and data are here, and returns whether it waits no more.
    */
   private boolean supply(Build build) {
     Artifacts materials = library.find(build.deployment);
-    if (materials != null) {
+    if (materials != null && !build.slot.awaitsLoneStateEntry()) {
       boolean suspect = build.slot.distrusted || build.slot.standing.suspended();
       build.slot.building = true;
       background.submit(
@@ -299,6 +309,9 @@ final class ReplicaLoader implements Agent {
             done.run();
           });
       return true;
+    }
+    if (materials == null && library.lacksMemoryFor(build.deployment)) {
+      starved.accept(build.slot);
     }
     if (build.restored.map(Snapshots.Restored::position).orElse(build.slot.deployedAt) + 1
         >= archiveStart) {
@@ -352,15 +365,12 @@ final class ReplicaLoader implements Agent {
     return () -> retry(slot, String.valueOf(cause.getMessage()), lacksMemory);
   }
 
-  /**
-   * A rebuild that has found its start needs the former replica's memory more than that replica.
-   */
   private void retry(ReplicaSlot slot, String why, boolean lacksMemory) {
-    if (lacksMemory && slot.former != null) {
-      environment.note(slot.deployment.name() + " gives up its former replica: " + why);
-      freeFormer(slot);
-    } else {
+    if (!lacksMemory || slot.former == null) {
       slot.setback.note(environment, slot.deployment.name() + " cannot run: " + why);
+    }
+    if (lacksMemory) {
+      starved.accept(slot);
     }
     waiting.add(slot);
   }

@@ -86,6 +86,9 @@ final class ReplicaSlot {
   /** Whether the replica is known to be wrong, and waits to be replaced. */
   boolean condemned;
 
+  /** Whether the load in hand starts from state that only the twin vouches for. */
+  boolean copiesLoneState;
+
   /** Whether the next load must go back to a trusted snapshot. */
   boolean distrusted;
 
@@ -136,9 +139,11 @@ final class ReplicaSlot {
 
   /** Returns whether the replica, or one that is being made, may need a jar or a data set. */
   boolean mayNeed(String hash) {
-    return (state == State.REPLAYING && former == null)
-        ? Objects.requireNonNull(replica).deployment().names(hash)
-        : state != State.ABSENT;
+    if (state == State.REPLAYING || state == State.STOPPED) {
+      return Objects.requireNonNull(replica).deployment().names(hash)
+          || (former != null && former.replica().deployment().names(hash));
+    }
+    return state != State.ABSENT;
   }
 
   /** Returns whether any replica of this slot may read one copy of a data set. */
@@ -346,12 +351,24 @@ final class ReplicaSlot {
     right.emit();
   }
 
+  /** Returns whether the log has yet to say what the status must show of the load in hand. */
+  boolean awaitsLoneStateEntry() {
+    return copiesLoneState && !standing.comparison().copied();
+  }
+
   /** Proposes again whatever the log does not show yet. */
   void repeatProposals() {
     emitMissed |= busy();
     right.repeatProposals();
-    if (held != null && !held.equals(standing.held())) {
-      proposer.propose(held);
+    if (awaitsLoneStateEntry()) {
+      proposer.propose(new Entry.LoneStateCopied(strategy()));
     }
+    if (holdsUnloggedSnapshots()) {
+      proposer.propose(Objects.requireNonNull(held));
+    }
+  }
+
+  boolean holdsUnloggedSnapshots() {
+    return held != null && !held.equals(standing.held());
   }
 }

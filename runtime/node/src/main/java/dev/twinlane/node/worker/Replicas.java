@@ -43,7 +43,6 @@ final class Replicas implements Agent {
   private final ArtifactCache artifacts;
   private final ReplicaLoader loader;
   private final Reviser reviser;
-  private final Background filling;
   private final FaultTraces faultTraces;
   private final Replay replay;
   private final HashPublisher hashes;
@@ -84,13 +83,20 @@ final class Replicas implements Agent {
             artifacts,
             background,
             this::onLoaded,
-            (slot, kept) -> run(slot, kept, true));
+            (slot, kept) -> run(slot, kept, true),
+            this::makeRoomFor);
     replay = new Replay(environment, seat.logEndpoint(topology), settings, hooks, events);
     hashes = new HashPublisher(seat.site(), means.proposer());
-    filling = environment.bulkBackground("fill");
     faultTraces = new FaultTraces(environment, background);
     reviser =
-        new Reviser(environment, artifacts, background, this::exchangeTimeNs, this::onReturned);
+        new Reviser(
+            environment,
+            hooks,
+            artifacts,
+            background,
+            this::exchangeTimeNs,
+            this::onReturned,
+            this::makeRoomFor);
   }
 
   /** Returns the slots, by strategy number. */
@@ -118,12 +124,22 @@ final class Replicas implements Agent {
     return snapshots;
   }
 
+  /** The status goes by the log's word of what is held, so that too must be up to date. */
+  Snapshots.Counts snapshotCounts() {
+    return snapshots
+        .counts()
+        .plusUnread((int) slots.stream().filter(ReplicaSlot::holdsUnloggedSnapshots).count());
+  }
+
   long exchangeTimeNs() {
     return means.venue().arrivalTimeNs(environment.nowNs());
   }
 
+  /** Returns what data sets take now or after the changes prepared, whichever is more. */
   long dataBytes() {
-    return artifacts.dataBytes();
+    return Math.max(
+        artifacts.dataBytes(this::mayNeed),
+        artifacts.dataBytes(hash -> reviser.prospects.willNeed(hash, slots)));
   }
 
   long memoryBytes() {
@@ -134,6 +150,7 @@ final class Replicas implements Agent {
     slots.add(slot);
     slots.sort(Comparator.comparingInt(ReplicaSlot::strategy));
     byNumber.put(slot.strategy(), slot);
+    reviser.prospects.drop(slot.deployment.name());
     loader.logStartsAt(slot.standing.archiveStart());
     loader.load(slot);
     wake(slot);
@@ -266,22 +283,11 @@ final class Replicas implements Agent {
     Memory former = Objects.requireNonNull(slot.tracked).follow(replica);
     if (!former.equals(replica.memory())) {
       loader.free(former, () -> {});
-      fill(slot, replica.memory());
+      environment.note(slot.deployment.name() + " goes on while its state is copied");
+      // The snapshot is so that a restart need not repeat the copy.
+      reviser.fill(replica.memory(), () -> snapshots.take(slot.strategy()));
     }
     replay(slot, replica);
-  }
-
-  /** The replica trades meanwhile, but has no hash to compare and cannot be saved. */
-  private void fill(ReplicaSlot slot, Memory memory) {
-    environment.note(slot.deployment.name() + " goes on while its state is copied");
-    Runnable job = memory.filler();
-    filling.submit(
-        () -> {
-          job.run();
-          return slot.strategy();
-        },
-        // So that a restart need not repeat the copy.
-        snapshots::take);
   }
 
   private void replay(ReplicaSlot slot, Replica replica) {
@@ -358,6 +364,17 @@ final class Replicas implements Agent {
       loader.freeFormer(slot);
       Objects.requireNonNull(slot.tracked).trackIn(snapshots);
     }
+  }
+
+  /**
+   * A replica that has found its start needs memory more than a former one, or an unused data set.
+   */
+  private void makeRoomFor(ReplicaSlot slot) {
+    if (slot.former != null) {
+      environment.note(slot.deployment.name() + " gives up its former replica for lack of memory");
+      loader.freeFormer(slot);
+    }
+    artifacts.freeUnread(reviser.prospects::names);
   }
 
   private boolean mayNeed(String hash) {

@@ -7,11 +7,16 @@ import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;
+import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -24,26 +29,44 @@ import org.jspecify.annotations.Nullable;
  * it alone waits. It then works off its backlog.
  */
 final class Reviser {
+  /** It is below the share at which loading stops, so that no trial can hold up a rebuild. */
+  private static final int MOST_HEAP_PERCENT_FOR_NEWCOMERS = 70;
+
+  final Prospects prospects = new Prospects();
+
   private final Environment environment;
+  private final WorkerHooks hooks;
   private final ArtifactCache library;
   private final Background background;
   private final LongSupplier exchangeTimeNs;
   private final BiConsumer<ReplicaSlot, Replica> returned;
+  private final Consumer<ReplicaSlot> starved;
 
   private final Reservations reservations = new Reservations();
+
+  /** Readies, fills and frees the memories of changes, one at a time. */
+  private final Background bulk;
 
   /** Each returns true once it is done with. */
   private final List<BooleanSupplier> errands = new ArrayList<>();
 
-  /** {@code returned} gets the replica that goes on in a slot that was lent. */
+  /**
+   * {@code returned} gets the replica that goes on in a slot that was lent, and {@code starved} a
+   * slot whose change lacks memory.
+   */
   Reviser(
       Environment environment,
+      WorkerHooks hooks,
       ArtifactCache library,
       Background background,
       LongSupplier exchangeTimeNs,
-      BiConsumer<ReplicaSlot, Replica> returned) {
+      BiConsumer<ReplicaSlot, Replica> returned,
+      Consumer<ReplicaSlot> starved) {
+    this.starved = starved;
     this.exchangeTimeNs = exchangeTimeNs;
     this.environment = environment;
+    this.hooks = hooks;
+    bulk = environment.bulkBackground("fill");
     this.library = library;
     this.background = background;
     this.returned = returned;
@@ -51,6 +74,7 @@ final class Reviser {
 
   /** Sees to a replica that has stopped at a change. */
   void onStopped(ReplicaSlot slot, Replica replica) {
+    prospects.drop(slot.deployment.name());
     errands.add(() -> revise(slot, replica));
   }
 
@@ -59,6 +83,7 @@ final class Reviser {
       @Nullable ReplicaSlot slot, AdminMessage.Prepare request, Consumer<AdminMessage> answer) {
     Deployment next = request.deployment();
     long unused = Replica.memoryBytes(next); // refuses impossible limits and sizes
+    prospects.add(next, environment.nowNs());
     Artifacts materials = library.find(next);
     String refusal = library.refusal(next);
     if (materials == null && !refusal.isEmpty()) {
@@ -66,16 +91,23 @@ final class Reviser {
           new AdminMessage.Answer("a worker cannot take in a data set: " + refusal, false));
     } else if (materials == null) {
       answer.accept(new AdminMessage.Answer("it is fetching the jar or the data", true));
+    } else if (request.scrutiny() == AdminMessage.Prepare.Scrutiny.COPY) {
+      readyMemory(next, answer);
     } else if (slot != null && !reserveGrowth(slot, next)) {
       answer.accept(new AdminMessage.Answer(noRoomToGrow(next), false));
     } else if (request.rehearse().isPresent()) {
       errands.add(() -> rehearse(slot, request.rehearse().get(), next, materials, answer));
     } else {
-      background.submit(() -> tryCode(request, materials), answer);
+      background.submit(() -> tryCode(request, materials, slot == null, answer), Runnable::run);
     }
   }
 
-  private static AdminMessage tryCode(AdminMessage.Prepare request, Artifacts materials) {
+  /** Returns what the agent is to do about it. */
+  private Runnable tryCode(
+      AdminMessage.Prepare request,
+      Artifacts materials,
+      boolean isNew,
+      Consumer<AdminMessage> answer) {
     try {
       Strategy code = materials.code().get();
       if (request.scrutiny() != AdminMessage.Prepare.Scrutiny.LOAD) {
@@ -84,12 +116,61 @@ final class Reviser {
       if (request.scrutiny() == AdminMessage.Prepare.Scrutiny.START) {
         Replica.checkStarts(request.deployment(), code, materials.data());
       }
-      return AdminMessage.Answer.DONE;
+      if (isNew) {
+        hooks.requireHeapBelow(MOST_HEAP_PERCENT_FOR_NEWCOMERS);
+      }
+      return () -> {
+        prospects.hold(request.deployment().name(), isNew ? List.of(code) : List.of());
+        answer.accept(AdminMessage.Answer.DONE);
+      };
     } catch (OutOfMemoryError noRoom) {
-      return new AdminMessage.Answer("its worker has no memory for it", false);
+      return () -> {
+        prospects.holdNone();
+        String why = "its worker has no memory for it: " + noRoom.getMessage();
+        answer.accept(new AdminMessage.Answer(why, false));
+      };
     } catch (BadInputException refused) {
-      return new AdminMessage.Answer(String.valueOf(refused.getMessage()), false);
+      return () ->
+          answer.accept(new AdminMessage.Answer(String.valueOf(refused.getMessage()), false));
     }
+  }
+
+  /** A strategy that wrote all over a fresh memory would wait for the kernel at each huge page. */
+  private void readyMemory(Deployment next, Consumer<AdminMessage> answer) {
+    reservations.release(next.strategy());
+    bulk.submit(
+        () -> {
+          try {
+            return Optional.of(new Memory(Replica.memoryBytes(next)));
+          } catch (OutOfMemoryError noRoom) {
+            return Optional.<Memory>empty();
+          }
+        },
+        room -> {
+          room.ifPresent(
+              one -> reservations.keep(next.strategy(), one, this::free, environment.nowNs()));
+          answer.accept(AdminMessage.Answer.DONE);
+        });
+  }
+
+  /** Fills the memory that a change has made. Its replica has no hash until {@code done} runs. */
+  void fill(Memory memory, Runnable done) {
+    Runnable job = memory.filler();
+    bulk.submit(
+        () -> {
+          job.run();
+          return done;
+        },
+        Runnable::run);
+  }
+
+  private void free(Memory memory) {
+    bulk.submit(
+        () -> {
+          memory.free();
+          return memory;
+        },
+        freed -> {});
   }
 
   private boolean reserveGrowth(ReplicaSlot slot, Deployment next) {
@@ -106,6 +187,7 @@ final class Reviser {
   /** Comes before replay in a poll, so that it finds each replica still between two turns. */
   void poll() {
     reservations.expire(environment.nowNs());
+    prospects.expire(environment.nowNs());
     if (!errands.isEmpty()) {
       errands.removeIf(BooleanSupplier::getAsBoolean);
     }
@@ -125,16 +207,38 @@ final class Reviser {
     slot.holdReplay();
     Artifacts materials = library.find(change.deployment());
     if (materials != null) {
+      Optional<Memory> reserved = reservations.take(slot.strategy());
       lend(
           slot,
-          () -> replica.revise(materials),
+          () -> reviseIn(reserved, replica, materials),
           next -> returned.accept(slot, next),
           problem -> {
             slot.setback.note(environment, slot.deployment.name() + " cannot change: " + problem);
+            starved.accept(slot);
             onStopped(slot, replica);
           });
+    } else if (library.lacksMemoryFor(change.deployment())) {
+      starved.accept(slot);
     }
     return materials != null;
+  }
+
+  /** Uses a reserved memory if it is of the right size, and frees it if not. */
+  private static Replica reviseIn(Optional<Memory> reserved, Replica replica, Artifacts materials) {
+    Deque<Memory> unused = new ArrayDeque<>(reserved.stream().toList());
+    try {
+      return replica.revise(
+          materials,
+          bytes -> {
+            if (!unused.isEmpty() && unused.element().bytes() == bytes) {
+              return unused.remove();
+            }
+            unused.forEach(Memory::free);
+            return Memory.toLoad(bytes);
+          });
+    } finally {
+      unused.forEach(Memory::free);
+    }
   }
 
   private boolean rehearse(
@@ -168,14 +272,14 @@ final class Reviser {
           boolean fits = !outcome.problem().isEmpty() || reserveGrowth(slot, next);
           answer.accept(
               new AdminMessage.Rehearsed(
-                  fits ? outcome : new Replica.Rehearsal(noRoomToGrow(next), "", List.of()), age));
+                  fits ? outcome : Replica.Rehearsal.failed(noRoomToGrow(next)), age));
         };
     slot.holdReplay();
     lend(
         slot,
         () -> replica.rehearse(action, next, materials),
         ended,
-        problem -> ended.accept(new Replica.Rehearsal(problem, "", List.of())));
+        problem -> ended.accept(Replica.Rehearsal.failed(problem)));
     return true;
   }
 

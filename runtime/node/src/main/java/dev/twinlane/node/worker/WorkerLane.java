@@ -15,6 +15,7 @@ import dev.twinlane.node.admin.AdminService;
 import dev.twinlane.node.link.Confirmation;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.node.venue.Venue;
+import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import dev.twinlane.wire.VenueMessage;
@@ -91,8 +92,14 @@ public final class WorkerLane implements Agent {
           replicas.faultTraces(),
           replicas::exchangeTimeNs,
           answer);
+    } else if (request instanceof AdminMessage.ReadBack) {
+      replicas.snapshots().readBack();
+      answer.accept(AdminMessage.Answer.DONE);
     } else if (request instanceof AdminMessage.Latch latch) {
       halts.onRequest(latch, answer);
+    } else if (request instanceof AdminMessage.Command command && asksForSnapshots(command)) {
+      replicas.snapshots().takeAll();
+      answer.accept(AdminMessage.Answer.DONE);
     } else if (request instanceof AdminMessage.Prepare prepare) {
       replicas.reviser().prepare(replicas.find(prepare.deployment().strategy()), prepare, answer);
     } else {
@@ -133,6 +140,12 @@ public final class WorkerLane implements Agent {
       }
     }
     return false;
+  }
+
+  /** It is the one command that needs no log, and is most wanted when that is lost. */
+  private static boolean asksForSnapshots(AdminMessage.Command command) {
+    return command.entries().size() == 1
+        && Entry.CODEC.fromBytes(command.entries().get(0)) instanceof Entry.TakeSnapshots;
   }
 
   private void onStanding(Control.Standing standing) {

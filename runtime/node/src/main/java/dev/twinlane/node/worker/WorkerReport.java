@@ -100,7 +100,7 @@ final class WorkerReport {
               loading,
               replicas.memoryBytes(),
               replicas.dataBytes(),
-              replicas.snapshots().counts(),
+              replicas.snapshotCounts(),
               statuses,
               exchangeTimeNs);
       done.accept(

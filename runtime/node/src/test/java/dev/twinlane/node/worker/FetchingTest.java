@@ -78,33 +78,49 @@ class FetchingTest {
     assertThat(Set.copyOf(askedJars)).hasSize(40);
   }
 
+  private static Deployment reader() {
+    return new Deployment(
+            0,
+            "s",
+            0,
+            Site.NORTH,
+            1,
+            StrategyCode.hash(JAR),
+            "S",
+            Map.of(),
+            new int[0],
+            0,
+            Deployment.Limits.DEFAULTS)
+        .with(draft -> draft.data.put("weights", StrategyCode.hash(SMALL)));
+  }
+
+  private FakeEndpoint<ArtifactCache> startCache() {
+    return world.start(
+        "north.worker1/0",
+        env ->
+            new ArtifactCache(
+                env,
+                new Topology(1, 1, List.of(Site.SOUTH), Settings.DEFAULTS),
+                new WorkerSeat(Site.NORTH, 1, 0),
+                new WorkerHooks() {},
+                hash -> true,
+                copy -> false));
+  }
+
+  @Test
+  void dataSetThatNobodyReadsGivesWayAtOnce() {
+    FakeEndpoint<ArtifactCache> cache = startCache();
+    await(cache, reader());
+    cache.call(one -> one.freeUnread(StrategyCode.hash(SMALL)::equals));
+    assertThat(cache.agent().dataBytes(hash -> true)).as("prepared").isEqualTo(SMALL.length);
+    cache.call(one -> one.freeUnread(hash -> false));
+    assertThat(cache.agent().dataBytes(hash -> true)).isZero();
+  }
+
   @Test
   void damagedDataSetSpoilsItsReadersAndIsFetchedAgain() throws ReflectiveOperationException {
-    Deployment deployment =
-        new Deployment(
-                0,
-                "s",
-                0,
-                Site.NORTH,
-                1,
-                StrategyCode.hash(JAR),
-                "S",
-                Map.of(),
-                new int[0],
-                0,
-                Deployment.Limits.DEFAULTS)
-            .with(draft -> draft.data.put("weights", StrategyCode.hash(SMALL)));
-    FakeEndpoint<ArtifactCache> cache =
-        world.start(
-            "north.worker1/0",
-            env ->
-                new ArtifactCache(
-                    env,
-                    new Topology(1, 1, List.of(Site.SOUTH), Settings.DEFAULTS),
-                    new WorkerSeat(Site.NORTH, 1, 0),
-                    new WorkerHooks() {},
-                    hash -> true,
-                    copy -> false));
+    Deployment deployment = reader();
+    FakeEndpoint<ArtifactCache> cache = startCache();
     Map<String, DataSet> data = await(cache, deployment);
     Replica reader = Replica.start(deployment, 1, new Strategy() {}, data);
 

@@ -264,7 +264,7 @@ final class Surroundings {
             rebuild,
             agreed,
             agreedHash,
-            new Control.Comparison(Optional.empty(), false, false),
+            new Control.Comparison(Optional.empty(), false, false, false),
             held,
             false,
             1,

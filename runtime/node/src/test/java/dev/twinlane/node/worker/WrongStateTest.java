@@ -14,6 +14,7 @@ import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.state.Block;
 import dev.twinlane.state.Memory;
+import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
@@ -243,6 +244,28 @@ class WrongStateTest {
     rig.publish();
     rig.runMs(1000);
     assertThat(rig.replica.memory()).isNotSameAs(former);
+  }
+
+  @Test
+  void rebuildThatLacksMemoryForAChangeGivesUpTheFormerReplica() {
+    rig.tick(1, 0);
+    Deployment larger = rig.replica.deployment().with(draft -> draft.stateBytes = 4096);
+    rig.log.add(new Entry.Change(Entry.Change.Action.REVISE, larger, 1, ""));
+    rig.publish();
+    rig.tick(1, 0);
+    Memory former = rig.replica.memory();
+    AtomicInteger declared = new AtomicInteger();
+    rig.onDeclare =
+        () -> {
+          if (declared.incrementAndGet() > 1 && !isFreed(former)) {
+            throw new OutOfMemoryError("Java heap space");
+          }
+        };
+    rig.rebuild = rig.log.add(new Entry.Rebuild(0));
+    rig.publish();
+    rig.runMs(1000);
+    assertThat(rig.replica.memory()).isNotSameAs(former);
+    assertThat(rig.replica.deployment().stateBytes()).isEqualTo(4096);
   }
 
   private static boolean isFreed(Memory memory) {

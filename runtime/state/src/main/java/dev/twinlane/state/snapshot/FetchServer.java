@@ -12,13 +12,16 @@ import dev.twinlane.state.snapshot.FetchMessage.Refusal;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Serves trusted snapshots to the twin, or to a worker that a strategy moves to, at a pace. The
- * asker checks the content.
+ * asker checks the content. A second fetch may mean that the first failed that check, so the
+ * strategy's snapshots are then doubted.
  */
 final class FetchServer implements LinkHandler {
   /** A twin that starts afresh may have a window of requests outstanding from before. */
@@ -35,7 +38,13 @@ final class FetchServer implements LinkHandler {
   private @Nullable Header pinned;
   private long pinnedUntilNs;
 
-  FetchServer(SnapshotContext context) {
+  private final IntConsumer doubt;
+
+  /** The strategies of which a snapshot was served to its end since they were last doubted. */
+  private final IntHashSet served = new IntHashSet();
+
+  FetchServer(SnapshotContext context, IntConsumer doubt) {
+    this.doubt = doubt;
     this.context = context;
     pace = new Pace(context.config.bytesPerSecond());
   }
@@ -156,6 +165,13 @@ final class FetchServer implements LinkHandler {
       busy = false;
       link.send(frame, 0, frameBytes);
       pace.charge(startedNs, scannedBytes, frameBytes);
+      if (message instanceof Read read && scannedBytes > 0 && stillNeeded == null) {
+        int strategy = read.header().strategy();
+        if (!served.add(strategy)) {
+          served.remove(strategy);
+          doubt.accept(strategy);
+        }
+      }
       pinned = stillNeeded;
       pinnedUntilNs = Math.max(context.nowNs(), pace.readyNs()) + PIN_NS;
     }

@@ -17,7 +17,7 @@ record Held(long older, long newer, long trusted, long proven, boolean needsChec
   }
 
   Held withMarksOf(Held marked) {
-    return new Held(older, newer, marked.trusted, marked.proven, needsCheck);
+    return new Held(older, newer, marked.trusted, marked.proven, needsCheck || marked.needsCheck);
   }
 
   /**

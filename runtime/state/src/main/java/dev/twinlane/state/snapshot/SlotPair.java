@@ -51,6 +51,10 @@ final class SlotPair {
     }
   }
 
+  void doubt() {
+    slots.forEach(SnapshotSlot::doubt);
+  }
+
   @Nullable SnapshotSlot toCheck() {
     return slots.stream().filter(slot -> slot.needsCheck()).findFirst().orElse(null);
   }

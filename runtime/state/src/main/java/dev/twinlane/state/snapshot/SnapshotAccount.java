@@ -52,6 +52,9 @@ final class SnapshotAccount {
 
   boolean damageReported;
 
+  /** Whether its snapshots are to be read back, and its slots do not know that yet. */
+  boolean doubted;
+
   SnapshotAccount(int strategy) {
     this.strategy = strategy;
   }
@@ -59,16 +62,27 @@ final class SnapshotAccount {
   /** Returns whether the listener has yet to hear of {@link #held}, and assumes that it will. */
   boolean takeNewsOfHeld() {
     boolean known = held.newer() != 0 || !held.needsCheck();
-    boolean heard =
-        reported != null
-            && reported.older() == held.older()
-            && reported.newer() == held.newer()
-            && reported.trusted() == held.trusted();
-    if (source == null || !restores.isEmpty() || trustJobs > 0 || !known || heard) {
+    if (source == null || !restores.isEmpty() || trustJobs > 0 || !known || isHeard()) {
       return false;
     }
     reported = held;
     return true;
+  }
+
+  private boolean isHeard() {
+    return reported != null
+        && reported.older() == held.older()
+        && reported.newer() == held.newer()
+        && reported.trusted() == held.trusted();
+  }
+
+  boolean needsCheck() {
+    return doubted || held.needsCheck();
+  }
+
+  /** Returns whether what the listener last heard may not stand a check that is due. */
+  boolean isUnread() {
+    return source != null && !damaged && (needsCheck() || !isHeard());
   }
 
   boolean takeNewsOfDamage() {

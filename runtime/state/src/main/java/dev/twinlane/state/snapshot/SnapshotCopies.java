@@ -34,7 +34,7 @@ public final class SnapshotCopies implements Agent {
   public SnapshotCopies(Environment environment, Snapshots.Config config) {
     context = new SnapshotContext(environment, config);
     fetcher = new Fetcher(context, this::onFetched);
-    server = new FetchServer(context);
+    server = new FetchServer(context, doubted -> {});
     environment.network().listen(FetchMessage.SERVICE, node -> Names.workerOf(node) > 0, server);
     try {
       for (String name : environment.disk().list()) {

@@ -81,7 +81,7 @@ final class SnapshotSchedule {
     }
     long snapshotNs = Math.max(account.dueNs, overwritableNs(account));
     long startNs = Math.min(snapshotNs, account.scanDueNs);
-    return account.held.needsCheck() ? Math.min(startNs, nowNs) : startNs;
+    return account.needsCheck() ? Math.min(startNs, nowNs) : startNs;
   }
 
   /**
@@ -105,7 +105,7 @@ final class SnapshotSchedule {
   private Pass start(SnapshotAccount account, long nowNs) {
     Stateful source = Objects.requireNonNull(account.source);
 
-    if (account.held.needsCheck()) {
+    if (account.needsCheck()) {
       return new CheckPass(context, account, pace);
     }
     boolean hasNews = source.position() > account.held.newer();

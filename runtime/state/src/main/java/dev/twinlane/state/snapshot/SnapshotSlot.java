@@ -63,6 +63,16 @@ final class SnapshotSlot {
     return header != null && (!verified || writesSinceCheck >= WRITES_BETWEEN_CHECKS);
   }
 
+  /** Makes it due a check. It counts as sound until that fails. */
+  void doubt() {
+    writesSinceCheck = WRITES_BETWEEN_CHECKS;
+  }
+
+  /** Returns false if the file was lost or changed behind this process's back. */
+  private boolean hasItsHeader() throws IOException {
+    return header != null && store.disk().exists(name) && header.equals(readHeader());
+  }
+
   Chunk chunk() {
     return store.chunk();
   }
@@ -100,7 +110,8 @@ final class SnapshotSlot {
   }
 
   /** Takes the result of reading the whole image. */
-  void checked(PageHashes found, boolean sound) throws IOException {
+  void checked(PageHashes found, boolean matches) throws IOException {
+    boolean sound = matches && hasItsHeader();
     if (sound) {
       // An earlier life of the process may have died between writing the header and syncing it.
       try (DiskFile file = open()) {
@@ -118,7 +129,7 @@ final class SnapshotSlot {
 
   /** Durably gives up the snapshot, and returns what the image holds, for the caller to update. */
   PageHashes invalidate(long bytes) throws IOException {
-    PageHashes kept = pages;
+    PageHashes kept = header == null || hasItsHeader() ? pages : null;
     try (DiskFile file = open()) {
       if (kept == null || kept.memoryBytes() != bytes) {
         file.truncate(0);
@@ -146,8 +157,12 @@ final class SnapshotSlot {
   /** Rewrites the header in place. It is one sector, so a power loss leaves the old or the new. */
   void mark(Proof proof) throws IOException {
     Header marked = Objects.requireNonNull(header).with(proof);
-    try (DiskFile file = open()) {
-      writeHeader(file, marked);
+    if (hasItsHeader()) {
+      try (DiskFile file = open()) {
+        writeHeader(file, marked);
+      }
+    } else {
+      doubt(); // A new header would make a lost file look whole.
     }
     header = marked;
   }

@@ -100,7 +100,7 @@ public final class Snapshots implements Agent {
     context = new SnapshotContext(environment, config);
     fetcher = new Fetcher(context, endedRestores::add);
     loader = new SnapshotLoader(context, this::onLoaded);
-    server = new FetchServer(context);
+    server = new FetchServer(context, strategy -> account(strategy).doubted = true);
     schedule = new SnapshotSchedule(context, accounts.values(), server);
     environment
         .network()
@@ -234,6 +234,12 @@ public final class Snapshots implements Agent {
     }
   }
 
+  /** Has the snapshots of every tracked strategy read back. */
+  public void readBack() {
+    accounts.values().forEach(account -> account.doubted = true);
+    context.wakeNs = 0;
+  }
+
   /** Returns what has been done since the process started. */
   public Counts counts() {
     return new Counts(
@@ -241,6 +247,7 @@ public final class Snapshots implements Agent {
         context.fetched,
         context.bytesWritten,
         schedule.pending(context.nowNs()),
+        (int) accounts.values().stream().filter(SnapshotAccount::isUnread).count(),
         context.longestStallNs);
   }
 
@@ -248,11 +255,16 @@ public final class Snapshots implements Agent {
    * Counters.
    *
    * @param pending snapshots that are due or under way
+   * @param unread strategies whose snapshots are still to be read back, or to be reported
    * @param longestStallNs the longest that snapshot work has held the agent's thread at one time,
    *     by the clock, so with any preemption or collection that fell within it
    */
   public record Counts(
-      long taken, long fetched, long bytesWritten, int pending, long longestStallNs) {}
+      long taken, long fetched, long bytesWritten, int pending, int unread, long longestStallNs) {
+    public Counts plusUnread(int more) {
+      return new Counts(taken, fetched, bytesWritten, pending, unread + more, longestStallNs);
+    }
+  }
 
   @Override
   public long poll(long nowNs) {

@@ -20,6 +20,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class DamageTest {
   private static final int BYTES = 120_000;
@@ -105,6 +107,44 @@ final class DamageTest {
     twins.world.runFor(LIMIT_NS);
     assertThat(north.agent().restored.get(0).orElseThrow().memory().hash()).isEqualTo(hash);
     assertThat(north.node().alarms()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 20, 9000})
+  void readingBackFindsLostSlotsAndWritesOneAgain(int rotAt) throws IOException {
+    FakeEndpoint<Owner> north = twins.startTrusting(NORTH, 1000, 2000);
+    for (String slot : List.of(SLOT_A, SLOT_B)) {
+      if (rotAt < 0) {
+        north.disk().delete(slot);
+      } else {
+        north.disk().flipBit(slot, rotAt, 1);
+      }
+    }
+    north.call(owner -> owner.snapshots.readBack());
+    twins.world.runUntil(() -> north.agent().snapshots.counts().unread() == 0, LIMIT_NS);
+    assertThat(north.agent().trusted).as("what the owner has heard by then").isZero();
+    twins.world.runFor(LIMIT_NS);
+    assertThat(twins.rebootAndRestore(north)).isEqualTo(2000);
+  }
+
+  @Test
+  void snapshotIntoALostFileIsWhole() throws IOException {
+    FakeEndpoint<Owner> north = twins.startWith(NORTH, 1000, 2000);
+    north.disk().delete(SLOT_A);
+    north.disk().delete(SLOT_B);
+    twins.snapshotAt(north, 2001);
+    assertThat(twins.rebootAndRestore(north)).isEqualTo(2001);
+  }
+
+  @Test
+  void donorWhoseSnapshotsFailTheAskersCheckWritesOneAgain() {
+    FakeEndpoint<Owner> north = twins.startTrusting(NORTH, 1000, 2000);
+    north.disk().flipBit(SLOT_A, 9000, 1);
+    north.disk().flipBit(SLOT_B, 9000, 1);
+    FakeEndpoint<Owner> south = twins.start(Twins.SOUTH);
+    assertThat(twins.restore(south, true)).isZero();
+    twins.world.runFor(LIMIT_NS);
+    assertThat(twins.restore(south, true)).isEqualTo(2000);
   }
 
   @Test

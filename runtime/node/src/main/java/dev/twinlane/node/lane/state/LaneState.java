@@ -323,6 +323,8 @@ public final class LaneState {
           });
     } else if (entry instanceof Entry.TrustAlone order) {
       change(order.strategy(), hosted -> hosted.trustAlone(order.site(), position));
+    } else if (entry instanceof Entry.LoneStateCopied news) {
+      change(news.strategy(), hosted -> hosted.mishaps = hosted.mishaps.withLoneStateCopied());
     } else if (entry instanceof Entry.Abandon order) {
       change(order.strategy(), hosted -> hosted.agreement = hosted.agreement.abandoned());
     } else if (entry instanceof Entry.Move move) {

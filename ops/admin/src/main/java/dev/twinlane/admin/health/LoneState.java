@@ -1,0 +1,17 @@
+package dev.twinlane.admin.health;
+
+/** The words for a strategy whose replicas both descend from state that one had alone. */
+public final class LoneState {
+  /** Stands in place of "agree", since equal hashes then prove less. */
+  public static final String HASHES = "copied";
+
+  static final String DOUBT =
+      "no twin has checked its earlier state: one replica was copied from the other";
+
+  private LoneState() {}
+
+  /** Returns what an operator should know of a strategy's state, or empty. */
+  public static String doubt(Health.StrategyHealth strategy) {
+    return strategy.hashes().equals(HASHES) ? DOUBT : "";
+  }
+}
