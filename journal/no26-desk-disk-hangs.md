@@ -10,4 +10,4 @@ the same way.
 
 **Test.** `ActionLogTest.anActionIsLeftToTheOtherDeskWhenTheDiskHangs`.
 
-**Cost.** A desk whose disk needs over 5 s for a record takes only halts.
+**Cost.** An action that meets a disk which is slower than that must be repeated.

@@ -66,7 +66,7 @@ class OvertakenCommandsTest {
         desk = opened;
         router = desk.router();
         applyDoesOnlyWhatItsPlanShowed();
-        resumeEndsNoLaterPauseOrRunaway();
+        resumeEndsNoLaterPauseRunawayOrFault();
         commandsThatADeskHoldsUndoNothingLater();
         liftingThatWaitsForAMajorityLeavesALaterHalt();
         haltsAreLiftedOneByOne();
@@ -98,11 +98,33 @@ class OvertakenCommandsTest {
         .contains("b is as listed", "c is retired");
   }
 
-  private void resumeEndsNoLaterPauseOrRunaway() throws Exception {
+  private void resumeEndsNoLaterPauseRunawayOrFault() throws Exception {
     cluster.run("pause a").succeeded();
     List<Long> seen = Basis.now(desk.operator()).positions();
     cluster.run("pause a --operator bob").succeeded();
     refused(post("/api/resume", Map.of("strategy", "a", "seen", seen)), "changed meanwhile by bob");
+
+    String brittle =
+        """
+        import dev.twinlane.api.*;
+        public class Brittle implements Strategy {
+          public void onOpen(Context context) { throw new IllegalStateException("opened"); }
+        }
+        """;
+    cluster
+        .run(
+            "deploy --name d --home north --symbols 0 --class Brittle"
+                + cluster.jar("d", "Brittle", brittle))
+        .succeeded();
+    cluster.run("pause d").succeeded();
+    Map<String, Object> resumeD =
+        Map.of(
+            "strategy",
+            "d",
+            "seen",
+            Basis.now(desk.operator()).positions(),
+            "restraints",
+            List.of("paused"));
 
     cluster.run("set b --max-notional 1 --runaway-denials 1").succeeded();
     cluster.run("open-market").succeeded();
@@ -112,6 +134,11 @@ class OvertakenCommandsTest {
     refused(
         post("/api/resume", Map.of("strategy", "b", "seen", seen, "restraints", List.of("paused"))),
         "latched off as a runaway meanwhile");
+
+    cluster.await("show d", "FAULTED");
+    refused(post("/api/resume", resumeD), "d was faulted meanwhile");
+    cluster.await("strategies d", "also faulted");
+    assertThat(cluster.run("resume d").err()).doesNotContain("meanwhile");
   }
 
   private void commandsThatADeskHoldsUndoNothingLater() throws IOException {

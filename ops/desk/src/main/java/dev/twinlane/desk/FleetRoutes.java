@@ -79,7 +79,8 @@ public record FleetRoutes(Desk desk) {
    * {@code strategy} holds names or patterns, with commas between.
    *
    * @param seen each lane's position when the user looked
-   * @param restraints those that the user saw then. A resume ends no runaway that is not among them
+   * @param restraints those that the user saw then. A resume ends no runaway or fault that is not
+   *     among them
    */
   public record Steer(
       String strategy,

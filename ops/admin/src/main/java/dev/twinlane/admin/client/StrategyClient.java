@@ -1,6 +1,7 @@
 package dev.twinlane.admin.client;
 
 import dev.twinlane.admin.health.Health;
+import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.io.BadInputException;
@@ -259,8 +260,11 @@ public final class StrategyClient {
     }
   }
 
-  /** Ends a pause, a fault or the latch on a runaway, and returns what the log then says. */
-  public AdminMessage.Description resume(Basis seen, boolean runawaySeen, String who)
+  /**
+   * Ends a pause, a fault or the latch on a runaway, and returns what the log then says. The last
+   * two are in no log entry, so they must be among the restraints that were {@code shown}.
+   */
+  public AdminMessage.Description resume(Basis seen, List<String> shown, String who)
       throws IOException {
     AdminMessage.Description now = describeLatest();
     String name = now.deployment().name();
@@ -276,6 +280,18 @@ public final class StrategyClient {
       return now;
     }
     seen.requireSeen(now);
+    boolean runawaySeen = shown.contains(StrategyState.RUNAWAY.label());
+    // With nothing else to end, it can only mean a fault that the survey's replica had yet to meet.
+    if (!books.problem().isEmpty()
+        && !shown.contains(StrategyState.FAULTED.label())
+        && (now.paused() || runawaySeen)) {
+      throw new BadInputException(
+          name
+              + " was faulted meanwhile ("
+              + books.problem()
+              + ")"
+              + AdminMessage.Command.LOOK_AGAIN);
+    }
     if (books.denials().runaway() && !runawaySeen) {
       throw new BadInputException(
           name + " was latched off as a runaway meanwhile" + AdminMessage.Command.LOOK_AGAIN);

@@ -4,7 +4,6 @@ import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.health.Health;
-import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
@@ -51,11 +50,7 @@ public record Steering(Roster roster, Basis seen, String who) {
         one -> {
           StrategyClient client = roster.client(one);
           AdminMessage.Description now =
-              client.resume(
-                  seen,
-                  (shown.isEmpty() ? one.risk().restraints() : shown)
-                      .contains(StrategyState.RUNAWAY.label()),
-                  who);
+              client.resume(seen, shown.isEmpty() ? one.risk().restraints() : shown, who);
           return Outcome.past(
               client,
               now,

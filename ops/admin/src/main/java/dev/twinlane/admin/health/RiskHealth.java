@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * @param halt who halted it and why, or empty. It also says if the log does not hold that yet
  * @param latch the part of that which the log does not hold, or empty
  * @param halts each halt that the log holds, the oldest first
- * @param restraints all that hold of "halted", "paused", "runaway" and "reduce-only"
+ * @param restraints all that hold of "halted", "paused", "runaway", "faulted" and "reduce-only"
  * @param runaway whether it is latched off
  * @param lastDenial the name of a {@link Denial}, or empty
  * @param lastDenialNs the log time of that
@@ -119,6 +119,8 @@ public record RiskHealth(
               StrategyState.HALTED, !status.halts().isEmpty() || latchedAtEmitter(status),
               StrategyState.PAUSED, status.paused(),
               StrategyState.RUNAWAY, denials.runaway(),
+              StrategyState.FAULTED,
+                  seen(status).stream().anyMatch(one -> !one.replica.problem().isEmpty()),
               StrategyState.REDUCE_ONLY, status.reduceOnly());
       return Stream.of(StrategyState.values())
           .filter(state -> holds.getOrDefault(state, false) && !status.stopped().equals("retired"))

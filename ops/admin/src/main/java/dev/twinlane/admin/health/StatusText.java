@@ -39,9 +39,7 @@ public final class StatusText {
         .filter(s -> s.movingTo() != 0)
         .collect(Collectors.groupingBy(StrategyHealth::movingTo, TreeMap::new, Collectors.toList()))
         .forEach((to, group) -> lines.add("moving   " + names(group) + " to worker " + to));
-    groups(
-            strategies,
-            s -> s.stopped().equals("retired") ? List.of("retired") : s.risk().restraints())
+    groups(strategies, s -> s.stopped().equals("retired") ? List.of("retired") : restraints(s))
         .forEach((how, group) -> lines.add(format("%-8s %s", how, names(group))));
     addGroups(
         lines, strategies, "faulted", s -> s.state() == StrategyState.FAULTED ? s.detail() : "");
@@ -185,5 +183,12 @@ public final class StatusText {
 
   private static String format(String pattern, Object... values) {
     return String.format(Locale.ROOT, pattern, values);
+  }
+
+  /** A fault that gives a strategy its state has a line of its own, with the cause. */
+  private static List<String> restraints(StrategyHealth one) {
+    return one.risk().restraints().stream()
+        .filter(how -> one.state() != StrategyState.FAULTED || !how.equals(one.state().label()))
+        .toList();
   }
 }

@@ -89,9 +89,6 @@ final class StrategyDiagnosis {
     if (!status.suspended().isEmpty()) {
       others.add(StrategyState.SUSPENDED.label());
     }
-    if (problems.containsKey(status.strategy())) {
-      others.add(StrategyState.FAULTED.label());
-    }
     others.remove(verdict.state.label());
     if (others.isEmpty() || verdict.state == StrategyState.RETIRED) {
       return verdict.detail;

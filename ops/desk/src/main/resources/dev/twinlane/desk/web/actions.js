@@ -171,7 +171,7 @@ export const resume = (strategy, board) => {
       "This ends its pause, its latch as a runaway and its fault. Make sure that what stopped it is dealt with.",
     fields: () => [
       h("p", null, `It is ${shown().state} `, h("bdi", { class: "soft" }, plain(shown().detail))),
-      stays([shown()], ["paused", "runaway"]),
+      stays([shown()], ["paused", "runaway", "faulted"]),
     ],
     path: "/api/resume",
     body: () => ({

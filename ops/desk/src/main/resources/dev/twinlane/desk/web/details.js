@@ -95,7 +95,7 @@ function buttons({ name, state, restraints }, board, confirm) {
         ? button(endReduceOnly, "End reduce-only…")
         : button(reduceOnly, "Reduce only…"),
       !is("paused") && button(pause, "Pause…"),
-      (is("paused") || is("runaway") || state === "faulted") && button(resume, "Resume…"),
+      (is("paused") || is("runaway") || is("faulted")) && button(resume, "Resume…"),
       is("halted") && button(lift, "Lift…"),
       button(halt, "Halt…", { class: "danger" }),
     ]
