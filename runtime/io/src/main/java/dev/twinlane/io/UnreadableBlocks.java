@@ -5,6 +5,7 @@ import static dev.twinlane.io.Disk.BLOCK_BYTES;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.util.Arrays;
 
 /**
  * Turns one open file's read errors into damage. Every stored file has checksums and a way to be
@@ -32,16 +33,37 @@ public final class UnreadableBlocks {
   /**
    * Replaces a file durably by a copy on other blocks. A write into part of an unreadable block
    * would fail, since the kernel reads that block first. Nothing may write to the file meanwhile.
+   *
+   * <p>With no room to spare, those blocks are overwritten whole instead, which needs no read. A
+   * full disk may never get room otherwise, since a damaged log is not trimmed.
    */
   public static void replaceFile(Disk disk, String name) throws IOException {
     String draft = name + ".draft";
     disk.delete(draft);
-    try (DiskFile from = disk.open(name);
-        DiskFile to = disk.open(draft)) {
-      from.copyTo(to);
+    try (DiskFile from = disk.open(name)) {
+      if (disk.space().freeBytes() < 2 * from.size()) {
+        overwriteUnreadable(from);
+        return;
+      }
+      try (DiskFile to = disk.open(draft)) {
+        from.copyTo(to);
+      }
     }
     disk.rename(draft, name);
     disk.sync();
+  }
+
+  /** Writes what each such block reads as, so the file's content stays the same. */
+  private static void overwriteUnreadable(DiskFile file) throws IOException {
+    byte[] filler = new byte[BLOCK_BYTES];
+    Arrays.fill(filler, FILLER);
+    ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
+    for (long at = 0; file.read(at, block.clear()) > 0; at += BLOCK_BYTES) {
+      if (block.flip().equals(ByteBuffer.wrap(filler, 0, block.limit()))) {
+        file.write(at, block);
+      }
+    }
+    file.sync();
   }
 
   /** Implements {@link DiskFile#metUnreadableBlock}. */

@@ -31,6 +31,24 @@ class ReadErrorTest {
     assertSound();
   }
 
+  @Test
+  void unreadableBlocksAreRepairedOnADiskWithNoRoomForACopy() throws IOException {
+    cluster.runMs(1_000);
+    north.crash();
+    String segment = Cluster.segments(disk).get(2);
+    List.of(0, 4096, 12_288).forEach(position -> disk.makeUnreadable(segment, position));
+    disk.deleteAll("lane0.reserve");
+    north.data().setCapacityBytes(north.data().usedBytes() + disk.sizes().get(segment) / 2);
+    north.restart();
+    cluster.runMs(3_000);
+
+    assertThat(north.alarms()).anyMatch(alarm -> alarm.contains(segment + " is damaged"));
+    assertThat(north.notes()).anyMatch(note -> note.contains("repaired " + segment));
+    north.data().setCapacityBytes(Long.MAX_VALUE);
+    cluster.runMs(2_000);
+    assertSound();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {".ballot", ".summary", ".log1", ""})
   void aMemberStartsThoughNoBlockOfSomeFilesCanBeRead(String suffix) throws IOException {
