@@ -93,7 +93,15 @@ final class OrderFlow {
       long maxAgeNs = stage.plan.deployments().get(strategy.strategy()).limits().maxAgeNs();
       return strategy.stopped().isEmpty()
           && strategy.suspended().isEmpty()
+          && !isRunaway(strategy.strategy())
           && maxAgeNs >= stage.plan.timeoutNs();
+    }
+
+    /** Only its replicas know of the latch. It saves nothing after that. */
+    private boolean isRunaway(int strategy) {
+      return stage.operator.survey().workers().values().stream()
+          .flatMap(worker -> worker.replicas().stream())
+          .anyMatch(replica -> replica.strategy() == strategy && replica.denials().runaway());
     }
   }
 }

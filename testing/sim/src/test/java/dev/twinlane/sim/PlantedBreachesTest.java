@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.fakes.FakeDisk;
+import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.io.Site;
+import dev.twinlane.sim.check.HaltCheck;
 import dev.twinlane.sim.check.LogCheck;
+import dev.twinlane.wire.Entry;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +57,23 @@ class PlantedBreachesTest {
     script.runMs(3000);
     deleteArchivedLog(NORTH_LOG, SOUTH_LOG);
     assertThatThrownBy(() -> lane.readBack(script.world)).hasMessageContaining("no directory");
+  }
+
+  /** The worker is said to have confirmed a halt that it never got. */
+  @Test
+  void harmToAnotherFileDoesNotExcuseALostHalt() {
+    Entry.Halt halt = new Entry.Halt(1, Entry.Halt.ALL, false, "ann", "");
+    FakeEndpoint<?> worker = script.firstLane(NORTH_WORKER);
+    HaltCheck halts = script.stage.checks.facts().halts();
+    halts.given(0, halt);
+    halts.confirmed(worker.name(), worker.disk(), halt);
+    worker.disk().sizes().entrySet().stream()
+        .filter(file -> file.getValue() > 0)
+        .forEach(file -> worker.disk().flipBit(file.getKey(), 0, 0));
+
+    assertThat(halts.isKept(halt)).isTrue();
+    assertThatThrownBy(() -> script.runMs(1000))
+        .hasMessageContaining("halt: north.worker1/0 sends");
   }
 
   private void deleteArchivedLog(String... nodes) throws IOException {
