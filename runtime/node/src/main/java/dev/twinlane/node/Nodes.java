@@ -8,6 +8,7 @@ import dev.twinlane.log.LogConfig;
 import dev.twinlane.log.Witness;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminService;
+import dev.twinlane.node.admin.MaintenanceMark;
 import dev.twinlane.node.lane.Inputs;
 import dev.twinlane.node.lane.LogLane;
 import dev.twinlane.node.lane.feed.RecentFeed;
@@ -20,7 +21,6 @@ import dev.twinlane.node.worker.WorkerLoad;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Topology;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Makes the agents of a cluster. Each listens at its endpoint and answers {@link AdminMessage}s.
@@ -73,16 +73,15 @@ public final class Nodes {
   public static Agent witness(Environment environment, Topology topology) {
     Witness witness = new Witness(environment, logConfig(topology));
     HaltCourier.listen(environment);
-    AtomicBoolean aside = new AtomicBoolean();
+    MaintenanceMark aside = new MaintenanceMark(environment);
     AdminService.listen(
         environment,
         (link, request) -> {
           if (request instanceof AdminMessage.GetStatus) {
-            var lanes = witness.status().stream().map(lane -> lane.inMaintenance(aside.get()));
+            var lanes = witness.status().stream().map(lane -> lane.inMaintenance(aside.on()));
             AdminMessage.CODEC.send(link, new AdminMessage.WitnessStatus(lanes.toList()));
           } else if (request instanceof AdminMessage.StandAside wish) {
-            aside.set(wish.aside());
-            AdminMessage.CODEC.send(link, AdminMessage.Answer.DONE);
+            aside.set(wish.aside(), () -> AdminMessage.CODEC.send(link, AdminMessage.Answer.DONE));
           } else if (request instanceof AdminMessage.Vouch vouch) {
             AdminMessage.CODEC.send(
                 link, new AdminMessage.Answer(witness.vouch(vouch.moved()), false));

@@ -5,7 +5,6 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
-import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
@@ -94,25 +93,25 @@ public final class Maintenance {
     return byLane;
   }
 
-  /** A member forgets this when it stops, and may be down now, so it is told at every look. */
+  /**
+   * The log says nothing of the witness, which may be down now, so it is told at every look. Only a
+   * look after that shows whether another member has begun at the same time.
+   */
   private Cover tell(boolean aside, Cover cover) {
-    if (Names.workerOf(node) == 0) {
-      for (String endpoint : ClusterConfig.endpointsOf(topology, node)) {
-        if (!cover.survey().unreachable().containsKey(endpoint)) {
-          try {
-            operator.ask(
-                endpoint,
-                AdminMessage.SERVICE,
-                AdminMessage.CODEC,
-                new AdminMessage.StandAside(aside),
-                GLANCE);
-          } catch (IOException stoppedMeanwhile) {
-            return look();
-          }
-        }
-      }
+    if (!node.equals(Names.WITNESS) || cover.survey().witness() == null) {
+      return cover;
     }
-    return cover;
+    try {
+      operator.ask(
+          node,
+          AdminMessage.SERVICE,
+          AdminMessage.CODEC,
+          new AdminMessage.StandAside(aside),
+          GLANCE);
+      return look();
+    } catch (IOException stoppedMeanwhile) {
+      return look();
+    }
   }
 
   private Cover look() {

@@ -10,6 +10,7 @@ import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
 import dev.twinlane.node.admin.WorkerPath;
 import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,6 +93,7 @@ public record Cover(Topology topology, String node, Survey survey) {
       LaneStatus view = view(lane, obstacles);
       if (view != null) {
         RemainingWay.obstacle(others, view.shortestAgeNs()).ifPresent(obstacles::add);
+        checkMaintenance(view, lane, obstacles);
       }
       if (view != null && other != null) {
         checkCopies(other, lane, obstacles);
@@ -178,6 +180,16 @@ public record Cover(Topology topology, String node, Survey survey) {
       }
     }
     return obstacles;
+  }
+
+  /** The leader knows of a log node's maintenance before that node does, and while it restarts. */
+  private void checkMaintenance(LaneStatus view, int lane, List<String> obstacles) {
+    for (Entry.Maintenance order : view.maintenance()) {
+      String member = topology.logNodes().name(order.site(), lane);
+      if (order.worker() == 0 && !member.equals(node) && members(lane).contains(member)) {
+        obstacles.add(Names.endpoint(member, lane) + ": it is in maintenance");
+      }
+    }
   }
 
   /** A worker that has just found its log node again can be caught up, and still count as slow. */

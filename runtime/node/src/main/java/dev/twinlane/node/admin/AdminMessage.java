@@ -290,10 +290,7 @@ public sealed interface AdminMessage {
    */
   record Vouch(boolean moved) implements AdminMessage {}
 
-  /**
-   * Tells a log node's lane or the witness that it is about to be stopped, or no longer is. Until
-   * then, or its next start, it raises an alarm and leads only if the other site cannot.
-   */
+  /** Begins or ends the witness's maintenance. That of a log node is an entry in its lanes. */
   record StandAside(boolean aside) implements AdminMessage {}
 
   /** Has a log node's lane check its copies, since another member is about to be stopped. */

@@ -160,6 +160,7 @@ public final class LogLane implements Agent {
   @Override
   public long poll(long nowNs) {
     long deadlineNs = inputs.poll(nowNs);
+    fitness.aside = state.absences.inMaintenance(site, 0);
     log.setFit(fitness.judge(leadership != null, nowNs));
     log.setInputDelayNs(inputs.delayNs(nowNs));
     workersCanTrade = traffic.ableHere(state, nowNs);
@@ -329,9 +330,7 @@ public final class LogLane implements Agent {
       data.lookAgain();
       mirror.lookAgain();
       AdminMessage.CODEC.send(link, AdminMessage.Answer.DONE);
-    } else if (request instanceof AdminMessage.StandAside wish) {
-      fitness.aside = wish.aside();
-      AdminMessage.CODEC.send(link, AdminMessage.Answer.DONE);
+
     } else if (request instanceof AdminMessage.PutJar put) {
       if (put.jar().length > AdminMessage.MAX_JAR_BYTES) {
         throw new BadInputException(

@@ -39,12 +39,17 @@ public final class Absences {
   }
 
   boolean drained(Site site, int worker) {
+    return inMaintenance(site, worker) || handedOver(site, worker);
+  }
+
+  /** Worker 0 is the site's log node, whose maintenance takes in all its workers. */
+  public boolean inMaintenance(Site site, int worker) {
     for (int i = 0; i < maintenance.size(); i++) {
       Entry.Maintenance order = maintenance.get(i);
       if (order.site() == site && (order.worker() == 0 || order.worker() == worker)) {
         return true;
       }
     }
-    return handedOver(site, worker);
+    return false;
   }
 }

@@ -1,0 +1,56 @@
+package dev.twinlane.sim;
+
+import static dev.twinlane.sim.Script.NORTH_LOG;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.admin.health.Cover;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.wire.Entry;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** While one member of a lane is in maintenance, no other may enter it. */
+class MaintenanceScriptsTest {
+  private final Script script = new Script(Setting.northTrades(1));
+
+  @Test
+  void logNodeStaysInMaintenanceThroughARestart() {
+    script.command(new Entry.Maintenance(Site.NORTH, 0, true, "ann"));
+    restart(NORTH_LOG);
+    assertKeepsOut(NORTH_LOG, Names.WITNESS);
+
+    script.command(new Entry.Maintenance(Site.NORTH, 0, false, "ann"));
+    script.runMs(500);
+    assertThat(obstacles(Names.WITNESS)).isEmpty();
+  }
+
+  @Test
+  void witnessStaysInMaintenanceThroughARestart() {
+    script.ask(Names.WITNESS, new AdminMessage.StandAside(true));
+    restart(Names.WITNESS);
+    assertKeepsOut(Names.WITNESS, NORTH_LOG);
+
+    script.ask(Names.WITNESS, new AdminMessage.StandAside(false));
+    restart(Names.WITNESS);
+    assertThat(obstacles(NORTH_LOG)).noneMatch(why -> why.contains("maintenance"));
+  }
+
+  private void restart(String node) {
+    script.powerOff(200, node);
+    script.runMs(1500);
+  }
+
+  private void assertKeepsOut(String node, String other) {
+    assertThat(obstacles(other)).anyMatch(why -> why.matches(node + ".*in maintenance"));
+    assertThat(script.health().alerts())
+        .anyMatch(alert -> alert.line().contains("NodeInMaintenance"));
+  }
+
+  private List<String> obstacles(String node) {
+    script.health();
+    return new Cover(script.stage.plan.topology(), node, script.stage.operator.survey())
+        .withoutIt();
+  }
+}
