@@ -3,6 +3,7 @@ package dev.twinlane.market;
 import dev.twinlane.io.MalformedException;
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,11 +26,8 @@ final class Trades {
     private double total = UNKNOWN;
     private long timeNs;
 
-    /** Notes a row without a trade, so the next that has one repeats nothing. */
-    void pass() {
-      seen = true;
-      price = -1;
-    }
+    /** Whether the row before had no price. */
+    private boolean passed;
   }
 
   private final Layout layout;
@@ -43,6 +41,12 @@ final class Trades {
   private final boolean inDoubt;
 
   private final VolumeTrend trend = new VolumeTrend();
+
+  /**
+   * How many more of the rows after a symbol's first trade have a price than have none. Where most
+   * have one, an empty cell is no news. Otherwise only trades have one, so the next is new.
+   */
+  private long pricedRows;
 
   Trades(Layout layout, Numbers numbers, List<List<String>> firstRows, Consumer<String> notes) {
     this.layout = layout;
@@ -58,6 +62,7 @@ final class Trades {
     boolean running = inDoubt && isRunning(firstRows, snapshots && last);
     sizeCell = running ? Layout.ABSENT : layout.of(Column.SIZE);
     repeats = snapshots && (last || sizeCell == Layout.ABSENT);
+    pricedRows = repeats ? pricedRowsIn(firstRows) : 0;
     totalCell = layout.of(running ? Column.SIZE : Column.TOTAL);
     if (totalCell != Layout.ABSENT) {
       notes.accept(
@@ -79,7 +84,9 @@ final class Trades {
 
   /** Notes a row without a trade's price. Before the first trade, a total may stand beside it. */
   void pass(Row row, Last last) {
-    last.pass();
+    last.seen = true;
+    last.passed = true;
+    pricedRows -= last.price < 0 ? 0 : 1;
     if (totalCell != Layout.ABSENT && last.total == UNKNOWN && !row.isEmpty(totalCell)) {
       last.total = numbers.read(row, totalCell, "volume");
     }
@@ -88,7 +95,13 @@ final class Trades {
   /** Returns the size of the row's own trade, or 0 if it has none. */
   double traded(Row row, long timeNs, long price, boolean quoted, Last last) {
     double size = size(row);
-    boolean old = !last.seen || (price == last.price && size == last.size);
+    boolean same = price == last.price && size == last.size;
+    boolean old = !last.seen || (same && (!last.passed || pricedRows > 0));
+    if (repeats && same && !old) {
+      notes.accept("Few rows have a last price, so one that follows an empty cell is a new trade.");
+    }
+    pricedRows += last.price < 0 ? 0 : 1;
+    last.passed = false;
     if (inDoubt && sizeCell != Layout.ABSENT && size > 0) {
       checkNotRunning(row, size, last);
     }
@@ -106,6 +119,24 @@ final class Trades {
       return 0;
     }
     return size;
+  }
+
+  private long pricedRowsIn(List<List<String>> rows) {
+    Set<String> traded = new HashSet<>();
+    long balance = 0;
+    for (List<String> row : rows) {
+      boolean priced = !layout.cell(row, Column.PRICE).isBlank();
+      if (traded.contains(symbolIn(row))) {
+        balance += priced ? 1 : -1;
+      } else if (priced) {
+        traded.add(symbolIn(row));
+      }
+    }
+    return balance;
+  }
+
+  private String symbolIn(List<String> row) {
+    return layout.cell(row, Column.SYMBOL) + "\n" + layout.cell(row, Column.SUFFIX);
   }
 
   private double size(Row row) {
@@ -142,7 +173,7 @@ final class Trades {
     for (List<String> row : rows) {
       double volume = numbers.guess(layout.cell(row, Column.SIZE));
       if (volume > 0) {
-        String symbol = layout.cell(row, Column.SYMBOL) + "\n" + layout.cell(row, Column.SUFFIX);
+        String symbol = symbolIn(row);
         first.note(before.getOrDefault(symbol, 0.0), volume);
         before.put(symbol, volume);
         // A row that has no quotes is a trade of its own.

@@ -141,6 +141,18 @@ class VendorLayoutsTest {
   }
 
   @Test
+  void anEmptyCellAmongRepeatedLastPricesTradesNothingAgain() throws IOException {
+    String head = "time,bid,ask,last,last_size\n";
+    String repeated = "9:30,2,3,9,1\n9:30,2,3,,\n9:30,2,3,9,1\n9:30,2,3,9,1\n";
+    String changed = "9:30,2,3,3,5\n9:30,2,3,,\n9:30,2,3,3,5\n9:30,2,3,,\n9:30,2,3,2,5";
+
+    assertThat(trades(head + repeated + changed))
+        .containsExactly("0 X TRADE 5 30000", "0 X TRADE 5 20000");
+    assertThat(read(head + "9:30,2,3,9,1\n9:30,2,3,,\n9:30,2,3,9,1", FileOptions.NONE).notes())
+        .anyMatch(note -> note.contains("is a new trade"));
+  }
+
+  @Test
   void aRunningVolumeTradesWhatItRisesBy() throws IOException {
     String rows =
         "time,bid,ask,last,%s\n9:30,2,3,3,500\n9:30,2,3,3,500\n9:30,2,3,3,502\n9:30,2,3,2,509";
