@@ -22,6 +22,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * caller gives up when the file system has been silent for too long. All further calls then fail at
  * once until that one has returned, so none overtakes it and no threads pile up. A call that was
  * given up may still take effect. Safe for any thread.
+ *
+ * <p>A file system that is only slow must not fail for good. So each call that returns after it was
+ * given up doubles the patience, until calls have been prompt for a while.
  */
 public final class Watchdog {
   private static final int BUFFER_BYTES = 256 << 10;
@@ -29,8 +32,12 @@ public final class Watchdog {
   /** Patience is counted in waits, so that a pause of the whole process uses up only one. */
   private static final long WAIT_MS = 50;
 
+  /** Raised patience lasts for so many times its own length after the last slow call. */
+  private static final int SLOW_FOR = 20;
+
   private final String subject;
-  private final long waits;
+  private final long usualWaits;
+  private volatile Raised raised = new Raised(0, System.nanoTime());
   private final Executor threads = Executors.newCachedThreadPool(Watchdog::thread);
   private final AtomicInteger overdue = new AtomicInteger();
   private final ThreadLocal<ByteBuffer> buffers =
@@ -49,8 +56,16 @@ public final class Watchdog {
   /** {@code subject} names the file system in failures. */
   public Watchdog(String subject, Duration patience) {
     this.subject = subject;
-    waits = patience.toMillis() / WAIT_MS;
+    usualWaits = patience.toMillis() / WAIT_MS;
   }
+
+  private long waits() {
+    Raised last = raised;
+    long lastsNs = TimeUnit.MILLISECONDS.toNanos(SLOW_FOR * last.waits * WAIT_MS);
+    return System.nanoTime() - last.atNs < lastsNs ? last.waits : usualWaits;
+  }
+
+  private record Raised(long waits, long atNs) {}
 
   /** Runs blocking work. If it is given up and then returns an open file, that is closed. */
   public <T> T call(Background.Work<T> work) throws IOException {
@@ -117,6 +132,7 @@ public final class Watchdog {
 
   private final class Call<T> implements Runnable {
     private final FutureTask<T> task;
+    private final long waits = waits();
     private final AtomicLong waited = new AtomicLong();
 
     /** Set by whichever comes first: the end of the work, or of the caller's patience. */
@@ -138,10 +154,13 @@ public final class Watchdog {
         return result;
       } finally {
         if (settled.getAndSet(true)) {
+          raised = new Raised(2 * waits, System.nanoTime());
           overdue.decrementAndGet();
           if (result instanceof Closeable unwanted) {
             unwanted.close();
           }
+        } else if (waited.get() >= usualWaits) {
+          raised = new Raised(waits, System.nanoTime());
         }
       }
     }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +43,25 @@ class WatchedDiskTest {
       Thread.sleep(10);
     }
     assertThat(SmallFiles.read(disk, "kept")).contains(new byte[] {1});
+  }
+
+  @Test
+  void callsThatAlwaysOutlastThePatienceComeToSucceed() throws Exception {
+    Watchdog watchdog = new Watchdog("it", Duration.ofMillis(100));
+    Watchdog.Task slowSync = () -> LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
+
+    for (int inARow = 0; inARow < 3; Thread.sleep(10)) {
+      try {
+        watchdog.run(slowSync);
+        inARow++;
+      } catch (IOException givenUp) {
+        inARow = 0;
+      }
+    }
+    Semaphore never = new Semaphore(0);
+    assertThatThrownBy(() -> watchdog.run(never::acquireUninterruptibly))
+        .hasMessage("it does not answer");
+    never.release();
   }
 
   @Test
