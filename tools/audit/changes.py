@@ -17,8 +17,8 @@ from .watcher import Look
 # What each command may log, once each.
 ACTIONS = {
     **dict.fromkeys(("set", "attach", "subscribe", "retire"), ("REVISE",)),
-    "upgrade": ("UPGRADE", "UPGRADE_AGAIN"),
-    "apply": ("REVISE", "UPGRADE", "UPGRADE_AGAIN"),
+    "upgrade": ("UPGRADE",),
+    "apply": ("REVISE", "UPGRADE"),
     "rollback": ("ROLLBACK",),
     "set-positions": ("SET_POSITIONS",),
     "pause": ("PAUSE", "CANCEL_ORDERS"),

@@ -75,6 +75,18 @@ class RollbackTest {
   }
 
   @Test
+  void aSecondRollbackUndoesNoSettingWhateverCameBetween() {
+    run(upgrade + "First$Second --param lot=1");
+    run("rollback one");
+    run("pause one");
+    run("resume one");
+    run("set one --param lot=2");
+
+    assertThat(run("rollback one")).contains("no earlier code");
+    assertThat(run("fleet")).contains("\"lot\" = \"2\"");
+  }
+
+  @Test
   void codeThatFailedIsNeitherShownNorReturnedTo() throws Exception {
     logUnrehearsed(Entry.Change.Action.REVISE);
     cluster.await("show one", "FAULTED");

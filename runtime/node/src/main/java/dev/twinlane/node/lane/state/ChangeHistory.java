@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  *     under, since a change that fails leaves the old one in force
  * @param formerCode what it ran before its last upgrade, until the change after it has gone back to
  *     that
+ * @param rolledBack whether its code and settings are still those that a rollback gave it
  */
 public record ChangeHistory(
     List<Entry.Change> last,
@@ -27,9 +28,11 @@ public record ChangeHistory(
     String operator,
     boolean paused,
     List<String> formerFiles,
-    @Since(2) Optional<Deployment.Code> formerCode) {
+    @Since(2) Optional<Deployment.Code> formerCode,
+    @Since(3) boolean rolledBack) {
   static ChangeHistory none(long deployedAt, String operator) {
-    return new ChangeHistory(List.of(), deployedAt, operator, false, List.of(), Optional.empty());
+    return new ChangeHistory(
+        List.of(), deployedAt, operator, false, List.of(), Optional.empty(), false);
   }
 
   ChangeHistory with(Entry.Change change, long at, Deployment before) {
@@ -52,16 +55,16 @@ public record ChangeHistory(
           // It may fail, and must then be repeatable. If it does not, a repeat changes nothing.
           case ROLLBACK -> formerCode;
           case REVISE ->
-              followsRollback(change.deployment(), before)
+              rolledBack && change.deployment().hasSameCode(before)
                   ? Optional.empty()
                   : codeBefore(change.deployment(), before);
           default -> codeBefore(change.deployment(), before);
+        },
+        switch (change.action()) {
+          case ROLLBACK -> true;
+          case UPGRADE, REVISE -> false;
+          default -> rolledBack && change.deployment().code().equals(before.code());
         });
-  }
-
-  private boolean followsRollback(Deployment next, Deployment before) {
-    return next.hasSameCode(before)
-        && last.stream().anyMatch(change -> change.action() == Entry.Change.Action.ROLLBACK);
   }
 
   /** An older log does not say which of its changes are upgrades and which are rollbacks. */
@@ -81,7 +84,7 @@ public record ChangeHistory(
             && order.kind != Order.Kind.CANCEL
             && OrderIds.position(order.id) > position;
     return proves
-        ? new ChangeHistory(last, position, operator, paused, List.of(), formerCode)
+        ? new ChangeHistory(last, position, operator, paused, List.of(), formerCode, rolledBack)
         : this;
   }
 
