@@ -86,9 +86,7 @@ class RestoreTest {
     }
 
     try (LocalCluster cluster = start(fresh)) {
-      String restore =
-          "restore --from %1$s/data/north.worker1 --from %1$s/archive/north.log".formatted(old)
-              + " --positions DIR/positions.csv --open-orders DIR/open.csv";
+      String restore = restore("north");
       venueSays("keeper,1,-300,12.5\n", "keeper,A17\n");
       assertRefused(cluster.run(restore), "open.csv:2: order A17 of keeper is still open");
       venueSays("keeper,1,-300,12.5\nkeeper,0,5,1\n", "");
@@ -114,10 +112,8 @@ class RestoreTest {
 
   @Test
   void restraintsComeBackAndTheOldClusterIsRefused() throws Exception {
-    String restore =
-        "restore --from %1$s/data/north.worker1 --from %1$s/archive/north.log".formatted(old)
-            + " --positions %1$s/none.csv --open-orders %1$s/none.csv".formatted(old);
-    Files.writeString(old.resolve("none.csv"), "strategy,symbol,quantity,price,order_id\n");
+    String restore = restore("north");
+    venueSays("", "");
     try (LocalCluster cluster = start(old)) {
       String jar = cluster.jar("wild", "Wild", WILD);
       for (String terms : List.of("free", "paused", "reducing", "wild --param size=0")) {
@@ -155,11 +151,8 @@ class RestoreTest {
 
   @Test
   void aRetiredStrategyKeepsItsPositions() throws Exception {
-    String restore =
-        "restore --from %1$s/data/north.worker1 --from %1$s/archive/north.log".formatted(old)
-            + " --positions %1$s/held.csv --open-orders %1$s/none.csv".formatted(old);
-    Files.writeString(old.resolve("none.csv"), "strategy,order_id\n");
-    Files.writeString(old.resolve("held.csv"), "strategy,symbol,quantity,price\ngone,S0,70,12.5\n");
+    String restore = restore("north");
+    venueSays("gone,S0,70,12.5\n", "");
     try (LocalCluster cluster = start(old)) {
       String deploy =
           "deploy --class Wild --home north --symbols 0" + cluster.jar("wild", "Wild", WILD);
@@ -169,6 +162,11 @@ class RestoreTest {
       cluster.run("retire gone --keep-positions").succeeded();
       cluster.run("snapshot north").succeeded();
       cluster.await(restore + " --dry-run", "gone: retired");
+
+      venueSays("", "");
+      assertThat(cluster.run(restore + " --dry-run").succeeded())
+          .contains("gone: retired, and left out", "S0: the copy holds 70, the venue 0");
+      venueSays("gone,S0,70,12.5\n", "");
     }
 
     try (LocalCluster cluster = start(fresh)) {
@@ -176,6 +174,12 @@ class RestoreTest {
       cluster.run(restore).succeeded();
       assertThat(cluster.run("positions").out()).containsPattern("gone +S0 +70 ");
       assertThat(cluster.run("strategies gone").out()).containsPattern("gone +retired");
+
+      assertThat(cluster.run("exposure").exitCode()).isOne();
+      cluster.run("set-positions gone S0=0@12.5").succeeded();
+      assertThat(cluster.run("exposure").succeeded()).doesNotContain("70");
+      assertThat(cluster.run("strategies gone").out()).containsPattern("gone +retired");
+      assertRefused(cluster.run("subscribe gone --add 1"), "it is retired");
     }
   }
 
@@ -185,13 +189,17 @@ class RestoreTest {
     return cluster;
   }
 
+  /** Returns the command that restores a site's worker with what {@link #venueSays}. */
+  private String restore(String site) {
+    return "restore --from %1$s/data/%2$s.worker1 --from %1$s/archive/north.log"
+            .formatted(old, site)
+        + " --positions %1$s/positions.csv --open-orders %1$s/open.csv".formatted(fresh);
+  }
+
   private void awaitSnapshotWithTheOrder(LocalCluster cluster, String site) throws Exception {
-    Files.writeString(old.resolve("none.csv"), "strategy,symbol,quantity,price,order_id\n");
-    String check =
-        "restore --from DIR/data/%s.worker1 --from DIR/archive/north.log --dry-run".formatted(site)
-            + " --positions DIR/none.csv --open-orders DIR/none.csv";
+    venueSays("", "");
     cluster.run("snapshot " + site).succeeded();
-    cluster.await(check, "when 1 orders were open");
+    cluster.await(restore(site) + " --dry-run", "when 1 orders were open");
   }
 
   private void damageSnapshots(String worker) throws IOException {

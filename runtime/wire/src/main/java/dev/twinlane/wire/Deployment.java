@@ -25,7 +25,8 @@ import java.util.stream.Stream;
  * @param dropped those of its symbols whose ticks it no longer gets
  * @param data the SHA-256 of each of its data sets, by name
  * @param carried its start-of-day positions
- * @param retired whether it has ended for good, leaving only its books
+ * @param retired whether it has ended for good, leaving only its books, which can still be
+ *     corrected
  * @param instruments what each of its symbols is, or none if only their numbers are known
  */
 public record Deployment(
@@ -137,7 +138,7 @@ public record Deployment(
   /** Throws {@link BadInputException} unless a running strategy can go from there to this. */
   public void checkFollows(Deployment before) {
     String problem = "";
-    if (before.retired && !isSameAs(before)) {
+    if (before.retired && !isSameAs(before.with(draft -> draft.carry(carried)))) {
       problem = "it is retired";
     } else if (strategy != before.strategy
         || !name.equals(before.name)

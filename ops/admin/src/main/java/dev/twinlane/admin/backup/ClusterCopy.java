@@ -32,7 +32,7 @@ public final class ClusterCopy {
   private final List<Path> directories = new ArrayList<>();
   private final Map<String, Found> byName = new TreeMap<>();
 
-  private final Map<String, Deployment> retired = new TreeMap<>();
+  private final Map<String, Found> retired = new TreeMap<>();
 
   private record Found(StoredSnapshot snapshot, Deployment deployment) {}
 
@@ -88,7 +88,7 @@ public final class ClusterCopy {
         Deployment deployment = Replica.deploymentIn(memory);
         memory.free();
         if (deployment.retired()) {
-          retired.put(deployment.name(), deployment);
+          retired.put(deployment.name(), new Found(snapshot, deployment));
           return;
         }
         chosen = new Found(snapshot, deployment);
@@ -113,9 +113,9 @@ public final class ClusterCopy {
     return byName.keySet();
   }
 
-  /** Returns the retired strategies, by name. */
-  public Map<String, Deployment> retired() {
-    return retired;
+  /** Returns the retired strategies, in order. */
+  public Set<String> retired() {
+    return retired.keySet();
   }
 
   /**
@@ -123,7 +123,7 @@ public final class ClusterCopy {
    * caller frees its memory.
    */
   public Replica open(String name) throws IOException {
-    Found found = Objects.requireNonNull(byName.get(name));
+    Found found = Objects.requireNonNull(byName.getOrDefault(name, retired.get(name)));
     Strategy none = Artifacts.NONE.code().get();
     return Replica.resume(found.deployment, found.snapshot.position(), none, found.snapshot.read());
   }

@@ -106,15 +106,13 @@ public final class RestoreCommand extends RolloutCommand {
       out.println("This only checks the copy: " + SAME_CLUSTER + ".");
     }
     Set<String> named = new HashSet<>(copy.names());
-    named.addAll(copy.retired().keySet());
+    named.addAll(copy.retired());
     VenueBook venue = new VenueBook(positions, named, symbols);
     List<Deployment> all = new ArrayList<>();
     for (String name : copy.names()) {
       all.add(review(copy, venue, name));
     }
-    List<Deployment> holders =
-        copy.retired().values().stream().filter(one -> !venue.positions(one).isEmpty()).toList();
-    holders.forEach(one -> out.println(one.name() + ": retired, and keeps the venue's positions"));
+    List<Deployment> holders = reviewRetired(copy, venue);
 
     ApiClient desk = desks.best();
     List<Spec> specs =
@@ -238,6 +236,25 @@ public final class RestoreCommand extends RolloutCommand {
     } finally {
       replica.memory().free();
     }
+  }
+
+  /** Says how the retired strategies compare with the venue, and returns those that it lists. */
+  private List<Deployment> reviewRetired(ClusterCopy copy, VenueBook venue) throws IOException {
+    List<Deployment> holders = new ArrayList<>();
+    for (String name : copy.retired()) {
+      Replica replica = copy.open(name);
+      Deployment retired = replica.deployment();
+      List<String> differences = venue.differences(name, replica.holdings());
+      replica.memory().free();
+      if (!venue.positions(retired).isEmpty()) {
+        holders.add(retired);
+        out.println(name + ": retired, and keeps the venue's positions");
+      } else if (!differences.isEmpty()) {
+        out.println(name + ": retired, and left out, since the venue lists no position of it");
+      }
+      differences.forEach(line -> out.println("  " + line));
+    }
+    return holders;
   }
 
   /** Starts it here as the cluster will, so that nothing is refused once the first has begun. */
