@@ -2,10 +2,9 @@ package dev.twinlane.trail;
 
 import dev.twinlane.io.Disk;
 import dev.twinlane.log.Batch;
+import dev.twinlane.log.store.Span;
 import dev.twinlane.log.store.StoredLog;
-import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Records;
-import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Ticks;
 import java.io.IOException;
 import java.util.BitSet;
@@ -26,7 +25,6 @@ final class Archivist {
   private final TrailWriter mending;
   private final TrailWriter causes;
   private final TrailFile volume = new TrailFile();
-  private final BitSet wanted = new BitSet();
   private final MutableDirectBuffer single = new ExpandableArrayBuffer();
 
   /** Some of the log, which can be read more than once. */
@@ -91,11 +89,12 @@ final class Archivist {
    * Saves all that only a segment still holds: whatever the volumes lack of it, and the entries in
    * it that caused an intent.
    */
-  synchronized void beforeExpiry(long first, long last, Batches batches) throws IOException {
+  synchronized void beforeExpiry(long first, long last, Batches batches, CauseFinder finder)
+      throws IOException {
     if (!isSoundlyCovered(first, last)) {
       mend(batches);
     }
-    saveCauses(first, last, batches);
+    saveCauses(first, batches, finder.find(new Span(first, last), false));
   }
 
   /** Saves the reports and the rare entries of some batches. */
@@ -108,34 +107,8 @@ final class Archivist {
                 batch.buffer(), batch.offset(), batch.length(), batch.lastPosition()));
   }
 
-  /** Saves the entries between two positions that caused an intent whose outcome is in a volume. */
-  synchronized void saveCauses(long first, long last, Batches batches) throws IOException {
-    findCauses(first, last);
-    saveWanted(first, batches);
-  }
-
-  /** Like {@link #saveCauses}, but looks for the outcomes in the log itself. */
-  synchronized void saveCauses(long first, long last, Batches batches, Batches following)
-      throws IOException {
-    wanted.clear();
-    Report report = new Report();
-    Taker search =
-        batch -> {
-          DirectBuffer records = batch.buffer();
-          int end = batch.offset() + batch.length();
-          for (int at = batch.offset(); at < end; at += Records.length(records, at)) {
-            if (Records.tag(records, at) == Report.TAG) {
-              report.read(records, Records.body(at), Records.bodyLength(records, at));
-              want(report, first, last);
-            }
-          }
-        };
-    batches.forEach(search);
-    following.forEach(search);
-    saveWanted(first, batches);
-  }
-
-  private void saveWanted(long first, Batches batches) throws IOException {
+  /** Saves the entries that are {@code wanted}, which counts from the position {@code first}. */
+  synchronized void saveCauses(long first, Batches batches, BitSet wanted) throws IOException {
     write(
         causes,
         batches,
@@ -154,6 +127,7 @@ final class Archivist {
 
   private static void write(TrailWriter writer, Batches batches, Taker taker) throws IOException {
     try {
+      writer.resume();
       batches.forEach(
           batch -> {
             writer.continueAt(batch.firstPosition());
@@ -163,13 +137,6 @@ final class Archivist {
     } catch (IOException | RuntimeException e) {
       writer.abandon();
       throw e;
-    }
-  }
-
-  private void want(Report report, long first, long last) {
-    long cause = OrderIds.position(report.order.id);
-    if (report.type.isOutcome() && first <= cause && cause <= last) {
-      wanted.set(Math.toIntExact(cause - first));
     }
   }
 
@@ -212,24 +179,6 @@ final class Archivist {
       }
     }
     return next > last;
-  }
-
-  private void findCauses(long first, long last) throws IOException {
-    wanted.clear();
-    for (TrailFileName.Shelved shelved : volumes()) {
-      if (shelved.spine().lowestIntent() <= last && shelved.spine().last() >= first) {
-        try (TrailFile opened = volume.open(shelved)) {
-          opened.reports(
-              first,
-              (position, report) -> {
-                want(report, first, last);
-                return true;
-              });
-        } catch (Pages.Damage useless) {
-          // Its reports are saved again as their own segments expire.
-        }
-      }
-    }
   }
 
   private List<TrailFileName.Shelved> volumes() throws IOException {

@@ -8,6 +8,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.ExpandableDirectByteBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>After the header come the <em>entries</em>, each a log record behind its log time. Then the
  * <em>reports</em>, each a position and a report, in log order. Last is a hash index of chained
  * nodes: a head for each report, then {@link #LINKS} links for each. A report is chained under its
- * intent's ID, its root order's, and, if the exchange took the intent, its strategy alone.
+ * intent's ID, its root order's, and, if the exchange took the intent, its strategy alone. A file
+ * may also hold that in its {@link Packing}.
  */
 final class TrailFile implements Closeable {
   static final int CLUSTER_AT = 0;
@@ -44,12 +46,23 @@ final class TrailFile implements Closeable {
   private final MutableDirectBuffer header = new ExpandableArrayBuffer();
   private final MutableDirectBuffer scratch = new ExpandableArrayBuffer();
   private final Report report = new Report();
+  private final Packing packing = new Packing();
+  private final MutableDirectBuffer unpacked = new ExpandableDirectByteBuffer();
   private @Nullable DiskFile file;
   private DirectBuffer image = header;
 
   /** Returns the time by which a report is filed: a fill's own, and otherwise its cause's. */
   static long timeOf(Report report) {
     return report.type == Report.Type.FILL ? report.timeNs : report.order.causeTimeNs;
+  }
+
+  /** Returns where the reports of a volume start, by its header. */
+  static int reportsAt(DirectBuffer header) {
+    return HEADER_BYTES + header.getInt(ENTRY_BYTES_AT);
+  }
+
+  static int indexAt(DirectBuffer header) {
+    return reportsAt(header) + header.getInt(REPORTS_AT) * REPORT_BYTES;
   }
 
   static boolean isTaken(Report report) {
@@ -105,12 +118,14 @@ final class TrailFile implements Closeable {
   /** Throws {@link Pages.Damage} unless the whole file is sound. */
   void check() throws IOException {
     if (file != null) {
-      pages.check(file, linkAt(reports() * LINKS));
+      pages.check(
+          file, Packing.isPacked(header) ? readInt(Packing.LENGTH_AT) : linkAt(reports() * LINKS));
     }
   }
 
   /** Visits the entries whose positions lie from {@code first} to {@code last}. */
   void entries(long first, long last, Trail.Visitor visitor) throws IOException {
+    unpack();
     int end = reportAt(0);
     for (int at = HEADER_BYTES; at < end; ) {
       read(at, scratch, 0, Long.BYTES + Records.HEADER_BYTES);
@@ -128,6 +143,7 @@ final class TrailFile implements Closeable {
 
   /** Visits the reports from a position on. */
   void reports(long first, ReportVisitor visitor) throws IOException {
+    unpack();
     int low = 0;
     int high = reports();
     while (low < high) {
@@ -145,6 +161,7 @@ final class TrailFile implements Closeable {
 
   /** Visits, newest first, the reports of a strategy that are chained under an ID. */
   void find(int strategy, long id, ReportVisitor visitor) throws IOException {
+    unpack();
     int node = reports() == 0 ? -1 : readInt(headAt(bucket(strategy, id, reports())));
     for (; node >= 0; node = readInt(linkAt(node))) {
       long position = load(node / LINKS);
@@ -172,6 +189,15 @@ final class TrailFile implements Closeable {
     }
   }
 
+  /** Goes on from memory if the file is packed. Many readers need no more than its header. */
+  private void unpack() throws IOException {
+    if (Packing.isPacked(header)) {
+      read(0, packing.packed, 0, readInt(Packing.LENGTH_AT));
+      packing.unpack(unpacked);
+      open(unpacked);
+    }
+  }
+
   /** Reads a report, and returns its position. */
   private long load(int index) throws IOException {
     read(reportAt(index), scratch, 0, REPORT_BYTES);
@@ -180,7 +206,7 @@ final class TrailFile implements Closeable {
   }
 
   private int reportAt(int index) {
-    return HEADER_BYTES + header.getInt(ENTRY_BYTES_AT) + index * REPORT_BYTES;
+    return reportsAt(header) + index * REPORT_BYTES;
   }
 
   private int headAt(int bucket) {

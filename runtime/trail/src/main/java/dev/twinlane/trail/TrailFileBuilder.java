@@ -129,12 +129,20 @@ final class TrailFileBuilder {
     image.putLong(TrailFile.LATEST_AT, latestNs);
     image.putLong(TrailFile.END_TIME_AT, timeNs);
     image.putBytes(entriesEnd, reports, 0, reportCount * TrailFile.REPORT_BYTES);
-    int heads = bytes();
+    return addIndex(image);
+  }
+
+  /** Completes an image that ends with its reports, and returns its length. */
+  static int addIndex(MutableDirectBuffer image) {
+    Report report = new Report();
+    int reportCount = image.getInt(TrailFile.REPORTS_AT);
+    int reportsAt = TrailFile.reportsAt(image);
+    int heads = TrailFile.indexAt(image);
     int links = heads + reportCount * Integer.BYTES;
     int end = links + reportCount * TrailFile.LINKS * Integer.BYTES;
     image.setMemory(heads, end - heads, (byte) -1);
     for (int i = 0; i < reportCount; i++) {
-      report.read(reports, i * TrailFile.REPORT_BYTES + Long.BYTES, Report.BYTES);
+      report.read(image, reportsAt + i * TrailFile.REPORT_BYTES + Long.BYTES, Report.BYTES);
       for (int link = 0; link < TrailFile.LINKS; link++) {
         long key = TrailFile.key(report, link);
         if (key != 0) {
@@ -150,7 +158,7 @@ final class TrailFileBuilder {
   }
 
   /** Valid from {@link #seal} until the next change. */
-  DirectBuffer image() {
+  MutableDirectBuffer image() {
     return image;
   }
 

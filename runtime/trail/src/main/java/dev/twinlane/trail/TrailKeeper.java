@@ -1,6 +1,7 @@
 package dev.twinlane.trail;
 
 import dev.twinlane.io.Background;
+import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Job;
 import dev.twinlane.log.Batch;
@@ -9,6 +10,7 @@ import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
 import java.io.IOException;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableDirectByteBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -31,6 +33,7 @@ public final class TrailKeeper {
 
   private final Environment environment;
   private final Archivist archivist;
+  private final CauseFinder expiring;
   final TrailRescue rescue;
   final TrailShelf shelf;
   private final Background background;
@@ -51,9 +54,18 @@ public final class TrailKeeper {
     int volumeBytes = Math.max(Pages.PAGE_BYTES, Math.min(MAX_VOLUME_BYTES, segmentBytes / 16));
     pieceBytes = volumeBytes / 2;
     archivist = new Archivist(environment.archive(), clusterId, lane, volumeBytes, false);
+    Disk data = environment.disk();
+    List<Disk> both = List.of(data, environment.archive());
+    expiring = new CauseFinder(both, lane, segmentBytes);
     rescue =
-        new TrailRescue(environment.disk(), environment.archive(), clusterId, lane, volumeBytes);
-    shelf = new TrailShelf(environment.disk(), environment.archive(), clusterId, lane, archivist);
+        new TrailRescue(
+            data,
+            lane,
+            new Archivist(data, clusterId, lane, volumeBytes, true),
+            new CauseFinder(List.of(data), lane, segmentBytes),
+            expiring);
+    CauseFinder supplying = new CauseFinder(both, lane, segmentBytes);
+    shelf = new TrailShelf(data, environment.archive(), clusterId, lane, archivist, supplying);
     background = environment.bulkBackground("lane" + lane + "-trail");
     filling = new Piece();
     other = new Piece();
@@ -96,7 +108,7 @@ public final class TrailKeeper {
 
   /** Saves what must outlast a segment. It blocks, so it is for a background thread. */
   public void beforeExpiry(long first, long last, Iterable<Batch> batches) throws IOException {
-    archivist.beforeExpiry(first, last, Archivist.Batches.of(batches));
+    archivist.beforeExpiry(first, last, Archivist.Batches.of(batches), expiring);
   }
 
   /** Like {@link #beforeExpiry}, but saves to the data disk. */

@@ -52,6 +52,11 @@ public final class TrailMirror {
   private MirrorMessage.@Nullable Get asked;
   private boolean looked;
   private boolean looking;
+  private boolean awaitsLog;
+
+  /** Whether the log has been read back since the last look, and may hold less than that found. */
+  private boolean outdated;
+
   private boolean storing;
   private boolean mayLack;
   private int failures;
@@ -88,19 +93,33 @@ public final class TrailMirror {
     return wanted(Kind.TRAIL).plus(wanted(Kind.CAUSES)).spans();
   }
 
-  /** Has the volumes looked at now, and read back. */
-  public void lookAgain() {
+  /** Has the volumes looked at now and read back, and perhaps the log that stands in for some. */
+  public void lookAgain(boolean withArchivedLog) {
+    if (withArchivedLog) {
+      log.readArchiveBack();
+      awaitsLog = true;
+    }
     pass.ask(environment.nowNs());
     lookAtNs = 0;
   }
 
   /** Returns whether some of them are still to be read. */
   public boolean readingBack() {
-    return pass.underWay();
+    return pass.underWay() || awaitsLog || outdated;
+  }
+
+  /** Returns how much of the data disk the volumes take that wait for the archive. */
+  public long waitingBytes() {
+    return shelf.waitingBytes;
   }
 
   /** Call it while the log serves. Returns when to poll again. */
   public long poll(long nowNs) {
+    if (!looking && awaitsLog && !log.readingArchiveBack()) {
+      awaitsLog = false;
+      outdated = true;
+      lookAtNs = nowNs;
+    }
     if (!looking && nowNs >= lookAtNs) {
       look();
     }
@@ -164,6 +183,7 @@ public final class TrailMirror {
           Optional<TrailShelf.Stock> found = look.map(Look::stock);
           looking = false;
           looked |= found.isPresent();
+          outdated &= found.isEmpty();
           mayLack = true;
           stock = found.orElse(TrailShelf.Stock.NONE);
           lastSeen = found.orElse(lastSeen);

@@ -1,7 +1,7 @@
 package dev.twinlane.trail;
 
 import dev.twinlane.io.Disk;
-import dev.twinlane.log.store.StoredLog;
+import dev.twinlane.log.store.Span;
 import dev.twinlane.trail.TrailFileName.Kind;
 import dev.twinlane.trail.TrailFileName.Shelved;
 import java.io.IOException;
@@ -16,8 +16,10 @@ final class TrailRescue {
   private final Disk data;
   private final int lane;
   private final Archivist archivist;
-  private final StoredLog recentLog;
-  private final StoredLog wholeLog;
+  private final CauseFinder onDataDisk;
+
+  /** Belongs to the archive's thread. */
+  private final CauseFinder onBothDisks;
 
   /** What the volumes in this site's archive cover. */
   volatile Positions archivedHere = Positions.NONE;
@@ -28,12 +30,13 @@ final class TrailRescue {
   /** What it has just said that its volumes cover, on either of its disks. */
   volatile Positions shelvedThere = Positions.NONE;
 
-  TrailRescue(Disk data, Disk archive, int clusterId, int lane, int volumeBytes) {
+  TrailRescue(
+      Disk data, int lane, Archivist archivist, CauseFinder onDataDisk, CauseFinder onBothDisks) {
     this.data = data;
     this.lane = lane;
-    archivist = new Archivist(data, clusterId, lane, volumeBytes, true);
-    recentLog = new StoredLog(List.of(data.readOnly()), lane);
-    wholeLog = new StoredLog(List.of(data.readOnly(), archive.readOnly()), lane);
+    this.archivist = archivist;
+    this.onDataDisk = onDataDisk;
+    this.onBothDisks = onBothDisks;
   }
 
   /** Stops counting on the other site, which has fallen silent. */
@@ -45,15 +48,12 @@ final class TrailRescue {
   /** Throws unless what a segment holds of the trail is now safe without it. */
   synchronized void save(long first, long last, Archivist.Batches batches, boolean archived)
       throws IOException {
-    StoredLog log = archived ? wholeLog : recentLog;
+    CauseFinder finder = archived ? onBothDisks : onDataDisk;
     try {
       if (!archivedHere.covers(first, last)) {
         archivist.mend(batches);
       }
-      log.refresh();
-      long length = last - first + 1;
-      archivist.saveCauses(
-          first, last, batches, Archivist.Batches.of(log, last + 1, last + length));
+      archivist.saveCauses(first, batches, finder.find(new Span(first, last), true));
     } catch (IOException e) {
       if (!archivedThere.plus(shelvedThere).covers(first, last)) {
         throw e;

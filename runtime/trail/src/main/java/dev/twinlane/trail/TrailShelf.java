@@ -32,6 +32,7 @@ final class TrailShelf {
   private final int clusterId;
   private final int lane;
   private final Archivist archivist;
+  private final CauseFinder finder;
   private final StoredLog log;
   private final TrailFile volume = new TrailFile();
   private final Set<String> damaged = new HashSet<>();
@@ -42,6 +43,9 @@ final class TrailShelf {
 
   /** The names of the volumes that a {@link ReadBackPass} has yet to read. */
   private final Set<String> unread = new HashSet<>();
+
+  /** What the volumes on the data disk took at the last look. Any thread may read it. */
+  volatile long waitingBytes;
 
   private Disk receiving;
   private int checked;
@@ -86,7 +90,9 @@ final class TrailShelf {
     }
   }
 
-  TrailShelf(Disk data, Disk archive, int clusterId, int lane, Archivist archivist) {
+  TrailShelf(
+      Disk data, Disk archive, int clusterId, int lane, Archivist archivist, CauseFinder finder) {
+    this.finder = finder;
     this.data = data;
     this.archive = archive;
     receiving = data;
@@ -121,6 +127,7 @@ final class TrailShelf {
 
   /** Reads the next volume back, and says what is here, given what the log holds. */
   Stock look(Positions logged, boolean archiveHasRoom) throws IOException {
+    waitingBytes = bytesOnDataDisk();
     List<Shelved> trail = volumes(Kind.TRAIL);
     List<Shelved> causes = volumes(Kind.CAUSES);
     List<Shelved> all = Stream.concat(trail.stream(), causes.stream()).toList();
@@ -145,6 +152,20 @@ final class TrailShelf {
         covered.within(cover(causes.stream())),
         all.size(),
         news);
+  }
+
+  private long bytesOnDataDisk() throws IOException {
+    long bytes = 0;
+    for (Kind kind : Kind.values()) {
+      for (Shelved waiting : TrailFileName.list(List.of(data), lane, kind)) {
+        try {
+          bytes += waiting.bytes();
+        } catch (NoSuchFileException replaced) {
+          // The next look counts the longer one.
+        }
+      }
+    }
+    return bytes;
   }
 
   /** Moves what waits on the data disk to the archive, and fills the first gap that the log can. */
@@ -185,7 +206,7 @@ final class TrailShelf {
     if (kind == Kind.TRAIL) {
       archivist.mend(batches);
     } else {
-      archivist.saveCauses(span.first(), last, batches);
+      archivist.saveCauses(span.first(), batches, finder.find(new Span(span.first(), last), true));
     }
     found = find(kind, span.first());
     if (found.isEmpty()) {

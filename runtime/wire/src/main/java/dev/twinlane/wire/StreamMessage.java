@@ -54,8 +54,10 @@ public sealed interface StreamMessage {
    * Sent when a link opens and then every tenth of the failure timeout, subscribed or not.
    *
    * @param next how many items are published; on the feed, later ones are no older than timeNs
+   * @param oneCopy whether the venue's archive is away, so that its newest items are on one disk
    */
-  record Heartbeat(Source source, Life life, long timeNs, long next) implements StreamMessage {}
+  record Heartbeat(Source source, Life life, long timeNs, long next, boolean oneCopy)
+      implements StreamMessage {}
 
   /** The exchange sends this straight back. {@code sentNs} is on the subscriber's clock. */
   record Ping(long sentNs) implements StreamMessage {}

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A directory of a {@link FakeVolume}. */
@@ -134,11 +133,8 @@ public final class FakeDisk implements Disk {
     return volume.space();
   }
 
-  long usedBytes(Predicate<String> counted) {
-    return files.entrySet().stream()
-        .filter(file -> counted.test(file.getKey()))
-        .mapToLong(file -> file.getValue().size())
-        .sum();
+  long usedBytes() {
+    return files.values().stream().mapToLong(Inode::size).sum();
   }
 
   void losePower() {

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -23,7 +22,6 @@ public final class FakeVolume {
   private boolean readOnly;
   private long capacityBytes = Long.MAX_VALUE;
   private long foreignBytes;
-  private Predicate<String> counted = name -> true;
 
   public FakeVolume(long seed) {
     this(new SplittableRandom(seed), new Host() {});
@@ -46,7 +44,7 @@ public final class FakeVolume {
   }
 
   public long usedBytes() {
-    return directories.values().stream().mapToLong(directory -> directory.usedBytes(counted)).sum();
+    return directories.values().stream().mapToLong(FakeDisk::usedBytes).sum();
   }
 
   /** Keeps a random part of the unsynced sectors and directory changes, and drops the rest. */
@@ -95,11 +93,6 @@ public final class FakeVolume {
   /** Lets another program's files take this much of the capacity. */
   public void setForeignBytes(long bytes) {
     foreignBytes = bytes;
-  }
-
-  /** Lets the files with such names take none of the capacity, as if they lay elsewhere. */
-  public void exempt(Predicate<String> names) {
-    counted = names.negate();
   }
 
   RandomGenerator random() {

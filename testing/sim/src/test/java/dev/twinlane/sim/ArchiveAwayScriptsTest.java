@@ -64,6 +64,23 @@ class ArchiveAwayScriptsTest {
   }
 
   @Test
+  void exchangeTradesOnWithAFullArchiveAndAnAlertSaysSo() {
+    Script script = new Script(setting(1));
+    SmallDisks.fill(script.node(Names.EXCHANGE).archive());
+    assertThat(SmallDisks.ordersIn(script, 2000)).isGreaterThan(100);
+    assertThat(script.health().alerts())
+        .filteredOn(alert -> alert.name() == AlertKind.ARCHIVE_FULL)
+        .extracting(Alert::subject)
+        .containsExactly(Names.EXCHANGE);
+
+    script.node(Names.EXCHANGE).archive().setCapacityBytes(1L << 30);
+    script.runMs(2000);
+    assertThat(alerts(script)).doesNotContain(AlertKind.ARCHIVE_FULL);
+    script.finish();
+    assertThat(script.count("stopped by its disk")).isZero();
+  }
+
+  @Test
   void fullWitnessBlamesNoSiteWhileBothAreThere() {
     Script script = new Script(setting(1));
     script.node(Names.WITNESS).data().setCapacityBytes(1L << 30);

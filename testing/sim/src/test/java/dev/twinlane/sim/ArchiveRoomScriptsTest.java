@@ -6,6 +6,12 @@ import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.NORTH_WORKER;
 import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_WORKER;
+import static dev.twinlane.sim.SmallDisks.DISK_BYTES;
+import static dev.twinlane.sim.SmallDisks.LOGS;
+import static dev.twinlane.sim.SmallDisks.fillArchives;
+import static dev.twinlane.sim.SmallDisks.onSmallDisks;
+import static dev.twinlane.sim.SmallDisks.ordersIn;
+import static dev.twinlane.sim.SmallDisks.shrinkDisks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.health.WitnessRoom;
@@ -22,8 +28,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Trading lasts for as long as the archives have room, and what is in them counts. */
 class ArchiveRoomScriptsTest {
-  private static final List<String> LOGS = List.of(NORTH_LOG, SOUTH_LOG);
-  private static final long DISK_BYTES = 768 << 10;
 
   @Seeds
   void survivorTradesOnWhileItsArchiveAndTheWitnessHaveRoom(long seed) {
@@ -137,7 +141,6 @@ class ArchiveRoomScriptsTest {
     LOGS.stream()
         .map(log -> script.node(log).archive())
         .forEach(archive -> archive.setCapacityBytes(archive.usedBytes() + (2 << 20)));
-    script.giveTheTrailItsOwnRoom();
     script.stage.checks.replicas().slow(Site.NORTH, 1, 100 * MILLISECOND_NS);
     script.runMs(25_000);
 
@@ -213,39 +216,15 @@ class ArchiveRoomScriptsTest {
     assertThat(room.lastsSeconds()).isBetween(10L, 120L);
   }
 
-  private static void fillArchives(Script script) {
-    script.giveTheTrailItsOwnRoom();
-    LOGS.stream()
-        .map(log -> script.node(log).archive())
-        .forEach(archive -> archive.setCapacityBytes(archive.usedBytes() + 1));
-  }
-
   private static List<String> segmentsInSouthsArchive(Script script) {
     return script.firstLane(SOUTH_LOG).archive().sizes().keySet().stream()
         .filter(name -> name.contains(".archive"))
         .toList();
   }
 
-  private static int ordersIn(Script script, long durationMs) {
-    long fromNs = script.nowNs();
-    script.runMs(durationMs);
-    return script.tap.sentSince(fromNs).size();
-  }
-
   private static Setting setting(long seed) {
     Setting setting = Setting.northTrades(seed);
     setting.marketNs = 40 * SECOND_NS;
     return setting;
-  }
-
-  private static Script onSmallDisks(Setting setting) {
-    Script script = new Script(setting);
-    script.runUntil(() -> script.count("log trimmed") > 0);
-    shrinkDisks(script);
-    return script;
-  }
-
-  private static void shrinkDisks(Script script) {
-    LOGS.forEach(log -> script.node(log).data().setCapacityBytes(DISK_BYTES));
   }
 }

@@ -4,16 +4,16 @@ import static dev.twinlane.fakes.World.SECOND_NS;
 import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.NORTH_WORKER;
 import static dev.twinlane.sim.Script.SOUTH_LOG;
+import static dev.twinlane.sim.SmallDisks.DISK_BYTES;
+import static dev.twinlane.sim.SmallDisks.onSmallDisks;
+import static dev.twinlane.sim.SmallDisks.ordersIn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.FakeVolume;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A log node catches up with any backlog, and outlasts a full disk. */
 class CatchUpRoomScriptsTest {
-  private static final List<String> LOGS = List.of(NORTH_LOG, SOUTH_LOG);
-  private static final long DISK_BYTES = 768 << 10;
 
   @Seeds
   void siteThatLostPowerCatchesUpWithMoreLogThanItsDiskHolds(long seed) {
@@ -51,26 +51,9 @@ class CatchUpRoomScriptsTest {
     assertThat(script.count("stopped by its disk")).isZero();
   }
 
-  private static int ordersIn(Script script, long durationMs) {
-    long fromNs = script.nowNs();
-    script.runMs(durationMs);
-    return script.tap.sentSince(fromNs).size();
-  }
-
   private static Setting setting(long seed) {
     Setting setting = Setting.northTrades(seed);
     setting.marketNs = 120 * SECOND_NS;
     return setting;
-  }
-
-  private static Script onSmallDisks(Setting setting) {
-    Script script = new Script(setting);
-    script.runUntil(() -> script.count("log trimmed") > 0);
-    shrinkDisks(script);
-    return script;
-  }
-
-  private static void shrinkDisks(Script script) {
-    LOGS.forEach(log -> script.node(log).data().setCapacityBytes(DISK_BYTES));
   }
 }

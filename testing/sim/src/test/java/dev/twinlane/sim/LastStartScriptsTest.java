@@ -5,6 +5,10 @@ import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.NORTH_WORKER;
 import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_WORKER;
+import static dev.twinlane.sim.SmallDisks.DISK_BYTES;
+import static dev.twinlane.sim.SmallDisks.LOGS;
+import static dev.twinlane.sim.SmallDisks.fillArchives;
+import static dev.twinlane.sim.SmallDisks.shrinkDisks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.health.Alert;
@@ -15,8 +19,6 @@ import java.util.List;
 
 /** Log that is the only way to rebuild a strategy outlasts any lack of room. */
 class LastStartScriptsTest {
-  private static final List<String> LOGS = List.of(NORTH_LOG, SOUTH_LOG);
-  private static final long DISK_BYTES = 768 << 10;
 
   /** Long enough for the log to fill such a disk twice over. */
   private static final long OUTAGE_MS = 20_000;
@@ -119,21 +121,7 @@ class LastStartScriptsTest {
   }
 
   private static Script onSmallDisks(long seed, long marketSeconds) {
-    Script script = new Script(setting(seed, marketSeconds));
-    script.runUntil(() -> script.count("log trimmed") > 0);
-    shrinkDisks(script);
-    return script;
-  }
-
-  private static void shrinkDisks(Script script) {
-    script.giveTheTrailItsOwnRoom();
-    LOGS.forEach(log -> script.node(log).data().setCapacityBytes(DISK_BYTES));
-  }
-
-  private static void fillArchives(Script script) {
-    LOGS.stream()
-        .map(log -> script.node(log).archive())
-        .forEach(archive -> archive.setCapacityBytes(archive.usedBytes() + 1));
+    return SmallDisks.onSmallDisks(setting(seed, marketSeconds));
   }
 
   /** The log nodes get no more room than they had. */

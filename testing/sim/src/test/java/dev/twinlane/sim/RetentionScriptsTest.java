@@ -5,6 +5,8 @@ import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.NORTH_WORKER;
 import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_WORKER;
+import static dev.twinlane.sim.SmallDisks.DISK_BYTES;
+import static dev.twinlane.sim.SmallDisks.onSmallDisks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.health.Alert;
@@ -21,7 +23,6 @@ import org.junit.jupiter.api.Test;
 /** No absent or stuck replica fills a disk, and the status knows what each site could restore. */
 class RetentionScriptsTest {
   private static final int ALL = Setting.KINDS.size();
-  private static final long DISK_BYTES = 768 << 10;
 
   /** Long enough for the log to fill such a disk twice over. */
   private static final long OUTAGE_MS = 16_000;
@@ -72,7 +73,6 @@ class RetentionScriptsTest {
   @Seeds
   void survivorIsTrustedAloneBeforeAFullArchiveDropsWhatItsTwinNeeds(long seed) {
     Script script = onSmallDisks(setting(seed));
-    script.giveTheTrailItsOwnRoom();
     List.of(NORTH_LOG, SOUTH_LOG)
         .forEach(log -> script.node(log).archive().setCapacityBytes(DISK_BYTES));
     script.powerOff(OUTAGE_MS, SOUTH_WORKER);
@@ -213,7 +213,6 @@ class RetentionScriptsTest {
   @Seeds
   void rebuildFindsItsLogThoughBothDisksAreFull(long seed) {
     Script script = onSmallDisks(setting(seed));
-    script.giveTheTrailItsOwnRoom();
     script.powerOff(3000, NORTH_WORKER, SOUTH_WORKER);
     script.command(new Entry.Rebuild(0));
     for (String log : List.of(NORTH_LOG, SOUTH_LOG)) {
@@ -247,7 +246,6 @@ class RetentionScriptsTest {
   @Seeds
   void snapshotsAreTakenEarlyWhenTheLogHasNoRoom(long seed) {
     Script script = withFullArchivesAndNoSnapshotDue(seed);
-    script.giveTheTrailItsOwnRoom();
     outlast(script);
     script.powerOff(100, NORTH_WORKER, SOUTH_WORKER);
 
@@ -271,14 +269,6 @@ class RetentionScriptsTest {
     setting.workers = 2;
     setting.marketNs = 28 * SECOND_NS;
     return setting;
-  }
-
-  private static Script onSmallDisks(Setting setting) {
-    Script script = new Script(setting);
-    script.runUntil(() -> script.count("log trimmed") > 0);
-    List.of(NORTH_LOG, SOUTH_LOG)
-        .forEach(log -> script.node(log).data().setCapacityBytes(DISK_BYTES));
-    return script;
   }
 
   /** Requires that the log takes in more than its disks hold, and that neither runs low. */

@@ -99,16 +99,6 @@ final class Script {
     }
   }
 
-  /**
-   * Lets the audit trail that waits for a full archive take no room on the data disks. These
-   * scripts log few ticks, so it is as large as the log, and would fill whatever the log gave up.
-   */
-  void giveTheTrailItsOwnRoom() {
-    for (String log : List.of(NORTH_LOG, SOUTH_LOG)) {
-      node(log).data().exempt(name -> name.endsWith(".trail1") || name.endsWith(".causes1"));
-    }
-  }
-
   /** Gives a command to every lane, and waits until it is committed. */
   void command(Entry entry) {
     List<Integer> done = new ArrayList<>();

@@ -24,7 +24,10 @@ import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What cannot be replaced has two checked copies, or the status says that it has not. */
 class SecondCopyScriptsTest {
@@ -150,7 +153,7 @@ class SecondCopyScriptsTest {
         files.list().stream().filter(name -> name.matches("data.*|lane0-at1-to.*trail1")).toList();
     rotten.forEach(name -> files.flipBit(name, name.startsWith("data") ? 5 << 20 : 100, 0));
 
-    script.ask(SOUTH_LOG + "/0", new AdminMessage.ReadBack());
+    script.ask(SOUTH_LOG + "/0", new AdminMessage.ReadBack(false));
     script.runMs(10);
     for (int looks = 0; !cover(script, NORTH_LOG).unread().isEmpty(); looks++) {
       assertThat(looks).isLessThan(500);
@@ -158,6 +161,33 @@ class SecondCopyScriptsTest {
     assertThat(rotten)
         .hasSize(2)
         .allMatch(name -> script.node(SOUTH_LOG).alarms().stream().anyMatch(a -> a.contains(name)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rotten", "removed"})
+  void logNodeStaysUntilTheOtherHasWhatItsArchivedSegmentsLack(String harm) throws IOException {
+    Script script = afterTrims(1);
+    FakeDisk files = script.firstLane(SOUTH_LOG).archive();
+    if (harm.equals("removed")) {
+      files.deleteAll("lane0-");
+    } else {
+      files.list().stream()
+          .filter(name -> name.endsWith("archive1"))
+          .forEach(name -> IntStream.range(1, 50).forEach(i -> files.flipBit(name, 500 * i, 0)));
+    }
+
+    script.ask(SOUTH_LOG + "/0", new AdminMessage.ReadBack(true));
+    for (int looks = 0; !cover(script, NORTH_LOG).unread().isEmpty(); looks++) {
+      assertThat(looks).isLessThan(500);
+    }
+    awaitLeaveToLose(script, NORTH_LOG);
+    script.node(NORTH_LOG).crash();
+    script.node(NORTH_LOG).data().wipe();
+    script.node(NORTH_LOG).archive().wipe();
+    script.finish();
+    script.runMs(3000);
+
+    assertWhole(script, SOUTH_LOG);
   }
 
   @Test

@@ -1,9 +1,7 @@
 package dev.twinlane.sim;
 
 import static dev.twinlane.fakes.World.SECOND_NS;
-import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.NORTH_WORKER;
-import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,14 +16,11 @@ class SnapshotRoomScriptsTest {
     setting.marketNs = 120 * SECOND_NS;
     setting.snapshotIntervalMs = 300_000;
     Script script = new Script(setting);
-    script.giveTheTrailItsOwnRoom();
-    for (String log : List.of(NORTH_LOG, SOUTH_LOG)) {
-      script.node(log).data().setCapacityBytes(768 << 10);
-      fill(script.node(log).archive());
-    }
+    SmallDisks.shrinkDisks(script);
+    SmallDisks.fillArchives(script);
     List<FakeVolume> disks =
         List.of(script.node(NORTH_WORKER).data(), script.node(SOUTH_WORKER).data());
-    disks.forEach(SnapshotRoomScriptsTest::fill);
+    disks.forEach(SmallDisks::fill);
     script.runMs(61_000);
     assertThat(script.tap.sentSince(script.nowNs() - SECOND_NS))
         .as("orders while nothing has room")
@@ -35,9 +30,5 @@ class SnapshotRoomScriptsTest {
     script.runMs(22_000);
 
     assertThat(script.tap.sentSince(script.nowNs() - 2 * SECOND_NS)).isNotEmpty();
-  }
-
-  private static void fill(FakeVolume volume) {
-    volume.setCapacityBytes(volume.usedBytes() + 1);
   }
 }

@@ -62,9 +62,13 @@ final class ControlLinks implements LinkHandler {
     while (!waiting.isEmpty() && waiting.element().entries <= journal.durable()) {
       Request request = waiting.remove();
       if (request.message instanceof ExchangeControl.WriteCsv csv) {
-        background.submit(
+        journal.attempt(
+            background,
             desk.csvWriter(request.entries, csv.strategyNames()),
-            rows -> answer(request.link, new ExchangeControl.CsvWritten(rows)));
+            written ->
+                written.ifPresentOrElse(
+                    rows -> answer(request.link, new ExchangeControl.CsvWritten(rows)),
+                    () -> hangUp(request.link)));
       } else {
         answer(request.link, desk.status(false));
       }
@@ -74,6 +78,11 @@ final class ControlLinks implements LinkHandler {
   private void answer(Link link, ExchangeControl answer) {
     asking.remove(link);
     ExchangeControl.CODEC.send(link, answer);
+  }
+
+  private void hangUp(Link link) {
+    asking.remove(link);
+    link.close();
   }
 
   private record Request(Link link, ExchangeControl message, long entries) {}

@@ -198,7 +198,7 @@ public final class Exchange implements Agent {
     long start = history.forget(timeNs - config.journalKeptNs(), reports.published());
     if (start > journal.first()) {
       Background.Work<Long> deletion = journal.trim(start);
-      exporting.submit(() -> start, unused -> reading.submit(deletion, deleted -> {}));
+      exporting.submit(() -> start, unused -> journal.attempt(reading, deletion, deleted -> {}));
     }
   }
 
@@ -220,7 +220,7 @@ public final class Exchange implements Agent {
   }
 
   private StreamMessage.Heartbeat heartbeat(long next) {
-    return new StreamMessage.Heartbeat(source, life, clock.shownNs(), next);
+    return new StreamMessage.Heartbeat(source, life, clock.shownNs(), next, journal.hasOneCopy());
   }
 
   private final class Desk implements ControlLinks.Desk {

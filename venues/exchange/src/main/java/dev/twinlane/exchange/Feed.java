@@ -58,7 +58,8 @@ final class Feed {
     keptNs = config.feedKeptNs();
     frameNs = config.feedFrameNs();
     subscribers =
-        new Subscribers(() -> new StreamMessage.Heartbeat(source, life, publishedNs, published));
+        new Subscribers(
+            () -> new StreamMessage.Heartbeat(source, life, publishedNs, published, false));
   }
 
   /** Runs the market's first ticks past a throwaway matcher to have the code compiled. */

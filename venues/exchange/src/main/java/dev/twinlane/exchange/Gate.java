@@ -123,8 +123,11 @@ final class Gate {
 
   private void lookUp(Event request) {
     long end = journal.oldestInMemory();
-    background.submit(
-        () -> reader.anyMatch(end, earlier -> usedSameId(earlier, request)), this::onLookedUp);
+    // What cannot be read cannot show that an ID is unused, and all other orders wait behind it.
+    journal.attempt(
+        background,
+        () -> reader.anyMatch(end, earlier -> usedSameId(earlier, request)),
+        used -> onLookedUp(used.orElse(true)));
   }
 
   private void onLookedUp(boolean used) {

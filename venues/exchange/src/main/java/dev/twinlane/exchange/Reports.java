@@ -19,6 +19,8 @@ final class Reports {
   /** The entries that one subscriber is served from in one poll, or by one read of the disk. */
   private static final int ENTRIES_PER_TURN = 512;
 
+  private static final long RETRY_NS = 1_000_000_000;
+
   private final Journal journal;
   private final History history;
   private final long delayNs;
@@ -29,6 +31,7 @@ final class Reports {
   /** Every report in an entry below this is published. */
   private long releasedEntries;
 
+  private long releasedNs;
   private long published;
 
   /** Publishes at once the reports that the journal already holds. */
@@ -57,6 +60,7 @@ final class Reports {
 
   /** Publishes what is due, and returns when the next durable report will be. */
   long release(long timeNs) {
+    releasedNs = timeNs;
     long dueNs = Long.MAX_VALUE;
     for (; releasedEntries < journal.durable(); releasedEntries++) {
       if (journal.read(releasedEntries, event).kind == Event.Kind.REPORT) {
@@ -144,12 +148,14 @@ final class Reports {
     private final JournalReader reader = journal.newReader();
     private final ArrayDeque<Subscriber> queue = new ArrayDeque<>();
 
+    private long retryAtNs;
+
     ReadBack(Background background) {
       this.background = background;
     }
 
     void request(Subscriber subscriber) {
-      if (!queue.contains(subscriber)) {
+      if (releasedNs >= retryAtNs && !queue.contains(subscriber)) {
         queue.add(subscriber);
         if (queue.size() == 1) {
           start();
@@ -160,12 +166,19 @@ final class Reports {
     private void start() {
       long sequence = queue.element().next;
       long end = releasedEntries;
-      background.submit(
+      journal.attempt(
+          background,
           () -> {
             long first = reader.findReport(sequence, end);
             return reader.read(first, (int) Math.min(ENTRIES_PER_TURN, end - first));
           },
-          this::finish);
+          found -> found.ifPresentOrElse(this::finish, this::giveUp));
+    }
+
+    /** Each subscriber asks again once the archive has had time to come back. */
+    private void giveUp() {
+      queue.clear();
+      retryAtNs = releasedNs + RETRY_NS;
     }
 
     private void finish(Chunk chunk) {

@@ -207,9 +207,9 @@ class RestartTest {
   }
 
   @Test
-  void aFailedSyncStopsTheExchangeAndPublishesNothing() {
+  void aFailedSyncOfTheDataDiskStopsTheExchangeAndPublishesNothing() {
     Peer reader = rig.subscribe(StreamMessage.REPORTS, 0, Long.MAX_VALUE).agent();
-    rig.node.archive().failSyncs(true);
+    rig.node.data().failSyncs(true);
     fence(north, 5);
     rig.runMs(100);
 

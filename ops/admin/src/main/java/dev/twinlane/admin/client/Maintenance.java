@@ -55,7 +55,7 @@ public final class Maintenance {
             endpoint,
             AdminMessage.SERVICE,
             AdminMessage.CODEC,
-            new AdminMessage.ReadBack(),
+            new AdminMessage.ReadBack(Names.isLogNode(node)),
             timeout);
       }
     }

@@ -84,6 +84,10 @@ final class Copies {
               + " retired, or it has more room";
       alerts.add(Alert.of(AlertKind.LOG_IRREPLACEABLE, endpoint, text));
     }
+    if (kept.venueHasOneCopy()) {
+      String text = "its archive is full, fails or hangs, so its journal has one copy";
+      alerts.add(Alert.of(AlertKind.ARCHIVE_FULL, Names.EXCHANGE, text));
+    }
     if (!kept.lackingFiles().isEmpty()) {
       String text = "it lacks a jar or data set of " + names(view, kept.lackingFiles());
       alerts.add(Alert.of(AlertKind.FILE_MISSING, Names.nodeOf(endpoint), text));

@@ -61,7 +61,7 @@ public record Cover(Topology topology, String node, Survey survey) {
             .filter(trouble -> trouble.kind() == Trouble.Kind.LOG_UNREAD)
             .forEach(trouble -> obstacles.add(endpoint + ": " + trouble.text()));
         if (view.retention().readingBack()) {
-          obstacles.add(endpoint + " is still reading its jars, data sets and audit trail back");
+          obstacles.add(endpoint + " is still reading its archive back");
         }
       }
     }

@@ -129,6 +129,17 @@ public final class Archive {
     return keeper == null ? Optional.empty() : keeper.trouble(nowNs);
   }
 
+  /** See {@link ReplicatedLog#readArchiveBack}. */
+  public void readBack() {
+    if (keeper != null) {
+      keeper.readBack(environment.nowNs());
+    }
+  }
+
+  public boolean readingBack() {
+    return keeper != null && keeper.readingBack();
+  }
+
   public void poll(long nowNs) {
     if (keeper != null) {
       keeper.poll(nowNs);

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,8 +67,12 @@ final class ArchiveIndex {
     return lostThrough;
   }
 
+  Stream<Item> items() {
+    return items.stream();
+  }
+
   List<ArchivedSegment> segments() {
-    return items.stream().map(Item::segment).toList();
+    return items().map(Item::segment).toList();
   }
 
   long bytes() {

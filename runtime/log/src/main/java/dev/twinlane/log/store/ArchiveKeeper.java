@@ -35,14 +35,17 @@ final class ArchiveKeeper {
   /** How long a loss of history is shown as a trouble. */
   private static final long SHOWN_NS = TimeUnit.HOURS.toNanos(1);
 
+  private static final Comparator<Item> OLDEST_FIRST =
+      Comparator.comparingLong(item -> item.segment().first());
+
   private final Environment environment;
   private final LogStore store;
   private final Archive.Policy policy;
   private final Background background;
   private final Disk archive;
   private final SegmentDropper dropper;
-  private final Queue<Item> waiting =
-      new PriorityQueue<>(Comparator.comparingLong(item -> item.segment().first()));
+  private final ArchiveCheck check;
+  private final Queue<Item> waiting = new PriorityQueue<>(OLDEST_FIRST);
   private ArchiveIndex index = new ArchiveIndex();
   private Disk.Space space = new Disk.Space(0, 0);
 
@@ -66,6 +69,11 @@ final class ArchiveKeeper {
 
   private boolean busy;
   private boolean indexed;
+
+  /** How often a read-back has been asked for, and how many of those a listing has followed. */
+  private long asks;
+
+  private long listedAsks;
   private long rereadAtNs;
   private long measureAtNs;
   private long expireAtNs;
@@ -83,6 +91,7 @@ final class ArchiveKeeper {
     this.background = background;
     this.archive = environment.archive();
     dropper = new SegmentDropper(environment, store, policy.owner());
+    check = new ArchiveCheck(List.of(archive, store.disk.readOnly()), store.limits.transferBytes);
     try {
       ArchivedSegment.list(archive).forEach(this::expect);
       listed = true;
@@ -180,6 +189,17 @@ final class ArchiveKeeper {
     return Optional.empty();
   }
 
+  /** A recent pass may stand for a new one, but the directory is always listed again. */
+  void readBack(long nowNs) {
+    asks++;
+    rereadAtNs = nowNs;
+    check.ask(unbrokenThrough, nowNs);
+  }
+
+  boolean readingBack() {
+    return listedAsks < asks || check.underWay();
+  }
+
   void poll(long nowNs) {
     if (!busy) {
       startJob(nowNs);
@@ -221,6 +241,8 @@ final class ArchiveKeeper {
         && nowNs >= moveAtNs
         && (oldest == null || (mayGo(oldest) ? !shortOfRoom : !crowded))) {
       move(next);
+    } else if (indexed && check.isDue(nowNs)) {
+      readNextBack();
     } else if (indexed && nowNs >= measureAtNs) {
       run(() -> true, outcome -> {});
     }
@@ -252,6 +274,7 @@ final class ArchiveKeeper {
 
   private void reread(long nowNs) {
     ArchiveIndex old = index;
+    long asked = asks;
     long wallClockMs = environment.wallClockMs();
     long intervalNs =
         Math.min(
@@ -264,14 +287,58 @@ final class ArchiveKeeper {
           if (fresh != null) {
             index = fresh;
             indexed = true;
+            listedAsks = asked;
             if (!listed) {
               onListed(fresh);
+            }
+            if (fresh.lostThrough() > lostThrough) {
+              environment.alarm(
+                  "%s: archived log up to position %s has vanished"
+                      .formatted(store.prefix, fresh.lostThrough()));
             }
             lose(fresh.lostThrough());
           } else {
             rereadAtNs = nowNs + RETRY_NS;
           }
         });
+  }
+
+  private void readNextBack() {
+    List<ArchivedSegment> segments =
+        check.next(Stream.concat(index.items(), waiting.stream()).sorted(OLDEST_FIRST).toList());
+    run(
+        () -> check.read(segments),
+        holes -> {
+          if (holes == null) {
+            check.pause(environment.nowNs() + RETRY_NS);
+          } else {
+            holes.forEach(this::cutOut);
+            check.onRead(segments, environment.nowNs());
+          }
+        });
+  }
+
+  /** Stops counting on some positions, so that what depends on them comes from the other site. */
+  private void cutOut(ArchiveCheck.Hole hole) {
+    Span lost = hole.span();
+    if (spans().noneMatch(span -> span.first() <= lost.last() && lost.first() <= span.last())) {
+      return;
+    }
+    environment.alarm(
+        "%s lacks positions %s to %s; the other site's copy may have them"
+            .formatted(hole.segment().name(), lost.first(), lost.last()));
+    List<Span> left =
+        spans()
+            .flatMap(
+                span ->
+                    Stream.of(
+                        new Span(span.first(), Math.min(span.last(), lost.first() - 1)),
+                        new Span(Math.max(span.first(), lost.last() + 1), span.last())))
+            .filter(span -> span.first() <= span.last())
+            .toList();
+    unbrokenFrom = Math.max(unbrokenFrom, lost.last() + 1);
+    earlier.clear();
+    left.stream().filter(span -> span.last() < unbrokenFrom).forEach(earlier::add);
   }
 
   private void move(Item item) {

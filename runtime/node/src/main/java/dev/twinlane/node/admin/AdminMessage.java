@@ -293,8 +293,12 @@ public sealed interface AdminMessage {
   /** Begins or ends the witness's maintenance. That of a log node is an entry in its lanes. */
   record StandAside(boolean aside) implements AdminMessage {}
 
-  /** Has a log node's lane check its copies, since another member is about to be stopped. */
-  record ReadBack() implements AdminMessage {}
+  /**
+   * Has a log node's lane check its copies, since another member is about to be stopped.
+   *
+   * @param withArchivedLog whether that member has archived segments, which take long to read
+   */
+  record ReadBack(boolean withArchivedLog) implements AdminMessage {}
 
   /**
    * The answer to a request.

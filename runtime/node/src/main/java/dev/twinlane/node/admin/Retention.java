@@ -14,8 +14,8 @@ import java.util.List;
  *     that is not known
  * @param filling the strategies for which the data disk is low, since only its log can rebuild them
  * @param lackingTrail the positions whose audit trail only the other site may have
- * @param readingBack whether it is still reading its jars, data sets and trail back, as it was
- *     asked
+ * @param readingBack whether it is still reading its archive back, as it was asked
+ * @param venueHasOneCopy whether the exchange tells it that its own journal has only one copy
  */
 public record Retention(
     List<Integer> unrestorable,
@@ -24,9 +24,10 @@ public record Retention(
     long secondsLeft,
     List<Integer> filling,
     List<Span> lackingTrail,
-    boolean readingBack) {
+    boolean readingBack,
+    boolean venueHasOneCopy) {
   public static final Retention NONE =
-      new Retention(List.of(), List.of(), List.of(), -1, List.of(), List.of(), false);
+      new Retention(List.of(), List.of(), List.of(), -1, List.of(), List.of(), false, false);
 
   /**
    * A worker or a strategy that keeps the log from being trimmed.

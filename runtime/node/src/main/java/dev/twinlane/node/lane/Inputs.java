@@ -10,6 +10,10 @@ public record Inputs(Source feed, Source reports, RecentFeed recent) implements 
     return feed.identity(nowNs) != null && reports.identity(nowNs) != null;
   }
 
+  boolean venueHasOneCopy(long nowNs) {
+    return reports.identity(nowNs) != null && reports.hasOneCopy();
+  }
+
   /** Returns how late the slower of the two is. */
   long delayNs(long nowNs) {
     return Math.max(feed.delayNs(nowNs), reports.delayNs(nowNs));

@@ -124,7 +124,8 @@ public final class LogLane implements Agent {
     peerLogServer = new PeerLogServer(log, this::safeFrom, this::neededAnywhere);
     mirror = new TrailMirror(environment, trail, log, peer, lane, bytesPerSecond);
     retention =
-        new LogRetention(environment, topology, site, lane, log, peerLog, seats, artifacts, mirror);
+        new LogRetention(
+            environment, topology, site, lane, log, peerLog, seats, artifacts, mirror, inputs);
     trimmer = new Trimmer(environment, log, retention);
     opening = new OpeningPreparation(log);
     controls = new WorkerControls(site, log, peerLog, retention, this::onWorkerFrame);
@@ -324,11 +325,11 @@ public final class LogLane implements Agent {
       halts.onRequest(latch, leadership != null, answer -> AdminMessage.CODEC.send(link, answer));
     } else if (request instanceof AdminMessage.Vouch vouch) {
       AdminMessage.CODEC.send(link, new AdminMessage.Answer(log.vouch(vouch.moved()), false));
-    } else if (request instanceof AdminMessage.ReadBack) {
+    } else if (request instanceof AdminMessage.ReadBack wish) {
       log.readBack();
       jars.lookAgain();
       data.lookAgain();
-      mirror.lookAgain();
+      mirror.lookAgain(wish.withArchivedLog());
       AdminMessage.CODEC.send(link, AdminMessage.Answer.DONE);
 
     } else if (request instanceof AdminMessage.PutJar put) {

@@ -44,6 +44,7 @@ final class LogRetention {
   private final WorkerHealth seats;
   private final NeededArtifacts artifacts;
   private final TrailMirror mirror;
+  private final Inputs inputs;
   private final LogRoom room;
   private final LastStarts lastStarts;
   private final LoneTrust loneTrust;
@@ -79,7 +80,9 @@ final class LogRetention {
       PeerLog peerLog,
       WorkerHealth seats,
       NeededArtifacts artifacts,
-      TrailMirror mirror) {
+      TrailMirror mirror,
+      Inputs inputs) {
+    this.inputs = inputs;
     this.mirror = mirror;
     this.artifacts = artifacts;
     this.environment = environment;
@@ -242,12 +245,16 @@ final class LogRetention {
         room.secondsLeft(state.keepFrom()),
         filling(state, nowNs),
         mirror.lacking(),
-        artifacts.readingBack() || mirror.readingBack());
+        artifacts.readingBack() || mirror.readingBack(),
+        inputs.venueHasOneCopy(nowNs));
   }
 
   /** Returns the strategies whose last starts keep a data disk that is low from being trimmed. */
   private List<Integer> filling(LaneState state, long nowNs) {
-    if (log.dataRoomBytes() > 0 || !room.archiveIsShort(state.keepFrom())) {
+    // Where the audit trail has taken the room, giving a strategy up would not help.
+    if (log.dataRoomBytes() > 0
+        || !room.archiveIsShort(state.keepFrom())
+        || room.takesLessThan(mirror.waitingBytes())) {
       return List.of();
     }
     long affordable = affordableFrom(state);

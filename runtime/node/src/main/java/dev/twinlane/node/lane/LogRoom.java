@@ -41,6 +41,10 @@ final class LogRoom {
     return storedBytes > log.dataRoomBytes() / lanes;
   }
 
+  boolean takesLessThan(long bytes) {
+    return storedBytes < bytes;
+  }
+
   /** Returns whether the archive would have to drop a position to take what is on the data disk. */
   boolean archiveIsShort(long position) {
     return log.archiveRoomBytes() < 0 || (double) storedBytes > archiveBytes(position);
@@ -55,6 +59,9 @@ final class LogRoom {
 
   /** Returns for how long a position can be kept if the log grows as it does, or -1 if unknown. */
   long secondsLeft(long position) {
+    if (log.dataRoomBytes() == 0 && log.archiveRoomBytes() <= 0) {
+      return 0; // It grows slowly only because its ticks have paused.
+    }
     long dataBytes = Math.max(0, (log.dataRoomBytes() / lanes - storedBytes) / 2);
     // The two may be one disk, so only the larger is sure.
     double roomBytes = Math.max(archiveBytes(position), (double) dataBytes);

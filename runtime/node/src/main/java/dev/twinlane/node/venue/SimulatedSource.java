@@ -29,6 +29,7 @@ public final class SimulatedSource implements Source, LinkHandler {
   private Source.@Nullable Consumer consumer;
   private int day = 1;
   private StreamMessage.Life life = StreamMessage.Life.UNKNOWN;
+  private boolean hasOneCopy;
   private long until;
   private long pingAtNs;
 
@@ -50,6 +51,11 @@ public final class SimulatedSource implements Source, LinkHandler {
   @Override
   public int day() {
     return day;
+  }
+
+  @Override
+  public boolean hasOneCopy() {
+    return hasOneCopy;
   }
 
   @Override
@@ -108,6 +114,7 @@ public final class SimulatedSource implements Source, LinkHandler {
       var heartbeat = (StreamMessage.Heartbeat) StreamMessage.CODEC.decode(buffer, offset, length);
       identity = heartbeat.source();
       life = heartbeat.life();
+      hasOneCopy = heartbeat.oneCopy();
       day = Sequences.day(heartbeat.next());
       if (consumer != null) {
         consumer.onHeartbeat(heartbeat.source(), heartbeat.timeNs(), heartbeat.next());

@@ -22,6 +22,11 @@ public interface Source extends Agent {
   /** Returns the trading day that it was in when it was last heard. */
   int day();
 
+  /** Returns whether it last said that the loss of one disk would cost it items. */
+  default boolean hasOneCopy() {
+    return false;
+  }
+
   /** Starts to deliver items from {@code from} to the end of its day. Others may come too. */
   void start(long from, Consumer consumer);
 

@@ -31,6 +31,11 @@ public final class Chunk {
     Arrays.fill(bytes.array(), got, length, (byte) 0);
   }
 
+  /** Leaves no entry intact. */
+  void clear() {
+    Arrays.fill(bytes.array(), (byte) 0);
+  }
+
   void writeTo(DiskFile file) throws IOException {
     file.write(first * Event.BYTES, bytes.clear().limit(count * Event.BYTES));
   }

@@ -3,6 +3,7 @@ package dev.twinlane.exchange.journal;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Environment;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -17,6 +18,7 @@ public final class Journal {
 
   private static final int FIRST_MEMORY_ENTRIES = 64;
 
+  private final Environment environment;
   private final Mirror mirror;
   private final JournalWriter writer;
   private final int keptEntries;
@@ -36,12 +38,41 @@ public final class Journal {
    *     The data disk holds up to twice as many.
    */
   public Journal(Environment environment, int keptEntries) throws IOException {
+    this.environment = environment;
     this.keptEntries = keptEntries;
     mirror = Mirror.open(environment, 2 * keptEntries);
     Recovery recovery = new Recovery(mirror);
     recovery.run(environment);
     oldestInMemory = pinned = end = recovery.entries();
     writer = new JournalWriter(environment, mirror, end, recovery.lastChecksum());
+    recovery.archiveFailure().ifPresent(why -> writer.startBehind(recovery.archived(), why));
+  }
+
+  /**
+   * Submits work that needs the archive. If that fails it raises an alarm, and {@code then} gets
+   * nothing. Only an entry that is damaged in both copies stops the exchange.
+   */
+  public <T> void attempt(Background thread, Background.Work<T> work, Consumer<Optional<T>> then) {
+    thread.<Runnable>submit(
+        () -> {
+          try {
+            T result = work.call();
+            return () -> then.accept(Optional.of(result));
+          } catch (JournalReader.Damage lost) {
+            throw lost;
+          } catch (IOException e) {
+            return () -> {
+              environment.alarm("the archive fails: " + e.getMessage());
+              then.accept(Optional.empty());
+            };
+          }
+        },
+        Runnable::run);
+  }
+
+  /** Returns whether the archive lacks some entries, or would, since it fails or hangs. */
+  public boolean hasOneCopy() {
+    return mirror.archiveIsBehind().get();
   }
 
   public JournalReader newReader() {
@@ -55,8 +86,8 @@ public final class Journal {
 
   /**
    * Gives up the entries below a durable {@code START}. Returns the blocking work of deleting them,
-   * which must wait for the reads that have been asked for so far. While the archive is behind,
-   * they stay until the next trim.
+   * which must wait for the reads that have been asked for so far. While the archive hangs or lacks
+   * that entry, they stay until the next trim.
    */
   public Background.Work<Long> trim(long start) {
     if (!writer.isArchived(start)) {
@@ -74,7 +105,7 @@ public final class Journal {
     return end;
   }
 
-  /** Returns how many entries are synced: in both copies, unless the archive hangs. */
+  /** Returns how many entries are synced: in both copies, unless the archive fails or hangs. */
   public long durable() {
     return writer.durable();
   }

@@ -12,6 +12,15 @@ public final class JournalReader {
     void visit(long entry, Event event) throws IOException;
   }
 
+  /** Both copies could be read, and neither has the entry. */
+  static final class Damage extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Damage(long entry) {
+      super("entry " + entry + " of " + Mirror.FILE + " is damaged in both copies");
+    }
+  }
+
   private final Mirror mirror;
   private final Seal seal = new Seal();
   private final Chunk chunk = new Chunk();
@@ -67,7 +76,13 @@ public final class JournalReader {
   public Chunk read(long first, int count) throws IOException {
     chunk.reset(first, count);
     boolean behind = mirror.archiveIsBehind().get();
-    chunk.readFrom(behind ? mirror.data() : mirror.archive());
+    IOException failure = null;
+    try {
+      chunk.readFrom(behind ? mirror.data() : mirror.archive());
+    } catch (IOException e) {
+      failure = e;
+      chunk.clear();
+    }
     boolean spareRead = false;
     for (long entry = first; entry < chunk.end(); entry++) {
       if (seal.isIntact(chunk.buffer, chunk.offset(entry))) {
@@ -80,8 +95,7 @@ public final class JournalReader {
       }
       chunk.take(spare, entry);
       if (!seal.isIntact(chunk.buffer, chunk.offset(entry))) {
-        throw new IOException(
-            "entry " + entry + " of " + Mirror.FILE + " is damaged in both copies");
+        throw failure != null ? failure : new Damage(entry);
       }
     }
     return chunk;

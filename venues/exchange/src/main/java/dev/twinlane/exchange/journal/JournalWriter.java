@@ -4,15 +4,17 @@ import dev.twinlane.io.Background;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Job;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
  * Syncs the journal's entries. As a rule one job writes both copies, the data disk's first. If it
  * hangs in the archive, a spare thread goes on with the data disk's alone, and the first thread
- * catches up from there once it can.
+ * catches up from there once it can. The same goes for an archive that is full or fails.
  */
 final class JournalWriter {
-  private static final int MAX_ENTRIES = 1 << 14;
+  static final int MAX_ENTRIES = 1 << 14;
+  private static final long RETRY_NS = 1_000_000_000;
   private static final long PROBE_EVERY_NS = 50_000_000;
 
   /**
@@ -37,6 +39,11 @@ final class JournalWriter {
   private long durable;
   private long written;
 
+  /** Whether the last work in the archive failed, and when to try again if so. */
+  private boolean failing;
+
+  private long retryAtNs;
+
   JournalWriter(Environment environment, Mirror mirror, long entries, int lastChecksum) {
     this.environment = environment;
     this.mirror = mirror;
@@ -46,6 +53,12 @@ final class JournalWriter {
     copied = durable = written = entries;
   }
 
+  /** Says that the archive has failed, and may lack the entries from one on. */
+  void startBehind(long archived, String failure) {
+    copied = archived;
+    onFailure(failure);
+  }
+
   /** See {@link Journal#durable}. */
   long durable() {
     return durable;
@@ -53,7 +66,7 @@ final class JournalWriter {
 
   /** Returns whether the archive's copy holds an entry, and does not hang. */
   boolean isArchived(long entry) {
-    return entry < copied && !isBehind();
+    return entry < copied && (!isBehind() || (failing && !both.busy));
   }
 
   /**
@@ -63,6 +76,7 @@ final class JournalWriter {
    */
   boolean flush(long end, Consumer<Chunk> source) {
     both.watch();
+    catchUp();
     // Recovery tells a torn tail from damage by this: no sync starts before the last has ended.
     if (written == end || alone.busy || (both.busy && !isBehind())) {
       return false;
@@ -80,10 +94,16 @@ final class JournalWriter {
 
   /** Like {@link #flush}, on the caller's thread. */
   void syncNow(long end, Consumer<Chunk> source) throws IOException {
-    load(both.chunk, end, source);
-    both.begin(true);
-    both.run();
-    both.done();
+    if (isBehind()) {
+      load(alone.chunk, end, source);
+      alone.run();
+      alone.done();
+    } else {
+      load(both.chunk, end, source);
+      both.begin(true);
+      both.run();
+      both.done();
+    }
   }
 
   private boolean isBehind() {
@@ -106,7 +126,20 @@ final class JournalWriter {
   private void onWritten(long end) {
     written = Math.max(written, end);
     durable = Math.max(durable, isBehind() ? written : copied);
-    if (!both.busy && copied < written) {
+    catchUp();
+  }
+
+  private void onFailure(String failure) {
+    if (!failing) {
+      environment.alarm("the archive fails, and the journal has one copy meanwhile: " + failure);
+    }
+    failing = true;
+    retryAtNs = environment.nowNs() + RETRY_NS;
+    mirror.archiveIsBehind().set(true);
+  }
+
+  private void catchUp() {
+    if (!both.busy && copied < written && (!failing || environment.nowNs() >= retryAtNs)) {
       both.chunk.reset(copied, (int) Math.min(MAX_ENTRIES, written - copied));
       both.begin(false);
       usual.submit(both);
@@ -135,6 +168,7 @@ final class JournalWriter {
     final Chunk chunk = new Chunk();
     boolean busy;
     private boolean fresh;
+    private Optional<String> failure = Optional.empty();
     private volatile boolean onDataDisk;
     private long startedNs;
     private long probeAtNs;
@@ -155,17 +189,27 @@ final class JournalWriter {
       if (fresh) {
         writeData(chunk);
         onDataDisk = true;
-      } else {
-        chunk.readFrom(mirror.data());
       }
-      chunk.writeTo(mirror.archive());
-      mirror.archive().sync();
-      mirror.data().moveOlderPieces();
+      failure = Optional.empty();
+      try {
+        if (!fresh) {
+          chunk.readFrom(mirror.data());
+        }
+        mirror.copyToArchive(chunk);
+      } catch (IOException e) {
+        failure = Optional.of(String.valueOf(e.getMessage()));
+      }
     }
 
     @Override
     public void done() {
       busy = false;
+      if (failure.isPresent()) {
+        onFailure(failure.get());
+        onWritten(chunk.end());
+        return;
+      }
+      failing = false;
       copied = chunk.end();
       boolean prompt = environment.nowNs() - startedNs < PROBES / 2 * PROBE_EVERY_NS;
       if (isBehind() && prompt && written - copied <= MAX_ENTRIES) {

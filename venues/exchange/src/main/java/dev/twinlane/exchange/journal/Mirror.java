@@ -10,7 +10,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * The journal's two copies, which hold the same bytes. Every call blocks.
  *
  * @param first the oldest entry that may be read
- * @param archiveIsBehind whether the archive's copy hangs, or is still catching up after that
+ * @param archiveIsBehind whether the archive's copy fails or hangs, or is still catching up after
+ *     that
  */
 record Mirror(Segments data, Segments archive, AtomicLong first, AtomicBoolean archiveIsBehind) {
   static final String FILE = "exchange.journal";
@@ -39,23 +40,19 @@ record Mirror(Segments data, Segments archive, AtomicLong first, AtomicBoolean a
     archive.deleteBelow(entry * Event.BYTES);
   }
 
-  void write(Chunk chunk) throws IOException {
-    chunk.writeTo(data);
-    chunk.writeTo(archive);
-  }
-
-  void sync() throws IOException {
-    data.sync();
+  /** Writes entries that the data disk's copy has synced. */
+  void copyToArchive(Chunk chunk) throws IOException {
+    try {
+      chunk.writeTo(archive);
+      archive.sync();
+    } catch (IOException e) {
+      archive.close(); // The files may work again only once they are opened anew.
+      throw e;
+    }
     data.moveOlderPieces();
-    archive.sync();
   }
 
   long entriesInLonger() throws IOException {
     return Math.max(data.size(), archive.size()) / Event.BYTES;
-  }
-
-  void truncate(long entries) throws IOException {
-    data.truncate(entries * Event.BYTES);
-    archive.truncate(entries * Event.BYTES);
   }
 }

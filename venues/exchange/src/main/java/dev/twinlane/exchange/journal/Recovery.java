@@ -3,6 +3,7 @@ package dev.twinlane.exchange.journal;
 import dev.twinlane.io.Environment;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Optional;
 
 /**
  * Makes one whole journal out of its two copies, entry by entry, and writes it back to both.
@@ -11,6 +12,8 @@ import java.util.Arrays;
  * entries that never became durable. Where neither is, the journal ends: at a torn tail, unless a
  * later entry shows that this one had been synced. Then history is lost, and the journal starts
  * empty.
+ *
+ * <p>The archive must be readable. What it does not take is left to the {@link JournalWriter}.
  */
 final class Recovery {
   private static final int CHUNK_ENTRIES = 4096;
@@ -23,6 +26,12 @@ final class Recovery {
   private long entries;
   private int lastChecksum;
   private long mended;
+  private long archived = Long.MAX_VALUE;
+  private Optional<String> archiveFailure = Optional.empty();
+
+  private interface ArchiveWork {
+    void run() throws IOException;
+  }
 
   Recovery(Mirror mirror) {
     this.mirror = mirror;
@@ -45,14 +54,41 @@ final class Recovery {
       first = 0;
       entries = 0;
       lastChecksum = 0;
+      mirror.archive().truncate(0);
     } else if (mended > 0) {
       environment.note("mended " + mended + " journal entries from the other copy");
     }
-    mirror.truncate(entries);
+    mirror.data().truncate(entries * Event.BYTES);
     mirror.first().set(first);
-    mirror.deleteBelow(first);
     // After a crash without a reboot, what was read may have been in the page cache alone.
-    mirror.sync();
+    mirror.data().sync();
+    inArchive(
+        Math.max(first, entries - JournalWriter.MAX_ENTRIES),
+        () -> {
+          mirror.archive().truncate(entries * Event.BYTES);
+          mirror.deleteBelow(first);
+          mirror.archive().sync();
+          mirror.data().moveOlderPieces();
+        });
+  }
+
+  /** Notes a failure, after which the archive's copy counts only below an entry. */
+  private void inArchive(long from, ArchiveWork work) {
+    try {
+      work.run();
+    } catch (IOException e) {
+      archiveFailure = Optional.of(String.valueOf(e.getMessage()));
+    }
+    archived = Math.min(archived, from);
+  }
+
+  Optional<String> archiveFailure() {
+    return archiveFailure;
+  }
+
+  /** Returns the first entry that the archive's copy may lack after a failure. */
+  long archived() {
+    return Math.min(archived, entries);
   }
 
   /**
@@ -96,6 +132,7 @@ final class Recovery {
   /** Follows the chain through the loaded chunks, and returns whether it reached their end. */
   private boolean merge() throws IOException {
     long mendedBefore = mended;
+    long takenFromData = 0;
     long end = whole.end();
     for (; entries < end; entries++) {
       int at = whole.offset(entries);
@@ -106,14 +143,18 @@ final class Recovery {
       } else if (seal.follows(spare.buffer, at, lastChecksum)) {
         whole.take(spare, entries);
         mended++;
+        takenFromData++;
       } else {
         break;
       }
       lastChecksum = Seal.checksum(whole.buffer, at);
     }
-    if (mended > mendedBefore) {
-      whole.count = (int) (entries - whole.first);
-      mirror.write(whole);
+    whole.count = (int) (entries - whole.first);
+    if (mended - mendedBefore > takenFromData) {
+      whole.writeTo(mirror.data());
+    }
+    if (takenFromData > 0) {
+      inArchive(whole.first, () -> whole.writeTo(mirror.archive()));
     }
     return entries == end;
   }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,9 @@ final class Segments implements DiskFile {
   /** The newest piece, once written, and the others that were written since the last sync. */
   private final TreeMap<Long, DiskFile> written = new TreeMap<>();
 
+  /** Pieces that were found, and may be in the page cache alone after a crash with no reboot. */
+  private final TreeSet<Long> unsynced = new TreeSet<>();
+
   private boolean directoryChanged = true;
 
   /** For a copy that is only in the archive, give that as {@code data} too. */
@@ -41,17 +45,12 @@ final class Segments implements DiskFile {
     this.archive = archive;
     this.segmentBytes = segmentBytes;
     find(data);
-    for (long number : places.keySet()) {
-      // After a crash without a reboot, the piece may be in the page cache alone.
-      if (data.equals(archive)) {
-        try (DiskFile file = data.open(name(number))) {
-          file.sync();
-        }
-      } else {
+    if (data.equals(archive)) {
+      unsynced.addAll(places.keySet());
+    } else {
+      for (long number : places.keySet()) {
         written.put(number, data.open(name(number)));
       }
-    }
-    if (!data.equals(archive)) {
       find(archive);
     }
   }
@@ -176,12 +175,17 @@ final class Segments implements DiskFile {
 
   @Override
   public synchronized void sync() throws IOException {
+    for (; !unsynced.isEmpty(); unsynced.pollFirst()) {
+      try (DiskFile file = data.open(name(unsynced.first()))) {
+        file.sync();
+      }
+    }
     for (DiskFile file : written.values()) {
       file.sync();
     }
     if (directoryChanged) {
-      directoryChanged = false;
       data.sync();
+      directoryChanged = false;
     }
     while (!written.isEmpty() && written.firstKey() < places.lastKey()) {
       written.pollFirstEntry().getValue().close();
@@ -236,20 +240,25 @@ final class Segments implements DiskFile {
     return file;
   }
 
+  /** A piece that cannot be deleted stays known, so that none after it goes first. */
   private void remove(long number) throws IOException {
-    Disk disk = forget(number);
+    Disk disk = release(number);
     if (disk != null) {
       disk.delete(name(number));
       disk.sync();
+      synchronized (this) {
+        places.remove(number);
+      }
     }
   }
 
-  private synchronized @Nullable Disk forget(long number) throws IOException {
+  private synchronized @Nullable Disk release(long number) throws IOException {
+    unsynced.remove(number);
     DiskFile file = written.remove(number);
     if (file != null) {
       file.close();
     }
-    return places.remove(number);
+    return places.get(number);
   }
 
   /** Takes from {@code bytes} what falls into the piece that holds {@code position}. */
