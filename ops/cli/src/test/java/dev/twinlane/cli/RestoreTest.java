@@ -68,6 +68,25 @@ class RestoreTest {
       }
       """;
 
+  /** Its cell lies behind an array whose length depends on the tick size. */
+  private static final String LADDER =
+      """
+      import dev.twinlane.api.*;
+
+      public class Ladder implements Strategy {
+        private Cell secret;
+
+        public void declare(Setup setup) {
+          setup.array("steps", 10_000 / setup.tickSize(0));
+          secret = setup.cell("secret");
+          setup.parameters().text("padding", "");
+        }
+        public void onStart(Context context) {
+          secret.set(4242);
+        }
+      }
+      """;
+
   @TempDir Path old;
   @TempDir Path fresh;
 
@@ -181,6 +200,66 @@ class RestoreTest {
       assertThat(cluster.run("strategies gone").out()).containsPattern("gone +retired");
       assertRefused(cluster.run("subscribe gone --add 1"), "it is retired");
     }
+  }
+
+  @Test
+  void stateKeepsItsLayoutThoughTheTickSizeHasChanged() throws Exception {
+    try (LocalCluster cluster = startWithTickSize(old, "0.05")) {
+      deployLadders(cluster, 1, "none");
+    }
+
+    try (LocalCluster cluster = startWithTickSize(fresh, "0.01")) {
+      cluster.run(restore("north")).succeeded();
+      assertThat(cluster.run("inspect ladder0 secret").succeeded()).contains("4242");
+      cluster.run("set ladder0 --max-notional 900000").succeeded();
+      assertThat(cluster.run("inspect ladder0 secret").succeeded()).contains("4242");
+    }
+  }
+
+  @Test
+  void aFleetThatNoSingleRequestHoldsIsRestored() throws Exception {
+    try (LocalCluster cluster = start(old)) {
+      deployLadders(cluster, 20, "x".repeat(450_000));
+    }
+
+    try (LocalCluster cluster = start(fresh)) {
+      assertThat(cluster.run(restore("north")).succeeded()).contains("To restore: 20.");
+      assertThat(cluster.run("inspect ladder19 secret").succeeded()).contains("4242");
+    }
+  }
+
+  /** Returns once North has a snapshot of each. */
+  private void deployLadders(LocalCluster cluster, int count, String padding) throws Exception {
+    String deploy =
+        "deploy --class Ladder --home north --symbols S0 --state-mb 1 --param padding="
+            + padding
+            + cluster.jar("ladder", "Ladder", LADDER);
+    for (int i = 0; i < count; i++) {
+      cluster.run(deploy + " --name ladder" + i).succeeded();
+    }
+    venueSays("", "");
+    cluster.run("snapshot north").succeeded();
+    cluster.await(restore("north") + " --dry-run", "left as they are: " + count + ".");
+  }
+
+  private static LocalCluster startWithTickSize(Path directory, String size) throws Exception {
+    Path market =
+        Files.writeString(
+            directory.resolve("market.toml"),
+            """
+            duration = "600s"
+            strategies = [{ kind = "twap", symbols = 1 }]
+            [market]
+            symbols = 4
+            rates = [{ from = "0s", ticks_per_second = 500, orders_per_second = 20 }]
+            listings = [{ name = "S0", tick_size = %s }]
+            """
+                .formatted(size));
+    LocalCluster cluster = new LocalCluster(directory);
+    cluster.configure(LocalCluster.toml(directory) + "market = '" + market + "'").succeeded();
+    cluster.startAll("node --print-command");
+    cluster.awaitStatus("no strategy is deployed");
+    return cluster;
   }
 
   private static LocalCluster start(Path directory) throws Exception {

@@ -2,6 +2,7 @@ package dev.twinlane.engine;
 
 import dev.twinlane.api.DataSet;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Instrument;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -40,7 +41,7 @@ public final class SavedState {
       used--;
     }
     out.writeLong(Long.reverseBytes(FORMAT));
-    out.writeLong(Long.reverseBytes(mark(replica.deployment())));
+    out.writeLong(Long.reverseBytes(markWithSizes(replica.deployment())));
     out.writeLong(Long.reverseBytes(heardOpenNs(replica)));
     for (long i = 0; i < Timers.WORDS + used; i++) {
       long word = i < Timers.WORDS ? timers.get(i) : state.get(i - Timers.WORDS);
@@ -59,7 +60,8 @@ public final class SavedState {
     if (words < 0
         || words > state.length()
         || (!first && saved.longAt(0) != FORMAT)
-        || saved.longAt(1) != mark(replica.deployment())) {
+        || saved.longAt(1)
+            != (first ? mark(replica.deployment()) : markWithSizes(replica.deployment()))) {
       throw new IllegalStateException(
           DATA_SET + " was not saved under this jar, class, parameters, symbols and state size");
     }
@@ -90,6 +92,15 @@ public final class SavedState {
         replica.ledger().memory,
         Ledger.headBytes(deployment),
         deployment.stateBytes() / Long.BYTES);
+  }
+
+  /** The code may lay its state out by the tick and lot sizes too. */
+  private static long markWithSizes(Deployment deployment) {
+    long mark = mark(deployment);
+    for (Instrument one : deployment.instruments().unpack()) {
+      mark = 31 * (31 * mark + one.tickSize()) + one.lotSize();
+    }
+    return mark;
   }
 
   /**

@@ -1,9 +1,13 @@
 package dev.twinlane.admin.fleet;
 
 import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.engine.SavedState;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Draft;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Instruments;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +47,21 @@ public record Spec(
     @Nullable Origin origin) {
   static final String RETIRED = "it is retired, and a name is never used again";
 
-  /** The first books of a restored strategy. */
-  public record Origin(List<Deployment.Carried> positions) {}
+  /**
+   * The first books of a restored strategy, and the {@link Instruments} by which it laid its state
+   * out. It keeps those until its next change, whatever the market has now.
+   */
+  public record Origin(
+      List<Deployment.Carried> positions, String symbolNames, List<Instruments.Run> sizes) {
+    void applyTo(Draft draft, int[] symbols) {
+      List<Instrument> saved = new Instruments(symbolNames, sizes).unpack();
+      Map<Integer, Instrument> bySymbol = new HashMap<>();
+      IntStream.range(0, Math.min(symbols.length, saved.size()))
+          .forEach(i -> bySymbol.put(symbols[i], saved.get(i)));
+      draft.describeSymbols(symbol -> Optional.ofNullable(bySymbol.get(symbol)));
+      draft.carry(positions);
+    }
+  }
 
   public Spec {
     dropped = List.copyOf(Objects.requireNonNullElse(dropped, List.of()));
@@ -83,7 +101,7 @@ public record Spec(
         saved.parameters(),
         Limit.of(saved),
         data,
-        new Origin(saved.carried()));
+        new Origin(saved.carried(), saved.instruments().names(), saved.instruments().runs()));
   }
 
   /** Returns it without one of its data sets. */
@@ -120,31 +138,35 @@ public record Spec(
 
   /** Returns its first deployment. */
   Deployment start(int number, int lane, Site site, int firstWorker, SymbolNames names) {
-    return applyTo(
+    Deployment blank =
         new Deployment(
-                number,
-                name,
-                lane,
-                site,
-                firstWorker,
-                "",
-                "",
-                Map.of(),
-                new int[0],
-                Limit.USUAL_STATE_MB << 20,
-                Deployment.Limits.DEFAULTS)
-            .with(
-                draft -> {
-                  if (origin != null) {
-                    Arrays.stream(symbolNumbers(names)).forEach(draft::subscribe);
-                    draft.carry(origin.positions);
-                  }
-                }),
-        names);
+            number,
+            name,
+            lane,
+            site,
+            firstWorker,
+            "",
+            "",
+            Map.of(),
+            new int[0],
+            Limit.USUAL_STATE_MB << 20,
+            Deployment.Limits.DEFAULTS);
+    Deployment first = edit(blank, names);
+    return origin == null
+        ? names.describe(first, blank)
+        : first.with(draft -> origin.applyTo(draft, first.symbols()));
   }
 
   /** Returns what a deployment must become. Throws {@link BadInputException} if it cannot. */
   Deployment applyTo(Deployment now, SymbolNames names) {
+    Deployment next = edit(now, names);
+    boolean endsRestore =
+        now.data().containsKey(SavedState.DATA_SET)
+            && next.isSameAs(now.with(draft -> draft.data.remove(SavedState.DATA_SET)));
+    return endsRestore ? next : names.describe(next, now);
+  }
+
+  private Deployment edit(Deployment now, SymbolNames names) {
     if (now.retired()) {
       throw new BadInputException(RETIRED);
     } else if (homeSite().filter(site -> site != now.home()).isPresent()) {
@@ -181,6 +203,6 @@ public record Spec(
           "each symbol keeps its index, so list all that it has had in their order, and new ones after them."
               + " Name those that it no longer needs in dropped too, as twinlane fleet does");
     }
-    return names.describe(next, now);
+    return next;
   }
 }

@@ -6,7 +6,6 @@ import dev.twinlane.admin.backup.RetiredBooks;
 import dev.twinlane.admin.backup.VenueBook;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.fleet.Fleet;
-import dev.twinlane.admin.fleet.Plan;
 import dev.twinlane.admin.fleet.Spec;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.desk.ExposureRoutes;
@@ -23,6 +22,7 @@ import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
+import dev.twinlane.server.Json;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Instrument;
@@ -39,7 +39,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import org.agrona.IoUtil;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -55,6 +54,9 @@ import picocli.CommandLine.Option;
 public final class RestoreCommand extends RolloutCommand {
   /** About this much state is in this process, and in its temporary directory, at a time. */
   private static final long BATCH_BYTES = 1L << 30;
+
+  /** Half of what a desk takes in one request. */
+  private static final int REQUEST_BYTES = 4 << 20;
 
   private static final String SAME_CLUSTER =
       "the copy is of this very cluster, whose order IDs would be used twice; move its directory"
@@ -117,10 +119,12 @@ public final class RestoreCommand extends RolloutCommand {
     ApiClient desk = desks.best();
     List<Spec> specs =
         all.stream().map(each -> Spec.restoring(each, each.data(), symbols)).toList();
-    Set<String> absent =
-        plan(desk, change(specs, new Uploads())).starts().stream()
-            .map(first -> Deployment.fromBytes(first).name())
-            .collect(Collectors.toSet());
+    Set<String> absent = new HashSet<>();
+    for (List<Spec> part : inRequests(specs)) {
+      plan(desk, change(part, new Uploads()))
+          .starts()
+          .forEach(first -> absent.add(Deployment.fromBytes(first).name()));
+    }
     List<Spec> unfinished =
         fleet(desk).stream()
             .filter(spec -> hasSavedState(spec) && copy.names().contains(spec.name()))
@@ -391,10 +395,26 @@ public final class RestoreCommand extends RolloutCommand {
   }
 
   private void apply(List<Spec> specs, Uploads uploads, ApiClient desk) throws IOException {
-    Plan plan = plan(desk, change(specs, uploads));
+    for (List<Spec> part : inRequests(specs)) {
+      uploads.send(plan(desk, change(part, uploads)), desk, timeout());
+      require(carryOut(desk, change(part, uploads)));
+    }
+  }
 
-    uploads.send(plan, desk, timeout());
-    require(carryOut(desk, change(specs, uploads)));
+  /** A cluster can hold a larger fleet than a desk takes at once. */
+  private static List<List<Spec>> inRequests(List<Spec> specs) throws IOException {
+    List<List<Spec>> requests = new ArrayList<>();
+    long bytes = 0;
+    for (Spec spec : specs) {
+      int more = Json.compact(spec).length;
+      if (requests.isEmpty() || bytes + more > REQUEST_BYTES) {
+        requests.add(new ArrayList<>());
+        bytes = 0;
+      }
+      requests.get(requests.size() - 1).add(spec);
+      bytes += more;
+    }
+    return requests;
   }
 
   private FleetRoutes.Change change(List<Spec> specs, Uploads uploads) {
