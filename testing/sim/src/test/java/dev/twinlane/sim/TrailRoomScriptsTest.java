@@ -6,12 +6,23 @@ import static dev.twinlane.sim.SmallDisks.LOGS;
 import static dev.twinlane.sim.SmallDisks.fillArchives;
 import static dev.twinlane.sim.SmallDisks.onSmallDisks;
 import static dev.twinlane.sim.SmallDisks.ordersIn;
+import static dev.twinlane.sim.Script.NORTH_WORKER;
+import static dev.twinlane.sim.Script.SOUTH_LOG;
+import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.health.Alert;
 import dev.twinlane.admin.health.AlertKind;
 import java.io.IOException;
+import dev.twinlane.fakes.FakeEndpoint;
+import dev.twinlane.trail.StoredTrail;
+import dev.twinlane.trail.Trail;
+import dev.twinlane.wire.Names;
+import dev.twinlane.wire.Report;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 /** While both archives are full, the audit trail fills the data disks. None of it is given up. */
@@ -49,6 +60,44 @@ class TrailRoomScriptsTest {
     script.runMs(30_000);
 
     assertThat(ordersIn(script, 2000)).isGreaterThan(100);
+  }
+
+  @Test
+  void outcomesThatComeSegmentsLaterKeepTheirCauses() throws IOException {
+    assertThat(causesLostIfOrdersWait(1500)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("AR9: a cause is dropped with its segment if its intent has no outcome by then")
+  void outcomesThatComeAfterTheirSegmentWasDroppedKeepTheirCauses() throws IOException {
+    assertThat(causesLostIfOrdersWait(12_000)).isEmpty();
+  }
+
+  /** Returns those of the orders that waited longest whose causes a site cannot give. */
+  private static List<Long> causesLostIfOrdersWait(long waitMs) throws IOException {
+    Script script = withFullArchives(1, 30);
+    script.runMs(3000);
+    List.of(NORTH_WORKER, SOUTH_WORKER).forEach(worker -> script.network.cut(worker, Names.EXCHANGE));
+    script.runMs(waitMs);
+    script.network.healAll();
+    script.runMs(8000);
+    LOGS.forEach(log -> script.node(log).archive().setCapacityBytes(1L << 30));
+    script.runMs(3000);
+
+    FakeEndpoint<?> lane = script.firstLane(SOUTH_LOG);
+    Trail trail = new StoredTrail(List.of(lane.disk(), lane.archive()), 7, 0);
+    List<Long> lost = new ArrayList<>();
+    for (Report late :
+        script.tap.reports(Report.Type.ACCEPTED).stream()
+            .map(Tap.Heard::report)
+            .sorted(Comparator.comparingLong(report -> report.order.causeTimeNs - report.timeNs))
+            .limit(20)
+            .toList()) {
+      if (trail.about(late.order.strategy, late.order.id).cause().isEmpty()) {
+        lost.add(late.order.id);
+      }
+    }
+    return lost;
   }
 
   private static Script withFullArchives(long seed, long marketSeconds) {
