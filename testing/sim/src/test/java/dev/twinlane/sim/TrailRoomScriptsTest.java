@@ -1,29 +1,29 @@
 package dev.twinlane.sim;
 
 import static dev.twinlane.fakes.World.SECOND_NS;
+import static dev.twinlane.sim.Script.NORTH_WORKER;
+import static dev.twinlane.sim.Script.SOUTH_LOG;
+import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static dev.twinlane.sim.SmallDisks.DISK_BYTES;
 import static dev.twinlane.sim.SmallDisks.LOGS;
 import static dev.twinlane.sim.SmallDisks.fillArchives;
 import static dev.twinlane.sim.SmallDisks.onSmallDisks;
 import static dev.twinlane.sim.SmallDisks.ordersIn;
-import static dev.twinlane.sim.Script.NORTH_WORKER;
-import static dev.twinlane.sim.Script.SOUTH_LOG;
-import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.health.Alert;
 import dev.twinlane.admin.health.AlertKind;
-import java.io.IOException;
 import dev.twinlane.fakes.FakeEndpoint;
+import dev.twinlane.io.Names;
 import dev.twinlane.trail.StoredTrail;
 import dev.twinlane.trail.Trail;
-import dev.twinlane.wire.Names;
 import dev.twinlane.wire.Report;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While both archives are full, the audit trail fills the data disks. None of it is given up. */
 class TrailRoomScriptsTest {
@@ -77,7 +77,8 @@ class TrailRoomScriptsTest {
   private static List<Long> causesLostIfOrdersWait(long waitMs) throws IOException {
     Script script = withFullArchives(1, 30);
     script.runMs(3000);
-    List.of(NORTH_WORKER, SOUTH_WORKER).forEach(worker -> script.network.cut(worker, Names.EXCHANGE));
+    List.of(NORTH_WORKER, SOUTH_WORKER)
+        .forEach(worker -> script.network.cut(worker, Names.EXCHANGE));
     script.runMs(waitMs);
     script.network.healAll();
     script.runMs(8000);
