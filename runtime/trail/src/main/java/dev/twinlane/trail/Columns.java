@@ -15,6 +15,12 @@ import org.agrona.MutableDirectBuffer;
 final class Columns {
   private static final int STEP_BYTES = 4096;
 
+  /** A number's first, second and further bytes are unlike each other, so they are kept apart. */
+  private static final int PLANES = 3;
+
+  /** A shorter run of bytes is not worth a code of its own. */
+  private static final int OWN_CODE_BYTES = 200;
+
   private final MutableDirectBuffer[] columns;
   private final MutableDirectBuffer lengths = new ExpandableDirectByteBuffer();
 
@@ -22,9 +28,9 @@ final class Columns {
   private final int[] cursors;
 
   Columns(int count) {
-    columns = new MutableDirectBuffer[count];
+    columns = new MutableDirectBuffer[PLANES * count];
     Arrays.setAll(columns, any -> new ExpandableDirectByteBuffer());
-    cursors = new int[count];
+    cursors = new int[PLANES * count];
   }
 
   void rewind() {
@@ -33,18 +39,21 @@ final class Columns {
 
   void put(int column, long number) {
     long rest = (number << 1) ^ (number >> 63);
-    for (; rest >>> 7 != 0; rest >>>= 7) {
-      columns[column].putByte(cursors[column]++, (byte) (rest | 0x80));
+    for (int place = 0; place == 0 || rest != 0; place++) {
+      int at = plane(column, place);
+      long part = rest & 0x7f;
+      rest >>>= 7;
+      columns[at].putByte(cursors[at]++, (byte) (rest == 0 ? part : part | 0x80));
     }
-    columns[column].putByte(cursors[column]++, (byte) rest);
   }
 
   long take(int column) {
     long folded = 0;
     byte part = -1;
-    for (int shift = 0; part < 0; shift += 7) {
-      part = columns[column].getByte(cursors[column]++);
-      folded |= (part & 0x7fL) << shift;
+    for (int place = 0; part < 0; place++) {
+      int at = plane(column, place);
+      part = columns[at].getByte(cursors[at]++);
+      folded |= (part & 0x7fL) << (7 * place);
     }
     return (folded >>> 1) ^ -(folded & 1);
   }
@@ -55,10 +64,18 @@ final class Columns {
       lengths.putInt(i * Integer.BYTES, cursors[i]);
     }
     Deflater deflater = new Deflater();
+    deflater.setStrategy(Deflater.FILTERED); // Short repeats are chance here.
     try {
-      int end = deflate(deflater, view(lengths, 0, cursors.length * Integer.BYTES), to, offset);
+      int end =
+          deflate(deflater, view(lengths, 0, cursors.length * Integer.BYTES), to, offset, false);
       for (int i = 0; i < columns.length; i++) {
-        end = deflate(deflater, view(columns[i], 0, cursors[i]), to, end);
+        end =
+            deflate(
+                deflater,
+                view(columns[i], 0, cursors[i]),
+                to,
+                end,
+                cursors[i] >= OWN_CODE_BYTES || i == columns.length - 1);
       }
       return end;
     } finally {
@@ -81,11 +98,17 @@ final class Columns {
     rewind();
   }
 
-  private static int deflate(Deflater deflater, ByteBuffer from, MutableDirectBuffer to, int at) {
+  private static int plane(int column, int place) {
+    return PLANES * column + Math.min(place, PLANES - 1);
+  }
+
+  private static int deflate(
+      Deflater deflater, ByteBuffer from, MutableDirectBuffer to, int at, boolean endsCode) {
     deflater.setInput(from);
+    int flush = endsCode ? Deflater.SYNC_FLUSH : Deflater.NO_FLUSH;
     int end = at;
-    for (int made = STEP_BYTES; made == STEP_BYTES; end += made) {
-      made = deflater.deflate(view(to, end, STEP_BYTES), Deflater.SYNC_FLUSH);
+    for (int made = STEP_BYTES; made == STEP_BYTES || !deflater.needsInput(); end += made) {
+      made = deflater.deflate(view(to, end, STEP_BYTES), flush);
     }
     return end;
   }
