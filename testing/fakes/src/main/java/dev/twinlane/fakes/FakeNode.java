@@ -260,7 +260,7 @@ public final class FakeNode {
     return stalled;
   }
 
-  long syncNs() {
+  public long syncNs() {
     return syncNs;
   }
 

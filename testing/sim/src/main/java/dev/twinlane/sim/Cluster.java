@@ -76,15 +76,23 @@ public final class Cluster {
     world.network().delay(a, b, delayNs + extraNs, delayNs / 4);
   }
 
-  /** Gives both log nodes the same links, so that neither is the better leader of any lane. */
+  /** Gives both sites the same links and log disks, so that neither is the better at anything. */
   void levelSites() {
-    for (String far : List.of(Names.EXCHANGE, Names.WITNESS)) {
-      Long delayNs = delaysNs.get(List.of(Names.logNode(Site.SOUTH), far));
-      String north = Names.logNode(Site.NORTH);
-      delaysNs.put(List.of(north, far), delayNs);
-      delaysNs.put(List.of(far, north), delayNs);
-      addDelay(north, far, 0);
+    for (int worker = 1; worker <= plan.topology().workersPerSite(); worker++) {
+      level(Names.worker(Site.NORTH, worker), Names.worker(Site.SOUTH, worker), Names.EXCHANGE);
     }
+    long syncNs = world.node(Names.logNode(Site.SOUTH)).syncNs();
+    world.node(Names.logNode(Site.NORTH)).setSyncNs(syncNs);
+    for (String far : List.of(Names.EXCHANGE, Names.WITNESS)) {
+      level(Names.logNode(Site.NORTH), Names.logNode(Site.SOUTH), far);
+    }
+  }
+
+  private void level(String north, String south, String far) {
+    Long delayNs = delaysNs.get(List.of(south, far));
+    delaysNs.put(List.of(north, far), delayNs);
+    delaysNs.put(List.of(far, north), delayNs);
+    addDelay(north, far, 0);
   }
 
   private void startLane(Site site, int lane, Checks checks) {
