@@ -44,6 +44,7 @@ final class TieBreak {
   private final List<Member> lanes;
   private final long timeoutNs;
   private final PatientWrites writes;
+  private final Comeback comeback;
   private long graceEndsNs;
   private @Nullable Site chosen;
   private Stored saved;
@@ -77,6 +78,7 @@ final class TieBreak {
     this.lanes = lanes;
     this.timeoutNs = timeoutNs;
     this.writes = new PatientWrites(environment, environment.background(FILE));
+    this.comeback = new Comeback(lanes, splitPatienceNs());
     this.graceEndsNs = environment.nowNs() + START_GRACE_NS;
     saved =
         SmallFiles.read(environment.disk(), FILE)
@@ -106,12 +108,15 @@ final class TieBreak {
   void poll(long nowNs) {
     writes.poll(nowNs);
     Rift.Stage stage = watch(nowNs);
+    boolean comingBack = comeback.watch(nowNs);
     if (chosen != null) {
       review(chosen, stage, nowNs);
     } else if (stage == Rift.Stage.PROVEN) {
       long longerNs = Math.min(8 * HEALED_TIMEOUTS * timeoutNs, LONGEST_BACK_OFF_NS);
       backOffNs = nowNs - healedNs < SPLIT_REMEMBERED_NS ? longerNs : 0;
       choose(candidate());
+    } else if (comingBack) {
+      provisional = provisional != null && leadsAny(provisional) ? provisional : candidate();
     } else if (stage == Rift.Stage.NONE) {
       provisional = null;
     } else {

@@ -1,0 +1,16 @@
+# SE1: both sites traded when the witness came back into a split
+
+Found by playing `SplitScriptsTest` on other seeds than its own. The sites had been apart for over 3 s when the witness woke, or its links healed. On about one seed in five,
+both sites then sent orders, which P5 forbids. The witness shut one out within milliseconds, but its lease had begun.
+
+**Cause.** The witness's links come back one by one. A lane in which only one site had been heard counted the other as gone, so each site could win the lane in which it was heard first.
+A site that had won one lane could also lose the choice to the other, whose links were all back sooner.
+
+**Fix.** After it has been in touch with neither site, the witness helps only one at a time (`Comeback`): the better, and then the one that leads a lane. That lasts as long as
+the patience before any choice, or until either site hears the other. The usual rule then keeps a site that is able and leads.
+
+**What failed.** Helping the site that is heard first. That could be the one with the shorter log, which `ElectionTest` caught.
+
+**Test.** `WitnessReturnsTest`. Five of its 24 seeds failed so before the fix. Seeds 1 to 72 hold with it. It was not run on real processes.
+
+**Cost.** A lane that only the other site can lead waits that long: 175 ms at the default timeout. Links that come back further apart are a choice that passes on, and the former site then stops within its lease.
