@@ -1,12 +1,14 @@
-# NC20: `handover` promised more than it does
+# NC20: a site that is handed over steps in, against C10
 
-Found by the tester of the core. It answered that no strategy emits from the site until the handover is undone. But the site emits as soon as a twin
-is down or lags.
+Found by the tester of the core. `handover north` answered that no strategy emits from North until it is undone. But North sent 322 orders while
+South's worker was paused for 3 s, and 316 in 0.2.0.
 
-**Cause.** That is on purpose: a handed-over replica beats none. The answer and the manual did not say so.
+**Cause.** A handover is a preference, so that a crash of the other site does not stop trading. C10 read strictly and the brief's takeover cannot both
+hold then.
 
-**Fix.** Both now say it.
+**Fix.** The answer, the dialog and the manual now say what happens. The behaviour stays, since the brief comes first and `halt` stops orders. So C10
+as worded stays broken.
 
-**Test.** `DashboardTest` reads the answer.
+**Test.** `DashboardTest` reads the answer. `RecoveryScriptsTest.siteThatIsHandedOverSendsNothingThoughItsTwinIsDown` is expected to fail.
 
 **Cost.** None.

@@ -149,10 +149,15 @@ final class Revision {
 
   /** A saved state is the runtime's own data set, which is detached once it has been used. */
   private boolean isSameToTheCode() {
-    return next.isSameAs(old.deployment())
-        || (made.ledger().fields.followsRules(2)
-            && next.isSameAs(
-                old.deployment().with(draft -> draft.data.remove(SavedState.DATA_SET))));
+    Deployment before = old.deployment();
+    if (!made.ledger().fields.followsRules(2)) {
+      return next.isSameAs(before);
+    } else if (action == Entry.Change.Action.RESUME) {
+      // Symbols that a failed change added keep their indexes, but the code never had them.
+      before = before.withIndexesOf(next);
+    }
+    return next.isSameAs(before)
+        || next.isSameAs(before.with(draft -> draft.data.remove(SavedState.DATA_SET)));
   }
 
   /**

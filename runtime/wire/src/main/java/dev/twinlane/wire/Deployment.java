@@ -131,6 +131,16 @@ public record Deployment(
     return retired ? Stream.empty() : code().files();
   }
 
+  /** Returns it with the symbols that a later deployment has added, as dropped ones. */
+  public Deployment withIndexesOf(Deployment later) {
+    int[] added = Arrays.stream(later.symbols).skip(symbols.length).toArray();
+    return with(
+        draft -> {
+          Arrays.stream(added).forEach(draft::subscribe);
+          Arrays.stream(added).forEach(draft::unsubscribe);
+        });
+  }
+
   public boolean hasSameCode(Deployment other) {
     return code().runsIn(other);
   }

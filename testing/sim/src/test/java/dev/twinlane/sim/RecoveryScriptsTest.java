@@ -25,6 +25,8 @@ import dev.twinlane.wire.VenueMessage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lost or spoiled state comes back, with the operator's help where that is needed. */
 class RecoveryScriptsTest {
@@ -208,6 +210,18 @@ class RecoveryScriptsTest {
     script.awaitTradingFrom(Site.NORTH);
     assertThat(script.worker(NORTH_WORKER).snapshots().fetched()).isEqualTo(Setting.KINDS.size());
     script.finish();
+  }
+
+  @Test
+  @ExpectedToFail("C10: a site that is handed over steps in for a twin that is down")
+  void siteThatIsHandedOverSendsNothingThoughItsTwinIsDown() {
+    Script script = new Script(new Setting(1));
+    script.command(new Entry.Handover(Site.NORTH, 0, true));
+    script.awaitTradingFrom(Site.SOUTH);
+    long awayNs = script.nowNs();
+    script.powerOff(3000, SOUTH_WORKER);
+    script.runMs(2000);
+    assertThat(script.tap.sentSince(awayNs)).noneMatch(seen -> seen.site() == Site.NORTH);
   }
 
   @Seeds

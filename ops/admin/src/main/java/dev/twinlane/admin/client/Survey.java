@@ -82,10 +82,18 @@ public record Survey(
         leaders(lane).noneMatch(LaneStatus::hasInputs)
             ? "does not hear the exchange"
             : lateSeconds >= LATE_SECONDS ? "is " + lateSeconds + " s behind the exchange" : "";
-    return cause.isEmpty() || !view.marketOpen()
+    return cause.isEmpty() || !(view.marketOpen() || hasOpenOrders(lane))
         ? Optional.empty()
         : Optional.of(
             "lane " + lane + " " + cause + ", so its latest orders and fills may be missing");
+  }
+
+  /** The close comes with the feed. The last reports come apart from it, and end every order. */
+  private boolean hasOpenOrders(int lane) {
+    return workers.entrySet().stream()
+        .filter(worker -> Names.laneOf(worker.getKey()) == lane)
+        .flatMap(worker -> worker.getValue().replicas().stream())
+        .anyMatch(replica -> replica.openOrders() > 0);
   }
 
   /** A worker may have answered long after the lane, so its own lag is the most that counts. */

@@ -176,7 +176,8 @@ class OperatorTest extends ScriptedNodes {
   private static UnaryOperator<AdminMessage> describing(long changes, Answer toCommands) {
     return request ->
         request instanceof AdminMessage.Describe
-            ? new AdminMessage.Description(DEPLOYMENT, changes, 9, "", false, "", Optional.empty())
+            ? new AdminMessage.Description(
+                DEPLOYMENT, changes, 9, "", false, "", Optional.empty(), false)
             : toCommands;
   }
 }

@@ -31,6 +31,7 @@ class HealthTest {
 
   private final Map<String, LaneStatus> lanes = new TreeMap<>();
   private boolean marketOpen = true;
+  private boolean hasInputs = true;
 
   @Test
   void readyWhenAllTradeWithStandbysThoughTheWitnessIsDown() throws IOException {
@@ -144,10 +145,28 @@ class HealthTest {
   void aFaultedStrategyDoesNotCountAsTradingThoughItHoldsAGrant() {
     lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
     var replica =
-        new ReplicaStatus(0, 9, 0, 0, 0, true, false, 0, "it threw", Map.of(), Denials.NONE, "");
+        new ReplicaStatus(0, 9, 0, 0, 0, 0, true, false, 0, "it threw", Map.of(), Denials.NONE, "");
     var worker = new WorkerStatus(9, 0, 0, 0, 0, 0, 0, null, List.of(replica), 0);
 
     assertOnly(StrategyState.FAULTED, Map.of("north.worker1/0", worker));
+  }
+
+  @Test
+  void aLaneThatHeardTheCloseAndNotTheLastReportsIsDoubted() {
+    marketOpen = false;
+    hasInputs = false;
+    lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
+
+    assertThat(withOpenOrders(1).doubt(0))
+        .hasValueSatisfying(doubt -> assertThat(doubt).contains("fills may be missing"));
+    assertThat(withOpenOrders(0).doubt(0)).isEmpty();
+  }
+
+  private Survey withOpenOrders(int count) {
+    var replica =
+        new ReplicaStatus(0, 9, 0, 0, 0, count, true, false, 0, "", Map.of(), Denials.NONE, "");
+    var worker = new WorkerStatus(9, 0, 0, 0, 0, 0, 0, null, List.of(replica), 0);
+    return new Survey(lanes, Map.of("north.worker1/0", worker), null, Map.of());
   }
 
   @Test
@@ -192,7 +211,8 @@ class HealthTest {
   void anAlertNamesAStrategyThatNeedsMoreThanACore() {
     lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
     var replica =
-        new ReplicaStatus(0, 9, 0, 0, 0, true, true, 1_300_000_000, "", Map.of(), Denials.NONE, "");
+        new ReplicaStatus(
+            0, 9, 0, 0, 0, 0, true, true, 1_300_000_000, "", Map.of(), Denials.NONE, "");
     var worker = new WorkerStatus(9, 0, 0, 0, 0, 0, 0, null, List.of(replica), 0);
     Health health =
         Health.of(ONE_LANE, new Survey(lanes, Map.of("north.worker1/0", worker), null, Map.of()));
@@ -255,7 +275,7 @@ class HealthTest {
       String role, long position, String waiting, StrategyStatus... strategies) {
     return new LaneStatus(
         member(role, waiting, List.of()),
-        true,
+        hasInputs,
         marketOpen,
         position,
         0,

@@ -12,7 +12,6 @@ import dev.twinlane.log.MemberStatus;
 import dev.twinlane.state.snapshot.Snapshots;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -137,32 +136,13 @@ public sealed interface AdminMessage {
       Optional<Deployment.Code> formerCode,
       boolean lastFailed)
       implements AdminMessage {
-    public Description(
-        Deployment deployment,
-        long changes,
-        long position,
-        String operator,
-        boolean paused,
-        String halt,
-        Optional<Deployment.Code> formerCode) {
-      this(deployment, changes, position, operator, paused, halt, formerCode, false);
-    }
-
     /**
      * Returns it with the deployment in force in a replica that is past it, which after a failed
      * change is an earlier one. Symbols that such a change added keep their indexes, as dropped.
      */
     public Description inForce(Books books) {
       Deployment running = books.faultedUnder().orElse(deployment);
-      int[] added = Arrays.stream(deployment.symbols()).skip(running.symbols().length).toArray();
-      Deployment kept =
-          running
-              .withWorker(deployment.worker())
-              .with(
-                  draft -> {
-                    Arrays.stream(added).forEach(draft::subscribe);
-                    Arrays.stream(added).forEach(draft::unsubscribe);
-                  });
+      Deployment kept = running.withWorker(deployment.worker()).withIndexesOf(deployment);
       return books.faultedUnder().isEmpty()
           ? this
           : new Description(
@@ -480,6 +460,7 @@ public sealed interface AdminMessage {
       long hash,
       long stateBytes,
       int outbox,
+      int openOrders,
       boolean emitting,
       boolean overloaded,
       long loadNs,

@@ -76,6 +76,7 @@ final class WorkerReport {
                     withPositions && !replica.isFilling() ? replica.hash() : 0,
                     replica.bytes(),
                     replica.outbox().size(),
+                    replica.openOrderCount(),
                     slot.right.emitting(),
                     slot.cost.overloaded(),
                     Math.round(slot.cost.load() * 1e9),

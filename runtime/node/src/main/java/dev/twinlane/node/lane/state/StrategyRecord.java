@@ -143,7 +143,8 @@ public final class StrategyRecord {
         changes.operator(),
         changes.paused(),
         hold.describe(),
-        changes.formerCode());
+        changes.formerCode(),
+        false);
   }
 
   /** Returns how an operator has stopped it, or empty. */
