@@ -21,4 +21,28 @@ from a majority, so it held the new generation only in memory. Once restarted, i
 A peer now also writes the generation to its scratch directory before it answers. That lasts as long as its sync counter, without which it must hear both others.
 `peerWhoseDiskHungDuringTheMoveStillTellsTheOldDisk` and `peerWhoseDiskWasFullDuringTheMoveStillTellsTheOldDisk` fail without this, and so does the model `generations.pml`.
 
-A `vouch` on the new machine tells only the peer that is in touch. If the node then goes back to its old disk, the other peer cannot know.
+## The same, after a vouch
+
+A `vouch` on the new machine tells only the peer that is in touch. When the node went back to its old disk, the other peer confirmed it, and both led one term twice.
+
+Those two cannot tell this from two plain crashes, after which they must serve with no third member. So the vouch has to be what gives way.
+
+**Fix.** `LastService` records on the disk where, and in which generation, it last served. On another machine a vouch is refused, and names the old one. Once that is emptied or
+rebooted, `vouch --moved` is taken.
+
+Extending `generations.pml` to copies and vouches showed two more ways to the same loss:
+
+| Way | Rule |
+|---|---|
+| A copy of the newer disk goes back to the first machine, whose counter fits it. Two machines then hold one generation. | A counter speaks only for a disk that last served there, in the generation that it has now. |
+| No peer hears of a vouch, so the next recovery elsewhere takes the same generation. | The counter is kept only once a peer has saved the generation. |
+
+**Test.** The three `diskLeftBehind…LosesNoCommit` and `diskThatHasMovedIsVouchedFor…` in `BadDiskTest` fail without their rules, as does the model. On real processes, with a second scratch directory
+for the second machine, the vouch was refused, `--moved` was taken, and a pause confirmed afterwards stood.
+
+**Not taken.** Making two crashed members wait for the third, or for an operator.
+
+**Cost.** One more small file a lane. A new host name, machine ID or scratch path counts as a move.
+
+**Left.** A machine that is restored from an image of its memory, taken before a reboot and a vouch, looks like one that never left
+(`machineRestoredWithItsMemoryToBeforeAVouchLosesNoCommit`, expected to fail). So does one for which `--moved` was untrue.

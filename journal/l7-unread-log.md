@@ -1,15 +1,20 @@
 # L7: a log that was not yet read back passed for sound
 
 Found by the review before this round. A member served and reported no trouble while its older segments were unread, even after an alarm of damage.
-`maintenance` could then let the good copy go.
+The status said that the other site could be lost, and `maintenance` or `site-gone` could let the good copy go.
 
-**Cause.** Only damage that the read-back itself had found made a disk suspect, and the status did not mention the read-back.
+**Cause.** Only damage that the read-back itself had found made a disk suspect, and nothing else asked whether the read-back had ended.
 
-**Fix.** Any sign of an old or damaged disk makes the member read everything before it serves. Otherwise its status says that it is still reading.
-`maintenance` has the remaining copies read back, and waits for that.
+**Fix.**
 
-**Test.** `BadDiskTest`: `memberWithDamageInAnOldSegmentDoesNotPassForSound`, `memberWhoseNewestSegmentIsDamagedReadsTheOlderOnesBeforeItServes` and
-`readingBackOnRequestFindsDamageThatMemoryHides`. All three fail before the fix.
+- Any sign of an old or damaged disk makes the member read everything before it serves.
+- So does a site with no such sign, for as long as the other site trades in time without it (`Leave`). If it is needed, it serves after one failure timeout.
+- Until it has read everything, the other site cannot be lost. `maintenance` has the remaining copies read back, and waits for that.
+- The floor does not rise over unread entries, so the witness keeps its copy.
 
-**Cost.** `maintenance` of a log node or the witness waits for the live log to be read, at up to 200 MB/s. A disk that shows no sign of damage still
-serves during its read-back, and `site_can_be_lost` does not wait for it.
+**Test.** In `BadDiskTest`: the two `memberWithDamageInAnOldSegment…`, `memberWhoseNewestSegmentIsDamaged…`, `memberThatOnlyCrashedMends…`, `memberThatIsNeededWhileItReadsBack…`,
+`witnessKeepsItsCopyUntil…` and `readingBackOnRequest…`; and `AlertsTest.siteThatHasNotReadItsLogBack…`. Each fails before its part of the fix.
+
+**Not taken.** Always reading first. After a power cut at both sites, trading would wait for the whole log to be read, which makes no copy safer.
+
+**Cost.** After a restart, a site is no standby until it has read its live log. That time has not been measured at full size. `maintenance` waits for the same, at up to 200 MB/s.

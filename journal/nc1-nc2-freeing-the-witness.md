@@ -17,4 +17,4 @@ fail before the fix. On real processes with a witness of 16 MB, both stories now
 A full witness said that no site was missing while one stored nothing, or was cut from the other, so nothing named `site-gone`. Such a site now counts as missing.
 
 A full witness that rebooted in a split heard both sites, and waited for room for good. It now asks for a vouch (`fullWitnessThatRebootsInASplitAsksForAVouch`). Only the witness
-can be vouched for while it is behind: a site makes its own room by trimming.
+can be vouched for while it is behind: a site makes its own room by trimming. [It then votes as if it had caught up](d8-vouch-while-behind.md).

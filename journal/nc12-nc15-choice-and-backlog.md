@@ -1,6 +1,6 @@
 # NC12, NC15: in a split, the choice passed to a site that was far behind
 
-Found by the tester of the core. The site that is not chosen gets no log. A lapse of one timeout at the chosen site passed the choice to it, and intents expired while it caught up (NC12). When the choice had to pass,
+Found by the tester of the core. The site that was not chosen got no log. A lapse of one timeout at the chosen site passed the choice to it, and intents expired while it caught up (NC12). When the choice had to pass,
 as a worker had died, it never settled over a link of 20 Mbit/s, and that worker's strategies sent nothing for 31 s (NC15).
 
 **Cause.** The witness answered a pull with up to 8 MB, behind which its heartbeats queued. The site took it for gone and dropped the answer. The witness took the site for failed or late, and chose the other again.
@@ -11,10 +11,18 @@ while the other has over twice as much to fetch.
 **Test.** `SplitScriptsTest.siteThatMustCatchUpOverANarrowLinkKeepsTheChoiceMeanwhile` and `shortPauseOfTheChosenLogNodeMovesNothing` failed before. `choiceComesBackAfterALapseIfTheOtherSiteIsFarBehind` passed then too,
 only because the other site's fetch failed.
 
-On real processes, one run each on a busy machine: NC12's script let no intent expire (63 with a wait of only 1.5 timeouts). NC15's passes, with a silence of 15 s instead of 31.
+That left a silence of 13.5 to 15 s, most of it the fetch, and the choice then passed back and forth before it settled.
 
-**Left.** About 11 s of that silence is the fetch. After it the choice passed back and forth four times in 5 s before it settled. The likely cause is that the new leader's own backlog of ticks fills the narrow link.
+**Second fix.** The site that is not chosen keeps pulling from the witness (`Election.keepsUp`), with answers that hold the link for a quarter of a timeout. Its workers stay warm too.
+`SplitScriptsTest.siteThatWasNotChosenHasKeptUpAndTakesOverAtOnce` fails without it. The two tests of a backlog now pause that site to give it one.
+
+On real processes, on an overloaded machine: NC12's script let no intent expire. In NC15's, the other site led 0.1 s after it was chosen, and the silence was 3.4 s. The script
+pauses that site's worker for 24 s beforehand, and its replay took 2 s of that.
+
+**Found on the way.** A witness that woke in an old split helped South in one lane and North in the other, because lanes reconnect one by one and each saw only one site.
+It now also looks across lanes, and stays with a site that already leads one. `onlyOneSiteTradesWhenTheWitnessWakesInAnOldSplit` showed it.
 
 **Not taken.** Smaller frames alone, which still queue.
 
-**Cost.** If the chosen site dies in a split, the takeover starts 175 ms later at the default timeout. A pull from the witness starts at 64 KB and grows fourfold with each round trip. When the choice does pass, nothing trades until the backlog is fetched.
+**Cost.** If the chosen site dies in a split, the takeover starts 175 ms later at the default timeout. In a split the witness sends the log as well as receiving it, and both sites' disks fill.
+A site that was away for part of the split must still fetch what it missed before it can lead.
