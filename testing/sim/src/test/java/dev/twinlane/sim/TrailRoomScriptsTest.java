@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.health.Alert;
 import dev.twinlane.admin.health.AlertKind;
+import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.io.Names;
 import dev.twinlane.trail.StoredTrail;
@@ -29,7 +30,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class TrailRoomScriptsTest {
   @Seeds
   void tradingWaitsForRoomAndThenResumesWithAWholeRecord(long seed) throws IOException {
-    Script script = withFullArchives(seed, 150);
+    Script script = withFullArchives(seed, 600);
     long fullNs = script.nowNs();
     while (ordersIn(script, 2000) > 0) {
       assertThat(script.health().alerts()).extracting(Alert::name).contains(AlertKind.ARCHIVE_FULL);
@@ -45,7 +46,9 @@ class TrailRoomScriptsTest {
 
     LOGS.forEach(log -> script.node(log).archive().setCapacityBytes(1L << 30));
     script.awaitHealth();
-    script.runMs(Math.max(0, (fullNs + 125 * SECOND_NS - script.nowNs()) / 1_000_000));
+    script.world.after(
+        5 * SECOND_NS,
+        () -> script.stage.operator.askExchange(new ExchangeControl.Close(1), status -> {}));
     script.finish();
     script.runMs(5000);
     assertThat(script.count("stopped by its disk")).isZero();
