@@ -16,4 +16,4 @@ and that a restarted node never listened.
 **Test.** `WatchedDiskTest`, `ArchiveAwayScriptsTest`, `NodeDirectoriesTest.anArchiveThatIsAwayKeepsNoNodeDownAndIsCheckedWhenItComes`. On real processes, with every call on South's archive held by a preloaded library,
 South's log node and worker restarted and had ready standbys. The alerts cleared once it answered.
 
-**Cost.** A hand-over between threads and a copy for each call on the archive; no order waits for those. With one for each 4 KB page, `explain` timed out after 400 large changes, so small reads in a row are read ahead. An archive that needs over 5 s for every sync counts as failing.
+**Cost.** A hand-over between threads and a copy for each call on the archive; no order waits for those. With one for each 4 KB page, `explain` timed out after 400 large changes, so small reads in a row are read ahead. An archive that is only slow [gets more time](ar5-slow-archive.md).

@@ -9,5 +9,4 @@ Counting answers, and not time, keeps a pause of the process from being taken fo
 
 **Test.** `HangingArchiveTest`. On real processes, with the archive's calls held, the record of orders stood at 11,460 for 6 s before the fix. With it, 947 orders were added.
 
-**Cost.** Reports pause once for half a second. Losing the data disk during the hang loses the entries since, and the lanes halt. The alarm is only in the exchange's output: the status has no alert for it.
-A failed write still stops the exchange, and a restart waits for the archive.
+**Cost.** Reports pause once for half a second. Losing the data disk during the hang loses the entries since, and the lanes halt. A restart waits for the archive. Failed writes and the alert are [AR7](ar7-exchange-archive-fails.md).

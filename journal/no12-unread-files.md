@@ -9,4 +9,4 @@ So a large archive can be read over several commands, and once for a round of re
 
 **Test.** `SecondCopyScriptsTest.readBackEndsOnlyOnceRotInTheTrailAndInALargeDataSetIsFound`.
 
-**Cost.** `maintenance begin` of a log node or the witness takes as long as reading those files, and the trail grows for good. Archived segments are not read back.
+**Cost.** `maintenance begin` of a log node or the witness takes as long as reading those files, and the trail grows for good. Archived segments are [read back too](ar3-ar4-archived-segments.md).

@@ -8,5 +8,4 @@ Found by the review before this round. While both archives were full for 20 s, h
 
 **Test.** `SecondCopyScriptsTest.outcomesOutlastArchivesThatAreFullForAWhile`.
 
-**Cost.** The trail now takes room on the data disk while the archives are full. If that fills both disks, ticks pause. Five scripts of full disks log so few ticks that the trail is as large
-as their log, so they give it room of its own.
+**Cost.** The trail takes room on the data disk while the archives are full, [packed](s11-packed-trail.md). If that fills both disks, ticks pause.
