@@ -18,11 +18,12 @@ Volumes of 1 MB, the highest level of deflation and a better guess of a report's
 **Fix.** `Packing`, `Guesses` and `Columns`. A volume that is written to a data disk is packed, and stays so when it moves to the archive. Its reader makes the index again.
 The exemption is gone, with no other change to those scripts.
 
-**What remains.** A finite disk holds a finite record. The scripts' disks hold about 30,000 orders, of which the last few thousand trickle in as the disk runs low again and again.
+**What remains.** The stop is postponed, and cannot be removed without giving up records. The scripts' disks hold about 30,000 orders, of which the last few thousand trickle in as the disk runs low again and again.
 Two alerts were then false, and are mended. `LogHeld` gave "room for 67 s more" on a full disk, since paused ticks had slowed the growth. `LogIrreplaceable` advised retiring strategies
 when the trail had taken the room.
 
-**Test.** `TrailRoomScriptsTest`: `fullArchivesStopNoTrading` is no longer expected to fail. The other case now runs until trading stops, and requires over 24,576 orders by then, true alerts,
+**Test.** `TrailRoomScriptsTest`: the case that looked after 30 s now passes, as `fullArchivesStopNoTradingWhileTheDataDisksHoldTheTrail`. `fullArchivesStopNoTrading` looks after 130 s, and is still expected to fail.
+A third runs until trading stops, and requires over 24,576 orders by then, true alerts,
 and a whole record after the archives get room. `PackingTest` packs random records, and opens a stored volume.
 
 **Cost.** A lookup in a packed volume unpacks all of it. The volume that is still growing is packed again for each dropped segment.

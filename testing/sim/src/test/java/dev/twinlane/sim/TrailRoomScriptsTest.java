@@ -58,11 +58,20 @@ class TrailRoomScriptsTest {
   }
 
   @Test
-  void fullArchivesStopNoTrading() {
-    Script script = withFullArchives(1, 55);
-    script.runMs(30_000);
+  void fullArchivesStopNoTradingWhileTheDataDisksHoldTheTrail() {
+    assertThat(ordersOnceTheArchivesWereFullFor(30)).isGreaterThan(100);
+  }
 
-    assertThat(ordersIn(script, 2000)).isGreaterThan(100);
+  @Test
+  @ExpectedToFail("S11: trading stops once the audit trail has filled both data disks too")
+  void fullArchivesStopNoTrading() {
+    assertThat(ordersOnceTheArchivesWereFullFor(130)).isGreaterThan(100);
+  }
+
+  private static int ordersOnceTheArchivesWereFullFor(long seconds) {
+    Script script = withFullArchives(1, seconds + 25);
+    script.runMs(1000 * seconds);
+    return ordersIn(script, 2000);
   }
 
   @Test
