@@ -275,9 +275,7 @@ public final class FakeNode {
   private void fail(Exception e) {
     failure = e;
     crash();
-    // The exchange keeps the second copy of its journal in its archive. No other node needs that.
-    boolean excused = data.caused(e) || (name.equals(Names.EXCHANGE) && archive.caused(e));
-    if (!world.tolerant() && !excused) {
+    if (!world.tolerant() && !data.caused(e)) {
       throw new AssertionError(name + " stopped: " + e, e);
     }
   }

@@ -4,7 +4,6 @@ import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import dev.twinlane.log.Batch;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -74,8 +73,11 @@ final class ArchiveCheck {
             holes.add(new Hole(segment, new Span(expected, batch.firstPosition() - 1)));
             expected = batch.lastPosition() + 1;
           }
-        } catch (NoSuchFileException dropped) {
-          // It has just been given up, and no longer counts anyway.
+        } catch (IOException e) {
+          // One that has just been dropped no longer counts anyway.
+          if (disk.exists(segment.name())) {
+            throw e;
+          }
         }
       }
       holes.add(new Hole(segment, new Span(expected, segment.last())));
