@@ -1,7 +1,6 @@
 package dev.twinlane.fakes;
 
 import dev.twinlane.io.Agent;
-import dev.twinlane.io.Names;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
