@@ -210,9 +210,9 @@ class RestoreTest {
 
     try (LocalCluster cluster = startWithTickSize(fresh, "0.01")) {
       cluster.run(restore("north")).succeeded();
-      assertThat(cluster.run("inspect ladder0 state").succeeded()).contains("4242");
+      assertThat(cluster.run("inspect ladder0 state").succeeded()).containsPattern("secret +4242");
       cluster.run("set ladder0 --max-notional 900000").succeeded();
-      assertThat(cluster.run("inspect ladder0 state").succeeded()).contains("4242");
+      assertThat(cluster.run("inspect ladder0 state").succeeded()).containsPattern("secret +4242");
     }
   }
 
@@ -224,7 +224,7 @@ class RestoreTest {
 
     try (LocalCluster cluster = start(fresh)) {
       assertThat(cluster.run(restore("north")).succeeded()).contains("To restore: 20.");
-      assertThat(cluster.run("inspect ladder19 state").succeeded()).contains("4242");
+      assertThat(cluster.run("inspect ladder19 state").succeeded()).containsPattern("secret +4242");
     }
   }
 

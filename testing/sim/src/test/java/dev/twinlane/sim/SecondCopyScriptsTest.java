@@ -173,7 +173,7 @@ class SecondCopyScriptsTest {
     } else {
       files.list().stream()
           .filter(name -> name.endsWith("archive1"))
-          .forEach(name -> IntStream.range(1, 50).forEach(i -> files.flipBit(name, 500 * i, 0)));
+          .forEach(name -> IntStream.range(1, 500).forEach(i -> files.flipBit(name, 50 * i, 0)));
     }
 
     script.ask(SOUTH_LOG + "/0", new AdminMessage.ReadBack(true));
