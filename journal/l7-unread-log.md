@@ -8,9 +8,9 @@ The status said that the other site could be lost, and `maintenance` or `site-go
 **Fix.**
 
 - Any sign of an old or damaged disk makes the member read everything before it serves.
-- So does a site with no such sign, for as long as the other site trades in time without it (`Leave`). If it is needed, it serves after one failure timeout.
+- So does a site with no such sign, for as long as the other site trades in time without it and the witness is under half full (`Leave`). If it is needed, it serves after one failure timeout.
 - Until it has read everything, the other site cannot be lost. `maintenance` has the remaining copies read back, and waits for that.
-- The floor does not rise over unread entries, so the witness keeps its copy.
+- The floor does not rise over unread entries, so the witness keeps its copy. Those of a site that is declared gone hold nothing.
 
 **Test.** In `BadDiskTest`: the two `memberWithDamageInAnOldSegment…`, `memberWhoseNewestSegmentIsDamaged…`, `memberThatOnlyCrashedMends…`, `memberThatIsNeededWhileItReadsBack…`,
 `witnessKeepsItsCopyUntil…` and `readingBackOnRequest…`; and `AlertsTest.siteThatHasNotReadItsLogBack…`. Each fails before its part of the fix.

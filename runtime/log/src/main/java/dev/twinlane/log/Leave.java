@@ -43,6 +43,6 @@ final class Leave {
         && other.has(Flags.USEFUL)
         && other.has(Flags.PROMPT)
         && other.deliveryNs() < member.limits.timeoutNs
-        && (!witness.inTouch() || witness.has(Flags.ACCEPTS));
+        && !witness.has(Flags.FILLING);
   }
 }

@@ -56,4 +56,9 @@ public interface MemberRole {
   default long quotaRoomBytes() {
     return Long.MAX_VALUE;
   }
+
+  /** Returns whether this is the witness, and has used half of its quota. */
+  default boolean filling() {
+    return false;
+  }
 }

@@ -280,6 +280,8 @@ final class Recovery {
       return "";
     } else if (verdict.unsound() || member.generations.superseded()) {
       return "the disk is not current: it was found old, empty or damaged, so both other members must answer";
+    } else if (!answers[0].given && !answers[1].given) {
+      return "no other member has answered, and one must, since it may know this disk for old";
     } else if (behind() && !awaitsRoom()) {
       return "another member has a better log, which this one must get first";
     }

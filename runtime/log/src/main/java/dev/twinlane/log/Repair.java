@@ -63,7 +63,8 @@ public final class Repair {
 
   /** The witness drops its copy of what is below the floor, so the sites' copies must be read. */
   private boolean holdsFloor() {
-    return member.site != null && (firstPass || member.peers[0].has(Flags.UNREAD));
+    boolean otherIsUnread = member.peers[0].has(Flags.UNREAD) && member.seat.peerGoneThrough() == 0;
+    return member.site != null && (firstPass || otherIsUnread);
   }
 
   /** Reads all that is committed back from the disk, from the start. */

@@ -166,6 +166,11 @@ public final class Witness implements Agent {
     }
 
     @Override
+    public boolean filling() {
+      return reported != Usage.LOW;
+    }
+
+    @Override
     public long quotaRoomBytes() {
       return Math.max(0, capacityBytes(quotaBytes()) - storedBytes());
     }

@@ -125,6 +125,19 @@ class SplitScriptsTest {
   }
 
   @Seeds
+  void lapseOfTheChosenSiteCostsNoIntentIfTheOtherHasKeptUp(long seed) {
+    Script script = longSplitOnNarrowLinks(seed, false);
+    Site chosen = tradersSince(script, script.nowNs() - SECOND_NS).get(0);
+
+    script.network.hiccup(Names.logNode(chosen), Names.WITNESS, 260 * MILLISECOND_NS);
+    int expired = script.stage.checks.orders().waits().cancelled();
+    script.runMs(3000);
+
+    assertThat(tradersSince(script, script.nowNs() - SECOND_NS)).hasSize(1);
+    assertThat(script.stage.checks.orders().waits().cancelled()).isEqualTo(expired);
+  }
+
+  @Seeds
   void siteThatMustCatchUpOverANarrowLinkKeepsTheChoiceMeanwhile(long seed) {
     Script script = longSplitOnNarrowLinks(seed, true);
     Site chosen = tradersSince(script, script.nowNs() - SECOND_NS).get(0);
@@ -153,7 +166,10 @@ class SplitScriptsTest {
     assertThat(script.node(Names.WITNESS).alarms()).as("choices").hasSize(choices + 1);
   }
 
-  /** With {@code behind}, the site that is not chosen has been away for most of the split. */
+  /**
+   * With {@code behind}, the site that is not chosen lacks about 11 s of log. It has been away for
+   * longer than that, since it fetches some in the last second.
+   */
   private static Script longSplitOnNarrowLinks(long seed, boolean behind) {
     Setting setting = new Setting(seed);
     setting.marketNs = 60 * SECOND_NS;
@@ -163,6 +179,7 @@ class SplitScriptsTest {
     script.network.cut(NORTH_LOG, SOUTH_LOG);
     script.runMs(1000);
     Site other = tradersSince(script, script.nowNs() - SECOND_NS / 2).get(0).other();
+    long before = lastPosition(script, other.other());
     if (behind) {
       script.node(Names.logNode(other)).pause();
     }
@@ -172,7 +189,16 @@ class SplitScriptsTest {
     }
     script.node(Names.logNode(other)).resume();
     script.runMs(1000);
+    if (behind) {
+      long last = lastPosition(script, other.other());
+      double backlogSeconds = 14.0 * (last - lastPosition(script, other)) / (last - before);
+      assertThat(backlogSeconds).isBetween(10.0, 12.0);
+    }
     return script;
+  }
+
+  private static long lastPosition(Script script, Site site) {
+    return script.lane(Names.logNode(site)).member().lastPosition();
   }
 
   @Test

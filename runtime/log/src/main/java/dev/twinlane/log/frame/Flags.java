@@ -67,6 +67,9 @@ public final class Flags {
   /** The sender's disk works, but so slowly that the witness may fill before it has caught up. */
   public static final int CRAWLS = 1 << 23;
 
+  /** The witness has used half of its quota. */
+  public static final int FILLING = 1 << 24;
+
   private Flags() {}
 
   public static int when(boolean condition, int flag) {

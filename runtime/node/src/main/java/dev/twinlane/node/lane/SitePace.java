@@ -11,7 +11,7 @@ import dev.twinlane.node.link.Renewal;
  * quickest replica, since one slow strategy is no reason to move all the others. Nor are strategies
  * that would be overloaded at the other site too.
  *
- * <p>It can be measured only while the log moves. A site that is not chosen gets no log, so a bad
+ * <p>It can be measured only while the log moves. A site that is not chosen may get none, so a bad
  * verdict is remembered. It is forgotten in the end, to try the site again if the chosen one is no
  * better, and each time that it comes back it is remembered for twice as long.
  */
