@@ -104,6 +104,6 @@ class AbsenceTest {
             0,
             0,
             new MemberStatus.Growth(0, 0, 0),
-            List.of(new Delay(Delay.Part.DISK, "", 0, diskNs, diskNs))));
+            List.of(new Delay(Delay.Part.DISK, "", 0, diskNs, diskNs, 0))));
   }
 }

@@ -19,8 +19,13 @@ final class RemainingWay {
     long inputNs = Long.MAX_VALUE;
     long diskNs = 0;
     long linkNs = 0;
+    long stallNs = 0;
     for (MemberStatus member : others.values()) {
       for (Delay delay : member.delays()) {
+        // A member's own pauses show in the other's round trips to it.
+        if (delay.part() == Delay.Part.DISK || others.containsKey(delay.peer())) {
+          stallNs = Math.max(stallNs, delay.stallNs());
+        }
         switch (delay.part()) {
           case INPUT -> inputNs = Math.min(inputNs, delay.meanNs());
           case DISK -> diskNs = Math.max(diskNs, delay.meanNs());
@@ -32,14 +37,16 @@ final class RemainingWay {
     }
     long wayNs = (inputNs == Long.MAX_VALUE ? 0 : inputNs) + diskNs + linkNs;
     // These are means, and the workers need some of the time too.
-    if (others.size() < 2 || wayNs <= shortestAgeNs / 3 * 2) {
+    boolean slow = wayNs > shortestAgeNs / 3 * 2;
+    if (others.size() < 2 || (!slow && wayNs + stallNs <= shortestAgeNs)) {
       return Optional.empty();
     }
     return Optional.of(
-        "by way of %s alone an order would take %d ms, and intents that last %d ms would expire"
+        "by way of %s alone an order would take %d ms%s, and intents that last %d ms would expire"
             .formatted(
                 String.join(" and ", others.keySet()),
-                wayNs / 1_000_000,
+                (slow ? wayNs : wayNs + stallNs) / 1_000_000,
+                slow ? "" : " in the stalls that keep coming",
                 shortestAgeNs / 1_000_000));
   }
 }

@@ -96,11 +96,11 @@ class AlertsTest {
 
   @Test
   void aStrategyThatCannotTradeIsToldWithThePartThatIsSlow() {
-    Delay link = new Delay(Delay.Part.LINK, "south.log", 2_000_000, 60_000_000, 70_000_000);
+    Delay link = new Delay(Delay.Part.LINK, "south.log", 2_000_000, 60_000_000, 70_000_000, 0);
     members.put("north.log", member("follower", List.of(link)));
     assertThat(alerts()).containsExactly("PartSlow north.log to south.log");
 
-    Delay process = new Delay(Delay.Part.PROCESS, "", 0, 50_000_000, 70_000_000);
+    Delay process = new Delay(Delay.Part.PROCESS, "", 0, 50_000_000, 70_000_000, 0);
     members.put("south.log", member("leader", List.of(process)));
     trading = false;
     assertThat(alerts())

@@ -9,8 +9,9 @@ import java.util.Locale;
  * @param bestNs the lowest mean of any second since the process started, which is the part's normal
  * @param meanNs the mean of the last one to two seconds
  * @param worstNs the highest of the last one to two seconds
+ * @param stallNs for how long it has lately stalled at least twice, or 0
  */
-public record Delay(Part part, String peer, long bestNs, long meanNs, long worstNs) {
+public record Delay(Part part, String peer, long bestNs, long meanNs, long worstNs, long stallNs) {
   private static final long SLOW_MEAN_NS = 5_000_000;
   private static final long SLOW_WORST_NS = 100_000_000;
 

@@ -7,6 +7,7 @@ public final class DelayWindow {
   private final long[] sumsNs = new long[2];
   private final long[] counts = new long[2];
   private final long[] worstsNs = new long[2];
+  private final Stalls stalls = new Stalls();
   private int current;
   private long turnAtNs;
   private long bestNs = Long.MAX_VALUE;
@@ -18,6 +19,7 @@ public final class DelayWindow {
     sumsNs[current] += sampleNs;
     counts[current]++;
     worstsNs[current] = Math.max(worstsNs[current], sampleNs);
+    stalls.add(sampleNs, bestNs(), nowNs);
   }
 
   private void turn(long nowNs) {
@@ -39,6 +41,6 @@ public final class DelayWindow {
   public Delay report(Delay.Part part, String peer) {
     long meanNs = (sumsNs[0] + sumsNs[1]) / Math.max(1, counts[0] + counts[1]);
     return new Delay(
-        part, peer, Math.min(bestNs, meanNs), meanNs, Math.max(worstsNs[0], worstsNs[1]));
+        part, peer, Math.min(bestNs, meanNs), meanNs, Math.max(worstsNs[0], worstsNs[1]), stalls.recurringNs());
   }
 }
