@@ -4,11 +4,18 @@ Found by the tester of takeovers, in the fix of EM6. Both sites were sound, and 
 
 **Cause.** `SitePace` called a site late if any one strategy was. The other site forgot its own verdict after 30 s, and then ranked higher.
 
-**Fix.** A worker is judged by its quickest replica, and not at all if its only one is overloaded.
+**First fix.** A worker was judged by its quickest replica, and not at all if its only one in a lane was overloaded. A later review found that this brought EM6 back: a slow worker with one strategy in each lane kept the choice.
 
-**Test.** `SplitWithSickWorkerTest.oneOverloadedStrategyMovesNoOthers`, both cases of which failed before. The tester's script now passes.
+**Fix.** A worker is still judged by its quickest replica. When all its replicas in a lane are overloaded:
 
-**Left.** If all of a worker's several strategies in a lane are overloaded at both sites, the choice passes after 30 s, and again at doubling intervals.
+| What is known | The site counts as late |
+|---|---|
+| The twin has been heard since that began | Unless the twin is overloaded too |
+| It has not | Unless the worker copes with a strategy of another lane (`WorkerLoad`) |
 
-A later review found in the simulator that the fix brings EM6 back for a worker with one strategy in each lane: the slow site kept the choice, and sent 317 orders in 10 s against about 2,320.
-The fix stays, since the old bug silenced every strategy, and took only one that was overloaded.
+A lone replica that falls behind on a quick link gets 1.6 s, in which its load is measured. Without that, a strategy that turned overloaded during a split moved the choice before it was known to be so.
+
+**Test.** `SplitWithSickWorkerTest`. With the first fix alone, these failed: the slow worker with four lanes, the strategy that is overloaded at one site, and the one that turns overloaded in the split with four lanes.
+On real processes, with two strategies in two lanes, the chosen site's worker was slowed 40 times in a split. From 4 s later, 4 orders went out in 13 s before the fix, and 1,045 of about 1,300 after it. That is one run each, on a busy machine.
+
+**Cost.** One byte in a renewal. A slow worker with one strategy in a lane loses the choice up to 1.6 s later than one with several.

@@ -8,4 +8,4 @@ Found by the review before this round. After three short delays had passed a lan
 
 **Test.** `SlowPartsTest.laneThatHasBouncedStillLeavesASiteThatAloneIsLate`, whose two cases fail before the fix. On real processes the review's scenario now lets none of 2,000 intents expire.
 
-**Cost.** None measured.
+**Cost.** Under overload this passed lanes back and forth, so [a lane that bounces twice is kept](overload-passed-lanes-back-and-forth.md).

@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeaderChoiceTest {
   private static final long MS = 1_000_000;
@@ -64,6 +65,14 @@ class LeaderChoiceTest {
     assertThat(choice).isSameAs(away);
     run(USUAL_MS, USUAL_MS, wellMs);
     run(800, USUAL_MS, leavesWithinMs);
+    assertThat(moved).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("PR8: a site that turns late by itself cannot be told from an overload that goes on")
+  void laneThatHasBouncedTwiceLeavesASiteThatAloneIsLateFromThenOn() {
+    overload(400, 4000);
+    run(800, USUAL_MS, 500);
     assertThat(moved).isTrue();
   }
 
