@@ -65,7 +65,7 @@ final class EmitterChoice {
       return behind && comparison.outdone(from) ? Why.LAGGING : Why.NONE;
     } else if (comparison.outdone(from)) {
       return Why.LAGGING;
-    } else if (comparison.erratic(from) && comparison.rested(from.other(), nowNs)) {
+    } else if (comparison.erratic(from) && rested(hosted, from.other(), nowNs)) {
       return Why.ERRATIC;
     } else if (preferred) {
       return Why.NONE;
@@ -73,7 +73,7 @@ final class EmitterChoice {
       boolean fit = twin.ready(strategy, nowNs) && twin.steadyNs() >= settings.failureTimeoutNs();
       return fit ? Why.HANDED_OVER : Why.NONE;
     }
-    return comparison.rested(from.other(), nowNs) ? Why.HOME_IS_BACK : Why.NONE;
+    return rested(hosted, from.other(), nowNs) ? Why.HOME_IS_BACK : Why.NONE;
   }
 
   /**
@@ -187,6 +187,17 @@ final class EmitterChoice {
         && nowNs - seat.heardNs() <= settings.leaseNs() / 2;
   }
 
+  /**
+   * A large lane compares each strategy's twins so seldom that most comparisons miss a stall. The
+   * seats miss none.
+   */
+  private boolean rested(StrategyRecord hosted, Site site, long nowNs) {
+    long steadyNs = seat(hosted, site).steadyNs();
+    boolean stalledAlone = seat(hosted, site.other()).steadyNs() > steadyNs + settings.leaseNs();
+    long wellNs = stalledAlone ? steadyNs : Long.MAX_VALUE;
+    return comparisons.of(hosted.strategy()).rested(site, wellNs, nowNs);
+  }
+
   /** Returns the preferred site, unless the right is away from it and it has yet to rest. */
   private Site usual(StrategyRecord hosted, long nowNs) {
     Site site = preferred(hosted);
@@ -194,7 +205,7 @@ final class EmitterChoice {
         hosted.right.epoch() != 0
             && hosted.right.site() != site
             && !drained(hosted, site.other())
-            && !comparisons.of(hosted.strategy()).rested(site, nowNs);
+            && !rested(hosted, site, nowNs);
     return stayAway ? site.other() : site;
   }
 

@@ -116,8 +116,12 @@ final class TwinComparison {
     return side.spells >= 3.5 + 3 * other.spells;
   }
 
-  /** Returns whether a site has been as good as its twin for long enough to be given the right. */
-  boolean rested(Site site, long nowNs) {
+  /**
+   * Returns whether a site has been as good as its twin for long enough to be given the right.
+   *
+   * @param wellNs for how long at most, by what is known of its whole worker
+   */
+  boolean rested(Site site, long wellNs, long nowNs) {
     Side side = side(site);
     long restNs = NEW_PROCESS_TIMEOUTS * settings.failureTimeoutNs();
     if (side.holder == side.troubledHolder) {
@@ -125,7 +129,7 @@ final class TwinComparison {
     }
     restNs = Math.min(restNs << Math.min(2 * failedReturns, Byte.SIZE), LONGEST_REST_NS);
     return !side.slower
-        && nowNs - side.troubleNs >= restNs
+        && Math.min(wellNs, nowNs - side.troubleNs) >= restNs
         && side.spells < 2 + 2 * side(site.other()).spells;
   }
 

@@ -36,6 +36,7 @@ class GranterTest {
   private final GrantEvents chronicle = new GrantEvents((kind, atNs, text) -> told.add(text));
   private Leases leases;
   private Granter granter;
+  private boolean comparing = true;
 
   GranterTest() {
     newLeader();
@@ -264,6 +265,23 @@ class GranterTest {
     assertThat(recalls()).isOne();
   }
 
+  /** In a lane of thousands, a stall can fall between two comparisons of one strategy's twins. */
+  @Test
+  void emitterIsNotCalledHomeJustAfterAStallThatNoComparisonSaw() {
+    log.commit(new Entry.Handover(Site.NORTH, 0, true));
+    msUntilMove();
+    runMs(3000);
+    comparing = false;
+    lagsMs.remove(Site.NORTH);
+    runMs(2 * LEASE_MS);
+    lagsMs.put(Site.NORTH, 0L);
+    runMs(1);
+    comparing = true;
+    log.commit(new Entry.Handover(Site.NORTH, 0, false));
+
+    assertThat(msUntilMove()).isBetween(900L, 1100L);
+  }
+
   @Test
   void leaseOutlastsASlowRoundTripAndShrinksAfterIt() {
     roundTripsMs.putAll(Map.of(Site.NORTH, 400L, Site.SOUTH, 400L));
@@ -463,7 +481,9 @@ class GranterTest {
             renewal.waitingNs = renewal.roundTripNs;
             leases.confirm(Renewals.deliver(renewal, seats, nowNs), nowNs);
           });
-      comparisons.poll(log.state, nowNs);
+      if (comparing) {
+        comparisons.poll(log.state, nowNs);
+      }
       leases.poll(nowNs);
       granter.poll(nowNs);
       log.commit();
