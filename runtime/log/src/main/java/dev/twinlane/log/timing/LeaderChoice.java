@@ -36,7 +36,7 @@ public final class LeaderChoice {
    */
   private static final long KEEP_REFUTED_NS = 250_000_000L;
 
-  /** Once such a lane has come straight back too, only being in time for this long frees it. */
+  /** Once such a lane has soon come back again, only being in time for this long frees it. */
   private static final long OVERLOAD_OVER_NS = 1_000_000_000L;
 
   private static final int MOST_VISITS = 3;
@@ -58,7 +58,7 @@ public final class LeaderChoice {
   private boolean gaveUp;
   private long keepUntilNs;
 
-  /** How many of the last terms here began, in a row, with the lane coming straight back. */
+  /** How many of the last terms here began, in a row, with the lane coming back soon. */
   private int bounces;
 
   /**
@@ -80,7 +80,8 @@ public final class LeaderChoice {
     int earlier = nowNs - ledNs > VISIT_REMEMBERED_NS ? -1 : visits;
     visits = home ? 0 : Math.min(MOST_VISITS, earlier + (otherWasSlower ? 2 : 1));
     // Under overload each site is late only while it leads, and would pass the lane back for ever.
-    boolean bounced = !home && gaveUp && nowNs - ledNs < BOUNCE_NS;
+    long soonNs = bounces > 0 ? LONGEST_STABLE_NS : BOUNCE_NS;
+    boolean bounced = !home && gaveUp && nowNs - ledNs < soonNs;
     bounces = bounced ? bounces + 1 : 0;
     keepUntilNs = bounced ? nowNs + LONGEST_STABLE_NS : 0;
     gaveUp = false;

@@ -17,6 +17,7 @@ class LeaderChoiceTest {
   private LeaderChoice choice = home;
   private long nowNs = 1000 * MS;
   private boolean moved;
+  private long homeLastsMs = 50;
 
   LeaderChoiceTest() {
     choice.onElected(false, nowNs);
@@ -58,6 +59,13 @@ class LeaderChoiceTest {
     assertThat(overload(lateMs, 24_000)).as("handovers").isLessThanOrEqualTo(9);
   }
 
+  @Test
+  void laneStaysKeptThoughHomeNowAndThenLastsLonger() {
+    overload(400, 4000);
+    homeLastsMs = 2500;
+    assertThat(overload(400, 33_000)).as("handovers").isLessThanOrEqualTo(7);
+  }
+
   @ParameterizedTest
   @CsvSource({"1100, 300", "0, 8100"})
   void laneThatWasKeptInAnOverloadCanLeaveAfterIt(long wellMs, long leavesWithinMs) {
@@ -81,7 +89,8 @@ class LeaderChoiceTest {
     int handovers = 0;
     long electedNs = nowNs;
     for (int ms = 0; ms < durationMs; ms++) {
-      run(nowNs - electedNs < 50 * MS ? USUAL_MS : lateMs, USUAL_MS, 1);
+      long lastsMs = choice.equals(home) ? homeLastsMs : 50;
+      run(nowNs - electedNs < lastsMs * MS ? USUAL_MS : lateMs, USUAL_MS, 1);
       if (moved) {
         moved = false;
         handovers++;
