@@ -1,19 +1,43 @@
-# Under overload, lanes changed sites about once a second
+# Under overload, lanes and emitters went back and forth
 
-The review before this round found that `headroom.toml` collapsed. [SR6](sr6-right-to-a-replica-behind.md) mended the moves of emitters to replicas that were behind. This was found in a smaller copy of that
-scenario: 1,000 strategies and 1,200,000 ticks a second, on 8 cores that other work used too.
+The review before this round found that `headroom.toml` collapsed. [SR6](sr6-right-to-a-replica-behind.md) mended the moves of emitters to replicas that were behind. These two were found in later runs of it, and of a
+smaller copy: 1,000 strategies and 1,200,000 ticks a second, on 8 cores that other work used too.
+
+## Lanes changed sites about once a second
 
 **Cause.** Only a leader takes the ticks, and its round trip to the exchange waits behind them. So the other site always looks quicker. A lane that bounces is kept for 8 s for that reason, but
 [the fix of PR8](pr8-bounced-lane.md) freed it once its leader was 250 ms later than the other site. An overloaded leader always is.
 
-**Fix.** If a lane that was freed comes straight back again, lateness no longer frees it. Only 1 s in time does, or the end of the 8 s.
+**Fix.** If a lane that was freed comes back again within 8 s, lateness no longer frees it. Only 1 s in time does, or the end of the 8 s.
 
-**Test.** `LeaderChoiceTest.laneThatMakesEitherLeaderLateSoonStopsBouncing`: 229 handovers in 24 s before, and at most 9 after. On real processes the two lanes were handed over about 65 times in the 38 s of the backlog before, and 21 times
-after, in one run each. In both, no emitter moved while ticks were seconds late.
+**Test.** `LeaderChoiceTest`: 229 handovers in 24 s before, and at most 9 after. The smaller copy had about 65 handovers in the 38 s of its backlog before, and 21 with a first fix that allowed 2 s for the return, in one run each.
+At full size that fix left at least 36 in 35 s, since the preferred site often lasted 2 to 3 s.
 
-`PeakScriptsTest` has ticks come ever later while workers stall. No emitter moves, hedges and cancels go, the status and an alert say that nothing else does, and nothing expires afterwards. It held before this fix too.
+**Left.** A site that turns late by itself, within 1 s of such a return or of an overload, keeps the lane for up to 8 s. Its leader measures the same in both cases. `LeaderChoiceTest` has this as expected to fail.
 
-**What overload still costs.** Intents whose ticks are older than their age limit expire, as P7 demands. A fill waits in the log behind the older ticks, so its hedge is as late as they are. Letting it
+## Emitters went home to a worker that kept stalling
+
+After the peak, 99 rights were called home to a worker that had lost its lease 13 ms before. They left at its next stall, and 67 others were called.
+
+**Cause.** A lane compares at most 256 strategies' twins in a round. With 2,000 strategies and slow rounds, most comparisons miss a stall.
+
+**Fix.** A site's rest counts from its worker's last silence that the twin did not share, which every renewal keeps up to date.
+
+**Test.** `GranterTest.emitterIsNotCalledHomeJustAfterAStallThatNoComparisonSaw`.
+
+## `headroom.toml` on 32 cores
+
+One run, with the first fix of the lanes and without that of the emitters. It was not run again.
+
+| | |
+|---|---|
+| Intents that expired | 843,937 of 960,288. The last was caused 3.8 s after the peak. |
+| Changes of emitter | 4,320 for 4,000 strategies: 2,960 in the peak's first 5 s, none in the next 29 s, and 1,360 as the backlog ended and the market closed |
+| Why | About six in seven because a starved worker's lease ran out, which moves up to 500 strategies at once |
+| The lab's verdict on P7 | Broken by one order, which arrived 810 ms old from a worker whose lease had run out at least 0.3 s before, in a second in which its threads waited 676 ms for cores. The exchange refused it as too late. |
+| On P9 | Broken by two intents. The first could not expire, and waited 2,045 ms. |
+
+So the scenario still overloads this machine, and fails. Intents whose ticks are older than their age limit expire, as P7 demands. A fill waits in the log behind the older ticks, so its hedge is as late as they are. Letting it
 overtake them had [orders on old prices count as fresh](nk1-reports-overtook-ticks.md).
 
-**Left.** A site that turns late by itself, within 1 s of a lane's second bounce or of an overload, keeps the lane for up to 8 s. Its leader measures the same in both cases. `LeaderChoiceTest` has this as expected to fail.
+`PeakScriptsTest` has ticks come ever later while workers stall. No emitter moves, hedges and cancels go, the status and an alert say that nothing else does, and nothing expires afterwards. It held before these fixes too.
