@@ -12,7 +12,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A log node is not safe to stop while orders would then wait for a witness that keeps stalling. */
+/**
+ * A log node is not safe to stop while orders would then wait for a witness that keeps stalling.
+ */
 class StallingMemberTest {
   private final Script script = new Script(setting());
 

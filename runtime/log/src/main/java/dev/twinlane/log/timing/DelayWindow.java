@@ -41,6 +41,11 @@ public final class DelayWindow {
   public Delay report(Delay.Part part, String peer) {
     long meanNs = (sumsNs[0] + sumsNs[1]) / Math.max(1, counts[0] + counts[1]);
     return new Delay(
-        part, peer, Math.min(bestNs, meanNs), meanNs, Math.max(worstsNs[0], worstsNs[1]), stalls.recurringNs());
+        part,
+        peer,
+        Math.min(bestNs, meanNs),
+        meanNs,
+        Math.max(worstsNs[0], worstsNs[1]),
+        stalls.recurringNs());
   }
 }

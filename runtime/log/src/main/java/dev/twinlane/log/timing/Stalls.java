@@ -1,6 +1,8 @@
 package dev.twinlane.log.timing;
 
-/** Remembers a part that stalls again and again, which the mean of a second or two does not show. */
+/**
+ * Remembers a part that stalls again and again, which the mean of a second or two does not show.
+ */
 final class Stalls {
   /** Stalls that are further apart have nothing to do with each other. */
   private static final long MEMORY_NS = 15_000_000_000L;

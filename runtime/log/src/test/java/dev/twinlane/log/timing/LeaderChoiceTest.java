@@ -77,7 +77,8 @@ class LeaderChoiceTest {
   }
 
   @Test
-  @ExpectedToFail("PR8: a site that turns late by itself cannot be told from an overload that goes on")
+  @ExpectedToFail(
+      "PR8: a site that turns late by itself cannot be told from an overload that goes on")
   void laneThatHasBouncedTwiceLeavesASiteThatAloneIsLateFromThenOn() {
     overload(400, 4000);
     run(800, USUAL_MS, 500);
