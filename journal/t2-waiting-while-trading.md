@@ -14,6 +14,8 @@ A replica that was over 100 ms behind also showed as `waiting`, though all its o
 **Fix.** `OrderFlows` notes when each emitter last had a lease, moved on in the log, and was within its age limit. A strategy is `waiting`, and raises `StrategyNotTrading`, once that is 250 ms ago. Until then
 it is `trading`, its detail starts with "delayed", and the cluster is not ready. "Can be lost" and `maintenance` still judge by the moment. The status and the list of strategies give `ageMs`.
 
+The first form of this showed a strategy as trading between two emitters, which the audit caught. Only orders under the present grant count now, and none while the lane has no leader.
+
 **Test.** `DelayedOrStoppedTest`. Its two tests of delays failed before on all three seeds, and its two of stops hold before and after. `AccessTest.theStatusSaysHowOldItIs`.
 
 **Cost.** A stop shows up to 250 ms later. A desk that sees a delay looks again after that long, so the latest alert comes no later than before.

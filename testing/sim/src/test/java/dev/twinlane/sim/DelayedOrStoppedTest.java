@@ -12,6 +12,7 @@ import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.Entry;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -44,6 +45,26 @@ class DelayedOrStoppedTest {
     assertThat(health.strategies().get(SLOW).state()).isEqualTo(StrategyState.TRADING);
     assertThat(health.strategies().get(SLOW).detail()).startsWith("delayed: north.worker1 replays");
     assertThat(health.ready()).isFalse();
+  }
+
+  @Seeds
+  void strategyBetweenTwoEmittersIsNotTrading(long seed) {
+    Script script = new Script(Setting.northTrades(seed));
+    for (String peer : List.of(Script.NORTH_LOG, Names.WITNESS)) {
+      script.stage.cluster.addDelay(Script.SOUTH_LOG, peer, 15 * MILLISECOND_NS);
+    }
+    script.stage.cluster.addDelay(Script.NORTH_LOG, Names.WITNESS, 15 * MILLISECOND_NS);
+    script.runMs(1000);
+    script.stage.operator.command(0, new Entry.Handover(Site.NORTH, 0, true), () -> {});
+    List<Health.StrategyHealth> seen = new ArrayList<>();
+    for (int look = 0; look < 40; look++) {
+      seen.addAll(script.health().strategies());
+    }
+
+    assertThat(seen)
+        .filteredOn(one -> one.emitter().isEmpty())
+        .isNotEmpty()
+        .noneMatch(Health.StrategyHealth::trading);
   }
 
   @Seeds

@@ -130,7 +130,7 @@ final class StrategyDiagnosis {
     }
     String held = status.emission().flowing() ? "delayed: " : Health.NOT_TRADING;
     if (!survey.hasLeader(lane)) {
-      return held + "lane " + lane + " has no leader";
+      return Health.NOT_TRADING + "lane " + lane + " has no leader";
     }
     for (Map.Entry<String, LaneStatus> log : survey.lanes().entrySet()) {
       MemberStatus member = log.getValue().member();

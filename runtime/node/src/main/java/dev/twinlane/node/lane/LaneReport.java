@@ -89,7 +89,7 @@ final class LaneReport {
   private static AdminMessage.StrategyStatus strategy(
       StrategyRecord hosted, LaneState state, LeaseTraffic traffic, boolean present, long nowNs) {
     WorkerHealth seats = traffic.seats;
-    boolean flowing = traffic.flows.flowing(hosted.strategy(), nowNs);
+    boolean flowing = traffic.flows.flowing(hosted, nowNs);
     Deployment deployment = hosted.current();
     GrantState right = hosted.right;
     WorkerHealth.Seat emitter = seats.at(right.site(), hosted.worker());

@@ -28,6 +28,7 @@ final class OrderFlows {
     long reachedNs = Long.MIN_VALUE;
 
     long flowsUntilNs;
+    long epoch;
   }
 
   OrderFlows(WorkerHealth seats) {
@@ -44,9 +45,13 @@ final class OrderFlows {
     }
   }
 
-  boolean flowing(int strategy, long nowNs) {
-    Flow flow = flows.get(strategy);
-    return flow != null && nowNs < flow.flowsUntilNs;
+  /** What went out under a right that has been given up says nothing of the next. */
+  boolean flowing(StrategyRecord hosted, long nowNs) {
+    Flow flow = flows.get(hosted.strategy());
+    return flow != null
+        && hosted.right.holder() != 0
+        && flow.epoch == hosted.right.epoch()
+        && nowNs < flow.flowsUntilNs;
   }
 
   private void look(StrategyRecord hosted) {
@@ -63,6 +68,7 @@ final class OrderFlows {
     long reachedNs = seat.heardNs() - seat.latest().delayNs(hosted.strategy());
     if (reachedNs >= flow.reachedNs + LEAST_STEP_NS) {
       flow.reachedNs = reachedNs;
+      flow.epoch = right.epoch();
       flow.flowsUntilNs = seat.heardNs() + LONGEST_BREAK_NS;
     }
   }
