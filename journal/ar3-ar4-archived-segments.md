@@ -10,7 +10,8 @@ and the segments counted until the next listing, which can be 30 s away.
 **Fix.** Before a log node goes, the other lists its archive again and reads each segment back (`ArchiveCheck`). Positions that are missing no longer count, so the site fetches their causes from the node that is about to go.
 A strategy that needed them counts as having one copy. Both cases raise an alarm.
 
-**Test.** `SecondCopyScriptsTest.logNodeStaysUntilTheOtherHasWhatItsArchivedSegmentsLack`.
+**Test.** `SecondCopyScriptsTest.logNodeStaysUntilTheOtherHasWhatItsArchivedSegmentsLack`. Both of its cases fail without the read-back, and with the folders removed orders are lost too.
+On real processes, `explain` now keeps its tick.
 
 **Cost.** `maintenance begin` of a log node takes as long as reading the other's archive. A finished pass holds for ten times as long as it took. The witness has no archive, so its maintenance reads no segments.
 The damaged segment itself is not repaired.

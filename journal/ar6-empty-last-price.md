@@ -6,6 +6,6 @@ A tester's lead. In a file whose rows repeat the last trade beside the quotes, t
 
 **Fix.** The reader counts the rows after each symbol's first trade. If most have a price, an empty cell is no news. Otherwise the repeat is a trade, and a note says so.
 
-**Test.** `VendorLayoutsTest.anEmptyCellAmongRepeatedLastPricesTradesNothingAgain`.
+**Test.** `VendorLayoutsTest.anEmptyCellAmongRepeatedLastPricesTradesNothingAgain`. A backtest of such a file had 3 ticks, and now has 2.
 
 **Cost.** Such a file gives fewer ticks than before, so its backtest has another hash.

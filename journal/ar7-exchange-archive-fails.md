@@ -16,6 +16,7 @@ It was a known issue, left by [NC5](nc5-exchange-archive-hangs.md). A hang raise
 
 Heartbeats say when the journal has one copy, and the status raises `ArchiveFull` for the exchange.
 
-**Test.** `FailingArchiveTest`, and `ArchiveAwayScriptsTest.exchangeTradesOnWithAFullArchiveAndAnAlertSaysSo`.
+**Test.** `FailingArchiveTest`, and `ArchiveAwayScriptsTest.exchangeTradesOnWithAFullArchiveAndAnAlertSaysSo`. On real processes, with every write to the archive refused,
+orders went on, also after a restart. Once the archive had caught up, the exchange started from it alone.
 
 **Cost.** Losing the data disk meanwhile loses the entries since, and the lanes halt. A start still needs to read the archive, which holds the older journal.

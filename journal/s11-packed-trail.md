@@ -13,7 +13,7 @@ Small segments also gave volumes of just over one 4 KB page, which took two. The
 | Each field guessed from earlier ones, and the errors deflated by column | 18 bytes | 1 fails: its disk ran low 2 s before the close |
 | The same, with the bytes of each number kept apart and short repeats ignored | 16 bytes | All pass |
 
-Volumes of 1 MB, the highest level of deflation and a better guess of a report's time gained nothing.
+Volumes of 1 MB, the highest level of deflation and a better guess of a report's time gained nothing. Volumes that real processes had written for the example strategies packed from 135 bytes a report to 7.
 
 **Fix.** `Packing`, `Guesses` and `Columns`. A volume that is written to a data disk is packed, and stays so when it moves to the archive. Its reader makes the index again.
 The exemption is gone, with no other change to those scripts.
