@@ -12,4 +12,4 @@ at version 2 of the rules.
 
 **Test.** `BudgetsTest.aRunawayIsStoppedInsideALibraryToo`, `textsComeOutAsTheJdkMakesThem` and `anOlderLogIsNotChargedForWhatAReferenceMakes`.
 
-**Cost.** A pattern runs twice, and is compiled once more for each probe.
+**Cost.** A pattern runs twice. The first form of the fix compiled it once for each probe, which a tester showed would fault a sound list of 500 names.

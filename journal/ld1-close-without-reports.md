@@ -5,7 +5,7 @@ The tester of the clients saw it in the code. If only the link for reports is cu
 
 **Cause.** A lane that does not hear the exchange was doubted only while its market was open, so that an exchange may be off at night.
 
-**Fix.** It is also doubted while any of its replicas has an open order. The exchange ends every order at the close, so none is open once all reports
+**Fix.** It is also doubted while any of its replicas has an open order, or none answers. The exchange ends every order at the close, so none is open once all reports
 are in.
 
 **Test.** `HealthTest.aLaneThatHeardTheCloseAndNotTheLastReportsIsDoubted`.

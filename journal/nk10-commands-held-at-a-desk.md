@@ -18,4 +18,5 @@ may have held gets the positions that the desk knew before. `HeldRequestsTest` s
 2 s after a pause undoes nothing that was logged during the pause, and must be repeated.
 
 **Left.** A request with no `seen` that a link held has the same bytes and timing at the desk as a fresh one. So no fix exists but to refuse all such requests,
-which would break every program that follows the released API. `HeldRequestsTest` shows it.
+which would break every program that follows the released API. `HeldRequestsTest` shows it. A desk also ignores a wait of under 2 s, or a busy one would
+refuse a program that halts and then lifts.

@@ -6,13 +6,13 @@ Found by the review before this round. `long[][] all = {seen}; all[0][0]++` pass
 **Cause.** The check traced a value back to the field that it was read from. It lost the trail wherever the value was stored and loaded again, and K4
 and NK12 had each added only one more case.
 
-**Fix.** For new code, `LateWrites` follows every object from where it is made, through fields, arrays, lambdas, exceptions and the JDK. A callback
-may change nothing that was made during set-up. It replaces the cases that K4 and NK12 added. A jar that is in a log still loads under the check of
-its release.
+**Fix.** For new code, `LateWrites` follows every object from where it is made, through fields, arrays, lambdas, exceptions and the JDK. It refuses a
+change in a callback that can only be to something made during set-up. It replaces the cases that K4 and NK12 added. A jar that is in a log still
+loads under the check of its release.
 
-**Test.** `HiddenStateTest.stateThatIsChangedByAnotherWayIsNotAdmitted`, `codeThatKeepsNothingIsAdmitted` and
-`aTreeOfManyClassesIsFollowedWithinBounds`. Run over 285 classes of Commons Math's matrix code, it took under 2 s and objected to nothing.
+**Test.** `HiddenStateTest.stateThatIsChangedByAnotherWayIsNotAdmitted` (17 of its 18 cases fail without the fix), `codeThatKeepsNothingIsAdmitted`
+and `aTreeOfManyClassesIsFollowedWithinBounds`. The cases of K4, NK12 and NK13 still pass.
 
-**Cost.** Some jars that passed are refused when they are deployed again. In a very large program it tells calls apart less finely, to bound its
-memory, and may then refuse a sound helper. Left open: a copy of a table that is given one new row passes for a deep copy. Following rows by index
-would be needed, and refusing all such copies would refuse the usual way to copy a table.
+**Cost.** Some jars that passed are refused when they are deployed again. Left open: a table that holds a field's array beside new ones. The first
+form of the fix refused any change that might be to such an array, and a tester showed that this refuses sound code, such as `steps[0] = PRIOR` before
+a loop that fills the other rows. Which row is meant depends on values that the check cannot know.

@@ -74,6 +74,15 @@ class BudgetsTest extends CompiledStrategies {
   }
 
   @Test
+  void aLongListOfNamesMayBeMatchedForEachOfThem() throws IOException {
+    StrategyCode code =
+        code(
+            "final String names = \"AAPL|\".repeat(500) + \"MSFT\";",
+            "for (int i = 0; i < 500; i++) if (!\"MSFT\".matches(names)) throw new IllegalStateException();");
+    assertThat(afterOneTick(code.admit("Mine"), 2).fault()).isEmpty();
+  }
+
+  @Test
   void anOlderLogIsNotChargedForWhatAReferenceMakes() throws IOException {
     StrategyCode code =
         code("", "java.util.function.IntFunction<String> f = \"x\"::repeat; f.apply(1_000_000);");

@@ -92,6 +92,9 @@ class HiddenStateTest extends CompiledStrategies {
           static class Sum { final long[] a; Sum(long[] in) { a = in.clone(); a[0]++; } } final Sum first = new Sum(new long[1]); | new Sum(first.a);
           final long[] in = {2, 1}; | Integer[] order = {0, 1}; java.util.Arrays.sort(order, java.util.Comparator.comparingLong(i -> in[i]));
           final long[] in = {1}; | long[][] all = {in}; java.util.function.UnaryOperator<long[]> copy = a -> a.clone(); copy.apply(all[0])[0]++;
+          static final java.util.Comparator<long[]> BY = java.util.Comparator.comparing(r -> r[0]); | long[][] rows = {{2}, {1}}; java.util.Arrays.sort(rows, BY); rows[0][0]--;
+          static final java.util.function.Function<Long, long[]> ROW = n -> new long[] {n}; static final java.util.function.Function<Long, Long> NEXT = ROW.andThen(a -> ++a[0]); | NEXT.apply(1L);
+          static final long[] PRIOR = {1}; | long[][] steps = new long[3][]; steps[0] = PRIOR; for (int t = 1; t < 3; t++) { steps[t] = new long[1]; steps[t][0] += steps[t - 1][0]; }
           final String text = "12,".repeat(20_000); | for (int at = 0; at >= 0; ) at = text.indexOf(',', at + 1);
           '' | if (!String.join("-", "a,b,,".split(",")).replaceAll("b+", "c").replaceFirst("a", "d").matches("d-c")) throw new IllegalStateException();
           interface Text { java.util.function.BiPredicate<String, String> HAS = String::contains; } | if (!Text.HAS.test("ab", "b")) throw new IllegalStateException();
@@ -155,7 +158,7 @@ class HiddenStateTest extends CompiledStrategies {
   }
 
   @Test
-  @ExpectedToFail("W37: a copy of a table that is given one new row passes for a deep copy")
+  @ExpectedToFail("W37: the check cannot tell which row is changed in a table that also holds new ones")
   void stateThatIsChangedThroughAPartlyDeepCopyIsNotAdmitted() throws IOException {
     StrategyCode code =
         code(

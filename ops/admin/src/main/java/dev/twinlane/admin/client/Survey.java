@@ -1,5 +1,7 @@
 package dev.twinlane.admin.client;
 
+import dev.twinlane.node.admin.AdminMessage;
+import java.util.List;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
@@ -82,18 +84,22 @@ public record Survey(
         leaders(lane).noneMatch(LaneStatus::hasInputs)
             ? "does not hear the exchange"
             : lateSeconds >= LATE_SECONDS ? "is " + lateSeconds + " s behind the exchange" : "";
-    return cause.isEmpty() || !(view.marketOpen() || hasOpenOrders(lane))
+    return cause.isEmpty() || !(view.marketOpen() || mayHaveOpenOrders(view))
         ? Optional.empty()
         : Optional.of(
             "lane " + lane + " " + cause + ", so its latest orders and fills may be missing");
   }
 
   /** The close comes with the feed. The last reports come apart from it, and end every order. */
-  private boolean hasOpenOrders(int lane) {
-    return workers.entrySet().stream()
-        .filter(worker -> Names.laneOf(worker.getKey()) == lane)
-        .flatMap(worker -> worker.getValue().replicas().stream())
-        .anyMatch(replica -> replica.openOrders() > 0);
+  private boolean mayHaveOpenOrders(LaneStatus view) {
+    List<AdminMessage.ReplicaStatus> replicas =
+        workers.entrySet().stream()
+            .filter(worker -> Names.laneOf(worker.getKey()) == view.member().lane())
+            .flatMap(worker -> worker.getValue().replicas().stream())
+            .toList();
+    return replicas.isEmpty()
+        ? view.ticks() > 0
+        : replicas.stream().anyMatch(replica -> replica.openOrders() > 0);
   }
 
   /** A worker may have answered long after the lane, so its own lag is the most that counts. */

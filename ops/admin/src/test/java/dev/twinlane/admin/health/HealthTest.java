@@ -32,6 +32,7 @@ class HealthTest {
   private final Map<String, LaneStatus> lanes = new TreeMap<>();
   private boolean marketOpen = true;
   private boolean hasInputs = true;
+  private long ticks;
 
   @Test
   void readyWhenAllTradeWithStandbysThoughTheWitnessIsDown() throws IOException {
@@ -155,11 +156,13 @@ class HealthTest {
   void aLaneThatHeardTheCloseAndNotTheLastReportsIsDoubted() {
     marketOpen = false;
     hasInputs = false;
+    ticks = 1;
     lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
 
     assertThat(withOpenOrders(1).doubt(0))
         .hasValueSatisfying(doubt -> assertThat(doubt).contains("fills may be missing"));
     assertThat(withOpenOrders(0).doubt(0)).isEmpty();
+    assertThat(new Survey(lanes, Map.of(), null, Map.of()).doubt(0)).isPresent();
   }
 
   private Survey withOpenOrders(int count) {
@@ -281,7 +284,7 @@ class HealthTest {
         0,
         0,
         0,
-        0,
+        ticks,
         0,
         "",
         "",

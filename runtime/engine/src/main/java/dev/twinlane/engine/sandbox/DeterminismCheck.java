@@ -147,7 +147,7 @@ final class DeterminismCheck {
     }
     if (lateWrites.contains(instruction)) {
       found.add(
-          "may change an array, a list or an object that outlives the callback;"
+          "changes an array, a list or an object that outlives the callback;"
               + " keep what changes in state from declare()");
     }
     if (instruction.getOpcode() == Opcodes.MONITORENTER) {

@@ -1,5 +1,7 @@
 package dev.twinlane.engine.sandbox;
 
+import java.util.stream.Collectors;
+import java.util.ArrayList;
 import static dev.twinlane.engine.sandbox.ObjectFlow.ELEMENTS;
 
 import dev.twinlane.api.Strategy;
@@ -31,9 +33,12 @@ import org.objectweb.asm.tree.analysis.Frame;
 import org.objectweb.asm.tree.analysis.SourceValue;
 
 /**
- * Finds where a callback may change an object that was made during set-up: by a static initializer,
+ * Finds where a callback changes an object that was made during set-up: by a static initializer,
  * the strategy's constructor or {@code declare}. No snapshot holds such a change. It follows each
  * object through fields, arrays, lambdas, exceptions and the JDK.
+ *
+ * <p>An array's elements are not told apart. A change that may also be to a newer object passes, or
+ * a deep copy of a table would be refused.
  */
 final class LateWrites {
   /** How a method is found: by the class that the call names, or by the receiver's. */
@@ -42,6 +47,8 @@ final class LateWrites {
     SPECIAL,
     VIRTUAL
   }
+
+  private record Change(AbstractInsnNode instruction, Variable changed) {}
 
   /** How many calls back the runs of a method are told apart. */
   private static final int DEPTH = 2;
@@ -60,7 +67,7 @@ final class LateWrites {
   private final int depth;
   private final LibraryFlow library = new LibraryFlow(flow, this);
   private final Map<MethodNode, Frame<SourceValue>[]> frames = new HashMap<>();
-  private final Set<AbstractInsnNode> found = new HashSet<>();
+  private final List<Change> changes = new ArrayList<>();
 
   private LateWrites(Program program, ClassHierarchy family, int depth) {
     this.depth = depth;
@@ -68,18 +75,20 @@ final class LateWrites {
     for (ClassNode type : program.classes()) {
       for (MethodNode method : type.methods) {
         frames.put(method, Program.analyze(type, method, new Catching()));
-        library.noteDeepCopies(method, frames.get(method));
       }
     }
   }
 
   /** Returns the instructions that make such changes. */
   static Set<AbstractInsnNode> in(Program program, ClassHierarchy family) {
-    // Less depth misses nothing, but may take one object for another.
+    // Less depth may take one object for another, and so miss more.
     for (int depth = DEPTH; ; depth--) {
       LateWrites writes = new LateWrites(program, family, depth);
       if (writes.search(program)) {
-        return writes.found;
+        return writes.changes.stream()
+            .filter(change -> change.changed.holdsOnly(object -> object.site().path().inSetUp()))
+            .map(Change::instruction)
+            .collect(Collectors.toSet());
       }
     }
   }
@@ -126,12 +135,7 @@ final class LateWrites {
   /** Notes that a site changes what a variable holds. */
   void change(Site site, Variable changed) {
     if (!site.path().inSetUp()) {
-      changed.forEach(
-          object -> {
-            if (object.site().path().inSetUp()) {
-              found.add(site.instruction());
-            }
-          });
+      changes.add(new Change(site.instruction(), changed));
     }
   }
 

@@ -27,10 +27,10 @@ final class LibraryFlow {
   private static final String FUNCTIONS = "()";
 
   private static final Type OBJECT = Type.getType(Object.class);
-  private static final Pattern HOLDS_NOTHING = Pattern.compile("java/(lang/String|math/\\w+)");
+  private static final Pattern HOLDS_NOTHING = Pattern.compile("java/(lang/(String|Long|Integer|Short|Byte|Double|Float|Boolean|Character)|math/\\w+)");
   private static final Pattern COPIES = Pattern.compile(".*\\.(clone|copyOf\\w*|arraycopy)");
   private static final Pattern SHOWS_FIRST = Pattern.compile("java/util/\\w+\\.(asList|subList)");
-  private static final Pattern REFILLS = Pattern.compile("java/util/Arrays\\.(fill|setAll)");
+  private static final Pattern COMPOSES = Pattern.compile("java/util/(Comparator|function/\\w+)");
 
   /** The result has only what the function returns. */
   private static final Pattern MAPS = Pattern.compile("java/util/Optional\\.(map|flatMap)");
@@ -40,34 +40,10 @@ final class LibraryFlow {
 
   private final ObjectFlow flow;
   private final LateWrites code;
-  private final Set<AbstractInsnNode> refilled = new HashSet<>();
 
   LibraryFlow(ObjectFlow flow, LateWrites code) {
     this.flow = flow;
     this.code = code;
-  }
-
-  /**
-   * Notes the copies into which a method puts new rows. That is how a deep copy is made, so they
-   * are taken to keep none of the original's.
-   */
-  void noteDeepCopies(MethodNode method, Frame<SourceValue>[] frames) {
-    for (int i = 0; i < frames.length; i++) {
-      AbstractInsnNode instruction = method.instructions.get(i);
-      if (frames[i] == null) {
-        continue;
-      }
-      if (instruction.getOpcode() == Opcodes.AASTORE) {
-        List<SourceValue> taken = Operands.top(frames[i], 3);
-        if (taken.get(2).insns.stream().allMatch(MethodInsnNode.class::isInstance)) {
-          refilled.addAll(taken.get(0).insns);
-        }
-      } else if (instruction instanceof MethodInsnNode call
-          && REFILLS.matcher(call.owner + "." + call.name).matches()
-          && Type.getArgumentCount(call.desc) == 2) {
-        refilled.addAll(Operands.given(call, frames[i]).get(0).insns);
-      }
-    }
   }
 
   void call(
@@ -94,28 +70,32 @@ final class LibraryFlow {
     for (int i = 0; i < Math.min(types.size(), given.size()); i++) {
       if (types.get(i).equals(OBJECT) && !copies) {
         given.get(i).passTo(elements);
-      } else if (!(copies && refilled.contains(site.instruction()))) {
+      } else {
         given.get(i).load(ELEMENTS, elements);
         given.get(i).passTo(functions);
       }
     }
-    if (flow.isFirst(functions)) {
+    Type type = Type.getReturnType(called.descriptor());
+    boolean makesObject = type.getSort() >= Type.ARRAY;
+    boolean composes = makesObject && COMPOSES.matcher(type.getInternalName()).matches();
+    if (!composes && flow.isFirst(functions)) {
       functions.load(FUNCTIONS, functions);
       functions.forEach(function -> code.callBack(site, function, elements, returned));
     }
     for (Variable changed : JdkWriters.changed(called, given)) {
       code.change(site, changed);
-      changed.store(ELEMENTS, elements);
+      if (!called.name().equals("sort")) {
+        changed.store(ELEMENTS, elements);
+      }
       if (called.name().equals("toArray")) {
         changed.passTo(result);
       }
     }
-    Type type = Type.getReturnType(called.descriptor());
     if (SHOWS_FIRST.matcher(name).matches()) {
       given.get(0).passTo(result);
     } else if (type.equals(OBJECT) && !copies) {
       out.passTo(result);
-    } else if (type.getSort() >= Type.ARRAY
+    } else if (makesObject
         && !HOLDS_NOTHING.matcher(type.getInternalName()).matches()) {
       Made made = new Made(site, type.getInternalName());
       result.add(made);

@@ -1,5 +1,6 @@
 package dev.twinlane.engine.sandbox;
 
+import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,6 +54,11 @@ final class ObjectFlow {
     void forEach(Consumer<Made> rule) {
       rules.add(rule);
       objects.forEach(object -> later(() -> rule.accept(object)));
+    }
+
+    /** Returns whether it holds some objects, and none but such. */
+    boolean holdsOnly(Predicate<Made> such) {
+      return !objects.isEmpty() && objects.stream().allMatch(such);
     }
 
     void passTo(Variable target) {

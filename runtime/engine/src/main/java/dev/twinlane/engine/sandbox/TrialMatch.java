@@ -14,7 +14,12 @@ final class TrialMatch {
   /** Matches anywhere, and asks the text for its length. */
   private static final String PROBE = "(?=)";
 
-  /** What may end a branch or a group, or be an anchor or a back reference. */
+  /** The parts of a pattern that matter here: quotations, escapes, flags, and single signs. */
+  private static final Pattern SIGN =
+      Pattern.compile("(?s)\\\\Q.*?(\\\\E|\\z)|\\\\(N\\{[^}]*|c?).|"
+              + "\\(\\?[a-zA-Z-]*\\)|\\[\\^?]?|[]|)^$]");
+
+  /** What ends a branch or a group, or is an anchor or a back reference. */
   private static final Pattern READS_NOTHING = Pattern.compile("[|)^$]|\\\\[bBAGZzk1-9]");
 
   private record Charged(String text) implements CharSequence {
@@ -45,35 +50,29 @@ final class TrialMatch {
 
   static void run(String text, String regex, Consumer<Matcher> use) {
     if (Meter.current().countsWork()) {
-      use.accept(compile(probed(regex)).matcher(new Charged(text)).useTransparentBounds(true));
+      Meter.pass(regex.length());
+      // A mistake is reported of the pattern as it was written.
+      Pattern unused = Pattern.compile(regex);
+      use.accept(
+          Pattern.compile(probed(regex)).matcher(new Charged(text)).useTransparentBounds(true));
     }
   }
 
   private static String probed(String regex) {
-    int groups = groups(regex);
-    return READS_NOTHING
-        .matcher(regex)
-        .replaceAll(
-            sign ->
-                Matcher.quoteReplacement(
-                    (isOperator(regex, sign, groups) ? PROBE : "") + sign.group()));
-  }
-
-  /** A group can be put before an operator, and not before a quoted sign or one in a class. */
-  private static boolean isOperator(String regex, MatchResult sign, int groups) {
-    try {
-      return groups(new StringBuilder(regex).insert(sign.start(), "()").toString()) > groups;
-    } catch (PatternSyntaxException noOperator) {
-      return false;
+    StringBuilder probed = new StringBuilder();
+    int copied = 0;
+    int openClasses = 0;
+    for (Matcher signs = SIGN.matcher(regex); signs.find(); ) {
+      String sign = signs.group();
+      if (sign.startsWith("[")) {
+        openClasses++;
+      } else if (openClasses > 0) {
+        openClasses -= sign.equals("]") ? 1 : 0;
+      } else if (READS_NOTHING.matcher(sign).matches()) {
+        probed.append(regex, copied, signs.start()).append(PROBE);
+        copied = signs.start();
+      }
     }
-  }
-
-  private static int groups(String regex) {
-    return compile(regex).matcher("").groupCount();
-  }
-
-  private static Pattern compile(String regex) {
-    Meter.pass(regex.length());
-    return Pattern.compile(regex);
+    return probed.append(regex, copied, regex.length()).toString();
   }
 }
