@@ -1,5 +1,7 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.store.History;
+import dev.twinlane.io.Disk;
 import static dev.twinlane.io.Site.NORTH;
 import static dev.twinlane.io.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,6 +57,24 @@ class ArchiveTest {
     assertThat(cluster.node(NORTH).data().usedBytes()).isLessThan(150_000);
     cluster.node(SOUTH).data().wipe();
     cluster.checkHistory();
+  }
+
+  @Test
+  void aReaderOfTheFilesFollowsSegmentsIntoTheArchive() throws IOException {
+    Cluster cluster = trimming(Cluster.NEVER_MS, Long.MAX_VALUE);
+    cluster.runMs(1_000);
+    long committed = cluster.log(NORTH).commitPosition();
+    cluster.runMs(100);
+    List<Disk> disks = cluster.disks(NORTH, 0).stream().map(Disk::readOnly).toList();
+    long next = 1;
+    for (Batch batch : History.readCommitted(disks, 1)) {
+      assertThat(batch.firstPosition()).isEqualTo(next);
+      if (next == 1) {
+        cluster.runMs(2_000);
+      }
+      next = batch.lastPosition() + 1;
+    }
+    assertThat(next).isGreaterThan(committed);
   }
 
   @Test

@@ -27,6 +27,12 @@ final class FileWalk implements Closeable {
     term = from == 1 ? 0 : ANY_TERM;
   }
 
+  /** Goes on from where it stands, in files that have been listed again. */
+  void goOnAmong(List<LogFile> among) throws IOException {
+    close();
+    files = among;
+  }
+
   /** Returns the position that comes next. */
   long position() {
     return position;

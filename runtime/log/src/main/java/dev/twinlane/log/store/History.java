@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a lane's whole committed log from stopped members' directories. */
 public final class History {
   private static final int MAX_READ_BYTES = 1 << 20;
+  private static final int TRIES = 10;
 
   private History() {}
 
@@ -30,25 +31,49 @@ public final class History {
 
   /** Like {@link #read(List, long)}, from the batch that holds {@code from}. */
   public static Iterable<Batch> read(List<Disk> disks, long from, long commitPosition) {
-    return () -> {
-      FileWalk walk = new FileWalk();
-      try {
-        walk.start(sources(disks), from, commitPosition);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      return new BatchIterator() {
-        @Override
-        @Nullable Batch read() throws IOException {
-          Batch batch = walk.next();
-          if (batch == null && walk.position() <= commitPosition) {
-            throw new MalformedException(
-                "no directory has a sound copy of log position " + walk.position());
+    return () ->
+        new BatchIterator() {
+          private final FileWalk walk = new FileWalk();
+          private boolean started;
+
+          @Override
+          @Nullable Batch read() throws IOException {
+            return whileFilesMove(this::readOn);
           }
-          return batch;
+
+          private @Nullable Batch readOn(boolean again) throws IOException {
+            if (!started) {
+              walk.start(sources(disks), from, commitPosition);
+              started = true;
+            } else if (again) {
+              walk.goOnAmong(sources(disks));
+            }
+            Batch batch = walk.next();
+            if (batch == null && walk.position() <= commitPosition) {
+              throw new MalformedException(
+                  "no directory has a sound copy of log position " + walk.position());
+            }
+            return batch;
+          }
+        };
+  }
+
+  private interface Attempt<T extends @Nullable Object> {
+    T run(boolean again) throws IOException;
+  }
+
+  /** A running member moves segments to its archive, between their listing and their reading. */
+  private static <T extends @Nullable Object> T whileFilesMove(Attempt<T> attempt)
+      throws IOException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return attempt.run(tries > 1);
+      } catch (IOException | MalformedException e) {
+        if (tries == TRIES) {
+          throw e;
         }
-      };
-    };
+      }
+    }
   }
 
   /**
@@ -60,7 +85,7 @@ public final class History {
     List<Disk> ordered = new ArrayList<>();
     long commit = 0;
     for (Disk disk : disks) {
-      long known = commitIn(disk, new Segments(disk, ""));
+      long known = whileFilesMove(again -> commitIn(disk, new Segments(disk, "")));
       for (ArchivedSegment segment : ArchivedSegment.list(disk)) {
         known = Math.max(known, segment.last());
       }
@@ -77,7 +102,7 @@ public final class History {
   public static long unbrokenFrom(List<Disk> disks, long to) throws IOException {
     List<LogFile> files = new ArrayList<>();
     for (Disk disk : disks) {
-      files.addAll(LogFile.list(disk, ""));
+      files.addAll(whileFilesMove(again -> LogFile.list(disk, "")));
     }
     files.sort(Comparator.comparingLong(LogFile::first));
     long from = files.isEmpty() ? 1 : files.get(0).first();
