@@ -20,3 +20,5 @@ may have held gets the positions that the desk knew before. `HeldRequestsTest` s
 **Left.** A request with no `seen` that a link held has the same bytes and timing at the desk as a fresh one. So no fix exists but to refuse all such requests,
 which would break every program that follows the released API. `HeldRequestsTest` shows it. A desk also ignores a wait of under 2 s, or a busy one would
 refuse a program that halts and then lifts.
+
+A tester showed that short wait on real processes (NR1), with a pause of 1.5 s and with syncs of 0.7 s. Taking the basis before the sync would close the second, and is not done yet.

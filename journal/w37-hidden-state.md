@@ -10,9 +10,9 @@ and NK12 had each added only one more case.
 change in a callback that can only be to something made during set-up. It replaces the cases that K4 and NK12 added. A jar that is in a log still
 loads under the check of its release.
 
-**Test.** `HiddenStateTest.stateThatIsChangedByAnotherWayIsNotAdmitted` (17 of its 18 cases fail without the fix), `codeThatKeepsNothingIsAdmitted`
+**Test.** `HiddenStateTest.stateThatIsChangedByAnotherWayIsNotAdmitted` (17 of its first 18 cases fail without the fix), `codeThatKeepsNothingIsAdmitted`
 and `aTreeOfManyClassesIsFollowedWithinBounds`. The cases of K4, NK12 and NK13 still pass.
 
 **Cost.** Some jars that passed are refused when they are deployed again. Left open: a table that holds a field's array beside new ones. The first
-form of the fix refused any change that might be to such an array, and a tester showed that this refuses sound code, such as `steps[0] = PRIOR` before
+form of the fix refused any change that might be to such an array, and a tester showed (NW1) that this refuses sound code, such as `steps[0] = PRIOR` before
 a loop that fills the other rows. Which row is meant depends on values that the check cannot know.

@@ -109,6 +109,7 @@ class HiddenStateTest extends CompiledStrategies {
       textBlock =
           """
           '' | long[][] all = {seen}; all[0][0]++;
+          final char[] last = {0}; | Character.toChars(65, last, 0);
           static long[][] wrap(long[] a) { return new long[][] {a}; } | wrap(seen)[0][0]++;
           static void put(Object[] into, Object a) { into[0] = a; } | Object[] all = new Object[1]; put(all, seen); ((long[]) all[0])[0]++;
           '' | long[][] all = new long[1][]; java.util.Arrays.fill(all, seen); all[0][0]++;
@@ -158,7 +159,8 @@ class HiddenStateTest extends CompiledStrategies {
   }
 
   @Test
-  @ExpectedToFail("W37: the check cannot tell which row is changed in a table that also holds new ones")
+  @ExpectedToFail(
+      "W37: the check cannot tell which row is changed in a table that also holds new ones")
   void stateThatIsChangedThroughAPartlyDeepCopyIsNotAdmitted() throws IOException {
     StrategyCode code =
         code(

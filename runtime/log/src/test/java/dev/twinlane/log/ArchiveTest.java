@@ -1,14 +1,14 @@
 package dev.twinlane.log;
 
-import dev.twinlane.log.store.History;
-import dev.twinlane.io.Disk;
 import static dev.twinlane.io.Site.NORTH;
 import static dev.twinlane.io.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.io.Disk;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.store.ArchivedSegment;
+import dev.twinlane.log.store.History;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,15 +1,15 @@
 package dev.twinlane.admin.client;
 
-import dev.twinlane.node.admin.AdminMessage;
-import java.util.List;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;

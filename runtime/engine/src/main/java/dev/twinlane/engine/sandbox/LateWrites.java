@@ -1,7 +1,5 @@
 package dev.twinlane.engine.sandbox;
 
-import java.util.stream.Collectors;
-import java.util.ArrayList;
 import static dev.twinlane.engine.sandbox.ObjectFlow.ELEMENTS;
 
 import dev.twinlane.api.Strategy;
@@ -10,12 +8,13 @@ import dev.twinlane.engine.sandbox.ObjectFlow.Path;
 import dev.twinlane.engine.sandbox.ObjectFlow.Site;
 import dev.twinlane.engine.sandbox.ObjectFlow.Variable;
 import java.lang.reflect.Method;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;

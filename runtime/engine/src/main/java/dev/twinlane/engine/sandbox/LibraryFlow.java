@@ -5,17 +5,9 @@ import static dev.twinlane.engine.sandbox.ObjectFlow.ELEMENTS;
 import dev.twinlane.engine.sandbox.ObjectFlow.Made;
 import dev.twinlane.engine.sandbox.ObjectFlow.Site;
 import dev.twinlane.engine.sandbox.ObjectFlow.Variable;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
-import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.tree.MethodInsnNode;
-import org.objectweb.asm.tree.MethodNode;
-import org.objectweb.asm.tree.analysis.Frame;
-import org.objectweb.asm.tree.analysis.SourceValue;
 
 /**
  * Says how objects pass through a call of the JDK or the API, by its descriptor. A parameter of
@@ -27,7 +19,9 @@ final class LibraryFlow {
   private static final String FUNCTIONS = "()";
 
   private static final Type OBJECT = Type.getType(Object.class);
-  private static final Pattern HOLDS_NOTHING = Pattern.compile("java/(lang/(String|Long|Integer|Short|Byte|Double|Float|Boolean|Character)|math/\\w+)");
+  private static final Pattern HOLDS_NOTHING =
+      Pattern.compile(
+          "java/(lang/(String|Long|Integer|Short|Byte|Double|Float|Boolean|Character)|math/\\w+)");
   private static final Pattern COPIES = Pattern.compile(".*\\.(clone|copyOf\\w*|arraycopy)");
   private static final Pattern SHOWS_FIRST = Pattern.compile("java/util/\\w+\\.(asList|subList)");
   private static final Pattern COMPOSES = Pattern.compile("java/util/(Comparator|function/\\w+)");
@@ -91,16 +85,21 @@ final class LibraryFlow {
         changed.passTo(result);
       }
     }
+    // It cannot join the other writers, since code that is in a log has passed with it.
+    if (name.equals("java/lang/Character.toChars") && given.size() > 1) {
+      code.change(site, given.get(1));
+    }
     if (SHOWS_FIRST.matcher(name).matches()) {
       given.get(0).passTo(result);
     } else if (type.equals(OBJECT) && !copies) {
       out.passTo(result);
-    } else if (makesObject
-        && !HOLDS_NOTHING.matcher(type.getInternalName()).matches()) {
+    } else if (makesObject && !HOLDS_NOTHING.matcher(type.getInternalName()).matches()) {
       Made made = new Made(site, type.getInternalName());
       result.add(made);
       out.passTo(flow.variable(made, ELEMENTS));
-      functions.passTo(flow.variable(made, FUNCTIONS));
+      if (composes) {
+        functions.passTo(flow.variable(made, FUNCTIONS));
+      }
     }
   }
 }

@@ -1,10 +1,8 @@
 package dev.twinlane.engine.sandbox;
 
 import java.util.function.Consumer;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
 
 /**
  * Runs a regular expression on trial, and charges its work to the {@link Meter}. A pattern can go
@@ -16,8 +14,8 @@ final class TrialMatch {
 
   /** The parts of a pattern that matter here: quotations, escapes, flags, and single signs. */
   private static final Pattern SIGN =
-      Pattern.compile("(?s)\\\\Q.*?(\\\\E|\\z)|\\\\(N\\{[^}]*|c?).|"
-              + "\\(\\?[a-zA-Z-]*\\)|\\[\\^?]?|[]|)^$]");
+      Pattern.compile(
+          "(?s)\\\\Q.*?(\\\\E|\\z)|\\\\(N\\{[^}]*|c?).|" + "\\(\\?[a-zA-Z-]*\\)|\\[\\^?]?|[]|)^$]");
 
   /** What ends a branch or a group, or is an anchor or a back reference. */
   private static final Pattern READS_NOTHING = Pattern.compile("[|)^$]|\\\\[bBAGZzk1-9]");
