@@ -86,7 +86,7 @@ final class LaneEvents {
       runner.advanceTime(rules.timeNs());
       ledger.adopt(rules.version(), replica.deployment().carried());
       if (fields.followsRules(2)) {
-        runner.countWork();
+        runner.countWork(true);
       }
     } else if (ledger.restraints.apply(
         entry, replica.deployment().name(), runner.cursor().position)) {

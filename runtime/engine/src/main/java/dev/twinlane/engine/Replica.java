@@ -106,7 +106,7 @@ public final class Replica implements Stateful {
    */
   public static void checkStarts(Deployment deployment, Strategy code, Map<String, DataSet> data) {
     Replica blank = blank(deployment, 1, code);
-    blank.runner.countWork();
+    blank.runner.countWork(true);
     Replica replica = start(blank, data);
     replica.memory().free();
     if (!replica.fault().isEmpty()) {
@@ -220,10 +220,14 @@ public final class Replica implements Stateful {
     MalformedException.check(
         replica.ledger.fields.get(ReplicaFields.Field.LAYOUT_VERSION) == ReplicaFields.LAYOUT,
         "a snapshot has an unknown layout version");
+    // Once started, its declare is known to end, though perhaps by rules that left more work free.
+    boolean countsWork = replica.ledger.fields.followsRules(2);
+    replica.runner.countWork(countsWork && !SavedState.exists(replica));
     replica
         .declare(data)
         .filter(bug -> !faulted)
         .ifPresent(bug -> replica.runner.fault("declare", bug));
+    replica.runner.countWork(countsWork);
     replica.ledger.subscription.parameterUse.stopWatching();
     return replica;
   }

@@ -74,6 +74,20 @@ class BudgetsTest extends CompiledStrategies {
   }
 
   @Test
+  void whatStartedUnderOlderRulesResumesFromASnapshotUnderTheNew() throws IOException {
+    StrategyCode code =
+        code(
+            "public void declare(Setup s) { long[] a = new long[1_000_000];"
+                + " for (int i = 0; i < 300; i++) java.util.Arrays.equals(a, a); }",
+            "");
+    Replica running = afterOneTick(code.create("Mine"), 2);
+    long hash = running.hash();
+    Replica resumed = TestLog.resumeCopy(running, code.create("Mine"));
+    assertThat(resumed.fault()).isEmpty();
+    assertThat(resumed.hash()).isEqualTo(hash);
+  }
+
+  @Test
   void aLongListOfNamesMayBeMatchedForEachOfThem() throws IOException {
     StrategyCode code =
         code(

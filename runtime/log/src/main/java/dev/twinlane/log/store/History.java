@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a lane's whole committed log from stopped members' directories. */
@@ -37,10 +38,10 @@ public final class History {
 
           @Override
           @Nullable Batch read() throws IOException {
-            return whileFilesMove(this::readOn);
+            return whileFilesMove(this::readOn).orElse(null);
           }
 
-          private @Nullable Batch readOn(boolean again) throws IOException {
+          private Optional<Batch> readOn(boolean again) throws IOException {
             if (!started) {
               walk.start(sources(disks), from, commitPosition);
               started = true;
@@ -52,18 +53,17 @@ public final class History {
               throw new MalformedException(
                   "no directory has a sound copy of log position " + walk.position());
             }
-            return batch;
+            return Optional.ofNullable(batch);
           }
         };
   }
 
-  private interface Attempt<T extends @Nullable Object> {
+  private interface Attempt<T> {
     T run(boolean again) throws IOException;
   }
 
   /** A running member moves segments to its archive, between their listing and their reading. */
-  private static <T extends @Nullable Object> T whileFilesMove(Attempt<T> attempt)
-      throws IOException {
+  private static <T> T whileFilesMove(Attempt<T> attempt) throws IOException {
     for (int tries = 1; ; tries++) {
       try {
         return attempt.run(tries > 1);
