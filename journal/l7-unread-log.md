@@ -15,6 +15,9 @@ The status said that the other site could be lost, and `maintenance` or `site-go
 **Test.** In `BadDiskTest`: the two `memberWithDamageInAnOldSegment…`, `memberWhoseNewestSegmentIsDamaged…`, `memberThatOnlyCrashedMends…`, `memberThatIsNeededWhileItReadsBack…`,
 `witnessKeepsItsCopyUntil…` and `readingBackOnRequest…`; and `AlertsTest.siteThatHasNotReadItsLogBack…`. Each fails before its part of the fix.
 
+The tester of the log found two faults in this fix. A gone site's unread log held the floor, so `site-gone` freed nothing (NB2). And a site read first until the witness was full, so commits
+stopped (NB3). `siteWhoseDiskHangsWhileItReadsBack…` and `siteStopsReadingFirstBeforeTheWitnessIsFull` fail without the two limits above.
+
 **Not taken.** Always reading first. After a power cut at both sites, trading would wait for the whole log to be read, which makes no copy safer.
 
 **Cost.** After a restart, a site is no standby until it has read its live log. That time has not been measured at full size. `maintenance` waits for the same, at up to 200 MB/s.

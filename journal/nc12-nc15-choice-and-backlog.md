@@ -16,8 +16,8 @@ That left a silence of 13.5 to 15 s, most of it the fetch, and the choice then p
 **Second fix.** The site that is not chosen keeps pulling from the witness (`Election.keepsUp`), with answers that hold the link for a quarter of a timeout. Its workers stay warm too.
 `SplitScriptsTest.siteThatWasNotChosenHasKeptUpAndTakesOverAtOnce` fails without it. The two tests of a backlog now pause that site to give it one.
 
-On real processes, on an overloaded machine: NC12's script let no intent expire. In NC15's, the other site led 0.1 s after it was chosen, and the silence was 3.4 s. The script
-pauses that site's worker for 24 s beforehand, and its replay took 2 s of that.
+On real processes, on an overloaded machine: NC12's script let no intent expire. In two runs of NC15's the silence was 1.4 s and 3.4 s. In the first the choice passed once.
+In the second, the replay of a worker that the script pauses took 2 s, and a stall of 0.5 s later passed the choice there and back.
 
 **Found on the way.** A witness that woke in an old split helped South in one lane and North in the other, because lanes reconnect one by one and each saw only one site.
 It now also looks across lanes, and stays with a site that already leads one. `onlyOneSiteTradesWhenTheWitnessWakesInAnOldSplit` showed it.
