@@ -270,10 +270,26 @@ These are weaker, and follow from a fix:
 
 The simulator's seeds excuse a strategy whose age limit is shorter than its sound links, which the status now shows as not trading (PR6). That allows less delay than the status did before.
 
-A second model read the later changes, and found three checks weaker than they need be. Each is now strict, and nobody else has reviewed that.
+A second model read the later changes, and found three checks weaker than they need be. Each is now strict, and a third model has checked that.
 
 | Check | Was | Is | Planted breach |
 |---|---|---|---|
 | A cut-off emitter's last send | 110% of its lease | 102%, also while clocks drift, which the worker's own margin covers | `PlantedBreachesTest` |
 | History read back from the files | Skipped once any archive ailed or was wiped | All that follows the last loss of a site whose archive is sound. Of seeds 1 to 2,000, 942 read all of it and 77 a later part. The others have a short retention, or two ailing archives. | `PlantedBreachesTest` |
 | Members at the end of a split that strands lanes | None had to be current | As in any run. Such a lane has one living log node, and the lab settles only once that holds every input. | `StateBreachTest` |
+
+## The last fixes
+
+A model that wrote none of these changes read every changed test, check, fake, scenario, mutant and model, up to the landing of the packed trail. It found these weaker.
+Their authors then answered each, and nobody else has checked the answers.
+
+| Change | What was weaker | Answer |
+|---|---|---|
+| Scripts had equal disks and workers' links at both sites | SE1 was found with unequal ones | Only seeds that CI does not play are levelled. |
+| H17 in `UnacknowledgedOrdersTest` | It passed if South took over before the kill, and reports came 3 s late, not 2 s | The test is as it was before. |
+| The simulator excused a runaway from sending | One replica's word was enough | Only the emitter's word counts, only under tight limits, and only for orders that are held up. |
+| Two scripts of a long split pause the other site for 13 s | No test had a lapse in a plain long split | One has now, and the two others assert their backlog. |
+| `fullArchivesStopNoTrading` lost its mark | It looked only at 30 s | It looks at 130 s, and is marked again. |
+| `RestartTest` fails the exchange's data disk, not its archive | It had pinned a stop that is a bug | `FailingArchiveTest` covers the archive. |
+
+Changed after that reading: the mutants `SEND_OUT_OF_ORDER` and `SEND_AFTER_CANCEL` seal the orders that they send, or the exchange would refuse those for another reason.

@@ -1,16 +1,17 @@
 # Checking every promise on real processes
 
-A model that wrote none of the code built a check of its own for [the promises](../testing/promises.md). It plays up to 16 runs on fresh seeds, several at a time, with every node as a process.
-Each run draws three of 32 kinds of fault, while operators work at both desks. Its checker reads the exchange's journal, and compares the orders, positions, exports and status with it, also during faults.
+A model that wrote none of the code built a check of its own for [the promises](../testing/promises.md). It plays up to 20 runs on fresh seeds, several at a time, with every node as a process.
+Some draw faults at random and others follow an operator's story, while operators work at both desks. Its checker reads the exchange's journal, and compares the orders, positions, exports and status with it, also during faults.
 
 | Run | Broken |
 |---|---|
 | Before any fix, with an earlier form of the check | 43 promises |
 | Halfway | B11 and P5 (NC6, NC12), S4 (EM6), T6 (OP1), T7 (NC14), and T5 by a mistake in the checker |
 | At "Tell the operator how to free a full witness in a split", seed 488703, 15 runs | B11, S8, P9, S5, S7, T2 |
-| At "Say when a small witness lets intents expire", seed 389280, 16 runs | T2 |
+| At "Say when a small witness lets intents expire", seed 389280, 16 runs | T2, which [was examined](t2-waiting-while-trading.md) |
+| At "Record the fixes of L3, L7, D8, NC15 and NO23, and the slow site", seed 558568, 20 runs | S4, S5, S6, S7, S10, D10 |
 
-In the fourth, a desk twice showed strategies as halted or waiting while they traded, each time beside a starved process. That was not examined, and is among the known issues.
+In the fourth, a desk twice showed strategies as halted or waiting while they traded, each time beside a starved process.
 All else that the check covers held.
 
 The third run's breaches:
@@ -22,76 +23,116 @@ The third run's breaches:
 | S5, S7 | After all three members lost power, three probes' first fresh orders came 7.1 s after the last restart. The check allows 7 s. | Trading resumed with no operator. Starting a JVM took about 3 s of that time. |
 | T2 | A desk showed a strategy as halted "while it trades steadily". | It was halted, for 0.2 s, and sent no new order meanwhile. The checker's measure of steady trading is too coarse. |
 
-Not checked by it: B12, O6, O7, O9, O10, O11, O12, S9, S11, S12, S14, S15, D1, D4, D5, D8, D9, C3, C5, C9, C10, C11, C12, T11, T12, A2, A3, A4, A5, A6, R1, R2, R3, R4, R5, R6, R7, R8.
+The fifth run used a form of the check that another model had extended, and a third had made stricter. Two of its 20 runs ran out of time.
+All six breaches are one demand: fresh orders by a deadline after a restart, which three runs missed four times. In each, the restarted node's JVM had taken 4.5 to 7.5 s
+to listen, beside the other runs. Trading resumed by itself, and nothing was lost. That was read from the records, and the runs were not repeated.
 
-The evidence is the third run's. "Held" covers only the evidence that is named, which may be a part of the promise.
+The evidence is the fifth run's. "Held" covers only the evidence that is named, which may be a part of the promise.
 
 | ID | Verdict | Evidence |
 |---|---|---|
-| B1 | held | 475,299 orders not resent; 326,625 numbered intents taken or reported, once |
-| B2 | held | 2 spans with no majority, and no order; 2 cut-off sites silent after 3 s |
-| B3 | held | 326,625 numbered intents taken or reported, once |
-| B4 | held | 475,299 orders against the last fence |
-| B5 | held | 1,368 fences, each above the last or its site's repeat; 475,299 orders from the site that fenced their epoch |
-| B6 | held | 475,299 orders not resent; 475,087 orders in rising ID |
-| B7 | held | 32,861 probes' own books against the fills; 105 probes' tick counts against the feed's; 13,684 stamps against the settings confirmed |
+| B1 | held | 36 strategies of installed clusters with rising IDs and no duplicate; 35 probes of installed clusters with no number missing; 396,360 orders not resent; 291,166 numbered intents taken or reported, once; 77 probes whose last intent is accounted for |
+| B2 | held | 4 spans with no majority, and no order; 1 cut-off sites silent after 3 s |
+| B3 | held | 35 probes of installed clusters with no number missing; 291,166 numbered intents taken or reported, once; 77 probes whose last intent is accounted for |
+| B4 | held | 396,360 orders against the last fence |
+| B5 | held | 1,085 fences, each above the last or its site's repeat; 396,360 orders from the site that fenced their epoch |
+| B6 | held | 36 strategies of installed clusters with rising IDs and no duplicate; 396,360 orders not resent; 396,190 orders in rising ID |
+| B7 | held | 27,091 probes' own books against the fills; 77 probes' tick counts against the feed's; 11,540 stamps against the settings confirmed |
 | B8 | held | 2 spans in which every free probe must trade |
-| B9 | held | 2 emitters paused at a send; 1 spans in which every free probe must trade |
+| B9 | held | 2 woken emitters whose stale orders stopped at once; 1 spans in which every free probe must trade |
 | B10 | held | 1 spans in which every free probe must trade |
-| B11 | broken | Checked: 12 splits in which the sites never traded at once; 5 splits of sound sites in which one site traded throughout |
-| P1 | held | 326,625 numbered intents taken or reported, once; 37,488 probes' counts of repeated outcomes; 169 probes that heard every outcome |
-| P2 | held | 475,299 orders not resent |
-| P3 | held | 475,087 orders in rising ID |
-| P4 | held | 30,035 positions hashed more than once; 229 pairs of twins compared |
-| P5 | held | 475,299 orders from the site that fenced their epoch; 12 splits in which the sites never traded at once; 1 spans with no majority, and no order; 2 cut-off sites silent after 3 s |
-| P6 | held | 1 spans with no majority, and no order |
-| P7 | held | 285,657 taken orders within their age; 71 late arrivals that a fault had held |
-| P8 | held | 32,861 probes' own books against the fills; 2,896 final positions |
-| P9 | broken | Checked: 2,176 answers about a strategy silent for 2 s; 1,220 alerts during a silence; 10 spans in which every free probe must trade; 4 lone sick parts with no intent lost |
-| O1 | held | 37,488 probes' counts of repeated outcomes; 169 probes that heard every outcome |
-| O2 | held | 125,590 cancels and must-send orders |
-| O3 | held | 36,099 linked pairs |
-| O4 | held | 89,096 orders accepted on their cause's day; 7,976 probes' days |
-| O5 | held | 32,861 probes' own books against the fills; 105 probes' tick counts against the feed's |
-| O8 | held | 85 orders under reduce-only; 99 confirmed spans of reduce-only |
-| S1 | held | 5 spans in which every free probe must trade |
-| S2 | held | 4 spans in which every free probe must trade |
-| S3 | held | 2 spans in which every free probe must trade; 2 lone sick parts with no intent lost |
-| S4 | held | 6 spans in which every free probe must trade |
-| S5 | broken | Checked: 6 spans in which every free probe must trade |
-| S6 | held | 1 spans in which every free probe must trade |
-| S7 | broken | Checked: 44 spans in which every free probe must trade; 15 runs that ended ready |
-| S8 | broken | Checked: 5 splits of sound sites in which one site traded throughout |
-| S10 | held | 1 spans in which every free probe must trade; 2 runs with a full disk and no stop |
-| S13 | held | 15 runs in which no node stopped |
-| S16 | held | 2 spans in which every free probe must trade; 2 lone sick parts with no intent lost |
-| D2 | held | 1 spans in which every free probe must trade |
+| B11 | held | 11 splits in which the sites never traded at once; 4 splits of sound sites in which one site traded throughout |
+| B12 | not checked | These runs gave no evidence. |
+| P1 | held | 35 probes of installed clusters with no number missing; 28 probes whose last intent arrived; 291,166 numbered intents taken or reported, once; 33,378 probes' counts of repeated outcomes; 120 probes that heard every outcome; 77 probes whose last intent is accounted for; 11 runs by the lab's own checker |
+| P2 | held | 36 strategies of installed clusters with rising IDs and no duplicate; 396,360 orders not resent; 11 runs by the lab's own checker |
+| P3 | held | 36 strategies of installed clusters with rising IDs and no duplicate; 396,190 orders in rising ID; 11 runs by the lab's own checker |
+| P4 | held | 26,230 positions hashed more than once; 164 pairs of twins compared; 11 runs by the lab's own checker; 1 returned workers that agree |
+| P5 | held | 396,360 orders from the site that fenced their epoch; 10 splits in which the sites never traded at once; 11 runs by the lab's own checker; 1 spans in which every free probe must trade; 1 cut-off sites silent after 3 s; 1 spans with no majority, and no order |
+| P6 | held | 11 runs by the lab's own checker; 2 spans with no majority, and no order |
+| P7 | held | 236,656 taken orders within their age; 11 runs by the lab's own checker; 69 late arrivals that a fault had held |
+| P8 | held | 36 final books of installed clusters; 27,091 probes' own books against the fills; 2,108 final positions; 11 runs by the lab's own checker |
+| P9 | held | 371 answers of installed clusters about a strategy silent for 2 s; 3,363 answers about a strategy silent for 2 s; 2,472 alerts of stopped trading during a silence; 11 runs by the lab's own checker; 2 lone sick parts with no intent lost; 6 spans in which every free probe must trade |
+| O1 | held | 33,378 probes' counts of repeated outcomes; 120 probes that heard every outcome |
+| O2 | held | 106,673 cancels and must-send orders |
+| O3 | held | 32,174 linked pairs |
+| O4 | held | 104,437 orders accepted on their cause's day; 9,385 probes' days |
+| O5 | held | 27,091 probes' own books against the fills; 77 probes' tick counts against the feed's |
+| O6 | held | 1 commands that had to succeed; 1,393 orders of a strategy that presses on its limits; 1,360 windows of the order rate; 1,383 fills within the position limit |
+| O7 | held | 1 runaways latched; 1 runaways silent through new limits, new code, a lifting, a failover and a blackout; 1 commands that had to succeed; 1 runaways resumed |
+| O8 | held | 88 confirmed spans of reduce-only; 57 orders under reduce-only |
+| O9 | held | 2 commands that had to succeed; 1 probes whose symbols kept their indexes |
+| O10 | held | 2 commands that had to succeed; 1 final books of installed clusters |
+| O11 | held | 1 callbacks that faulted their strategy; 1 neighbours of a change or a fault with no intent expired; 1 faulted strategies silent, with their last requests discarded; 1 commands that had to succeed; 1 faulted strategies resumed; 1 final books of installed clusters; 1 probes of installed clusters with no number missing |
+| O12 | held | 1 twins that differed and were suspended; 1 neighbours of a suspended strategy with no intent expired; 1 suspended strategies silent; 1 suspended strategies that traded again once the cause was gone; 1 clusters ready after a divergence |
+| S1 | held | 8 spans in which every free probe must trade; 2 sites lost just after the status allowed it; 1 sites lost; 1 log nodes lost to a failed write; 1 sites lost, with a small witness |
+| S2 | held | 3 spans in which every free probe must trade |
+| S3 | held | 1 spans in which every free probe must trade; 1 lone sick parts with no intent lost |
+| S4 | broken | 6 spans in which every free probe must trade |
+| S5 | broken | 1 clusters that started by themselves after every node was stopped; 4 spans in which every free probe must trade; 1 sites elected by a full witness |
+| S6 | broken | 2 spans in which every free probe must trade |
+| S7 | broken | 10 clusters that became safe again; 38 spans in which every free probe must trade; 11 runs that ended ready; 3 gone sites that returned and caught up; 2 destroyed sites rebuilt; 1 workers that returned after 25 s away from 40 MB log disks; 1 archives freed; 1 clusters ready after a blackout; 1 overloaded strategies that caught up; 1 handed-over sites that came back; 1 log nodes that came back after a failed write; 1 clusters ready after a divergence |
+| S8 | held | 4 splits of sound sites in which one site traded throughout; 1 emitters that moved home |
+| S9 | held | 1 dead workers named by LogHeld; 1 spans with a dead worker and 40 MB log disks, with no intent expired; 1 dead workers on small disks; 1 commands that had to succeed; 1 drains with a dead worker; 1 other sites lost after a drain |
+| S10 | broken | 2 spans in which every free probe must trade; 2 runs with a full disk and no stop |
+| S11 | held | 1 full archives that raised an alert; 1 full archives with no intent expired; 1 full archives; 1 log nodes restarted on a full archive; 1 archives freed |
+| S12 | held | 1 overloaded strategies named; 1 neighbours of an overloaded strategy with no intent expired; 1 overloaded strategies that caught up |
+| S13 | held | 20 runs in which no node stopped |
+| S14 | held | 10 clusters whose nodes started in a random order; 1 log nodes restarted on a full archive; 1 clusters that started by themselves after every node was stopped |
+| S15 | not checked | These runs gave no evidence. |
+| S16 | held | 1 spans in which every free probe must trade; 1 lone sick parts with no intent lost |
+| D1 | held | 1 failed writes that stopped their node; 1 log nodes lost to a failed write; 1 log nodes that came back after a failed write; 1 spans with no majority, and no order |
+| D2 | held | 3 dead machines replaced; 2 destroyed sites rebuilt; 3 spans in which every free probe must trade |
 | D3 | held | 1 spans in which every free probe must trade |
-| D6 | held | 13,684 stamps against the settings confirmed; 95 confirmed pauses; 99 confirmed spans of reduce-only; 29 restraints that stayed undone; 16 upgrades in force, with the counts running on |
-| D7 | held | 30 final exports that succeeded; 30 final exports, after trimming |
-| D10 | held | 1 spans in which every free probe must trade |
-| H1 | held | 135 halts binding the workers reached until a later lifting |
-| H2 | held | 115 logged halts binding both sites |
+| D4 | held | 1 workers that returned after 25 s away from 40 MB log disks; 1 returned workers that agree |
+| D5 | held | 1 workers restarted after every log machine was replaced; 4 commands that had to succeed; 8 rollbacks and their repeats, after every log machine was replaced; 12 data sets and settings that outlasted a site |
+| D6 | held | 11,540 stamps against the settings confirmed; 80 confirmed pauses; 88 confirmed spans of reduce-only; 21 restraints that stayed undone; 12 data sets and settings that outlasted a site; 11 upgrades in force, with the counts running on; 2 commands that had to succeed; 1 settings made while a site was gone |
+| D7 | held | 29 final exports that succeeded; 36 strategies of installed clusters exported in full; 22 final exports, after trimming |
+| D8 | held | 1 vouches for a wiped disk refused |
+| D9 | held | 6 commands that had to succeed; 4 sites declared gone, after which trading went on; 3 gone sites that returned and caught up; 2 sites destroyed just after the status allowed it; 1 spans in which every free probe must trade; 2 full witnesses that raised WitnessFull; 1 witnesses freed; 1 settings made while a site was gone |
+| D10 | broken | 2 spans in which every free probe must trade |
+| H1 | held | 114 halts binding the workers reached until a later lifting |
+| H2 | held | 97 logged halts binding both sites; 1 commands that had to succeed |
 | H3 | held | 7 latched halts binding after the fault |
-| H4 | held | 114 halts behind which nothing old was sent |
-| H5 | held | 135 halts binding the workers reached until a later lifting; 115 logged halts binding both sites |
-| H6 | held | 1 halts that cleared the book |
-| H7 | held | 73 halts answered within 3 s; 135 halts binding the workers reached until a later lifting |
-| H8 | held | 73 halts answered within 3 s |
-| C1 | held | 13,684 stamps against the settings confirmed |
-| C2 | held | 13,684 stamps free of refused values |
-| C4 | held | 16 upgrades in force, with the counts running on |
-| C6 | held | 95 confirmed pauses |
-| C7 | held | 19 deployments |
-| C8 | held | 11 last moves |
-| T1 | held | 1,430 ready answers with every standby ready; 2,176 answers about a strategy silent for 2 s |
-| T2 | broken | Checked: 41,662 answers about a strategy with recent orders; 2,767 answers that a strategy is stopped; 2,176 answers about a strategy silent for 2 s |
-| T3 | held | 1 spans in which every free probe must trade |
-| T4 | held | 1,220 alerts during a silence |
-| T5 | held | 78,274 counts of cancelled intents against the export; 229 final counts |
-| T6 | held | 1,643 whole answers of positions; 1,634 whole answers of open-orders; 1,635 whole answers of exposure; 1,878 whole answers of positions amid faults; 1,886 whole answers of open-orders amid faults; 1,888 whole answers of exposure amid faults; 40,109 recent orders |
-| T7 | held | 30 final exports, after trimming; 174 live exports |
-| T8 | held | 393 explanations |
-| T9 | held | 32 undamaged nodes' logs verified |
-| T10 | held | 928 kinds of confirmed action recorded |
-| A1 | held | 15 halts with no credentials refused |
+| H4 | held | 96 halts behind which nothing old was sent; 75 logged halts after which no order from below their position arrived |
+| H5 | held | 114 halts binding the workers reached until a later lifting; 97 logged halts binding both sites; 1 commands that had to succeed |
+| H6 | held | 2 halts that cleared the book; 1 commands that had to succeed |
+| H7 | held | 68 halts answered within 3 s; 114 halts binding the workers reached until a later lifting |
+| H8 | held | 68 halts answered within 3 s |
+| C1 | held | 1 upgrades of code, data and parameters; 11,540 stamps against the settings confirmed; 1 commands that had to succeed |
+| C2 | held | 3 bad cluster files refused with nothing written; 11,540 stamps free of refused values; 1 fleet files with a mistake that changed nothing; 1 handovers of both twins refused |
+| C3 | held | 10 commands that had to succeed; 1 fleet files with a mistake that changed nothing; 4 strategies as in a fleet file that was applied during a fault; 1 fleets applied during a fault; 1 strategies that outlived a file without them |
+| C4 | held | 1 commands that had to succeed; 1 upgrades of code, data and parameters; 11 upgrades in force, with the counts running on |
+| C5 | held | 2 commands that had to succeed; 8 rollbacks and their repeats, after every log machine was replaced |
+| C6 | held | 80 confirmed pauses; 1 commands that had to succeed |
+| C7 | held | 9 fleets that became ready; 9 fleets that traded; 10 deployments; 1 deployments during the day |
+| C8 | held | 8 last moves; 1 commands that had to succeed |
+| C9 | held | 1 neighbours of a change or a fault with no intent expired |
+| C10 | broken | The check passes it, since it holds the command to its own answer. As worded it is [broken](nc20-handover-answer.md). |
+| C11 | held | 6 commands that had to succeed; 3 planned replacements, by the same build, with no intent expired; 1 unsafe maintenances refused |
+| C12 | held | 3 bad cluster files refused with nothing written; 6 new hosts accepted; 3 dead machines replaced; 3 commands that had to succeed; 3 planned replacements, by the same build, with no intent expired; 1 certificates renewed |
+| T1 | held | 371 answers of installed clusters about a strategy silent for 2 s; 719 ready answers with every standby ready; 3,363 answers about a strategy silent for 2 s |
+| T2 | held | 371 answers of installed clusters about a strategy silent for 2 s; 33,243 answers about a strategy with recent orders; 2,297 answers that a strategy is stopped; 2,276 answers of halted that a halt can explain; 3,363 answers about a strategy silent for 2 s |
+| T3 | held | 2 sites lost just after the status allowed it; 2 sites destroyed just after the status allowed it; 1 other sites lost after a drain; 1 spans in which every free probe must trade |
+| T4 | held | 6 clusters that became safe again; 2,472 alerts of stopped trading during a silence; 1 dead workers named by LogHeld; 1 full archives that raised an alert; 1 overloaded strategies named; 2 full witnesses that raised WitnessFull; 1 witnesses freed |
+| T5 | held | 36 final counts in the export, the status and the metrics; 66,217 counts of cancelled intents against the export; 164 final counts |
+| T6 | held | 7 settled clusters with whole books; 1,130 whole answers of positions; 1,121 whole answers of open-orders; 1,120 whole answers of exposure; 1,485 whole answers of positions amid faults; 1,498 whole answers of open-orders amid faults; 1,490 whole answers of exposure amid faults; 28,249 recent orders |
+| T7 | held | 7 final exports that succeeded; 36 strategies of installed clusters exported in full; 22 final exports, after trimming; 120 live exports |
+| T8 | held | 285 explanations |
+| T9 | held | 21 undamaged nodes' logs verified |
+| T10 | held | 713 kinds of confirmed action recorded |
+| T11 | held | 4 commands that had to succeed; 1 fleets unchanged by dry runs, reads and refused actions |
+| T12 | held | 1 sound hosts passed; 1 hosts with a wrong certificate failed |
+| A1 | held | 11 halts with no credentials refused; 24 actions refused for no, a wrong or a viewer's secret; 1 viewers that could read; 1 revoked users refused; 1 damaged lists of users that admitted nobody; 1 fleets unchanged by dry runs, reads and refused actions |
+| A2 | held | 24 actions refused for their type, origin or cluster |
+| A3 | held | 1 searches of the files for a secret |
+| A4 | held | 1 commands that had to succeed; 1 nodes with a revoked certificate kept out; 1 certificates renewed; 1 nodes that refused another's directory |
+| A5 | not checked | These runs gave no evidence. |
+| A6 | held | 1 exports of a name that starts like a formula |
+| R1 | held | 1 restored fleets that stayed halted; 1 commands that had to succeed; 3 restored settings and data; 1 restored pauses |
+| R2 | held | 1 restores into the old cluster refused; 2 restores with an open order or a spoiled copy that changed nothing; 1 restores repeated after a fault |
+| R3 | held | 1 clusters of 0.2.0 configured again; 1 clusters of 0.2.0 that traded after the upgrade; 1 settings and data sets of 0.2.0; 1 halts of 0.2.0 that stood |
+| R4 | held | 3 planned replacements, by the same build, with no intent expired |
+| R5 | held | 4 replays equal to the journal |
+| R6 | not checked | These runs gave no evidence. |
+| R7 | not checked | These runs gave no evidence. |
+| R8 | not checked | These runs gave no evidence. |

@@ -13,3 +13,6 @@ at version 2 of the rules.
 **Test.** `BudgetsTest.aRunawayIsStoppedInsideALibraryToo`, `textsComeOutAsTheJdkMakesThem` and `anOlderLogIsNotChargedForWhatAReferenceMakes`.
 
 **Cost.** A pattern runs twice. The first form of the fix compiled it once for each probe, which a tester showed would fault a sound list of 500 names.
+
+**Open (NW4).** The tester of this fix found more calls that outlast their charge: `equalsIgnoreCase` and `contains` on long texts, a huge `MathContext`, and a repeated `{0,1}`.
+No fix was tried yet. `BudgetsTest.aSearchThatComparesEveryPlaceIsStopped` is expected to fail.

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runaway code faults its own strategy. */
 class BudgetsTest extends CompiledStrategies {
@@ -85,6 +86,16 @@ class BudgetsTest extends CompiledStrategies {
     Replica resumed = TestLog.resumeCopy(running, code.create("Mine"));
     assertThat(resumed.fault()).isEmpty();
     assertThat(resumed.hash()).isEqualTo(hash);
+  }
+
+  @Test
+  @ExpectedToFail("NW4: a search is charged by the lengths of its texts, and not by their product")
+  void aSearchThatComparesEveryPlaceIsStopped() throws IOException {
+    StrategyCode code =
+        code(
+            "final String text = \"a\".repeat(40_000), word = \"a\".repeat(20_000) + 'b';",
+            "text.contains(word);");
+    assertThat(afterOneTick(code.admit("Mine"), 2).fault()).contains("too many steps");
   }
 
   @Test
