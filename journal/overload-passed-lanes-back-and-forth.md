@@ -41,3 +41,7 @@ So the scenario still overloads this machine, and fails. Intents whose ticks are
 overtake them had [orders on old prices count as fresh](nk1-reports-overtook-ticks.md).
 
 `PeakScriptsTest` has ticks come ever later while workers stall. No emitter moves, hedges and cancels go, the status and an alert say that nothing else does, and nothing expires afterwards. It held before these fixes too.
+
+## The slow sweep
+
+With the first fix of the lanes, `sim --slow` let no intent expire in any of the 512 cases of seeds 101 to 105. A few cases a seed miss their bound on p99, as before. With all the fixes, the 80 outages of seeds 101 to 110 hold.
