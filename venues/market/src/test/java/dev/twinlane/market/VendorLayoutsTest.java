@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files that parse cleanly, but whose cells mean something other than they seem to. */
 class VendorLayoutsTest {
@@ -150,6 +151,14 @@ class VendorLayoutsTest {
         .containsExactly("0 X TRADE 5 30000", "0 X TRADE 5 20000");
     assertThat(read(head + "9:30,2,3,9,1\n9:30,2,3,,\n9:30,2,3,9,1", FileOptions.NONE).notes())
         .anyMatch(note -> note.contains("is a new trade"));
+  }
+
+  @Test
+  @ExpectedToFail("NR2: a last price of 0 counts as a price, so the next repeat is a trade")
+  void aZeroAmongRepeatedLastPricesTradesNothingAgain() throws IOException {
+    String rows = "time,bid,ask,last,last_size\n9:30,2,3,9,1\n9:30,2,3,0,0\n9:30,2,3,9,1";
+
+    assertThat(trades(rows)).isEmpty();
   }
 
   @Test
