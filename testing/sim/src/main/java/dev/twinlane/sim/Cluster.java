@@ -76,13 +76,17 @@ public final class Cluster {
     world.network().delay(a, b, delayNs + extraNs, delayNs / 4);
   }
 
-  /** Gives both sites the same links and log disks, so that neither is the better at anything. */
-  void levelSites() {
+  /** Gives twins the same way to the exchange, and both log nodes the same disks. */
+  void levelWorkersAndDisks() {
     for (int worker = 1; worker <= plan.topology().workersPerSite(); worker++) {
       level(Names.worker(Site.NORTH, worker), Names.worker(Site.SOUTH, worker), Names.EXCHANGE);
     }
     long syncNs = world.node(Names.logNode(Site.SOUTH)).syncNs();
     world.node(Names.logNode(Site.NORTH)).setSyncNs(syncNs);
+  }
+
+  /** Gives both log nodes the same links, so that neither is the better leader of any lane. */
+  void levelSites() {
     for (String far : List.of(Names.EXCHANGE, Names.WITNESS)) {
       level(Names.logNode(Site.NORTH), Names.logNode(Site.SOUTH), far);
     }

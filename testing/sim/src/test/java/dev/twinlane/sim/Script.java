@@ -51,6 +51,9 @@ final class Script {
             setting.plan(),
             new Events(world, Boolean.getBoolean("trace") ? System.out : null));
     stage.cluster.levelSites();
+    if (setting.sitesAlike) {
+      stage.cluster.levelWorkersAndDisks();
+    }
     tap = new Tap(world, stage.checks);
     world.observe(tap);
     progress = new Progress(stage);

@@ -21,7 +21,13 @@ final class Setting {
   static final List<String> KINDS = List.of("juggler", "juggler", "pairs-hedger", "market-maker");
   private static final int SYMBOLS = 4;
 
+  /** {@code -DseedShift=N} plays every script on other seeds than its own. */
+  private static final long SEED_SHIFT = Long.getLong("seedShift", 0);
+
   final long seed;
+
+  /** Some seeds make one site so much the better that it rightly keeps what scripts want home. */
+  boolean sitesAlike = true;
 
   /** Strategies are dealt to the lanes in turn. Each is at home away from its lane's leader. */
   List<Site> leaders = Topology.crossedLanes(2);
@@ -29,6 +35,7 @@ final class Setting {
   /** Every strategy starts on worker 1, and the log nodes know of no other. */
   int workers = 1;
 
+  long timeoutMs = 100;
   long marketNs = 8 * SECOND_NS;
 
   /** How many of the last strategies the script deploys itself, if at all. */
@@ -48,9 +55,8 @@ final class Setting {
   long maxAgeNs = 300 * MILLISECOND_NS;
   Guards guards = Strategies.ANY_PRICE;
 
-  /** {@code -DseedShift=N} plays every script on other seeds than its own. */
   Setting(long seed) {
-    this.seed = seed + Long.getLong("seedShift", 0);
+    this.seed = seed + SEED_SHIFT;
   }
 
   /** Returns a setting with one lane, led from South, whose strategies all trade from North. */
@@ -63,7 +69,7 @@ final class Setting {
   Plan plan() {
     Settings settings =
         new Settings(
-            100,
+            timeoutMs,
             32 << 10,
             logMemoryBytes,
             witnessQuotaBytes,

@@ -100,7 +100,7 @@ public final class SimulatedVenue implements Venue, LinkHandler {
   @Override
   public long poll(long nowNs) {
     if (nowNs >= pingAtNs) {
-      pingAtNs = nowNs + settings.renewalNs();
+      pingAtNs = nowNs + Math.min(settings.renewalNs(), VenueClock.FRESH_NS);
       if (echoing && session != 0 && echoes.overdueNs(nowNs) > settings.readyLagNs() * 3 / 2) {
         environment.alarm("the exchange stopped echoing; holding back every order");
         echoing = false;

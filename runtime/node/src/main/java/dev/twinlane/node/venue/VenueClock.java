@@ -13,6 +13,11 @@ import dev.twinlane.io.Environment;
  * that jumps only makes orders wait for the next echo.
  */
 public final class VenueClock {
+  /**
+   * Pings are at most this far apart. Drift within it, under 3 ms, is left to the margin of age.
+   */
+  static final long FRESH_NS = 25_000_000;
+
   /** Covers the wall clock's whole milliseconds. */
   private static final long TOLERANCE_NS = 2_000_000;
 
@@ -39,6 +44,11 @@ public final class VenueClock {
    */
   public long arrivalTimeNs(long nowNs) {
     return nowNs + offsetNs;
+  }
+
+  /** Like {@link #arrivalTimeNs}, were this clock as slow as it may be since the last ping. */
+  public long latestArrivalNs(long nowNs) {
+    return arrivalTimeNs(nowNs) + driftNs(Math.max(0, nowNs - pingedNs - FRESH_NS));
   }
 
   /** A ping that left at {@code sentNs} on this clock arrived at {@code timeNs} on the venue's. */
@@ -89,8 +99,12 @@ public final class VenueClock {
     }
   }
 
-  /** This clock may run a tenth slower than another, which a lease allows for too. */
   private static long toleranceNs(long elapsedNs) {
-    return TOLERANCE_NS + elapsedNs / 9;
+    return TOLERANCE_NS + driftNs(elapsedNs);
+  }
+
+  /** This clock may run a tenth slower than another, which a lease allows for too. */
+  private static long driftNs(long elapsedNs) {
+    return elapsedNs / 9;
   }
 }

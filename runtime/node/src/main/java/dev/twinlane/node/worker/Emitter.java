@@ -238,8 +238,8 @@ final class Emitter {
   }
 
   private boolean stale(Order order) {
-    return Staleness.isStale(
-        order, means.venue.arrivalTimeNs(means.environment.nowNs()), means.venue.dayEndedNs());
+    long arrivalNs = means.venue.clock().latestArrivalNs(means.environment.nowNs());
+    return Staleness.isStale(order, arrivalNs, means.venue.dayEndedNs());
   }
 
   /** Returns how old an intent that is sent now should be when it reaches the venue. */
