@@ -14,4 +14,7 @@ moved by 240 pixels. A `MutationObserver` acts before that. The test had missed 
 
 **Test.** `DashboardRestraintsTest` takes each row's steps in Chromium, on real processes.
 
+**Undone.** Each of these fails that test at its own step. DB3: with the board's counts, a dialog for 100 intents acknowledges 3,003. DB4: with silence taken for death,
+the page offers "Declare gone". DB5: with buttons that follow the state alone, a halted and paused strategy has no Resume.
+
 **Cost.** Two numbers for each strategy in a lane's summary, and about a minute of CI.

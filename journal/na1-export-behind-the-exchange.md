@@ -8,4 +8,6 @@ Found by a tester, in an attempt on the fix of NC14. With a narrowed feed, `expo
 
 **Test.** `HealthTest.aLaneThatIsBehindTheExchangeIsDoubted`.
 
+**Undone.** With lateness ignored, the test fails.
+
 **Cost.** A field in wire version 3. With no worker in reach, lateness is not known.

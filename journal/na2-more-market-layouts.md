@@ -10,4 +10,6 @@ the last 24 hours. A put and a call were one symbol.
 
 **Test.** `VendorLayoutsTest`, from `nothingTradesWhileATotalStandsStill` on.
 
+**Undone.** With `Trades` and `Layout` as they were, those three tests fail.
+
 **Cost.** A file with a total loses each symbol's first trade, unless the total begins with it.

@@ -8,4 +8,6 @@ Found by a tester, in an attempt on the fix of OP15. A strategy that had dropped
 
 **Test.** `ListingTest.aDroppedSymbolIsValuedAtTheMarketOrSaidToBeOld`.
 
+**Undone.** With frozen marks not counted, the test fails for want of the note.
+
 **Cost.** None. The figure itself stays the replica's; `positions` has the one at the market.

@@ -9,4 +9,6 @@ was no earlier code, and the strategy still ordered 100 for 1.
 
 **Test.** `RollbackTest.aRollbackThatFailedCanBeRepeated`.
 
+**Undone.** With the earlier code forgotten at a rollback, the test fails.
+
 **Cost.** None.

@@ -9,4 +9,6 @@ with `size=1` sent orders of 500.
 
 **Test.** `HiddenStateTest.aStrategyNeverSeesAnothersSettings`.
 
+**Undone.** With the earlier analysis, six cases of that test fail.
+
 **Cost.** More classes are loaded and compiled once for each strategy. This was not measured; the examples are still shared.

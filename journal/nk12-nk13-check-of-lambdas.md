@@ -9,4 +9,6 @@ passed (NK12). Changing a new array that the strategy's own lambda returned was 
 
 **Test.** `HiddenStateTest.stateBehindALambdaIsNotAdmittedThoughALoggedJarStillLoads`, `codeThatKeepsNothingIsAdmitted`.
 
+**Undone.** With the earlier `FieldWrites`, four cases of each test fail: hidden state is admitted, and sound code is refused.
+
 **Cost.** Lambdas of one signature are judged together. The check is still no proof: the manual lists what it misses.

@@ -9,4 +9,6 @@ that `indexOf(c, from)` was charged the whole text each time, so parsing a long 
 
 **Test.** `BudgetsTest.aRunawayIsStoppedInsideALibraryToo`, `codeThatKeepsNothingIsAdmitted`.
 
+**Undone.** With references left uncharged, three cases of `aRunawayIsStoppedInsideALibraryToo` fail. The price of `indexOf` was not undone.
+
 **Cost.** One more frame in such calls.

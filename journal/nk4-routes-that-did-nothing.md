@@ -8,4 +8,6 @@ Found by the tester of the clients. `/api/set-positions` with an empty list zero
 
 **Test.** `EditTest`.
 
+**Undone.** With the body deciding again, both cases of `EditTest` fail.
+
 **Cost.** A program that sent `jar` or `positions` to `/api/set` must use `/api/upgrade` or `/api/set-positions`.

@@ -9,4 +9,6 @@ shares in the books that nobody held.
 
 **Test.** `BooksAfterChangesTest.aRetirementDoesNotBookPositionsThatNeverCameIntoForce`.
 
+**Undone.** With a retirement that books new positions, the test fails.
+
 **Cost.** Version 2 of the rules.

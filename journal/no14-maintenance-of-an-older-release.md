@@ -8,4 +8,6 @@ Found by the tester of the operator's tools. A worker was in maintenance while t
 
 **Test.** `MaintenanceTest.anEndNamesTheHandoverThatItLeaves`. The tester's script passes.
 
+**Undone.** With the old answer, `MaintenanceTest` fails on "caught up and back at work".
+
 **Cost.** Two more surveys for each `end`, and one more command after such an upgrade.

@@ -10,4 +10,6 @@ calling an order unknown.
 
 **Test.** `StaleSiteTest`.
 
+**Undone.** With no position that the answers must reach, three cases of `StaleSiteTest` fail.
+
 **Cost.** Such a question takes up to 2 s longer.

@@ -8,4 +8,6 @@ Found by a tester, in an attempt on the fix of NK11. With a static `double[][]` 
 
 **Test.** `HiddenStateTest.aTableThatIsOnlyReadIsHeldOnce`, and two more cases of `aStrategyNeverSeesAnothersSettings`.
 
+**Undone.** With `SharedStatics` as it was, `aTableThatIsOnlyReadIsHeldOnce` fails.
+
 **Cost.** A table in a list or an object is still copied. The changelog says to move a large one to a data set.

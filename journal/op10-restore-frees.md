@@ -9,4 +9,6 @@ detaches the saved state last, so a repeat finds and finishes what a killed run 
 
 **Test.** `RestoreTest.restraintsComeBackAndTheOldClusterIsRefused`. The first case, `restore-frees-restrained.sh`, now passes.
 
+**Undone.** With no restraint carried over, the test fails: the strategy that was reduce-only is not.
+
 **Cost.** None. A halt of one strategy is not carried over.

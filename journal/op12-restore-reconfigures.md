@@ -9,4 +9,6 @@ Found by the review before this round. One that starts over there lost the state
 **Test.** `RestoreTest.strategyGoesOnWithItsStateAndTheVenuesPositions`, whose strategy now starts over in that hook. The first case,
 `restore-reconfigures.sh`, now passes.
 
+**Undone.** With the hook called on detaching, the test fails: the strategy never trades on from its state.
+
 **Cost.** Version 2 of the rules.

@@ -8,4 +8,6 @@ Found by the review before this round. 68 of 1,121 order IDs were used twice aft
 
 **Test.** `RestoreTest.restraintsComeBackAndTheOldClusterIsRefused`. The first case, `restore-reuses-ids.sh`, now passes.
 
+**Undone.** Without the comparison, the test fails: `restore` into the old cluster exits with 0.
+
 **Cost.** None.

@@ -11,4 +11,6 @@ decision on its subject (`Decisions`). A command for several lanes is tried in a
 **Test.** `LateCommandsTest`, which the mutants `COMMAND_LOGGED_AGAIN` and `COMMAND_OVER_A_NEWER` fail. `DashboardRestraintsTest` has the dialogs in a browser,
 and `MaintenanceTest` the worker and its log node. The case `old-command-comes-back.sh` passes.
 
+**Undone.** With dialogs that send no basis, `DashboardRestraintsTest` fails: the dialog that was left open ends the newer reduce-only.
+
 **Cost.** A second entry for each command, and the last 1,024 IDs in each lane's summary.

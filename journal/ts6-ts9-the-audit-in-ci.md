@@ -19,4 +19,9 @@ status throughout, and each answer must fit a moment within its stated age. `tes
 **Sleeps.** `DashboardTest` slept 1 s for the last reports, and now waits until no order rests, none is listed and no outbox holds one. `OperatingTest` slept 3 s
 before it cut North's power, and now waits until the audit has seen North for that long.
 
-**Open.** `BigSnapshotsCheck` judges a speed and needs 16 quiet cores, so CI still does not run it. `UnacknowledgedOrdersTest` needs its kill within 200 ms of the plan.
+**Open: a late kill.** `UnacknowledgedOrdersTest` needs its kill on time, since North soon stops trusting its cut link. A version that also took the cut for the end of North's turn was
+withdrawn: it could pass with no emitting site dying. The lab needs a kill that follows an event. No other test compares elapsed real time with an upper bound, but for time-outs, and none draws from an unseeded `Random`.
+The hazard tests still need a status sample, or a fill, within a second or so of their fault.
+
+**Snapshots.** `BigSnapshotsCheck` judges a speed, needs 16 quiet cores, and has [never met its limit](jvm-pauses.md#results), so CI does not run it. `BusySnapshotsTest` runs
+the rest at 64 MB: both twins replay, and orders go out, while their snapshots are written.

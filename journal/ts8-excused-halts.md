@@ -6,6 +6,8 @@ Found by the review before this round. In the simulator, harm to any disk excuse
 **Fix.** A node that confirmed a halt is excused only if its own file of halts was harmed. Only a halt that no node still owes is given again. The three tests judge
 the first status, less that one alert, which must then clear.
 
-**Test.** 200 seeds hold under the stricter check.
+**Test.** 200 seeds hold under the stricter check. `PlantedBreachesTest` has a worker lose a halt while its other files are damaged, and the check catches that.
+
+**Undone.** With harm to any file as an excuse, that test fails. No breach was planted for the filter of `PartSlow`.
 
 **Cost.** None.

@@ -3,6 +3,7 @@ package dev.twinlane.sim;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
+import dev.twinlane.wire.Guards;
 import java.util.function.Supplier;
 
 /**
@@ -82,7 +83,7 @@ final class OrderFlow {
     }
 
     private String obstacle(StrategyStatus strategy) {
-      if (stage.checks.orders().isHeldUp(strategy.strategy())) {
+      if (stage.checks.orders().isHeldUp(strategy.strategy()) && !isRunaway(strategy.strategy())) {
         return "no ordinary order arrives from " + strategy;
       }
       return strategy.trading() ? "" : "the status does not show as trading " + strategy;
@@ -93,15 +94,17 @@ final class OrderFlow {
       long maxAgeNs = stage.plan.deployments().get(strategy.strategy()).limits().maxAgeNs();
       return strategy.stopped().isEmpty()
           && strategy.suspended().isEmpty()
-          && !isRunaway(strategy.strategy())
           && maxAgeNs >= stage.plan.timeoutNs();
     }
 
-    /** Only its replicas know of the latch. It saves nothing after that. */
+    /** Tight guards may latch a strategy off before any fresh decision of it can be sent. */
     private boolean isRunaway(int strategy) {
-      return stage.operator.survey().workers().values().stream()
-          .flatMap(worker -> worker.replicas().stream())
-          .anyMatch(replica -> replica.strategy() == strategy && replica.denials().runaway());
+      Guards guards = stage.plan.deployments().get(strategy).limits().guards();
+      return !guards.equals(Strategies.ANY_PRICE)
+          && stage.operator.survey().workers().values().stream()
+              .flatMap(worker -> worker.replicas().stream())
+              .filter(replica -> replica.strategy() == strategy)
+              .anyMatch(replica -> replica.emitting() && replica.denials().runaway());
     }
   }
 }

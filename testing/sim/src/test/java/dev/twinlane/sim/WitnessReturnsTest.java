@@ -7,15 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.io.Names;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The order in which the witness's four links come back varies with the seed. */
 class WitnessReturnsTest {
-  @ParameterizedTest(name = "seed {0}")
+  @ParameterizedTest(name = "seed {0}, sites alike: {1}")
   @MethodSource("seeds")
-  void onlyOneSiteTradesInAnOldSplitWhicheverLinkComesBackFirst(long seed) {
-    Script script = new Script(new Setting(seed));
+  void onlyOneSiteTradesInAnOldSplitWhicheverLinkComesBackFirst(long seed, boolean alike) {
+    Setting setting = new Setting(seed);
+    setting.sitesAlike = alike;
+    Script script = new Script(setting);
     List<String> logs = List.of(NORTH_LOG, SOUTH_LOG);
     script.network.cut(NORTH_LOG, SOUTH_LOG);
     logs.forEach(log -> script.network.cut(log, Names.WITNESS));
@@ -28,7 +32,10 @@ class WitnessReturnsTest {
     assertThat(script.tap.sentSince(healedNs).stream().map(Tap.Seen::site).distinct()).hasSize(1);
   }
 
-  static LongStream seeds() {
-    return LongStream.rangeClosed(1, 24);
+  /** Unlike sites get few seeds, since some keep a lane from being led at home at the start. */
+  static Stream<Arguments> seeds() {
+    return Stream.concat(
+        LongStream.rangeClosed(1, 24).mapToObj(seed -> Arguments.of(seed, true)),
+        LongStream.rangeClosed(1, 5).mapToObj(seed -> Arguments.of(seed, false)));
   }
 }

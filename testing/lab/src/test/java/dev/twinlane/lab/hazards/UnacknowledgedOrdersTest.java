@@ -2,7 +2,6 @@ package dev.twinlane.lab.hazards;
 
 import static dev.twinlane.lab.hazards.Played.SECOND_NS;
 import static dev.twinlane.lab.hazards.Played.column;
-import static dev.twinlane.lab.hazards.Played.first;
 import static dev.twinlane.lab.hazards.Played.last;
 import static dev.twinlane.lab.hazards.Played.where;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,15 +19,9 @@ import org.junit.jupiter.api.Timeout;
 class UnacknowledgedOrdersTest {
   @Test
   void h17SiteDiesWithHundredsOfOrdersUnacknowledged() {
-    long reportDelayNs = 3 * SECOND_NS;
+    long reportDelayNs = 2 * SECOND_NS;
     Played run = new Played("unacknowledged-orders");
-    long cutNs = run.faultNs("cut", "start");
-    // If the lab is late with the kill, the cut alone ends North's turn.
-    long endNs =
-        Math.min(
-            run.faultNs("kill", "start"),
-            first(run.rows("exchange.csv"), row -> row.is("site", "south") && row.timeNs() > cutNs)
-                .timeNs());
+    long deathNs = run.faultNs("kill", "start");
     List<Row> orders = run.rows("exchange.csv", row -> row.is("event", "order"));
     Map<String, List<Row>> arrivals =
         orders.stream().collect(Collectors.groupingBy(row -> row.text("order_id")));
@@ -36,17 +29,13 @@ class UnacknowledgedOrdersTest {
     Set<String> reached = column(fromNorth, "order_id");
 
     // North had sent each intent up to the position at which it was last seen emitting.
-    int strategies = run.strategiesOf(1).size();
     Row lastSeen =
         last(
             run.rows("status.csv"),
-            row ->
-                row.is("endpoint", "north.worker1/0")
-                    && row.timeNs() < endNs
-                    && row.number("emitting") == strategies);
-    assertThat(lastSeen.timeNs()).as("when North was last seen emitting").isGreaterThan(cutNs);
+            row -> row.is("endpoint", "north.worker1/0") && row.timeNs() < deathNs);
+    assertThat(lastSeen.number("emitting")).isEqualTo(run.strategiesOf(1).size());
     List<Row> intents = run.rows("intents.csv");
-    List<Row> received = where(fromNorth, row -> row.timeNs() + reportDelayNs > endNs);
+    List<Row> received = where(fromNorth, row -> row.timeNs() + reportDelayNs > deathNs);
     List<Row> lost =
         where(
             intents,
@@ -54,7 +43,7 @@ class UnacknowledgedOrdersTest {
                 row.number("position") <= lastSeen.number("position")
                     && !reached.contains(row.text("order_id")));
     run.say("unacknowledged at North's last status", lastSeen.number("outbox"));
-    run.say("received, and unanswered at the end of North's turn", received.size());
+    run.say("received, and unanswered when North died", received.size());
     run.say("sent and never received", lost.size());
     assertThat(lastSeen.number("outbox")).isGreaterThanOrEqualTo(300);
     assertThat(received.size() + lost.size()).isGreaterThanOrEqualTo(300);

@@ -20,6 +20,8 @@ import org.agrona.DirectBuffer;
 
 /** Shows the world's events to the safety checks, and digests them to prove an exact replay. */
 public final class Checks implements Observer {
+  private static final String DISK_LOW = "its data disk has only";
+
   /** Events that show only in what a node tells the operator, by the words that it uses. */
   private static final Map<String, String> TALLIED =
       Map.ofEntries(
@@ -31,7 +33,7 @@ public final class Checks implements Observer {
           Map.entry("repaired", "log repaired"),
           Map.entry("is chosen to lead", "tie-break"),
           Map.entry("handing over", "lane handed over"),
-          Map.entry("its data disk has only", "log's disk low"),
+          Map.entry(DISK_LOW, "log's disk low"),
           Map.entry("waits for room", "log's write found no room"),
           Map.entry("at its quota", "witness at its quota"),
           Map.entry("replicas differed", "divergence detected"),
@@ -145,6 +147,10 @@ public final class Checks implements Observer {
     TALLIED.forEach((words, event) -> events.count(event, message.contains(words) ? 1 : 0));
     if (message.startsWith("malformed frame")) {
       throw Events.violation(endpoint, "got a", message);
+    }
+    if (message.startsWith(DISK_LOW)) {
+      // A disk that fills by itself is a fault too, for which trading may pass to the other site.
+      emitters.review();
     }
     // A site that has won but committed nothing yet is where Raft's subtle cases begin.
     boolean won = message.contains(": leading term");
