@@ -8,6 +8,6 @@ the first status, less that one alert, which must then clear.
 
 **Test.** 200 seeds hold under the stricter check. `PlantedBreachesTest` has a worker lose a halt while its other files are damaged, and the check catches that.
 
-**Undone.** With harm to any file as an excuse, that test fails. No breach was planted for the filter of `PartSlow`.
+That test was not run against the older check. No breach was planted for the filter of `PartSlow`.
 
 **Cost.** None.
