@@ -376,6 +376,16 @@ public final class Replica implements Stateful {
     return ledger.memory.damage();
   }
 
+  /**
+   * Throws {@code failure} on unless the replica is damaged. Damaged words can break any of the
+   * engine's invariants, which must cost this replica and not its whole worker.
+   */
+  public void requireDamage(RuntimeException failure) {
+    if (damage().isEmpty()) {
+      throw failure;
+    }
+  }
+
   public boolean reads(LoadedData data) {
     return loadedData.contains(data);
   }

@@ -36,6 +36,13 @@ public final class Juggler implements Strategy {
   private @Nullable DataSet noise;
   private String bug = "";
   private boolean hasty;
+  private Runnable machine = () -> {};
+
+  /** Lets the simulator strike in the middle of a callback. */
+  public Juggler afterEachOrder(Runnable blow) {
+    machine = blow;
+    return this;
+  }
 
   @Override
   public void declare(Setup setup) {
@@ -94,6 +101,7 @@ public final class Juggler implements Strategy {
       ticket.linkedWith(side.opposite(), draw(0, context.symbolCount()), 100, price);
     }
     (draw(0, 4) == 0 ? ticket.mustSend() : ticket).send();
+    machine.run();
     fail("tick");
   }
 

@@ -94,6 +94,10 @@ final class Nemesis {
     for (long more = dice.anyScale(1, 10); more > 0; more--) {
       ambushes.add(Map.entry(dice.pick(List.of(Events.Moment.values())), dice.pick(enabled)));
     }
+    // By the seed alone, so that the other seeds draw what they would without these faults.
+    if (Math.floorMod(stage.plan.exchange().seed(), 4) == 0) {
+      enabled.addAll(new MemoryFaults(stage, budget).all());
+    }
     boolean membersOnly = dice.oneIn(3);
     targets =
         stage.cluster.nodes().stream()

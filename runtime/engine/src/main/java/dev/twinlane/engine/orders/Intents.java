@@ -47,11 +47,17 @@ public final class Intents implements Outbox {
 
   @Override
   public boolean next(long afterId, Order into) {
-    int row = rows.firstAbove(afterId);
-    if (row == rows.size()) {
-      return false;
+    try {
+      int row = rows.firstAbove(afterId);
+      if (row == rows.size()) {
+        return false;
+      }
+      read(row, into);
+    } catch (IndexOutOfBoundsException e) {
+      if (!rows.isDamaged()) {
+        throw e;
+      }
     }
-    read(row, into);
     // The flipped bit may be in this very row.
     return !rows.isDamaged();
   }

@@ -278,9 +278,7 @@ final class ReplicaSlot {
     try {
       return Optional.of(look.apply(still)).filter(any -> still.damage().isEmpty());
     } catch (RuntimeException e) {
-      if (still.damage().isEmpty()) {
-        throw e;
-      }
+      still.requireDamage(e);
       return Optional.empty();
     }
   }

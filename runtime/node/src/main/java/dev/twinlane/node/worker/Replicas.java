@@ -344,7 +344,7 @@ final class Replicas implements Agent {
     }
     letGoOfOlderState(slot, replica);
     hooks.onCheckpoint(replica);
-    slot.denialNotes.look(replica, environment);
+    slot.read(Replica::denials).ifPresent(sound -> slot.denialNotes.look(replica, environment));
     long position = replica.position();
     long hash = replica.hash();
     if (!replica.damage().isEmpty()) {

@@ -213,6 +213,10 @@ final class Reviser {
           () -> reviseIn(reserved, replica, materials),
           next -> returned.accept(slot, next),
           problem -> {
+            if (!replica.damage().isEmpty()) {
+              returned.accept(slot, replica);
+              return;
+            }
             slot.setback.note(environment, slot.deployment.name() + " cannot change: " + problem);
             starved.accept(slot);
             onStopped(slot, replica);
@@ -287,6 +291,7 @@ final class Reviser {
   private <T> void lend(
       ReplicaSlot slot, Supplier<T> work, Consumer<T> done, Consumer<String> failed) {
     reservations.release(slot.strategy());
+    Replica replica = slot.replica();
     slot.lend();
     background.<Runnable>submit(
         () -> {
@@ -295,6 +300,9 @@ final class Reviser {
             return () -> done.accept(result);
           } catch (OutOfMemoryError e) {
             return () -> failed.accept("there is no memory for a copy of its state");
+          } catch (RuntimeException e) {
+            replica.requireDamage(e);
+            return () -> failed.accept(replica.damage());
           }
         },
         slot::takeBack);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.twinlane.engine.Ledger;
+import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.Observer;
@@ -149,6 +150,29 @@ class WrongStateTest {
     rig.quantity = () -> 100 ^ 1024;
     rig.tick(1, 0);
     assertThat(rig.sentQuantities).containsOnly(100L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedOutboxCostsItsReplicaAndNotTheWorker(boolean foundByAReport) {
+    long id = rig.tick(1, 0);
+    Replica spoiled = rig.replica;
+    Block block = spoiled.memory().retain();
+    for (long at = 0; at < spoiled.bytes(); at += Long.BYTES) {
+      if (block.get(at) == id && block.get(at - Long.BYTES) == 1) {
+        block.put(at - Long.BYTES, 1 << 30); // how many rows its table has
+      }
+    }
+    block.release();
+    if (foundByAReport) {
+      rig.outcome(Report.Type.REJECTED, 0, id);
+      rig.publish();
+    } else {
+      rig.fenced(rig.grant());
+    }
+    rig.tick(1, 0);
+    rig.runMs(20);
+    assertThat(rig.replica).isNotSameAs(spoiled);
   }
 
   private void beginUnderTheLatestRules() {

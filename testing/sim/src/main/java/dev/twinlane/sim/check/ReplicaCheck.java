@@ -13,6 +13,7 @@ import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.sim.Events;
 import dev.twinlane.sim.Juggler;
 import dev.twinlane.sim.Strategies;
+import dev.twinlane.state.Block;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Order;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.agrona.collections.Hashing;
 
@@ -56,6 +58,12 @@ public final class ReplicaCheck {
 
   private final Map<Site, Boolean> starved = new HashMap<>();
 
+  /** The last replica that was seen of each copy. It may have been freed since. */
+  private final Map<Copy, Replica> running = new HashMap<>();
+
+  /** The workers' lanes in which the next callback finds the heap full. */
+  private final Set<String> heapsToFill = new HashSet<>();
+
   ReplicaCheck(World world, Events events, OrderCheck orders, LogFacts facts) {
     this.world = world;
     this.facts = facts;
@@ -77,6 +85,37 @@ public final class ReplicaCheck {
   /** Has a site's workers lack the memory to load or change a replica, or have it again. */
   public void starve(Site site, boolean starving) {
     starved.put(site, starving);
+  }
+
+  /** Has the heap run out in a worker's lane, when a juggler has next decided on an order. */
+  public boolean fillHeap(String endpoint) {
+    return heapsToFill.add(endpoint);
+  }
+
+  /**
+   * Damages words that a replica uses, behind its back: its books, its outbox and its strategy's
+   * state. Returns false if it is not running.
+   */
+  public boolean damage(String endpoint, int strategy, RandomGenerator random) {
+    Replica replica = running.get(new Copy(endpoint, strategy));
+    if (replica == null || replica.isFilling()) {
+      return false;
+    }
+    Block block;
+    try {
+      block = replica.memory().retain();
+    } catch (IllegalStateException freed) {
+      return false;
+    }
+    int oneIn = 1 << random.nextInt(8);
+    for (long at = 0; at < replica.bytes(); at += Long.BYTES) {
+      if (block.get(at) != 0 && random.nextInt(oneIn) == 0) {
+        long bits = random.nextBoolean() ? 3L << random.nextInt(Long.SIZE) : random.nextLong();
+        block.put(at, block.get(at) ^ bits);
+      }
+    }
+    block.release();
+    return true;
   }
 
   /** Returns a replica that is still spoiled, or empty. */
@@ -102,7 +141,7 @@ public final class ReplicaCheck {
             events.count("no memory for a replica", 1);
             throw new OutOfMemoryError("the machine has no memory left");
           }
-          return Strategies.create(className);
+          return withHeap(Strategies.create(className), endpoint);
         };
       }
 
@@ -132,6 +171,9 @@ public final class ReplicaCheck {
 
       @Override
       public void onIntent(Replica replica, Order order) {
+        if (!replica.damage().isEmpty()) {
+          return; // Should this intent leave all the same, the check of what is sent finds it.
+        }
         orders.saved(endpoint, order);
         facts.limits().saved(order, replica.timeNs());
         facts.changes().saved(endpoint, order);
@@ -140,12 +182,27 @@ public final class ReplicaCheck {
 
       @Override
       public void onOutcome(Replica replica, Order order, Report.Type outcome) {
-        orders.concluded(endpoint, order, outcome);
+        if (replica.damage().isEmpty()) {
+          orders.concluded(endpoint, order, outcome);
+        }
       }
     };
   }
 
+  private Strategy withHeap(Strategy code, String endpoint) {
+    return code instanceof Juggler juggler
+        ? juggler.afterEachOrder(
+            () -> {
+              if (heapsToFill.remove(endpoint)) {
+                events.count("heap ran out in a callback");
+                throw new OutOfMemoryError("Java heap space");
+              }
+            })
+        : code;
+  }
+
   private void compare(String endpoint, Replica replica) {
+    running.put(new Copy(endpoint, replica.strategy()), replica);
     long position = replica.position();
     int strategy = replica.strategy();
     boolean planted = replica.fault().endsWith(Juggler.BUG_MESSAGE);
@@ -175,6 +232,9 @@ public final class ReplicaCheck {
       events.log(endpoint, "replica spoiled", "strategy", strategy, "at", position);
     }
     long mark = hasSpareWord ? memory.getLong(lastWord) : 0;
+    if (!replica.damage().isEmpty()) {
+      return;
+    }
     Copy name = new Copy(endpoint, strategy);
     noteHealing(name, new Seen(position, replica.deployment(), mark));
     if (mark != 0) {

@@ -79,7 +79,13 @@ final class TurnBatch implements Job {
     BacklogReader reader = task.reader;
     do {
       int step = (int) Math.max(1, Math.min(MOST_STEP_ENTRIES, STEP_NS / task.cost.entryNs()));
-      int entries = reader.replay(step, prefetcher);
+      int entries;
+      try {
+        entries = reader.replay(step, prefetcher);
+      } catch (RuntimeException e) {
+        task.replica.requireDamage(e);
+        return;
+      }
       long beganNs = clockNs;
       clockNs = replay.environment.nowNs();
       long stepNs = clockNs - beganNs;
