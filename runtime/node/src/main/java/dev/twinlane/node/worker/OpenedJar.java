@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * loaded. Only the loader's thread makes strategies.
  */
 final class OpenedJar {
-  /** Loading stops here, and leaves the rest for the garbage of callbacks. */
-  private static final int MOST_HEAP_PERCENT = 80;
-
   private final WorkerHooks hooks;
   private final Map<String, Function<String, Strategy>> loaded = new ConcurrentHashMap<>();
   private final Set<String> warmed = new HashSet<>();
@@ -72,7 +69,6 @@ final class OpenedJar {
   }
 
   Strategy createWarm(Deployment deployment, Map<String, DataSet> sets) {
-    hooks.requireHeapBelow(MOST_HEAP_PERCENT);
     String className = deployment.className();
     if (deployment.stateBytes() <= Warmup.MAX_STATE_BYTES && warmed.add(className)) {
       hooks.warm(deployment, new Artifacts(() -> create(className), sets));

@@ -11,6 +11,7 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.state.Memory;
@@ -38,6 +39,7 @@ final class ReplicaLoader implements Agent {
 
   private final Environment environment;
   private final WorkerSeat seat;
+  private final WorkerHooks hooks;
   private final Topology topology;
   private final Snapshots snapshots;
   private final ArtifactCache library;
@@ -54,6 +56,7 @@ final class ReplicaLoader implements Agent {
       Environment environment,
       Topology topology,
       WorkerSeat seat,
+      WorkerHooks hooks,
       Snapshots snapshots,
       ArtifactCache library,
       Background background,
@@ -63,6 +66,7 @@ final class ReplicaLoader implements Agent {
     this.starved = starved;
     this.environment = environment;
     this.seat = seat;
+    this.hooks = hooks;
     this.topology = topology;
     this.snapshots = snapshots;
     this.library = library;
@@ -334,6 +338,7 @@ final class ReplicaLoader implements Agent {
       }
       Strategy code = materials.code().get();
       hasCode = true;
+      HeapLimit.LOAD.require(hooks, code);
       Replica replica =
           build
               .restored

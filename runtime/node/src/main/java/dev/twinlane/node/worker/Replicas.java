@@ -79,6 +79,7 @@ final class Replicas implements Agent {
             environment,
             topology,
             seat,
+            hooks,
             snapshots,
             artifacts,
             background,

@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * it alone waits. It then works off its backlog.
  */
 final class Reviser {
-  /** It is below the share at which loading stops, so that no trial can hold up a rebuild. */
-  private static final int MOST_HEAP_PERCENT_FOR_NEWCOMERS = 70;
-
   final Prospects prospects = new Prospects();
 
   private final Environment environment;
@@ -117,7 +114,7 @@ final class Reviser {
         Replica.checkStarts(request.deployment(), code, materials.data());
       }
       if (isNew) {
-        hooks.requireHeapBelow(MOST_HEAP_PERCENT_FOR_NEWCOMERS);
+        HeapLimit.NEW_STRATEGY.require(hooks, code);
       }
       return () -> {
         prospects.hold(request.deployment().name(), isNew ? List.of(code) : List.of());
@@ -281,10 +278,28 @@ final class Reviser {
     slot.holdReplay();
     lend(
         slot,
-        () -> replica.rehearse(action, next, materials),
+        () -> rehearseWithinHeap(replica, action, next, materials),
         ended,
         problem -> ended.accept(Replica.Rehearsal.failed(problem)));
     return true;
+  }
+
+  /** Only a rehearsal runs {@code declare}, which may fill fields according to a parameter. */
+  private Replica.Rehearsal rehearseWithinHeap(
+      Replica replica, Entry.Change.Action action, Deployment next, Artifacts materials) {
+    List<Strategy> last = new ArrayList<>();
+    Supplier<Strategy> maker =
+        () -> {
+          last.clear();
+          last.add(materials.code().get());
+          return last.get(0);
+        };
+    Replica.Rehearsal outcome =
+        replica.rehearse(action, next, new Artifacts(maker, materials.data()));
+    if (!next.retired() && !next.code().equals(replica.deployment().code())) {
+      last.forEach(code -> HeapLimit.NEW_CODE.require(hooks, code));
+    }
+    return outcome;
   }
 
   /** One strategy's lack of memory must not stop the worker's others. */
@@ -299,7 +314,7 @@ final class Reviser {
             T result = work.get();
             return () -> done.accept(result);
           } catch (OutOfMemoryError e) {
-            return () -> failed.accept("there is no memory for a copy of its state");
+            return () -> failed.accept("there is no memory for it: " + e.getMessage());
           } catch (RuntimeException e) {
             replica.requireDamage(e);
             return () -> failed.accept(replica.damage());

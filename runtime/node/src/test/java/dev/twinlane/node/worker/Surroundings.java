@@ -14,6 +14,7 @@ import dev.twinlane.fakes.Observer;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
@@ -23,6 +24,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.link.Confirmation;
 import dev.twinlane.node.link.Control;
 import dev.twinlane.node.link.JarClient;
@@ -91,6 +93,9 @@ final class Surroundings {
   /** The position of the last order to rebuild, or 0. */
   long rebuild;
 
+  /** How full the worker finds its heap. */
+  int heapPercent;
+
   boolean renewing = true;
   Control.Role role = Control.Role.HOST;
 
@@ -123,6 +128,7 @@ final class Surroundings {
   private long agreedHash;
   private Link orderLink;
   private Link control;
+  private int askers;
   private long applicant;
   private long holder;
   private long epoch;
@@ -230,6 +236,28 @@ final class Surroundings {
     agreed = checkpoint;
     agreedHash = replica.hash();
     publish();
+  }
+
+  /** Returns the worker's answer to an operator. */
+  AdminMessage ask(AdminMessage question) {
+    List<AdminMessage> answers = new ArrayList<>();
+    LinkHandler asker =
+        new LinkHandler() {
+          @Override
+          public void onOpen(Link link) {
+            AdminMessage.CODEC.send(link, question);
+          }
+
+          @Override
+          public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+            answers.add(AdminMessage.CODEC.decode(buffer, offset, length));
+          }
+        };
+    world.<Agent>start(
+        Names.endpoint(Names.OPERATOR, askers++),
+        env -> new Dialer(env, WORKER + "/0", AdminMessage.SERVICE, asker)::poll);
+    world.runUntil(() -> !answers.isEmpty(), World.SECOND_NS);
+    return answers.get(0);
   }
 
   Order intent(long id) {
@@ -351,6 +379,13 @@ final class Surroundings {
   private final class Hooks implements WorkerHooks {
     @Override
     public void warm(Deployment deployment, Artifacts materials) {}
+
+    @Override
+    public void requireHeapBelow(int percent) {
+      if (heapPercent > percent) {
+        throw new OutOfMemoryError("the heap is full");
+      }
+    }
 
     @Override
     public Function<String, Strategy> load(byte[] jar) {

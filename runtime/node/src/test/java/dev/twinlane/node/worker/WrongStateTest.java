@@ -192,21 +192,7 @@ class WrongStateTest {
   @MethodSource("questions")
   void noAnswerThatAFlippedBitHasTouchedLeaves(AdminMessage question) {
     rig.tick(1, 0);
-    List<AdminMessage> answers = new ArrayList<>();
-    FakeEndpoint<Asker> operator =
-        rig.world.start(
-            Names.OPERATOR,
-            env ->
-                new Asker(
-                    new Dialer(
-                        env,
-                        Surroundings.WORKER + "/0",
-                        AdminMessage.SERVICE,
-                        (link, buffer, offset, length) ->
-                            answers.add(AdminMessage.CODEC.decode(buffer, offset, length)))));
-    rig.runMs(50);
-    operator.call(asker -> AdminMessage.CODEC.send(asker.dialer.link(), question));
-    rig.runMs(50);
+    assertThat(rig.ask(question)).matches(WrongStateTest::showsAReplica);
     Memory memory = rig.replica.memory();
     Block block = memory.retain();
     long head = Ledger.tailOffset(rig.replica.deployment()) - rig.replica.deployment().stateBytes();
@@ -214,17 +200,7 @@ class WrongStateTest {
       block.put(at, block.get(at) ^ (1 << 4));
     }
     block.release();
-    operator.call(asker -> AdminMessage.CODEC.send(asker.dialer.link(), question));
-    rig.runMs(50);
-
-    assertThat(answers).map(WrongStateTest::showsAReplica).containsExactly(true, false);
-  }
-
-  private record Asker(Dialer dialer) implements Agent {
-    @Override
-    public long poll(long nowNs) {
-      return dialer.poll(nowNs);
-    }
+    assertThat(showsAReplica(rig.ask(question))).isFalse();
   }
 
   private static boolean showsAReplica(AdminMessage answer) {

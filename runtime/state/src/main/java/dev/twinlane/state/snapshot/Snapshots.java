@@ -85,6 +85,11 @@ public final class Snapshots implements Agent {
     }
   }
 
+  /** A read-back holds for so many times as long as it took. */
+  private static final int READ_BACK_HOLDS_FOR = 10;
+
+  private static final long UNDER_WAY = Long.MAX_VALUE;
+
   private final SnapshotContext context;
   private final Listener listener;
   private final Map<Integer, SnapshotAccount> accounts = new TreeMap<>();
@@ -93,6 +98,8 @@ public final class Snapshots implements Agent {
   private final Fetcher fetcher;
   private final FetchServer server;
   private final SnapshotSchedule schedule;
+  private long readBackAskedNs;
+  private long readBackHoldsNs = Long.MIN_VALUE;
 
   public Snapshots(Environment environment, Config config, Listener listener) {
     Rehearsal.require();
@@ -234,10 +241,21 @@ public final class Snapshots implements Agent {
     }
   }
 
-  /** Has the snapshots of every tracked strategy read back. */
+  /**
+   * Has the snapshots of every tracked strategy read back. That may take longer than a command
+   * waits, so a repeat neither restarts it, nor starts it again soon after.
+   */
   public void readBack() {
-    accounts.values().forEach(account -> account.doubted = true);
-    context.wakeNs = 0;
+    if (context.nowNs() >= readBackHoldsNs) {
+      readBackAskedNs = context.nowNs();
+      readBackHoldsNs = UNDER_WAY;
+      accounts.values().forEach(account -> account.doubted = true);
+      context.wakeNs = 0;
+    }
+  }
+
+  private int unread() {
+    return (int) accounts.values().stream().filter(SnapshotAccount::isUnread).count();
   }
 
   /** Returns what has been done since the process started. */
@@ -247,7 +265,7 @@ public final class Snapshots implements Agent {
         context.fetched,
         context.bytesWritten,
         schedule.pending(context.nowNs()),
-        (int) accounts.values().stream().filter(SnapshotAccount::isUnread).count(),
+        unread(),
         context.longestStallNs);
   }
 
@@ -278,6 +296,9 @@ public final class Snapshots implements Agent {
       context.worked(startNs);
       context.wakeNs = wakeNs;
       tellOwner();
+      if (readBackHoldsNs == UNDER_WAY && unread() == 0) {
+        readBackHoldsNs = nowNs + READ_BACK_HOLDS_FOR * (nowNs - readBackAskedNs);
+      }
     }
     return context.wakeNs;
   }

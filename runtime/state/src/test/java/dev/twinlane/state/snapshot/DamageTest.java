@@ -128,6 +128,20 @@ final class DamageTest {
   }
 
   @Test
+  void readingBackIsNotBegunAgainByARepeatThatFollowsAtOnce() {
+    FakeEndpoint<Owner> north = twins.startTrusting(NORTH, 1000, 2000);
+    Snapshots snapshots = north.agent().snapshots;
+    north.call(owner -> snapshots.readBack());
+    twins.world.runUntil(() -> snapshots.counts().unread() == 0, LIMIT_NS);
+    north.call(owner -> {});
+    north.call(owner -> snapshots.readBack());
+    assertThat(snapshots.counts().unread()).isZero();
+    twins.world.runFor(LIMIT_NS);
+    north.call(owner -> snapshots.readBack());
+    assertThat(snapshots.counts().unread()).isOne();
+  }
+
+  @Test
   void snapshotIntoALostFileIsWhole() throws IOException {
     FakeEndpoint<Owner> north = twins.startWith(NORTH, 1000, 2000);
     north.disk().delete(SLOT_A);

@@ -1,0 +1,33 @@
+package dev.twinlane.node.worker;
+
+import dev.twinlane.api.Strategy;
+import dev.twinlane.node.WorkerHooks;
+import java.lang.ref.Reference;
+
+/**
+ * How full the heap may be with one more instance of a strategy's code. Each leaves room for the
+ * next, so what was admitted can be changed and loaded again. A change that is logged has no limit,
+ * since its replica would stand still.
+ */
+enum HeapLimit {
+  NEW_STRATEGY(70),
+  /** A trial of new code, parameters or data, beside the instance that runs. */
+  NEW_CODE(80),
+  /** The rest is for the garbage of callbacks. */
+  LOAD(90);
+
+  private final int percent;
+
+  HeapLimit(int percent) {
+    this.percent = percent;
+  }
+
+  /** Throws {@link OutOfMemoryError} if the heap is fuller while it holds {@code code}. */
+  void require(WorkerHooks hooks, Strategy code) {
+    try {
+      hooks.requireHeapBelow(percent);
+    } finally {
+      Reference.reachabilityFence(code);
+    }
+  }
+}
