@@ -4,7 +4,6 @@ import dev.twinlane.api.Prices;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.node.link.DataMessage;
-import dev.twinlane.sim.check.LogFacts;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
@@ -33,14 +32,34 @@ final class ChangeFaults {
     return List.of(new Fault(CHANGE, this::strike), new Fault("reduce-only", this::reduceOnly));
   }
 
+  boolean mayChange(int strategy) {
+    return stage.checks.facts().epoch(strategy) != 0
+        && !latest(strategy).retired()
+        && !busy.contains(strategy);
+  }
+
+  /** Changes a strategy no more, but resumes it whenever a wrong order has paused it. */
+  void resumeWhenContradicted(int strategy) {
+    busy.add(strategy);
+    watch(strategy, 0);
+  }
+
+  private void watch(int strategy, long resumedAt) {
+    if (stage.checks.replicas().contradictedAt(strategy) <= resumedAt) {
+      stage.world.after(stage.plan.timeoutNs(), () -> watch(strategy, resumedAt));
+      return;
+    }
+    stage.events.count("wrong order booked, and its strategy resumed");
+    int lane = latest(strategy).lane();
+    steer(strategy, Action.RESUME, () -> watch(strategy, stage.checks.facts().position(lane)));
+  }
+
   private boolean strike(FakeNode node, long durationNs) {
     int strategy = dice.pick(stage.plan.deployments()).strategy();
-    LogFacts facts = stage.checks.facts();
-    if (facts.epoch(strategy) == 0
-        || facts.changes().latest(strategy).retired()
-        || !busy.add(strategy)) {
+    if (!mayChange(strategy)) {
       return false;
     }
+    busy.add(strategy);
     Runnable ended = stage.begin();
     Runnable done =
         () -> {

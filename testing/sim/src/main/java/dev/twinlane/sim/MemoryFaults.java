@@ -8,14 +8,18 @@ import dev.twinlane.wire.Deployment;
 import java.util.List;
 import java.util.function.BiPredicate;
 
-/** Workers whose memory runs out, or is damaged. No wrong order may come of either. */
+/** Workers whose memory runs out, or goes wrong. Only a flip that no check can see may send a wrong order. */
 final class MemoryFaults {
   private final Stage stage;
   private final Dice dice;
   private final LossBudget budget;
   private final ReplicaCheck replicas;
+  private final OperatorFaults operator;
+  private final ChangeFaults changes;
 
-  MemoryFaults(Stage stage, LossBudget budget) {
+  MemoryFaults(Stage stage, LossBudget budget, OperatorFaults operator, ChangeFaults changes) {
+    this.operator = operator;
+    this.changes = changes;
     this.stage = stage;
     this.budget = budget;
     dice = stage.dice;
@@ -28,7 +32,8 @@ final class MemoryFaults {
         new Fault(
             "heap full in a callback",
             (node, unused) -> spoil(node, (lane, any) -> replicas.fillHeap(lane))),
-        new Fault("damaged words", (node, unused) -> spoil(node, this::damage)));
+        new Fault("damaged words", (node, unused) -> spoil(node, this::damage)),
+        new Fault("divergence that changes orders", this::mislead));
   }
 
   /** Both sites may be short at once, as they hold the same strategies. */
@@ -36,6 +41,19 @@ final class MemoryFaults {
     Site site = stage.siteNear(node);
     replicas.starve(site, true);
     return stage.mendAfter(durationNs, "lack of memory", () -> replicas.starve(site, false));
+  }
+
+  private boolean mislead(FakeNode node, long durationNs) {
+    Deployment deployment = dice.pick(stage.plan.deployments());
+    int strategy = deployment.strategy();
+    boolean struck =
+        stage.checks.facts().changes().latest(strategy).className().equals("juggler")
+            && changes.mayChange(strategy)
+            && operator.spoil(node, deployment, replicas::mislead);
+    if (struck) {
+      changes.resumeWhenContradicted(strategy);
+    }
+    return struck;
   }
 
   private boolean damage(String endpoint, int strategy) {

@@ -62,7 +62,8 @@ final class Nemesis {
     all.addAll(diskFaults.all());
     all.addAll(operatorFaults.all());
     all.addAll(new MachineFaults(stage, budget).all());
-    all.addAll(new ChangeFaults(stage).all());
+    ChangeFaults changeFaults = new ChangeFaults(stage);
+    all.addAll(changeFaults.all());
     all.addAll(new HaltFaults(stage).all());
     if (dice.oneIn(4)) {
       enabled.add(named(all, HaltFaults.HALT));
@@ -96,7 +97,7 @@ final class Nemesis {
     }
     // By the seed alone, so that the other seeds draw what they would without these faults.
     if (Math.floorMod(stage.plan.exchange().seed(), 4) == 0) {
-      enabled.addAll(new MemoryFaults(stage, budget).all());
+      enabled.addAll(new MemoryFaults(stage, budget, operatorFaults, changeFaults).all());
     }
     boolean membersOnly = dice.oneIn(3);
     targets =

@@ -99,9 +99,17 @@ final class OperatorFaults {
     }
   }
 
-  /** A spoiled replica takes spoiled snapshots, so its worker's data counts as lost. */
   private boolean spoil(FakeNode node, long durationNs) {
-    Deployment deployment = dice.pick(stage.plan.deployments());
+    return spoil(node, dice.pick(stage.plan.deployments()), stage.checks.replicas()::plant);
+  }
+
+  /** A way to spoil a replica. {@code cured} runs once it is right again. */
+  interface Spoiler {
+    void spoil(String endpoint, int strategy, Runnable cured);
+  }
+
+  /** A spoiled replica takes spoiled snapshots, so its worker's data counts as lost. */
+  boolean spoil(FakeNode node, Deployment deployment, Spoiler spoiler) {
     Site site = stage.siteNear(node);
     String name = Names.worker(site, stage.checks.facts().host(deployment.strategy()));
     List<FakeNode> worker = List.of(stage.world.node(name));
@@ -111,7 +119,7 @@ final class OperatorFaults {
     budget.pin(worker, true);
     upsets[deployment.strategy()]++;
     String endpoint = Names.endpoint(name, deployment.lane());
-    stage.checks.replicas().plant(endpoint, deployment.strategy(), () -> budget.pin(worker, false));
+    spoiler.spoil(endpoint, deployment.strategy(), () -> budget.pin(worker, false));
     return true;
   }
 

@@ -35,6 +35,21 @@ public final class OrderCheck implements Observer {
     return waits;
   }
 
+  /**
+   * One of a strategy's replicas now makes other orders than its twin, and may send them. From here
+   * on its orders are held only to their epochs and their order, and to its positions at the end.
+   */
+  void mislead(int strategy) {
+    Book book = book(strategy);
+    book.misled = true;
+    book.intents.clear();
+    book.outcomes = 0;
+  }
+
+  boolean isMisled(int strategy) {
+    return book(strategy).misled;
+  }
+
   /** A replica saved an intent. Whoever gets to a position first has seen all before it. */
   public void saved(String endpoint, Order order) {
     TreeMap<Long, Intent> intents = book(order.strategy).intents;
@@ -79,6 +94,10 @@ public final class OrderCheck implements Observer {
 
   /** An emitter sends an order. Returns how old it may be. */
   long sending(String endpoint, long epoch, Order order) {
+    facts.halts().sending(endpoint, order);
+    if (isMisled(order.strategy)) {
+      return order.linked ? Order.NEVER_EXPIRES : order.maxAgeNs;
+    }
     Intent intent = find(endpoint, order);
     if (intent.sentEpoch == epoch || intent.outcome != null) {
       throw violation("P2:", endpoint, "sends", describe(order), "again or after its outcome");
@@ -86,7 +105,6 @@ public final class OrderCheck implements Observer {
     if (intent.sentEpoch != 0) {
       events.count("order sent again in a later epoch");
     }
-    facts.halts().sending(endpoint, order);
     intent.sentEpoch = epoch;
     return intent.first == intent ? intent.order.maxAgeNs : Order.NEVER_EXPIRES;
   }
@@ -109,7 +127,7 @@ public final class OrderCheck implements Observer {
     events.log(Names.EXCHANGE, "order " + result.label(), describe(order), site, "epoch", epoch);
     requireGrant(site, order.strategy, epoch);
     Book book = book(order.strategy);
-    Intent intent = find(Names.EXCHANGE, order);
+    Intent intent = book.misled ? new Intent(order, null) : find(Names.EXCHANGE, order);
     if ((result == Result.STALE_EPOCH) != (epoch < book.epoch) || epoch > book.epoch) {
       throw violation("P2: an order of epoch", epoch, "is", result, "in epoch", book.epoch);
     } else if (result == Result.STALE_EPOCH) {
@@ -118,6 +136,9 @@ public final class OrderCheck implements Observer {
       throw violation("P2:", describe(order), "reached the exchange twice");
     } else if (order.id < book.lastTakenId) {
       throw violation("P3:", describe(order), "is out of order");
+    } else if (book.misled) {
+      book.lastTakenId = result == Result.TOO_LATE ? book.lastTakenId : order.id;
+      return;
     } else if (cameTooLate(intent, order, timeNs, result)) {
       return;
     } else if (intent.outcome != null) {
@@ -253,6 +274,7 @@ public final class OrderCheck implements Observer {
     long lastTakenId;
     long talliedAfter;
     int outcomes;
+    boolean misled;
   }
 
   private static final class Intent {

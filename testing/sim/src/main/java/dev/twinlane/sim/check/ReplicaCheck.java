@@ -53,6 +53,7 @@ public final class ReplicaCheck {
   private final Map<List<Long>, Long> healedAt = new HashMap<>();
 
   private final Set<Copy> spoiled = new LinkedHashSet<>();
+  private final Map<Integer, Long> contradictedAt = new HashMap<>();
   private final List<Plant> plants = new ArrayList<>();
   private final Map<List<Object>, Long> slowings = new HashMap<>();
 
@@ -74,7 +75,17 @@ public final class ReplicaCheck {
 
   /** Spoils a replica at its next checkpoint; {@code cured} runs once it is right again. */
   public void plant(String endpoint, int strategy, Runnable cured) {
-    plants.add(new Plant(endpoint, strategy, cured));
+    plants.add(new Plant(endpoint, strategy, false, cured));
+  }
+
+  /** Likewise for a juggler, and in a way that changes its orders and that no checksum sees. */
+  public void mislead(String endpoint, int strategy, Runnable cured) {
+    plants.add(new Plant(endpoint, strategy, true, cured));
+  }
+
+  /** Returns the last checkpoint at which a sound replica was contradicted by a report, or 0. */
+  public long contradictedAt(int strategy) {
+    return contradictedAt.getOrDefault(strategy, 0L);
   }
 
   /** Makes each of a replica's entries take so long. Zero restores its speed. */
@@ -171,7 +182,7 @@ public final class ReplicaCheck {
 
       @Override
       public void onIntent(Replica replica, Order order) {
-        if (!replica.damage().isEmpty()) {
+        if (!isFollowed(replica)) {
           return; // Should this intent leave all the same, the check of what is sent finds it.
         }
         orders.saved(endpoint, order);
@@ -182,7 +193,7 @@ public final class ReplicaCheck {
 
       @Override
       public void onOutcome(Replica replica, Order order, Report.Type outcome) {
-        if (replica.damage().isEmpty()) {
+        if (isFollowed(replica)) {
           orders.concluded(endpoint, order, outcome);
         }
       }
@@ -201,6 +212,10 @@ public final class ReplicaCheck {
         : code;
   }
 
+  private boolean isFollowed(Replica replica) {
+    return replica.damage().isEmpty() && !orders.isMisled(replica.strategy());
+  }
+
   private void compare(String endpoint, Replica replica) {
     running.put(new Copy(endpoint, replica.strategy()), replica);
     long position = replica.position();
@@ -208,7 +223,9 @@ public final class ReplicaCheck {
     boolean planted = replica.fault().endsWith(Juggler.BUG_MESSAGE);
     events.count("checkpoint of a faulted replica", planted ? 1 : 0);
     facts.changes().reached(endpoint, replica);
-    String problem = replica.contradiction() + (planted ? "" : replica.fault());
+    String problem =
+        (orders.isMisled(strategy) ? "" : replica.contradiction())
+            + (planted ? "" : replica.fault());
     if (!problem.isEmpty()) {
       throw violation(endpoint, "strategy", strategy, "gave up:", problem);
     }
@@ -229,6 +246,11 @@ public final class ReplicaCheck {
       if (hasSpareWord) {
         memory.putLong(lastWord, position);
       }
+      if (plant.misleads) {
+        orders.mislead(strategy);
+        long dice = lastWord + Long.BYTES - (replica.deployment().stateBytes() & -Long.BYTES);
+        memory.putLong(dice, ~memory.getLong(dice));
+      }
       events.log(endpoint, "replica spoiled", "strategy", strategy, "at", position);
     }
     long mark = hasSpareWord ? memory.getLong(lastWord) : 0;
@@ -247,6 +269,9 @@ public final class ReplicaCheck {
       return;
     }
     spoiled.remove(name);
+    if (!replica.contradiction().isEmpty()) {
+      contradictedAt.merge(strategy, position, Math::max);
+    }
     Long other = hashes.putIfAbsent(List.of((long) strategy, position), replica.hash());
     if (other != null && other != replica.hash()) {
       throw violation("P4:", endpoint, "has another hash for strategy", strategy, "at", position);
@@ -292,10 +317,12 @@ public final class ReplicaCheck {
   private static final class Plant {
     final String endpoint;
     final int strategy;
+    final boolean misleads;
     final Runnable cured;
     long position;
 
-    Plant(String endpoint, int strategy, Runnable cured) {
+    Plant(String endpoint, int strategy, boolean misleads, Runnable cured) {
+      this.misleads = misleads;
       this.endpoint = endpoint;
       this.strategy = strategy;
       this.cured = cured;
