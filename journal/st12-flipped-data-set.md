@@ -4,10 +4,10 @@ Found by the review before this round. Both readers ended as "not deterministic"
 
 **Cause.** A loaded data set was never checked again, so each rebuild read the same damage.
 
-**Fix.** Data sets have [parity](st1-flipped-bit.md) as state does, and are scanned against their hash before a suspect replica is rebuilt. A damaged copy spoils its readers, and is fetched again.
+**Fix.** Data sets have [checksums](st1-flipped-bit.md) as state does, and are scanned against their hash before a suspect replica is rebuilt. A damaged copy spoils its readers, and is fetched again.
 
-**Test.** `FetchingTest.damagedDataSetSpoilsItsReadersAndIsFetchedAgain`, which fails with the parity check taken out.
+**Test.** `FetchingTest.damagedDataSetSpoilsItsReadersAndIsFetchedAgain`, which fails with the check taken out.
 
 **Rerun.** `flipped-bit-in-a-data-set.sh` exits with 0.
 
-**Cost.** 1.6% more memory, and room for two copies until the last reader of the damaged one is gone.
+**Cost.** An eighth more memory, and room for two copies until the last reader of the damaged one is gone.

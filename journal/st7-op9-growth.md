@@ -11,4 +11,4 @@ two commands at once. A further data set is counted once the workers have loaded
 
 **Rerun.** `growth-beyond-memory.sh` and `state-beyond-room.sh` exit with 0. On real processes, an `attach` of 100 MB with about 40 MB of room left passed before, and is now refused.
 
-**Cost.** A reservation lasts for up to a minute after a dry run or a refused command, and can refuse another change meanwhile. A refused data set takes its room for two minutes. One that replaces another of its name is held only to what the machine has. A field in wire version 3.
+**Cost.** A reservation lasts for up to a minute after a dry run or a refused command, and can refuse another change meanwhile. A refused data set takes its room for two minutes. A field in wire version 3.

@@ -11,4 +11,7 @@ strategy's start can be continued, and then raises an alarm. A replica built wit
 **Tests:** `LoneStateScriptsTest.siteThatWasGoneDoesNotCopy...` and `divergenceThatAReturningSiteFindsIsMended` are the review's cases. Both fail on the code before the fix, on three seeds of three, and pass.
 
 **Cost:** a site that returns replays the log that it missed, where it used to fetch a recent snapshot, so its strategies are longer without a standby. The header's mark has a new value, 2, which earlier releases read as untrusted.
-Where no evidence is left only the worker's alarm says so; the status does not.
+
+**Where no evidence is left.** At first only the worker's alarm said so. The worker now has the lane log `LoneStateCopied` before it builds the replica, so the mark outlasts every restart.
+The status, `show`, the metrics and the dashboard show it as `copied`. No later comparison can check the past, so it stays until the strategy is retired, and raises no alert.
+`statusNamesAStateThatNoTwinHasChecked` failed before this, and passes. It was not run on real processes. Such a load now needs a leader in its lane.

@@ -29,5 +29,4 @@ stops for lack of room fails the seed.
 Of seeds 1 to 7,000, one still fails. In 5548 a site's syncs take 0.9 s for good, and a witness quota of 68 KiB holds less log than gathers meanwhile. Orders expire, and the status says to give
 the witness more room, which the simulated operator cannot do.
 
-**Cost.** A seed takes about twice as long. The history is not read back from the files in seeds in which both archives ailed. Memory still never runs out in a random seed, and a planted
-divergence still changes no order.
+**Cost.** A seed takes about twice as long. The history is not read back from the files in seeds in which both archives ailed. Faults of memory have [their own page](ts3-memory-in-the-seeds.md).

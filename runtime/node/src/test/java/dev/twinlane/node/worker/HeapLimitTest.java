@@ -53,6 +53,6 @@ class HeapLimitTest {
                 rig.replica.deployment().with(edit),
                 Optional.of(Entry.Change.Action.REVISE),
                 AdminMessage.Prepare.Scrutiny.LOAD));
-    return ((AdminMessage.Rehearsed) answer).rehearsal().problem();
+    return ((AdminMessage.Rehearsed) answer).outcome().problem();
   }
 }
