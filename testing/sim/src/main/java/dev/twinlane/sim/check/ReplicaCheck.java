@@ -80,7 +80,10 @@ public final class ReplicaCheck {
 
   /** Likewise for a juggler, and in a way that changes its orders and that no checksum sees. */
   public void mislead(String endpoint, int strategy, Runnable cured) {
-    plants.add(new Plant(endpoint, strategy, true, cured));
+    Plant plant = new Plant(endpoint, strategy, true, cured);
+    // An earlier change could drop the marked word and keep the harm.
+    plant.earliest = facts.position(Names.laneOf(endpoint));
+    plants.add(plant);
   }
 
   /** Returns the last checkpoint at which a sound replica was contradicted by a report, or 0. */
@@ -232,6 +235,7 @@ public final class ReplicaCheck {
     Plant plant =
         plants.stream()
             .filter(p -> p.endpoint.equals(endpoint) && p.strategy == strategy)
+            .filter(p -> p.position != 0 || position >= p.earliest)
             .findAny()
             .orElse(null);
     Memory memory = replica.memory();
@@ -319,6 +323,7 @@ public final class ReplicaCheck {
     final int strategy;
     final boolean misleads;
     final Runnable cured;
+    long earliest;
     long position;
 
     Plant(String endpoint, int strategy, boolean misleads, Runnable cured) {
