@@ -8,7 +8,10 @@ import dev.twinlane.wire.Deployment;
 import java.util.List;
 import java.util.function.BiPredicate;
 
-/** Workers whose memory runs out, or goes wrong. Only a flip that no check can see may send a wrong order. */
+/**
+ * Workers whose memory runs out, or goes wrong. Only a flip that no check can see may send a wrong
+ * order.
+ */
 final class MemoryFaults {
   private final Stage stage;
   private final Dice dice;
