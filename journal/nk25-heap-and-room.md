@@ -10,7 +10,7 @@ Only a data set's name was compared with those in force.
 New code, parameters or data may fill 80% in the dry run, and a load 90%. A logged change has no limit.
 A data set is new by its hash. A worker counts the sets in force or those that its prepared changes would leave, whichever are larger.
 
-**Test.** `HeapLimitTest`, `GrowthTest`, `ChangeScriptsTest.dataSetThatIsToReplaceAnotherCountsInItsPlace`, and `WorkersMemoryTest` on real processes. The first three fail with the old checks put back.
+**Test.** `HeapLimitTest`, `GrowthTest`, `ChangeScriptsTest.dataSetThatIsToReplaceAnotherCountsInItsPlace`, and `WorkersMemoryTest` on real processes. Each fails with the old checks put back. In the last, all 20 strategies were then deployed on a heap too small for them.
 
 **Rerun.** `NK25.sh` exits with 0.
 

@@ -4,6 +4,6 @@ A lead from reading the code. The order was an entry of the log, so it failed ju
 
 **Fix.** If the log does not take the order in time, the command gives it to the workers, and says so.
 
-**Test.** `WorkersMemoryTest.aLargeStateGrowsAndIsSavedWithBothLogNodesDown`, on real processes. @MUT@
+**Test.** `WorkersMemoryTest.aLargeStateGrowsAndIsSavedWithBothLogNodesDown`, on real processes. Without the fix, the command exits with 1 there.
 
 **Cost.** The command first waits out its timeout. Such an order is in the desk's record of actions, and not in the log.

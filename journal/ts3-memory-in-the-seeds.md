@@ -14,6 +14,6 @@ Found by the review before this round. Memory never ran out, and a planted diver
 **What they found.** A damaged word of the engine's own tables threw outside a callback, and stopped the whole worker. It now costs only its replica.
 `WrongStateTest.damagedOutboxCostsItsReplicaAndNotTheWorker` keeps that. It fails without the fix.
 
-@SEEDS@
+Of seeds 1 to 2,000, 498 have these faults, and all of those held. In 101 a juggler was to be misled, and in 12 the sound replicas were contradicted and the strategy was resumed.
 
 **Not covered.** A data set always finds memory. The single intents of a strategy that was misled are not followed.

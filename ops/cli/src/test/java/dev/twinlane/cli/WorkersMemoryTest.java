@@ -42,6 +42,8 @@ public class Counter implements Strategy {
 }
 """;
 
+  private static final int TRUST_AT = 40;
+
   @TempDir Path directory;
 
   @Test
@@ -110,6 +112,10 @@ public class Counter implements Strategy {
       cluster.run("snapshot north").succeeded();
       awaitSnapshots(1);
       Path slot = snapshots().get(0);
+      // Marking a snapshot as trusted looks at its file too.
+      while (Files.readAllBytes(slot)[TRUST_AT] == 0) {
+        Thread.sleep(100);
+      }
       Files.delete(slot);
 
       cluster.run("maintenance begin south.worker1").succeeded();
