@@ -7,7 +7,7 @@ Found by the tester of the operator's tools. North's snapshot files were lost or
 **Fix.** Before a worker goes, its twin reads both slots of each strategy back, and the command waits until the log has the result. A donor reads its slots back after a second fetch.
 A slot that is found lost is written again at once. A slot's header is read before the file is updated or marked.
 
-**Test.** `DamageTest` and `WorkersMemoryTest.maintenanceOfAWorkerHasItsTwinFindAndMendLostSnapshots`. `DamageTest` fails with the read-back or the donor's check taken out.
+**Test.** `DamageTest` and `WorkersMemoryTest.maintenanceOfAWorkerHasItsTwinFindAndMendLostSnapshots`. Both fail with the read-back taken out, and the first also without the donor's check.
 
 **Rerun.** `NO20.py` exits with 0 for files that are gone, and for files that have rotted.
 

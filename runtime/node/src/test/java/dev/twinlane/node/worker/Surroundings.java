@@ -253,9 +253,9 @@ final class Surroundings {
             answers.add(AdminMessage.CODEC.decode(buffer, offset, length));
           }
         };
-    world.<Agent>start(
+    world.start(
         Names.endpoint(Names.OPERATOR, askers++),
-        env -> new Dialer(env, WORKER + "/0", AdminMessage.SERVICE, asker)::poll);
+        env -> new Dialer(env, WORKER + "/0", AdminMessage.SERVICE, asker));
     world.runUntil(() -> !answers.isEmpty(), World.SECOND_NS);
     return answers.get(0);
   }
