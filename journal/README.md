@@ -124,6 +124,14 @@ so it may name classes and figures that have since changed. [The manual](../READ
 
 Each tells how the bug showed, who found it, its cause, the fix, its test and its cost. The reviews and the testers were models.
 
+- [AR1, AR2: a retired strategy's position was dropped unseen, or could not be corrected](ar1-ar2-retired-positions.md)
+- [AR3, AR4: `maintenance` trusted archived segments that were rotten or gone](ar3-ar4-archived-segments.md)
+- [AR5: an archive with slow syncs failed for good](ar5-slow-archive.md)
+- [AR6: an empty `last` cell traded the old price again](ar6-empty-last-price.md)
+- [AR7: the exchange stopped when its archive was full or failed](ar7-exchange-archive-fails.md)
+- [AR8: a second `rollback` undid a later setting](ar8-second-rollback.md)
+- [COPY: a change that copied a large state let intents expire](copy-stopped-both-twins.md)
+- [D8: a witness that was vouched for while behind elected a site that lacked commits](d8-vouch-while-behind.md)
 - [DB1: one halt hid another](db1-one-halt-hid-another.md)
 - [DB3 to DB6: the dashboard misled](db3-db6-the-page-misled.md)
 - [EM1, TS4: both sites traded in a split](em1-both-sites-in-a-split.md)
@@ -143,6 +151,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [G5: commands sent the operator's secret to a revoked certificate](g5-revoked-desk.md)
 - [G6: a late mount left the node down](g6-late-mount.md)
 - [K1: one strategy traded with another's size](k1-shared-statics.md)
+- [K2: patterns that read nothing, and texts that multiply, escaped the budgets](k2-patterns-and-texts.md)
 - [K2: runaway code inside a library call hung the lane](k2-unmetered-libraries.md)
 - [K3, ST6: a full heap became a strategy's fault](k3-st6-machine-errors.md)
 - [K4: state in a lambda's captured array passed the check](k4-state-behind-lambdas.md)
@@ -156,6 +165,8 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [L6: a lost segment file let uncommitted batches through](l6-lost-segment-file.md)
 - [L7: a log that was not yet read back passed for sound](l7-unread-log.md)
 - [L8: `vouch` took a disk that was known to be bad](l8-vouch-for-a-bad-disk.md)
+- [LD1: after the close, books that lacked their last reports passed for whole](ld1-close-without-reports.md)
+- [LD2: `replay` failed when a running node moved a segment](ld2-replay-of-a-live-log.md)
 - [NA1: an export passed for whole while its lane was late](na1-export-behind-the-exchange.md)
 - [NA2: six more market files gave false fills](na2-more-market-layouts.md)
 - [NA3: `strategies` gave a profit at a frozen price, unmarked](na3-frozen-profit.md)
@@ -167,6 +178,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NC6: both sites traded in a split that left no lane with both log nodes](nc6-split-with-no-whole-lane.md)
 - [NC12, NC15: in a split, the choice passed to a site that was far behind](nc12-nc15-choice-and-backlog.md)
 - [NC14: an export passed for whole while the exchange was unheard](nc14-exchange-unheard.md)
+- [NC20: a site that is handed over steps in, against C10](nc20-handover-answer.md)
 - [NK1, NK2: after an outage, reports overtook the backlog of ticks](nk1-reports-overtook-ticks.md)
 - [NK3: a ticker of digits bought another company's shares](nk3-digits-as-rank.md)
 - [NK4: two routes answered 200 and did nothing](nk4-routes-that-did-nothing.md)
@@ -178,6 +190,10 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NK12 and NK13: the check missed hidden state, and refused sound lambdas](nk12-nk13-check-of-lambdas.md)
 - [NK14: a stalled feed still latched a sound strategy as a runaway](nk14-runaway-after-a-stalled-feed.md)
 - [NK15: a method reference to a library was not charged](nk15-method-references.md)
+- [NK20, NK21: a replica waited for memory that its own worker could have freed](nk20-nk21-stuck-for-memory.md)
+- [NK22 and NK24: an old price passed for the market's](nk22-nk24-old-marks.md)
+- [NK23: a Resume dialog that was left open cleared a later fault](nk23-resume-clears-later-fault.md)
+- [NK25: the limit on the heap held the wrong things](nk25-heap-and-room.md)
 - [NO1: a strategy stayed paused while the status said that it trades](no1-hidden-pause.md)
 - [NO2: `rollback` went back two upgrades](no2-rollback-too-far.md)
 - [NO3: `rollback` started code that had failed and never ran](no3-failed-code-in-force.md)
@@ -189,9 +205,18 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NO12: maintenance let the last sound copy of a data set go](no12-unread-files.md)
 - [NO13: `retire` booked positions that had failed](no13-retire-booked-failed-positions.md)
 - [NO14: `maintenance end` said "back at work" and ended nothing](no14-maintenance-of-an-older-release.md)
+- [NO20: `maintenance` let the last sound snapshots go](no20-lost-snapshots.md)
+- [NO21: after a failed `subscribe --add`, `resume` could fail for ever](no21-resume-after-failed-addition.md)
+- [NO22: `restore` refused a fleet of over 8 MiB](no22-restore-of-a-large-fleet.md)
+- [NO23: two members of a lane were both "safe to stop"](no23-two-members-in-maintenance.md)
+- [NO24: `restore` scrambled a state after a change of tick size](no24-restore-with-other-sizes.md)
+- [NO25: "safe to stop" ignored a witness that stalls now and then](no25-stalling-witness.md)
+- [NO26: a desk whose disk hung failed commands at random](no26-desk-disk-hangs.md)
+- [NO27, AR9: full archives lost the causes of late outcomes](no27-late-outcomes.md)
 - [A log that filled its disk left no room for its summary](no-room-for-the-summary.md)
 - [NT1: a table that is only read was copied for each strategy](nt1-tables-copied.md)
 - [NT2: one overloaded strategy moved the choice in a split](nt2-overloaded-strategy-in-a-split.md)
+- [NW2: a strategy of 0.2.0 was lost at its first restart after the upgrade](nw2-declare-at-a-restart.md)
 - [OP1, PR4: a lagging replica's books passed for the present](op1-pr4-old-books.md)
 - [OP2, K7: `unhedged` missed a naked leg, and listed flat books](op2-k7-unhedged.md)
 - [OP3: "yes" to `apply` did more than it had shown](op3-apply-did-more-than-shown.md)
@@ -207,6 +232,8 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [OP15: exposure used a frozen price](op15-frozen-mark.md)
 - [OP16: a full witness blamed a missing site](op16-full-witness.md)
 - [OP16: `restore` refused a retired strategy's positions](op16-restore-of-retired.md)
+- [`operated-9017`: an order arrived 115 ms after a link healed](operated-9017.md)
+- [Under overload, lanes and emitters went back and forth](overload-passed-lanes-back-and-forth.md)
 - [PR1: a lifting ended a halt that came after it](pr1-lifting-ended-a-later-halt.md)
 - [PR2, DB2: an old command was logged over a newer one](pr2-db2-old-commands.md)
 - [PR5: "safe to stop" ignored a slow witness](pr5-slow-witness.md)
@@ -214,7 +241,15 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [PR8: a lane that had bounced stayed at a late site](pr8-bounced-lane.md)
 - [PR9: one long lease delayed every takeover](pr9-long-lease-limit.md)
 - [Restore: a second `onOpen`, and a position that could not be closed](restore-within-the-day.md)
-- [A slow log disk, and a witness that lost touch, tried again](slow-disk-and-lost-touch.md)
+- [S11: the audit trail filled the data disks](s11-packed-trail.md)
+- [SE1: both sites traded when the witness came back into a split](se1-witness-returns-into-a-split.md)
+- [SE2: an unreadable block on a full disk was never repaired](se2-unreadable-block-on-a-full-disk.md)
+- [SE3: drift between two echoes let a stale order leave](se3-drift-between-echoes.md)
+- [SE4: `site-gone` could not free a small witness after a new term](se4-tail-larger-than-the-witness.md)
+- [SE5: the choice passed to a site that could never lead](se5-stale-tail-hid-a-gap.md)
+- [A slow log disk, and a witness that lost touch](slow-disk-and-lost-touch.md)
+- [A slow disk filled the witness, and `site-gone` did not last](slow-site-fills-the-witness.md)
+- [`snapshot` failed with both log nodes down](snapshot-without-the-log.md)
 - [SR1: a rebooted site never caught up with a backlog larger than its disk](sr1-backlog-larger-than-the-disk.md)
 - [SR2, PR3: the survivor's disk filled beside an empty archive](sr2-pr3-survivor-fills.md)
 - [SR4: a segment that failed to expire counted as lost](sr4-failed-expiry.md)
@@ -235,8 +270,13 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [ST11: an emptied archive went unnoticed](st11-lost-jar.md)
 - [ST12: a flipped bit in a data set suspended its readers](st12-flipped-data-set.md)
 - [ST13: a data set that did not fit blocked all later ones](st13-data-set-blocks-others.md)
+- [T2: a desk showed strategies as waiting while they traded](t2-waiting-while-trading.md)
+- [TS1: scripts held only on their own seeds](ts1-scripts-on-other-seeds.md)
 - [TS2, TS3: the random seeds asked too little](ts2-ts3-harder-seeds.md)
+- [TS3: memory never failed in the random seeds](ts3-memory-in-the-seeds.md)
 - [TS5: P9 was excused too easily](ts5-excuses-of-p9.md)
 - [TS6, TS7, TS9: what CI's audit missed, and what failed by chance](ts6-ts9-the-audit-in-ci.md)
 - [TS8: tests excused lost halts and hid alerts](ts8-excused-halts.md)
-- [Four runs that were not explained](unexplained-runs.md)
+- [Why uneven loads let intents expire with no fault](uneven-loads.md)
+- [Runs that were not explained](unexplained-runs.md)
+- [W37: the check missed state that was changed by a roundabout way](w37-hidden-state.md)
