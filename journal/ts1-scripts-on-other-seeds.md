@@ -9,5 +9,4 @@ Found by the review before this round. `-DseedShift=N` now moves every script's 
 | Both sites traded in a split. | A fault of the product | [SE1](se1-witness-returns-into-a-split.md) |
 | `ArchiveRoomScriptsTest`, seed 21: a site that returned while the other's archive was away ended with a full disk, and was never healthy. | Not found | Open |
 
-**Cost.** Scripts no longer meet unlike disks and twins, on which SE1 was found. Only the random seeds and some cases of `WitnessReturnsTest` do. A review asks that scripts keep
-unlike sites on their own seeds. That is `Setting.sitesAlike = SEED_SHIFT != 0`, under which the twelve slowest classes are yet to be run.
+**Cost.** Only shifted seeds get equal disks and twins. On their own seeds, scripts keep the unlike sites on which SE1 was found.

@@ -27,7 +27,7 @@ final class Setting {
   final long seed;
 
   /** Some seeds make one site so much the better that it rightly keeps what scripts want home. */
-  boolean sitesAlike = true;
+  boolean sitesAlike = SEED_SHIFT != 0;
 
   /** Strategies are dealt to the lanes in turn. Each is at home away from its lane's leader. */
   List<Site> leaders = Topology.crossedLanes(2);
