@@ -281,7 +281,7 @@ A second model read the later changes, and found three checks weaker than they n
 ## The last fixes
 
 A model that wrote none of these changes read every changed test, check, fake, scenario, mutant and model, up to the landing of the packed trail. It found these weaker.
-Their authors then answered each, and nobody else has checked the answers.
+Their authors answered each, and a second model read the answers.
 
 | Change | What was weaker | Answer |
 |---|---|---|
@@ -293,3 +293,13 @@ Their authors then answered each, and nobody else has checked the answers.
 | `RestartTest` fails the exchange's data disk, not its archive | It had pinned a stop that is a bug | `FailingArchiveTest` covers the archive. |
 
 Changed after that reading: the mutants `SEND_OUT_OF_ORDER` and `SEND_AFTER_CANCEL` seal the orders that they send, or the exchange would refuse those for another reason.
+
+The second model found those as strict, and these still weaker than they need be:
+
+| Check | What is weaker | Strict form |
+|---|---|---|
+| One site trades in a split | Any log node's alarm of a low disk starts its grace again | Excuse only the trading site, and only if its disk really is low. |
+| A replica's hashes and intents | They are skipped once it calls itself damaged | Fail unless damage was planted there. |
+| A strategy that a planted write has misled | Its intents stay unchecked, also those before the write and after the cure | Check both. |
+| The excuse for a runaway | The emitter's word is enough | Ask every replica that has caught up. |
+| `WitnessReturnsTest` | Only 5 of its 24 seeds have unlike sites | Play all both ways. |
