@@ -292,6 +292,9 @@ Their authors answered each, and a second model read the answers.
 | `fullArchivesStopNoTrading` lost its mark | It looked only at 30 s | It looks at 130 s, and is marked again. |
 | `RestartTest` fails the exchange's data disk, not its archive | It had pinned a stop that is a bug | `FailingArchiveTest` covers the archive. |
 
+Seed 1182 asked for orders from a strategy that a planted bug had faulted, while a stalled disk held up the jar that would mend it. The check now excuses a strategy whose emitter
+is stopped by that bug.
+
 Changed after that reading: the mutants `SEND_OUT_OF_ORDER` and `SEND_AFTER_CANCEL` seal the orders that they send, or the exchange would refuse those for another reason.
 
 The second model found those as strict, and these still weaker than they need be:

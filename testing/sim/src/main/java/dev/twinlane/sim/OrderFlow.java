@@ -2,9 +2,11 @@ package dev.twinlane.sim;
 
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.wire.Guards;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Requires orders, and a status that tells of them. It keeps the market open for that, with as many
@@ -83,7 +85,10 @@ final class OrderFlow {
     }
 
     private String obstacle(StrategyStatus strategy) {
-      if (stage.checks.orders().isHeldUp(strategy.strategy()) && !isRunaway(strategy.strategy())) {
+      int number = strategy.strategy();
+      if (stage.checks.orders().isHeldUp(number)
+          && !isRunaway(number)
+          && !hasMetPlantedBug(number)) {
         return "no ordinary order arrives from " + strategy;
       }
       return strategy.trading() ? "" : "the status does not show as trading " + strategy;
@@ -101,10 +106,19 @@ final class OrderFlow {
     private boolean isRunaway(int strategy) {
       Guards guards = stage.plan.deployments().get(strategy).limits().guards();
       return !guards.equals(Strategies.ANY_PRICE)
-          && stage.operator.survey().workers().values().stream()
-              .flatMap(worker -> worker.replicas().stream())
-              .filter(replica -> replica.strategy() == strategy)
-              .anyMatch(replica -> replica.emitting() && replica.denials().runaway());
+          && emitters(strategy).anyMatch(replica -> replica.denials().runaway());
+    }
+
+    /** It decides nothing more, and a lasting fault can hold up the jar that would mend it. */
+    private boolean hasMetPlantedBug(int strategy) {
+      return emitters(strategy)
+          .anyMatch(replica -> replica.problem().endsWith(Juggler.BUG_MESSAGE));
+    }
+
+    private Stream<ReplicaStatus> emitters(int strategy) {
+      return stage.operator.survey().workers().values().stream()
+          .flatMap(worker -> worker.replicas().stream())
+          .filter(replica -> replica.strategy() == strategy && replica.emitting());
     }
   }
 }
