@@ -293,7 +293,7 @@ Their authors answered each, and a second model read the answers.
 | `RestartTest` fails the exchange's data disk, not its archive | It had pinned a stop that is a bug | `FailingArchiveTest` covers the archive. |
 
 Seed 1182 asked for orders from a strategy that a planted bug had faulted, while a stalled disk held up the jar that would mend it. The check now excuses a strategy whose emitter
-is stopped by that bug.
+is stopped by that bug, until the mend is logged, and only if each of its intents has an outcome. Another model agreed that the old check was wrong, and asked for those two limits.
 
 Changed after that reading: the mutants `SEND_OUT_OF_ORDER` and `SEND_AFTER_CANCEL` seal the orders that they send, or the exchange would refuse those for another reason.
 

@@ -111,8 +111,16 @@ final class OrderFlow {
 
     /** It decides nothing more, and a lasting fault can hold up the jar that would mend it. */
     private boolean hasMetPlantedBug(int strategy) {
-      return emitters(strategy)
-          .anyMatch(replica -> replica.problem().endsWith(Juggler.BUG_MESSAGE));
+      return !stage
+              .checks
+              .changes()
+              .latest(strategy)
+              .parameters()
+              .getOrDefault(Juggler.BUG, "")
+              .isEmpty()
+          && stage.checks.orders().isFinished(strategy)
+          && emitters(strategy)
+              .anyMatch(replica -> replica.problem().endsWith(Juggler.BUG_MESSAGE));
     }
 
     private Stream<ReplicaStatus> emitters(int strategy) {

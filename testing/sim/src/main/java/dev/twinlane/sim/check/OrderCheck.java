@@ -206,6 +206,11 @@ public final class OrderCheck implements Observer {
         && (ordinary.size() > FEW || ordinary.stream().anyMatch(intent -> intent.outcome == null));
   }
 
+  /** Returns whether each of a strategy's intents has an outcome. */
+  public boolean isFinished(int strategy) {
+    return book(strategy).outcomes == book(strategy).intents.size();
+  }
+
   /** Returns an intent that has no outcome yet, or empty. */
   public String unfinished() {
     return books.values().stream()
