@@ -113,6 +113,7 @@ final class OrderFlow {
     private boolean hasMetPlantedBug(int strategy) {
       return !stage
               .checks
+              .facts()
               .changes()
               .latest(strategy)
               .parameters()
