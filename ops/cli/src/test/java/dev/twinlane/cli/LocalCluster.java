@@ -8,6 +8,7 @@ import dev.twinlane.lab.rig.Ports;
 import dev.twinlane.server.ClusterFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -29,6 +30,7 @@ final class LocalCluster implements AutoCloseable {
 
   private static final int PORTS = 30;
   private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final long STRAGGLER_MS = 10_000;
 
   private final Path directory;
   private final Map<String, Process> nodes = new HashMap<>();
@@ -203,6 +205,25 @@ final class LocalCluster implements AutoCloseable {
   public void close() throws IOException {
     for (String node : nodes.keySet().toArray(String[]::new)) {
       powerOff(node);
+    }
+    awaitThreads("api");
+    awaitThreads("actions");
+  }
+
+  /**
+   * A halt returns at the first whole answer, and its other calls would end with its process. Here
+   * they run on, and one could write its record while the directory is being deleted.
+   */
+  private static void awaitThreads(String name) throws InterruptedIOException {
+    for (Thread thread : Thread.getAllStackTraces().keySet()) {
+      try {
+        if (thread.getName().equals(name)) {
+          thread.join(STRAGGLER_MS);
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted");
+      }
     }
   }
 
