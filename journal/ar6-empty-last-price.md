@@ -8,7 +8,6 @@ A tester's lead. In a file whose rows repeat the last trade beside the quotes, t
 
 **Test.** `VendorLayoutsTest.anEmptyCellAmongRepeatedLastPricesTradesNothingAgain`. A backtest of such a file had 3 ticks, and now has 2.
 
-**Open (NR2).** A tester's files of 1,001 snapshots and one trade still gave false trades: 100 where a tenth of the rows had `0,0`, with no note, and up to 499 where half or more were empty, with a note.
-A price of 0 is stored as the last price, so the repeat is a change. `aZeroAmongRepeatedLastPricesTradesNothingAgain` is expected to fail. The rest is the guess above, which the manual states.
+Zeros, and files with many gaps, are in [NR2](nr2-zeros-in-market-files.md).
 
 **Cost.** Such a file gives fewer ticks than before, so its backtest has another hash.

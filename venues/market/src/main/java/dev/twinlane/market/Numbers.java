@@ -104,6 +104,11 @@ final class Numbers {
         text.replaceAll(comma ? "[.'\\h\\p{Sc}]" : "[,'\\h\\p{Sc}]", "").replace(',', '.'));
   }
 
+  /** Returns whether a cell is empty or spells 0. */
+  boolean isNothing(String text) {
+    return text.isEmpty() || guess(text) == 0;
+  }
+
   /** Returns whether a product is whole, but for the error of binary fractions. */
   static boolean isWhole(double value) {
     return Math.abs(value - Math.rint(value)) <= value * 1e-11;

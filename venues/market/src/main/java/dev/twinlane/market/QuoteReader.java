@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 
 /** Turns the rows of a file of quotes, trades or both into ticks. */
 final class QuoteReader implements TextFile.Table {
@@ -21,7 +20,6 @@ final class QuoteReader implements TextFile.Table {
   static final long LAPSE_NS = 3600 * Times.SECOND_NS;
 
   private static final double NO_NEWS = -1;
-  private static final Pattern NO_NUMBER = Pattern.compile("[0.,]*");
 
   /** The kinds of row that change an order book without trading. */
   private static final Set<String> BOOK_ACTIONS =
@@ -54,6 +52,9 @@ final class QuoteReader implements TextFile.Table {
   private long timeNs;
   private boolean hasQuoted;
 
+  /** Whether the rows have had quotes or a price, but none both. Zeros then fill unused cells. */
+  private boolean apart;
+
   QuoteReader(
       Layout layout,
       Numbers numbers,
@@ -69,7 +70,8 @@ final class QuoteReader implements TextFile.Table {
     neededWidth = layout.neededWidth();
     times = new Times(layout, options);
     prices = new PriceScale(options.priceScale());
-    trades = new Trades(layout, numbers, firstRows, notes);
+    apart = hasPricesApart(firstRows);
+    trades = new Trades(layout, numbers, firstRows, apart, notes);
     contractTerms = layout.contractTerms();
     oneSideARow = hasOneSideARow(firstRows);
     if (oneSideARow) {
@@ -92,8 +94,8 @@ final class QuoteReader implements TextFile.Table {
     Map<String, Boolean> lastWasBid = new HashMap<>();
     int balance = 0;
     for (List<String> row : rows) {
-      boolean bid = !NO_NUMBER.matcher(layout.cell(row, Column.BID)).matches();
-      boolean ask = !NO_NUMBER.matcher(layout.cell(row, Column.ASK)).matches();
+      boolean bid = isPriced(row, Column.BID);
+      boolean ask = isPriced(row, Column.ASK);
       boolean zeroed =
           !layout.cell(row, bid ? Column.ASK : Column.BID).isEmpty()
               || !layout.cell(row, bid ? Column.ASK_SIZE : Column.BID_SIZE).isEmpty();
@@ -105,6 +107,21 @@ final class QuoteReader implements TextFile.Table {
       }
     }
     return balance > 0;
+  }
+
+  private boolean hasPricesApart(List<List<String>> rows) {
+    boolean quotes = false;
+    boolean price = false;
+    for (List<String> row : rows) {
+      boolean quoted = isPriced(row, Column.BID) || isPriced(row, Column.ASK);
+      boolean priced = isPriced(row, Column.PRICE);
+      if (quoted && priced) {
+        return false;
+      }
+      quotes |= quoted;
+      price |= priced;
+    }
+    return quotes && price;
   }
 
   private void noteIfUnsized(Column price, Column size) {
@@ -137,8 +154,13 @@ final class QuoteReader implements TextFile.Table {
       return;
     }
     checkContract(row);
+    boolean quoted = isFilled(row, Column.BID) || isFilled(row, Column.ASK);
+    if (quoted && isPaddedWithZeros(row)) {
+      readPrice(row, false);
+      return;
+    }
     if (isFilled(row, Column.PRICE)) {
-      readPrice(row);
+      readPrice(row, quoted);
     } else if (layout.has(Column.PRICE)) {
       if (trades.hasSize(row)) {
         checkUnsized(row, Column.PRICE, Column.SIZE);
@@ -151,6 +173,18 @@ final class QuoteReader implements TextFile.Table {
   @Override
   public void finish(Consumer<String> lastNotes) {
     prices.settle(lastNotes);
+  }
+
+  /** Returns whether a row's quotes are zeros only because the row is a price's. */
+  private boolean isPaddedWithZeros(Row row) {
+    if (!apart || !isFilled(row, Column.PRICE) || price(row, Column.PRICE) == 0) {
+      return false;
+    }
+    apart = !isPriced(row, Column.BID) && !isPriced(row, Column.ASK);
+    if (apart) {
+      notes.accept("The rows give quotes or a trade, so zeros for a trade's quotes are no news.");
+    }
+    return apart;
   }
 
   private void lapse() {
@@ -193,7 +227,11 @@ final class QuoteReader implements TextFile.Table {
   }
 
   private boolean isPriced(Row row, Column column) {
-    return !NO_NUMBER.matcher(row.text(layout.of(column))).matches();
+    return layout.has(column) && !numbers.isNothing(row.text(layout.of(column)));
+  }
+
+  private boolean isPriced(List<String> row, Column column) {
+    return !numbers.isNothing(layout.cell(row, column));
   }
 
   private void findSymbol(Row row, int cell) {
@@ -243,7 +281,7 @@ final class QuoteReader implements TextFile.Table {
     return new Top(symbol, sink.number(symbol));
   }
 
-  private void readPrice(Row row) {
+  private void readPrice(Row row, boolean quoted) {
     Meaning given = layout.has(Column.KIND) ? meaning(row) : trade(row);
     if (given == Meaning.NOTHING) {
       return;
@@ -258,7 +296,6 @@ final class QuoteReader implements TextFile.Table {
           size(row, Column.SIZE));
       return;
     }
-    boolean quoted = isFilled(row, Column.BID) || isFilled(row, Column.ASK);
     double size = trades.traded(row, timeNs, price, quoted, top.last);
     if (size > 0 && price == 0) {
       throw row.refusal(layout.of(Column.PRICE), "price", "a trade needs one of 0.0001 or more");

@@ -3,7 +3,6 @@ package dev.twinlane.market;
 import dev.twinlane.io.MalformedException;
 import java.math.BigDecimal;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,14 +40,15 @@ final class Trades {
   private final boolean inDoubt;
 
   private final VolumeTrend trend = new VolumeTrend();
+  private final PriceGaps gaps = new PriceGaps();
 
-  /**
-   * How many more of the rows after a symbol's first trade have a price than have none. Where most
-   * have one, an empty cell is no news. Otherwise only trades have one, so the next is new.
-   */
-  private long pricedRows;
-
-  Trades(Layout layout, Numbers numbers, List<List<String>> firstRows, Consumer<String> notes) {
+  /** {@code apart} says that the first rows have quotes or a trade, but never both. */
+  Trades(
+      Layout layout,
+      Numbers numbers,
+      List<List<String>> firstRows,
+      boolean apart,
+      Consumer<String> notes) {
     this.layout = layout;
     this.numbers = numbers;
     this.notes = notes;
@@ -59,10 +59,12 @@ final class Trades {
             && !layout.isGiven(Column.SIZE)
             && !layout.has(Column.TOTAL)
             && VOLUME.contains(Column.plain(layout.heading(Column.SIZE)));
-    boolean running = inDoubt && isRunning(firstRows, snapshots && last);
+    boolean running = inDoubt && isRunning(firstRows, snapshots && last && !apart);
     sizeCell = running ? Layout.ABSENT : layout.of(Column.SIZE);
     repeats = snapshots && (last || sizeCell == Layout.ABSENT);
-    pricedRows = repeats ? pricedRowsIn(firstRows) : 0;
+    if (repeats) {
+      showGaps(firstRows);
+    }
     totalCell = layout.of(running ? Column.SIZE : Column.TOTAL);
     if (totalCell != Layout.ABSENT) {
       notes.accept(
@@ -84,9 +86,7 @@ final class Trades {
 
   /** Notes a row without a trade's price. Before the first trade, a total may stand beside it. */
   void pass(Row row, Last last) {
-    last.seen = true;
-    last.passed = true;
-    pricedRows -= last.price < 0 ? 0 : 1;
+    noteGap(last, false);
     if (totalCell != Layout.ABSENT && last.total == UNKNOWN && !row.isEmpty(totalCell)) {
       last.total = numbers.read(row, totalCell, "volume");
     }
@@ -95,25 +95,21 @@ final class Trades {
   /** Returns the size of the row's own trade, or 0 if it has none. */
   double traded(Row row, long timeNs, long price, boolean quoted, Last last) {
     double size = size(row);
-    boolean same = price == last.price && size == last.size;
-    boolean old = !last.seen || (same && (!last.passed || pricedRows > 0));
-    if (repeats && same && !old) {
-      notes.accept("Few rows have a last price, so one that follows an empty cell is a new trade.");
+    boolean old = true;
+    if (price == 0 || size == 0) {
+      noteGap(last, true);
+    } else {
+      if (inDoubt && sizeCell != Layout.ABSENT) {
+        checkNotRunning(row, size, last);
+      }
+      old = notePrice(price, size, quoted, last);
     }
-    pricedRows += last.price < 0 ? 0 : 1;
-    last.passed = false;
-    if (inDoubt && sizeCell != Layout.ABSENT && size > 0) {
-      checkNotRunning(row, size, last);
-    }
-    last.seen = true;
-    last.price = price;
-    last.size = size > 0 ? size : last.size;
     if (totalCell != Layout.ABSENT && (sizeCell == Layout.ABSENT || !row.isEmpty(totalCell))) {
       double rise = rise(row, timeNs, size, last);
       return sizeCell == Layout.ABSENT ? rise : Math.min(size, rise);
     } else if (size == 0) {
       notes.accept("Trades of size 0 are left out.");
-    } else if (repeats && quoted && (old || price == 0)) {
+    } else if (repeats && quoted && old) {
       notes.accept(
           "The price beside the quotes is that of the last trade, so it counts as a trade only when it or its size changes.");
       return 0;
@@ -121,18 +117,49 @@ final class Trades {
     return size;
   }
 
-  private long pricedRowsIn(List<List<String>> rows) {
-    Set<String> traded = new HashSet<>();
-    long balance = 0;
+  private void noteGap(Last last, boolean zero) {
+    last.seen = true;
+    last.passed = true;
+    if (last.price >= 0) {
+      gaps.noteGap(zero);
+    }
+  }
+
+  /** Returns whether a price and size are those of an earlier trade, if the rows repeat that. */
+  private boolean notePrice(long price, double size, boolean quoted, Last last) {
+    boolean same = price == last.price && size == last.size;
+    boolean old = !last.seen || (same && !(last.passed && gaps.partTrades()));
+    if (repeats && quoted && same && last.passed) {
+      notes.accept(
+          old
+              ? "The rows repeat the last trade, so an empty or zero one between two repeats is no news."
+              : "Few rows have a last price, so one that follows an empty cell or a 0 is a new trade.");
+    }
+    if (last.price >= 0) {
+      gaps.notePrice(same);
+    }
+    last.seen = true;
+    last.passed = false;
+    last.price = price;
+    last.size = size;
+    return old;
+  }
+
+  private void showGaps(List<List<String>> rows) {
+    Map<String, List<Double>> before = new HashMap<>();
     for (List<String> row : rows) {
-      boolean priced = !layout.cell(row, Column.PRICE).isBlank();
-      if (traded.contains(symbolIn(row))) {
-        balance += priced ? 1 : -1;
-      } else if (priced) {
-        traded.add(symbolIn(row));
+      String price = layout.cell(row, Column.PRICE);
+      double size = sizeCell == Layout.ABSENT ? 1 : numbers.guess(layout.cell(row, Column.SIZE));
+      if (!numbers.isNothing(price) && size != 0) {
+        List<Double> trade = List.of(numbers.guess(price), size);
+        List<Double> earlier = before.put(symbolIn(row), trade);
+        if (earlier != null) {
+          gaps.notePrice(trade.equals(earlier));
+        }
+      } else if (before.containsKey(symbolIn(row))) {
+        gaps.noteGap(!price.isEmpty());
       }
     }
-    return balance;
   }
 
   private String symbolIn(List<String> row) {

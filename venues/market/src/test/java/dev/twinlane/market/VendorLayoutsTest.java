@@ -11,7 +11,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files that parse cleanly, but whose cells mean something other than they seem to. */
 class VendorLayoutsTest {
@@ -154,11 +155,73 @@ class VendorLayoutsTest {
   }
 
   @Test
-  @ExpectedToFail("NR2: a last price of 0 counts as a price, so the next repeat is a trade")
   void aZeroAmongRepeatedLastPricesTradesNothingAgain() throws IOException {
     String rows = "time,bid,ask,last,last_size\n9:30,2,3,9,1\n9:30,2,3,0,0\n9:30,2,3,9,1";
 
     assertThat(trades(rows)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",", "0,0", "0.00,1", "$0,0", "0E-8,0", "7,0"})
+  void gapsOfAnyLengthAmongRepeatedLastPricesTradeNothingAgain(String gap) throws IOException {
+    String repeated = "\n9:30,2,3,9,1";
+    String missing = "\n9:30,2,3," + gap;
+    for (String rows :
+        List.of(
+            (repeated.repeat(9) + missing).repeat(100),
+            (repeated + missing).repeat(500),
+            (repeated + missing.repeat(3)).repeat(250),
+            repeated.repeat(300) + missing.repeat(9000) + (repeated + missing).repeat(50))) {
+      assertThat(trades("time,bid,ask,last,last_size" + rows + "\n9:30,2,3,3,5"))
+          .containsExactly("0 X TRADE 5 30000");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",", "0,0"})
+  void equalTradesBothCountWhereOnlyTradesHaveALastPrice(String gap) throws IOException {
+    StringBuilder rows = new StringBuilder("time,bid,ask,last,last_size");
+    for (int trade = 0; trade < 300; trade++) {
+      rows.append(("\n9:30,2,3," + gap).repeat(3)).append("\n9:30,2,3,3,").append(1 + trade / 2);
+    }
+
+    assertThat(trades(rows.toString())).hasSize(300);
+  }
+
+  @Test
+  void aPriceOfSizeZeroDoesNotHideTheNextTrade() throws IOException {
+    assertThat(trades("time,bid,ask,last,last_size\n9:30,2,3,9,1\n9:30,2,3,3,0\n9:30,2,3,3,1"))
+        .containsExactly("0 X TRADE 1 30000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"price,size,x", "last,last_size,x", "last,volume,x", "price,size,kind"})
+  void zerosInTheUnusedCellsOfAMergedFileReadAsEmptyOnes(String headings) throws IOException {
+    String rows =
+        "time,bid,bid_size,ask,ask_size,"
+            + headings
+            + "\n9:30,2,5,3,5,_,_,quote"
+            + "\n9:30,_,_,_,_,3,1,trade".repeat(2)
+            + "\n9:30,_,_,_,_,3,2,trade\n9:30,2,4,3,5,_,_,quote\n9:30,0,0,0,0,_,_,quote";
+
+    assertThat(ticks(rows.replace(",_", ",0")))
+        .hasSize(8)
+        .isEqualTo(ticks(rows.replace(",_", ",")));
+  }
+
+  @Test
+  void aBookThatEmptiesBesideARepeatedLastPriceIsEmpty() throws IOException {
+    assertThat(ticks("time,bid,ask,last\n9:30,2,3,9\n9:30,0,0,9\n9:30,0,0,9"))
+        .hasSize(4)
+        .noneMatch(tick -> tick.contains("TRADE"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"$0.00", "0E-8", "+0"})
+  void aZeroForTheOtherSideIsNoNewsHoweverItIsSpelled(String zero) throws IOException {
+    String rows = "time,bid,ask\n9:30,2,_\n9:30,_,4\n9:30,3,_\n9:30,_,5";
+
+    assertThat(ticks(rows.replace("_", zero))).hasSize(4).isEqualTo(ticks(rows.replace("_", "")));
   }
 
   @Test
