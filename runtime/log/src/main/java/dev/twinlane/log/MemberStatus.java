@@ -91,6 +91,15 @@ public record MemberStatus(
         member.timings.report());
   }
 
+  /** Returns whether it is out of touch with another member. */
+  public boolean misses(String node) {
+    return troubles.contains(Trouble.outOfTouch(node));
+  }
+
+  public boolean missesBothPeers() {
+    return troubles.stream().filter(one -> one.kind() == Trouble.Kind.OUT_OF_TOUCH).count() > 1;
+  }
+
   /** Returns this status, with a trouble added if the member is in maintenance. */
   public MemberStatus inMaintenance(boolean aside) {
     Trouble maintenance = Trouble.of(Trouble.Kind.IN_MAINTENANCE, "it is in maintenance");

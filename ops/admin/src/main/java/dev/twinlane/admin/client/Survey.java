@@ -2,6 +2,7 @@ package dev.twinlane.admin.client;
 
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
@@ -32,11 +33,40 @@ public record Survey(
     Map<String, String> unreachable) {
   private static final long LATE_SECONDS = 2;
 
-  /** Returns the more advanced of the two sites' views of a lane, if either answered. */
+  /**
+   * Returns the more advanced of the two sites' views of a lane, if either answered. A follower
+   * that is cut from its leader may have answered later, but does not hear the workers that send.
+   */
   public Optional<LaneStatus> lane(int lane) {
-    return lanes.values().stream()
-        .filter(status -> status.member().lane() == lane)
+    Optional<Map.Entry<String, LaneStatus>> leader = leader(lane);
+    return views(lane)
+        .map(Map.Entry::getValue)
+        .filter(
+            view -> leader.isEmpty() || !view.member().misses(Names.nodeOf(leader.get().getKey())))
         .max(Comparator.comparingLong(LaneStatus::position));
+  }
+
+  /** Returns the endpoint and view of a lane's leader, unless another may have replaced it. */
+  public Optional<Map.Entry<String, LaneStatus>> leader(int lane) {
+    boolean bothAnswer = views(lane).count() > 1;
+    return views(lane)
+        .filter(view -> view.getValue().member().role().equals("leader"))
+        .filter(view -> bothAnswer || isBacked(view.getValue().member()))
+        .max(Comparator.comparingLong(view -> view.getValue().member().term()));
+  }
+
+  /** A leader that is cut off keeps its role for a while, though the other site leads by then. */
+  private boolean isBacked(MemberStatus leader) {
+    return Stream.ofNullable(witness)
+        .flatMap(status -> status.lanes().stream())
+        .filter(member -> member.lane() == leader.lane())
+        .findAny()
+        .map(member -> member.term() <= leader.term())
+        .orElse(!leader.missesBothPeers());
+  }
+
+  private Stream<Map.Entry<String, LaneStatus>> views(int lane) {
+    return lanes.entrySet().stream().filter(view -> view.getValue().member().lane() == lane);
   }
 
   /** Throws unless each of so many lanes has a leader. */
@@ -53,12 +83,7 @@ public record Survey(
   }
 
   public boolean hasLeader(int lane) {
-    return leaders(lane).findAny().isPresent();
-  }
-
-  private Stream<LaneStatus> leaders(int lane) {
-    return lanes.values().stream()
-        .filter(view -> view.member().lane() == lane && view.member().role().equals("leader"));
+    return leader(lane).isPresent();
   }
 
   /** Returns whether a lane has no leader here, but may have one that does not answer. */
@@ -81,7 +106,7 @@ public record Survey(
     LaneStatus view = lane(lane).orElseThrow();
     long lateSeconds = TimeUnit.NANOSECONDS.toSeconds(latenessNs(view));
     String cause =
-        leaders(lane).noneMatch(LaneStatus::hasInputs)
+        !leader(lane).orElseThrow().getValue().hasInputs()
             ? "does not hear the exchange"
             : lateSeconds >= LATE_SECONDS ? "is " + lateSeconds + " s behind the exchange" : "";
     return cause.isEmpty() || !(view.marketOpen() || mayHaveOpenOrders(view))
@@ -93,10 +118,7 @@ public record Survey(
   /** The close comes with the feed. The last reports come apart from it, and end every order. */
   private boolean mayHaveOpenOrders(LaneStatus view) {
     List<AdminMessage.ReplicaStatus> replicas =
-        workers.entrySet().stream()
-            .filter(worker -> Names.laneOf(worker.getKey()) == view.member().lane())
-            .flatMap(worker -> worker.getValue().replicas().stream())
-            .toList();
+        workersOf(view).flatMap(worker -> worker.replicas().stream()).toList();
     return replicas.isEmpty()
         ? view.ticks() > 0
         : replicas.stream().anyMatch(replica -> replica.openOrders() > 0);
@@ -104,12 +126,16 @@ public record Survey(
 
   /** A worker may have answered long after the lane, so its own lag is the most that counts. */
   private long latenessNs(LaneStatus view) {
-    return workers.entrySet().stream()
-        .filter(worker -> Names.laneOf(worker.getKey()) == view.member().lane())
-        .map(Map.Entry::getValue)
+    return workersOf(view)
         .mapToLong(worker -> Math.min(worker.lagNs(), worker.clockNs() - view.timeNs()))
         .max()
         .orElse(0);
+  }
+
+  private Stream<WorkerStatus> workersOf(LaneStatus view) {
+    return workers.entrySet().stream()
+        .filter(worker -> Names.laneOf(worker.getKey()) == view.member().lane())
+        .map(Map.Entry::getValue);
   }
 
   /** Says what it means for a lane's books that it has lost history. */

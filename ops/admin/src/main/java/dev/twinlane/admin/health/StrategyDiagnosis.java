@@ -129,19 +129,16 @@ final class StrategyDiagnosis {
       return Health.SUSPENDED + status.suspended();
     }
     String held = status.emission().flowing() ? "delayed: " : Health.NOT_TRADING;
-    if (!survey.hasLeader(lane)) {
+    Map.Entry<String, LaneStatus> log = survey.leader(lane).orElse(null);
+    if (log == null) {
       return Health.NOT_TRADING + "lane " + lane + " has no leader";
     }
-    for (Map.Entry<String, LaneStatus> log : survey.lanes().entrySet()) {
-      MemberStatus member = log.getValue().member();
-      if (member.lane() == lane && member.role().equals("leader")) {
-        String leader = Names.nodeOf(log.getKey()) + ", the leader of lane " + lane;
-        if (member.troubles().stream().anyMatch(one -> one.kind() == Trouble.Kind.DISK_FULL)) {
-          return Health.NOT_TRADING + leader + ", has a full disk, and logs no ticks";
-        } else if (!log.getValue().hasInputs()) {
-          return held + leader + ", does not hear the exchange";
-        }
-      }
+    MemberStatus member = log.getValue().member();
+    String leader = Names.nodeOf(log.getKey()) + ", the leader of lane " + lane;
+    if (member.troubles().stream().anyMatch(one -> one.kind() == Trouble.Kind.DISK_FULL)) {
+      return Health.NOT_TRADING + leader + ", has a full disk, and logs no ticks";
+    } else if (!log.getValue().hasInputs()) {
+      return held + leader + ", does not hear the exchange";
     }
     if (!status.trading()) {
       return held + status.emission().obstacle();

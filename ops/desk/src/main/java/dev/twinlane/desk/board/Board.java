@@ -104,17 +104,8 @@ public record Board(
   }
 
   private static Lane lane(Topology topology, Survey survey, int lane) {
-    String leader = "";
-    long leaderTerm = -1;
-
-    for (Site site : Site.values()) {
-      LaneStatus own = survey.lanes().get(topology.logNodes().endpoint(site, lane));
-
-      if (own != null && own.member().role().equals("leader") && own.member().term() > leaderTerm) {
-        leader = site.label();
-        leaderTerm = own.member().term();
-      }
-    }
+    String leader =
+        survey.leader(lane).flatMap(log -> Names.siteOf(log.getKey())).map(Site::label).orElse("");
     LaneStatus view = survey.lane(lane).orElse(null);
     return view == null
         ? new Lane(lane, "", true, false, null, null, null, "")

@@ -1,0 +1,17 @@
+# T3: the status believed a log node that was cut off
+
+Found by the audit in CI, in 2 of 28 runs. A desk at an isolated site showed strategies as `halted` or `waiting`, while the other site sent their
+orders. The second form came from reading the code.
+
+**Cause.** A leader that loses both peers keeps its role for a second more, to ride out a stall. The survey took that role at its word, and so showed
+what the old leader knew: silent workers, and a latch at the former emitter. Also, the survey took the view with the higher position. A follower that
+is cut from its leader follows by way of the witness, so it had the higher position whenever it answered later. It does not hear the other site's
+workers.
+
+**Fix.** `Survey.leader` is the one place that says who leads. If the other log node is silent, a leader counts only while the witness has no later
+term, or, with no word of the witness, while it is in touch with a peer. Otherwise the strategies are `unknown`, and listings admit a gap. A
+follower's view is passed over while it is cut from a leader that answers.
+
+**Test.** `CutOffViewTest`. Both tests failed on all three seeds before the fix. The audit's check is unchanged.
+
+**Cost.** At an isolated site, commands that need a leader are refused a second sooner.
