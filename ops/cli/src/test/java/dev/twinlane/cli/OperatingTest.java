@@ -66,6 +66,8 @@ class OperatingTest {
     cluster.run("rebuild trend").succeeded();
     cluster.run("handover north --undo").succeeded();
     cluster.awaitStatus("(1 from north, 0 from south), 1 with");
+    cluster.await("vouch north.log", "north.log serves already, and needs no vouch");
+    cluster.await("vouch witness", "witness serves already, and needs no vouch");
 
     cluster.powerOff("north.log");
     cluster.powerOff("north.worker1");

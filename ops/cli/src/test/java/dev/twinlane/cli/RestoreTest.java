@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -165,6 +166,30 @@ class RestoreTest {
       cluster.await("strategies reducing", "reduce-only");
       assertThat(cluster.run("strategies paused").out()).containsPattern("paused +paused");
       assertThat(cluster.run("strategies wild").out()).containsPattern("wild +paused");
+    }
+  }
+
+  @Test
+  void aClusterThatLostAllItsDisksStartsNoStrategyUnderItsOldId() throws Exception {
+    try (LocalCluster cluster = start(old)) {
+      deployLadders(cluster, 1, "none");
+    }
+    try (LocalCluster cluster = start(fresh)) {
+      cluster.run(restore("north")).succeeded();
+    }
+
+    assertRefusedOnEmptyDisks(fresh, restore("north"));
+    assertRefusedOnEmptyDisks(
+        old, "deploy --class Ladder --home north --symbols S0 --name next --jar DIR/ladder.jar");
+  }
+
+  private static void assertRefusedOnEmptyDisks(Path directory, String command) throws Exception {
+    IoUtil.delete(directory.resolve("data").toFile(), false);
+    IoUtil.delete(directory.resolve("archive").toFile(), false);
+    try (LocalCluster cluster = new LocalCluster(directory)) {
+      cluster.startAll("node --print-command");
+      cluster.awaitStatus("no strategy is deployed");
+      assertRefused(cluster.run(command), "its order IDs would be used twice");
     }
   }
 

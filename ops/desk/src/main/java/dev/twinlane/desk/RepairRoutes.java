@@ -39,8 +39,10 @@ public record RepairRoutes(Desk desk) {
   }
 
   private Reply vouch(Vouch body, String user) throws IOException {
-    desk.operator().vouch(body.node, body.moved, Timeouts.of(body.timeoutSeconds, 10));
-    return Reply.message(body.node + " now trusts its disk.");
+    return Reply.message(
+        desk.operator().vouch(body.node, body.moved, Timeouts.of(body.timeoutSeconds, 10))
+            ? body.node + " now trusts its disk."
+            : body.node + " serves already, and needs no vouch. Nothing has changed.");
   }
 
   private Reply begin(OfNode body, String user) throws IOException {

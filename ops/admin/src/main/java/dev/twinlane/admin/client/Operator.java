@@ -7,6 +7,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.Answer;
 import dev.twinlane.server.AddressBook;
@@ -96,6 +97,14 @@ public final class Operator implements AutoCloseable {
         LockSupport.parkNanos(RETRY_NS);
       }
     }
+  }
+
+  /** Likewise, once each leader has shown by a commit that it knows all of its lane. */
+  public Survey surveyWhenProven(Duration timeout) throws IOException {
+    for (int lane = 0; lane < config().topology().lanes(); lane++) {
+      provenLeader(lane, timeout);
+    }
+    return surveyWhenLed(timeout);
   }
 
   /** Like {@link #survey(Duration)}, with each replica's positions. */
@@ -247,13 +256,19 @@ public final class Operator implements AutoCloseable {
     return new Halting(calls, config(), order, false).run(nodes, timeout);
   }
 
-  /** Tells a recovering log node or the witness that its disk is current. */
-  public void vouch(String node, boolean moved, Duration timeout) throws IOException {
+  /**
+   * Tells a recovering log node or the witness that its disk is current. Returns false, and tells
+   * it nothing, if it serves in every lane.
+   */
+  public boolean vouch(String node, boolean moved, Duration timeout) throws IOException {
     config().node(node);
     if (node.equals(Names.EXCHANGE) || Names.workerOf(node) > 0) {
       throw new BadInputException("only a log node or the witness can be vouched for, not " + node);
     }
     List<String> endpoints = ClusterConfig.endpointsOf(config().topology(), node);
+    if (endpoints.stream().allMatch(this::serves)) {
+      return false;
+    }
     List<String> refusals = new ArrayList<>();
     for (String endpoint : endpoints) {
       try {
@@ -266,6 +281,22 @@ public final class Operator implements AutoCloseable {
       throw new BadInputException(String.join("; ", refusals));
     } else if (!refusals.isEmpty()) {
       throw new IOException("its other lanes took your word, but " + String.join("; ", refusals));
+    }
+    return true;
+  }
+
+  private boolean serves(String endpoint) {
+    try {
+      AdminMessage status =
+          start(endpoint, new AdminMessage.GetStatus(false, 0, 1), ATTEMPT)
+              .await(AdminMessage.CODEC);
+      List<MemberStatus> lanes =
+          status instanceof AdminMessage.LaneStatus lane
+              ? List.of(lane.member())
+              : status instanceof AdminMessage.WitnessStatus witness ? witness.lanes() : List.of();
+      return !lanes.isEmpty() && lanes.stream().noneMatch(one -> one.role().equals("recovering"));
+    } catch (IOException silent) {
+      return false;
     }
   }
 

@@ -29,6 +29,7 @@ public record Fleet(Roster roster, Basis seen, String who) {
 
   /** Compares the cluster with a target. {@code deployOnly} is as for {@link #deploy}. */
   public Plan plan(Target target, boolean deployOnly) throws IOException {
+    boolean unused = roster.isEmpty();
     Difference difference = Difference.of(roster, target.strategies, deployOnly);
     List<String> lines = new ArrayList<>();
     difference.steps().forEach(step -> lines.add(step.describe(roster.symbols)));
@@ -44,12 +45,13 @@ public record Fleet(Roster roster, Basis seen, String who) {
         difference.running(),
         lines,
         difference.steps().size() + retired,
-        roster.shown());
+        roster.shown(),
+        unused);
   }
 
   public Plan plan(Edit edit) throws IOException {
     List<Step> steps = steps(edit);
-    return Plan.of(steps, List.of(), List.of(), steps.size(), seen);
+    return Plan.of(steps, List.of(), List.of(), steps.size(), seen, false);
   }
 
   /** Starts strategies. One that runs already must be exactly as asked. */
