@@ -13,12 +13,14 @@ The tester's script passes for all three commands.
 
 **Cost.** One more request. If a desk needs over 5 s for it, the command fails and does nothing.
 
-**Programs that send no `seen`.** A desk now notices its own pauses, and how long a request waited for a thread or for its disk (`Hindsight`). A request that it
-may have held gets the positions that the desk knew before. `HeldRequestsTest` stops a real desk with a lifting in its socket. The cost: a fresh request in the
-2 s after a pause undoes nothing that was logged during the pause, and must be repeated.
+**Programs that send no `seen`.** A desk asks the log for the basis as the action arrives, before it syncs the action's record. It also notices its own pauses, and how
+long a request waited for a thread or for memory (`Hindsight`). One that it may have held for over 0.3 s gets the positions that the desk knew before.
+The cost: just after a pause, for as long as that lasted and at most 2 s, a fresh request undoes nothing that was logged during the pause or in the second before. It must be repeated.
+
+The first form of this took the basis after the sync, and ignored waits of under 2 s. A tester showed (NR1) that a pause of 1.5 s, or syncs of 0.7 s, then ended a later halt.
+That script failed in four of its eight cases before the change, and in none after it. `HeldRequestsTest` stops a real desk with a lifting in its socket, and halts
+between a lifting's arrival and its start. The wait for memory has no test.
 
 **Left.** A request with no `seen` that a link held has the same bytes and timing at the desk as a fresh one. So no fix exists but to refuse all such requests,
-which would break every program that follows the released API. `HeldRequestsTest` shows it. A desk also ignores a wait of under 2 s, or a busy one would
+which would break every program that follows the released API. `HeldRequestsTest` shows it. A desk also ignores a pause of under 0.3 s, or a busy one would
 refuse a program that halts and then lifts.
-
-A tester showed that short wait on real processes (NR1), with a pause of 1.5 s and with syncs of 0.7 s. Taking the basis before the sync would close the second, and is not done yet.

@@ -3,17 +3,28 @@ package dev.twinlane.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.client.Credentials;
+import dev.twinlane.admin.client.Users;
+import dev.twinlane.desk.Desk;
+import dev.twinlane.desk.http.Request;
+import dev.twinlane.desk.http.Route;
 import dev.twinlane.host.Address;
+import dev.twinlane.host.Console;
+import dev.twinlane.io.Names;
 import dev.twinlane.server.ClusterFiles;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A program lifts a halt without saying what it has seen, and a later halt overtakes it. */
@@ -24,6 +35,7 @@ class HeldRequestsTest {
 
   @TempDir Path directory;
   private LocalCluster cluster;
+  private Desk own;
 
   @BeforeEach
   void haltARunningCluster() throws Exception {
@@ -38,20 +50,23 @@ class HeldRequestsTest {
     cluster.await("halt --all --reason early", "The log holds");
     cluster.start("node --print-command", DESK);
     cluster.await("actions", "halt");
+    own = new Desk(directory, Names.OPERATOR, new Console(System.err));
+    own.operator().surveyWhenLed(Duration.ofMinutes(1));
   }
 
   @AfterEach
-  void stop() throws IOException {
-    cluster.close();
+  void stop() {
+    CloseHelper.closeAll(own, own.console(), cluster);
   }
 
-  @Test
-  void oneThatAPausedDeskHeldLeavesTheLaterHalt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {500, 2500})
+  void oneThatAPausedDeskHeldLeavesTheLaterHalt(int pauseMs) throws Exception {
     cluster.signal(DESK, "STOP");
     try (Socket held = connect()) {
       sendLift(held);
-      cluster.await("halt --all --reason late", "The log holds");
-      Thread.sleep(2500); // the length of the pause
+      haltLate();
+      Thread.sleep(pauseMs);
       cluster.signal(DESK, "CONT");
       assertThat(answer(held)).contains("STILL HALTED", "late");
     }
@@ -66,6 +81,25 @@ class HeldRequestsTest {
   }
 
   @Test
+  void oneThatWaitsForItsRecordLeavesTheLaterHalt() throws Exception {
+    Route lift =
+        own.router().routes().stream()
+            .filter(route -> route.path().equals("/api/lift"))
+            .findAny()
+            .orElseThrow();
+    Request arrived =
+        new Request(
+            Users.operator("ann"),
+            Map.of(),
+            LIFT.getBytes(StandardCharsets.UTF_8),
+            own.sightAt(System.nanoTime()));
+
+    haltLate();
+
+    assertThat(lift.handler().handle(arrived).text()).contains("STILL HALTED", "late");
+  }
+
+  @Test
   @ExpectedToFail("NK10: a desk cannot tell a request that a link held from a fresh one")
   void oneThatALinkHeldLeavesTheLaterHalt() throws Exception {
     try (Socket held = connect()) {
@@ -74,6 +108,12 @@ class HeldRequestsTest {
       sendLift(held);
       assertThat(answer(held)).contains("STILL HALTED");
     }
+  }
+
+  /** It goes by no desk process, so it does not wait for the one that is paused. */
+  private void haltLate() throws IOException {
+    assertThat(own.operator().halt("*", false, "bob", "late", Duration.ofMinutes(1)).logged())
+        .isTrue();
   }
 
   private Socket connect() throws IOException {

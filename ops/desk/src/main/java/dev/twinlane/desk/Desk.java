@@ -6,6 +6,7 @@ import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.desk.http.ActionLog;
 import dev.twinlane.desk.http.Router;
+import dev.twinlane.desk.http.Sight;
 import dev.twinlane.desk.monitor.Monitor;
 import dev.twinlane.host.Console;
 import dev.twinlane.io.Names;
@@ -120,9 +121,14 @@ public final class Desk implements AutoCloseable {
     return actions;
   }
 
+  /** Returns what the sender of a request that was read at a time can have seen. */
+  public Sight sightAt(long readNs) {
+    return hindsight.at(readNs);
+  }
+
   /** Makes the routes. Call it once. */
   public Router router() {
-    return new Router(Api.routes(this), actions, hindsight::at, this::onBug);
+    return new Router(Api.routes(this), actions, this::sightAt, this::onBug);
   }
 
   /** Starts to watch the cluster. */

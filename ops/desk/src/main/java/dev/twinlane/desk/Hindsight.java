@@ -6,30 +6,35 @@ import dev.twinlane.desk.http.Sight;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /**
  * Says what the sender of an action can have seen, if it does not say so itself. That is what the
- * log holds now, unless the desk has held the action: then it is what the desk knew before. A
- * request that a desk reads just after a pause may have waited in its socket for all of that pause.
+ * log holds as the action arrives, unless the desk has held the action: then it is what the desk
+ * knew before. A request that a desk reads just after a pause may have waited in its socket for all
+ * of that pause.
  */
 final class Hindsight implements AutoCloseable {
   /** A shorter wait is part of any request. */
-  private static final long HELD_NS = 2_000_000_000L;
+  private static final long HELD_NS = 300_000_000L;
 
-  private static final long BEAT_NS = 100_000_000L;
+  /** What a pause has left in the sockets is read in no longer than it lasted, or than this. */
+  private static final long BACKLOG_NS = 2_000_000_000L;
+
+  private static final long BEAT_NS = 50_000_000L;
   private static final int LOOKS_KEPT = 1000;
 
-  private record Look(long endedNs, List<Long> positions) {}
+  private record Look(long endedNs, Basis basis) {}
 
   private final Operator operator;
   private final int lanes;
   private final Thread heart = new Thread(this::beatUntilClosed, "hindsight");
   private final Deque<Look> newestFirst = new ArrayDeque<>();
   private long beatNs = System.nanoTime();
-  private long pausedNs = beatNs - HELD_NS;
-  private long wokeNs = pausedNs;
+  private long pausedNs = beatNs;
+  private long backlogEndNs = beatNs;
+  private long pauses;
 
   Hindsight(Operator operator) {
     this.operator = operator;
@@ -37,35 +42,43 @@ final class Hindsight implements AutoCloseable {
   }
 
   synchronized void onView(View view) {
-    newestFirst.addFirst(new Look(System.nanoTime(), Basis.of(view.survey(), lanes).positions()));
+    newestFirst.addFirst(new Look(System.nanoTime(), Basis.of(view.survey(), lanes)));
     if (newestFirst.size() > LOOKS_KEPT) {
       newestFirst.removeLast();
     }
   }
 
-  /** Returns the sight of a request that the desk read at a time. */
-  Sight at(long readNs) {
-    return claimed -> Basis.of(operator, claimed.isEmpty() ? seenAt(readNs) : claimed);
+  /**
+   * Returns the sight of a request that the desk read at a time. It asks the log at once, so that
+   * what is logged while the action waits for its record does not count as seen.
+   */
+  synchronized Sight at(long readNs) {
+    Supplier<Basis> atArrival = Basis.ask(operator);
+    long pausesBefore = pausesSoFar();
+    long sentNs = readNs - backlogEndNs < 0 && pausedNs - readNs < 0 ? pausedNs : readNs;
+    boolean held = System.nanoTime() - sentNs > HELD_NS;
+    return claimed -> {
+      if (!claimed.isEmpty()) {
+        return Basis.of(operator, claimed);
+      }
+      Basis answered = atArrival.get();
+      return held || pausesSoFar() > pausesBefore ? knownAt(sentNs) : answered;
+    };
   }
 
-  private List<Long> seenAt(long readNs) {
-    boolean waited = System.nanoTime() - readNs > HELD_NS;
-    List<Long> now = Basis.now(operator).positions();
-    synchronized (this) {
-      if (heart.isAlive()) {
-        beat();
-      }
-      boolean paused = readNs - wokeNs < HELD_NS;
-      if (!paused && !waited) {
-        return now;
-      }
-      long sentNs = paused && pausedNs - readNs < 0 ? pausedNs : readNs;
-      return newestFirst.stream()
-          .filter(look -> look.endedNs - sentNs < 0)
-          .map(Look::positions)
-          .findFirst()
-          .orElse(Collections.nCopies(lanes, 0L));
+  private synchronized long pausesSoFar() {
+    if (heart.isAlive()) {
+      beat();
     }
+    return pauses;
+  }
+
+  private synchronized Basis knownAt(long timeNs) {
+    return newestFirst.stream()
+        .filter(look -> look.endedNs - timeNs < 0)
+        .map(Look::basis)
+        .findFirst()
+        .orElse(new Basis(Collections.nCopies(lanes, 0L)));
   }
 
   synchronized void start() {
@@ -89,8 +102,9 @@ final class Hindsight implements AutoCloseable {
     long nowNs = System.nanoTime();
     if (nowNs - beatNs > HELD_NS) {
       // Pauses that follow each other closely are one.
-      pausedNs = beatNs - wokeNs < HELD_NS ? pausedNs : beatNs;
-      wokeNs = nowNs;
+      pausedNs = beatNs - backlogEndNs < 0 ? pausedNs : beatNs;
+      backlogEndNs = nowNs + Math.min(nowNs - pausedNs, BACKLOG_NS);
+      pauses++;
     }
     beatNs = nowNs;
   }

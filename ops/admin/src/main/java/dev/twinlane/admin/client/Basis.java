@@ -4,6 +4,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -33,11 +34,16 @@ public record Basis(List<Long> positions) {
 
   /** Returns how far the log goes, by the word of the log nodes that answer at once. */
   public static Basis now(Operator operator) {
+    return ask(operator).get();
+  }
+
+  /** Likewise, but it asks now, and only the result waits for the answers. */
+  public static Supplier<Basis> ask(Operator operator) {
     List<Glance> glances =
         IntStream.range(0, operator.config().topology().lanes())
             .mapToObj(lane -> new Glance(operator, lane))
             .toList();
-    return new Basis(glances.stream().map(Glance::position).toList());
+    return () -> new Basis(glances.stream().map(Glance::position).toList());
   }
 
   public long position(int lane) {

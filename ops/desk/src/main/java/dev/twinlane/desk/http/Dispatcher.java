@@ -204,16 +204,18 @@ public final class Dispatcher extends Handler.Abstract {
       if (bytes > route.maxBodyBytes()) {
         throw tooLarge(route);
       } else if (bytes <= Route.MAX_JSON_BYTES) {
-        readAndAnswer(user, route);
+        readAndAnswer(user, route, 0);
         return;
       }
       // It may wait for longer than a connection may idle. A read that stalls still times out.
       request.addIdleTimeoutListener(timeout -> false);
+      long askedNs = System.nanoTime();
       bodies.take(
           bytes,
           () -> {
             roomTaken.set(bytes);
-            attempt(() -> on(actions, () -> readAndAnswer(user, route)));
+            attempt(
+                () -> on(actions, () -> readAndAnswer(user, route, System.nanoTime() - askedNs)));
           });
     }
 
@@ -221,7 +223,8 @@ public final class Dispatcher extends Handler.Abstract {
       return new Refusal(413, "a request may have at most " + route.maxBodyBytes() + " bytes");
     }
 
-    private void readAndAnswer(Users.User user, Route route) {
+    /** {@code heldNs} is how long the body has waited for room. */
+    private void readAndAnswer(Users.User user, Route route, long heldNs) {
       ExecutorService threads =
           switch (route.kind()) {
             case READ -> reads;
@@ -245,7 +248,7 @@ public final class Dispatcher extends Handler.Abstract {
                         // The route has its own timeout, which may be longer than a connection may
                         // idle.
                         request.addIdleTimeoutListener(timeout -> false);
-                        long readNs = System.nanoTime();
+                        long readNs = System.nanoTime() - heldNs;
                         on(
                             threads,
                             () ->

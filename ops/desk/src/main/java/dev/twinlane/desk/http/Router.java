@@ -22,7 +22,9 @@ public final class Router {
   private final LongFunction<Sight> sights;
   private final Consumer<Throwable> onBug;
 
-  /** {@code sights} takes the time at which a request was read. */
+  /**
+   * {@code sights} takes the time at which a request was read, and asks the log how far it goes.
+   */
   public Router(
       List<Route> routes,
       ActionLog actions,
@@ -51,7 +53,11 @@ public final class Router {
       Route route = find(user, method, path);
       Map<String, String> values = query(route, target.getRawQuery());
       values.putAll(route.match(path).orElseThrow());
-      Request request = new Request(user, values, body, sights.apply(readNs));
+      Sight sight =
+          route.kind() == Route.Kind.ACTION
+              ? sights.apply(readNs)
+              : claimed -> sights.apply(readNs).basis(claimed);
+      Request request = new Request(user, values, body, sight);
       Reply.Format.of(request);
       if (route.kind() == Route.Kind.READ || route.kind() == Route.Kind.UPLOAD) {
         return route.handler().handle(request);
