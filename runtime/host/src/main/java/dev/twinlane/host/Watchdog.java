@@ -37,6 +37,7 @@ public final class Watchdog {
 
   private final String subject;
   private final long usualWaits;
+  private final int growth;
   private volatile Raised raised = new Raised(0, System.nanoTime());
   private final Executor threads = Executors.newCachedThreadPool(Watchdog::thread);
   private final AtomicInteger overdue = new AtomicInteger();
@@ -55,8 +56,18 @@ public final class Watchdog {
 
   /** {@code subject} names the file system in failures. */
   public Watchdog(String subject, Duration patience) {
+    this(subject, patience, 2);
+  }
+
+  private Watchdog(String subject, Duration patience, int growth) {
     this.subject = subject;
     usualWaits = patience.toMillis() / WAIT_MS;
+    this.growth = growth;
+  }
+
+  /** Makes one whose patience never grows, for callers that have another way than to wait. */
+  public static Watchdog strict(String subject, Duration patience) {
+    return new Watchdog(subject, patience, 1);
   }
 
   private long waits() {
@@ -154,7 +165,7 @@ public final class Watchdog {
         return result;
       } finally {
         if (settled.getAndSet(true)) {
-          raised = new Raised(2 * waits, System.nanoTime());
+          raised = new Raised(growth * waits, System.nanoTime());
           overdue.decrementAndGet();
           if (result instanceof Closeable unwanted) {
             unwanted.close();

@@ -64,6 +64,24 @@ class WatchedDiskTest {
     never.release();
   }
 
+  /** Forty doublings would have the last call wait for centuries. */
+  @Test
+  void aStrictWatchdogGivesUpHoweverManyCallsHaveReturnedLate() throws Exception {
+    Watchdog watchdog = Watchdog.strict("it", Duration.ofMillis(50));
+    Semaphore started = new Semaphore(0);
+
+    for (; started.availablePermits() < 40; Thread.sleep(10)) {
+      Semaphore late = new Semaphore(0);
+      Watchdog.Task slowSync =
+          () -> {
+            started.release();
+            late.acquireUninterruptibly();
+          };
+      assertThatThrownBy(() -> watchdog.run(slowSync)).hasMessage("it does not answer");
+      late.release();
+    }
+  }
+
   @Test
   void aReadThatWasGivenUpLeavesTheCallersBufferAlone() throws Exception {
     Semaphore go = new Semaphore(0);

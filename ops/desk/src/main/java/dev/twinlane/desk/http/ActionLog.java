@@ -92,7 +92,7 @@ public final class ActionLog {
 
   public ActionLog(Path directory, String desk, Consumer<String> alarm) {
     this.directory = directory;
-    watchdog = new Watchdog(directory.toString(), DISK_PATIENCE);
+    watchdog = Watchdog.strict(directory.toString(), DISK_PATIENCE);
     this.desk = desk;
     this.alarm = alarm;
   }

@@ -36,7 +36,7 @@ public final class Sessions {
 
   public Sessions(Path directory, Consumer<String> alarm) {
     file = directory.resolve(FILE);
-    watchdog = new Watchdog(directory.toString(), ActionLog.DISK_PATIENCE);
+    watchdog = Watchdog.strict(directory.toString(), ActionLog.DISK_PATIENCE);
     this.alarm = alarm;
     try {
       sessions.addAll(Files.exists(file) ? Json.read(file, Stored.class).sessions : List.of());
