@@ -12,7 +12,7 @@ The status said that the other site could be lost, and `maintenance` or `site-go
 - Until it has read everything, the other site cannot be lost. `maintenance` has the remaining copies read back, and waits for that.
 - The floor does not rise over unread entries, so the witness keeps its copy. Those of a site that is declared gone hold nothing.
 
-**Test.** In `BadDiskTest`: the two `memberWithDamageInAnOldSegment…`, `memberWhoseNewestSegmentIsDamaged…`, `memberThatOnlyCrashedMends…`, `memberThatIsNeededWhileItReadsBack…`,
+**Test.** In `BadDiskTest`: the two `memberWithDamageInAnOldSegment…`, `memberWhoseNewestSegmentIsDamaged…`, `memberThatIsNeededWhileItReadsBack…`,
 `witnessKeepsItsCopyUntil…` and `readingBackOnRequest…`; and `AlertsTest.siteThatHasNotReadItsLogBack…`. Each fails before its part of the fix.
 
 The tester of the log found two faults in this fix. A gone site's unread log held the floor, so `site-gone` freed nothing (NB2). And a site read first until the witness was full, so commits

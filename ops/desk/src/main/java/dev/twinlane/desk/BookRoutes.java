@@ -87,7 +87,7 @@ final class BookRoutes {
     SymbolNames symbols = desk.symbols();
     Listing listing =
         new Listing("strategy symbol quantity cost mark realizedPnl unrealizedPnl", stock.gaps());
-    Marks marks = stocktaking.marks();
+    Marks marks = stock.marks();
     Set<String> old = new TreeSet<>();
     for (Inventory inventory : stock.inventories().values()) {
       for (Inventory.Marked position : inventory.positions()) {

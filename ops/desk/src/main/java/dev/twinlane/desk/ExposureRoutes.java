@@ -92,7 +92,7 @@ public final class ExposureRoutes {
     Stock stock = stocktaking.of(request.text("strategy"), request.flag("fresh"));
     SymbolNames symbols = desk.symbols();
     Map<String, List<Share>> bySymbol = new TreeMap<>();
-    Marks marks = stocktaking.marks();
+    Marks marks = stock.marks();
     Set<String> old = new TreeSet<>();
     for (Inventory inventory : stock.inventories().values()) {
       for (Inventory.Marked held : inventory.positions()) {

@@ -27,6 +27,7 @@ final class Stocktaking {
    * Some strategies, and what is known of them.
    *
    * @param inventories in the order of their numbers
+   * @param marks the prices that all strategies that are not behind knew at that moment
    * @param ageMs how far the oldest of them is behind the exchange's clock
    * @param stateAgeMs how long ago the nodes were asked for the strategies' states
    * @param gaps what is missing, and why
@@ -34,11 +35,12 @@ final class Stocktaking {
   record Stock(
       List<StrategyHealth> strategies,
       Map<Integer, Inventory> inventories,
+      Marks marks,
       long ageMs,
       long stateAgeMs,
       List<String> gaps) {}
 
-  private record Taken(View view, Map<Integer, Aged<Inventory>> inventories) {}
+  private record Taken(View view, Map<Integer, Aged<Inventory>> inventories, Marks marks) {}
 
   private final Desk desk;
   private @Nullable Taken last;
@@ -102,16 +104,8 @@ final class Stocktaking {
       gaps.add(
           "the replicas differ, and these may be the wrong one's: " + StatusText.names(disputed));
     }
-    return new Stock(chosen, inventories, oldestNs / 1_000_000, taken.view.ageMs(), gaps);
-  }
-
-  /** Returns the prices that the strategies that are not behind know between them. */
-  Marks marks() {
-    return new Marks(
-        take(desk.views().latest()).inventories.values().stream()
-            .filter(one -> !one.isOld(desk.config().topology().settings()))
-            .map(Aged::value)
-            .toList());
+    return new Stock(
+        chosen, inventories, taken.marks, oldestNs / 1_000_000, taken.view.ageMs(), gaps);
   }
 
   private static List<String> behind(List<Aged<Inventory>> all, Settings settings) {
@@ -125,7 +119,12 @@ final class Stocktaking {
 
   private synchronized Taken take(View view) {
     if (last == null || last.view.askedNs() - view.askedNs() < 0) {
-      last = new Taken(view, Appraisal.inventories(desk.operator(), view.survey(), PATIENCE));
+      Map<Integer, Aged<Inventory>> all =
+          Appraisal.inventories(desk.operator(), view.survey(), PATIENCE);
+      Settings settings = desk.config().topology().settings();
+      List<Inventory> current =
+          all.values().stream().filter(one -> !one.isOld(settings)).map(Aged::value).toList();
+      last = new Taken(view, all, new Marks(current));
     }
     return last;
   }

@@ -108,10 +108,10 @@ public final class Maintenance {
           AdminMessage.CODEC,
           new AdminMessage.StandAside(aside),
           GLANCE);
-      return look();
     } catch (IOException stoppedMeanwhile) {
-      return look();
+      // The look shows that.
     }
+    return look();
   }
 
   private Cover look() {
