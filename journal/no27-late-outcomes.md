@@ -11,6 +11,17 @@ they were sought only in the archive's volumes, which have gaps after an outage.
 
 **Cost.** The first segment that is dropped waits for one read of the log on the data disk.
 
-**Open (AR9).** An intent may have no outcome yet when its segment has to go, as when no worker reaches the exchange for longer than the data disk holds log. Its cause is then lost, and `explain` says so.
-Log nodes do not know of such an intent. Keeping every segment until the workers confirm would pause the ticks, so the workers would have to name each waiting intent's cause. That is not built.
-`outcomesThatComeAfterTheirSegmentWasDroppedKeepTheirCauses` is expected to fail.
+## AR9: an intent with no outcome yet
+
+An intent can wait for longer than the data disk holds log, as when no worker reaches the exchange. Its cause then went with the segment.
+
+**Cause.** Log nodes did not know of such an intent. Keeping every segment until all its intents have outcomes would pause the ticks.
+
+**Fix.** A segment that a strategy needs can go only once a snapshot has passed it. So a worker that announces a snapshot names the causes of the intents before it that still wait (`Entry.Unanswered`),
+each cause once. The trail keeps that entry, and `CauseFinder` reads it like an outcome. `NamedCauses` holds it in memory until a volume has it, since the log's files show a commit only later.
+A segment that expires early is now also checked against the log after the last volume, which a full archive makes long.
+
+**Test.** `TrailRoomScriptsTest.outcomesThatComeAfterTheirSegmentWasDroppedKeepTheirCauses` was marked as expected to fail, and now passes for both sites. Two more restart nodes meanwhile, or leave the archives a little room.
+
+**Cost.** Eight bytes a site for each entry whose intents outwait a snapshot. While segments expire, the newest log is read once more.
+A site that drops a segment because the other keeps it may do so before the causes are named. Only the other site then has those causes, and `explain` asks both.

@@ -94,7 +94,7 @@ final class Archivist {
     if (!isSoundlyCovered(first, last)) {
       mend(batches);
     }
-    saveCauses(first, batches, finder.find(new Span(first, last), false));
+    saveCauses(first, batches, finder.find(new Span(first, last)));
   }
 
   /** Saves the reports and the rare entries of some batches. */

@@ -15,52 +15,49 @@ import org.agrona.DirectBuffer;
 import org.agrona.collections.LongHashSet;
 
 /**
- * Finds the positions that caused an intent. Only the intent's outcome shows that, and it may stand
- * anywhere later in the log. Volumes are searched by their names. What no volume covers is read
- * from the log, and the far part of that only once. It blocks, and serves one thread at a time.
+ * Finds the positions that caused an intent. The intent's outcome shows that, or a worker's word
+ * that it has none yet, and either may stand anywhere later in the log. Volumes are searched by
+ * their names. What no volume covers is read from the log, and the far part of that only once. It
+ * blocks, and serves one thread at a time.
  */
 final class CauseFinder {
   private final List<Disk> disks;
   private final int lane;
   private final int nearPositions;
   private final StoredLog log;
+  private final NamedCauses named;
   private final TrailFile volume = new TrailFile();
   private final Report report = new Report();
   private final BitSet found = new BitSet();
 
-  /** The causes from {@link #first} on whose outcomes are in {@link #read}, and not near them. */
+  /** The causes from {@link #first} on that {@link #read} shows, and not near them. */
   private final LongHashSet distant = new LongHashSet();
 
   private Positions read = Positions.NONE;
   private long first;
   private long last;
 
-  CauseFinder(List<Disk> disks, int lane, int segmentBytes) {
+  CauseFinder(List<Disk> disks, int lane, int segmentBytes, NamedCauses named) {
+    this.named = named;
     this.disks = disks.stream().map(Disk::readOnly).toList();
     this.lane = lane;
     nearPositions = segmentBytes / 128;
     log = new StoredLog(this.disks, lane);
   }
 
-  /**
-   * Returns the causes in a span, counted from its start. They are valid until the next call.
-   *
-   * @param withNewest whether to read the log after the last volume too, which is seconds long
-   *     while volumes are being written
-   */
-  BitSet find(Span span, boolean withNewest) throws IOException {
+  /** Returns the causes in a span, counted from its start. They are valid until the next call. */
+  BitSet find(Span span) throws IOException {
     if (span.first() < first) {
       read = Positions.NONE;
     }
     first = span.first();
     last = span.last();
     found.clear();
+    named.forEach(this::mark); // First, since they are forgotten once a volume has them.
     Positions covered = searchVolumes();
     long nearEnd = last + nearPositions;
     Positions near = Positions.of(first, nearEnd).minus(covered);
-    Positions far =
-        Positions.of(nearEnd + 1, withNewest ? Long.MAX_VALUE - 1 : covered.last())
-            .minus(covered.plus(read));
+    Positions far = Positions.of(nearEnd + 1, Long.MAX_VALUE - 1).minus(covered.plus(read));
     searchLog(near.plus(far));
     for (LongHashSet.LongIterator causes = distant.iterator(); causes.hasNext(); ) {
       long cause = causes.nextValue();
@@ -93,6 +90,8 @@ final class CauseFinder {
             mark(causeOf(news));
             return true;
           });
+      opened.entries(
+          first, Trail.END, (timeNs, entry, at) -> NamedCauses.in(entry, at).forEach(this::mark));
       return true;
     } catch (Pages.Damage useless) {
       return false;
@@ -119,14 +118,20 @@ final class CauseFinder {
     DirectBuffer records = batch.buffer();
     int end = batch.offset() + batch.length();
     for (int at = batch.offset(); at < end; at += Records.length(records, at)) {
+      long position = Records.position(records, at);
       if (Records.tag(records, at) == Report.TAG) {
         report.read(records, Records.body(at), Records.bodyLength(records, at));
-        long cause = causeOf(report);
-        mark(cause);
-        if (cause >= first && Records.position(records, at) - cause > nearPositions) {
-          distant.add(cause);
-        }
+        onShown(causeOf(report), position);
+      } else {
+        NamedCauses.in(records, at).forEach(cause -> onShown(cause, position));
       }
+    }
+  }
+
+  private void onShown(long cause, long atPosition) {
+    mark(cause);
+    if (cause >= first && atPosition - cause > nearPositions) {
+      distant.add(cause);
     }
   }
 

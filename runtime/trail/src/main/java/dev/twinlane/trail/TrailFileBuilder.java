@@ -103,6 +103,7 @@ final class TrailFileBuilder {
         setTime(records.getLong(Records.body(at) + 1));
       } else if (!isRoutine(tag)) {
         addEntry(records, at);
+        NamedCauses.in(records, at).forEach(cause -> lowestIntent = Math.min(lowestIntent, cause));
       }
     }
     extendTo(through);

@@ -16,7 +16,8 @@ import java.util.regex.Pattern;
  * unopened.
  *
  * @param first the first position that it covers
- * @param lowestIntent the lowest position that caused an intent whose outcome it holds
+ * @param lowestIntent the lowest position that caused an intent whose outcome it holds, or that it
+ *     names as unanswered
  * @param lowestRoot the lowest position that caused any order that it has news of
  * @param entries how many entries it holds
  */

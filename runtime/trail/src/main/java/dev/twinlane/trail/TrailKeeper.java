@@ -33,6 +33,7 @@ public final class TrailKeeper {
 
   private final Environment environment;
   private final Archivist archivist;
+  private final NamedCauses named = new NamedCauses();
   private final CauseFinder expiring;
   final TrailRescue rescue;
   final TrailShelf shelf;
@@ -56,15 +57,15 @@ public final class TrailKeeper {
     archivist = new Archivist(environment.archive(), clusterId, lane, volumeBytes, false);
     Disk data = environment.disk();
     List<Disk> both = List.of(data, environment.archive());
-    expiring = new CauseFinder(both, lane, segmentBytes);
+    expiring = new CauseFinder(both, lane, segmentBytes, named);
     rescue =
         new TrailRescue(
             data,
             lane,
             new Archivist(data, clusterId, lane, volumeBytes, true),
-            new CauseFinder(List.of(data), lane, segmentBytes),
+            new CauseFinder(List.of(data), lane, segmentBytes, named),
             expiring);
-    CauseFinder supplying = new CauseFinder(both, lane, segmentBytes);
+    CauseFinder supplying = new CauseFinder(both, lane, segmentBytes, named);
     shelf = new TrailShelf(data, environment.archive(), clusterId, lane, archivist, supplying);
     background = environment.bulkBackground("lane" + lane + "-trail");
     filling = new Piece();
@@ -81,6 +82,11 @@ public final class TrailKeeper {
     if (batch.firstPosition() == filling.last + 1 && filling.length < pieceBytes) {
       filling.take(batch);
     }
+  }
+
+  /** Has the causes kept that a committed entry names, whenever their segments go. */
+  public void keep(Entry.Unanswered waiting, long position) {
+    named.add(position, waiting.causes());
   }
 
   /**
@@ -109,12 +115,14 @@ public final class TrailKeeper {
   /** Saves what must outlast a segment. It blocks, so it is for a background thread. */
   public void beforeExpiry(long first, long last, Iterable<Batch> batches) throws IOException {
     archivist.beforeExpiry(first, last, Archivist.Batches.of(batches), expiring);
+    named.forget(1, last);
   }
 
   /** Like {@link #beforeExpiry}, but saves to the data disk. */
   public void beforeDrop(long first, long last, Iterable<Batch> batches, boolean archived)
       throws IOException {
     rescue.save(first, last, Archivist.Batches.of(batches), archived);
+    named.forget(1, last);
   }
 
   /** Returns whether more can be read at once. */
@@ -203,6 +211,7 @@ public final class TrailKeeper {
       failure = "";
       try {
         archivist.add(records, length, first, last);
+        named.forget(first, last);
       } catch (IOException | RuntimeException e) {
         // Trading need not stop: no segment goes until what it holds is saved.
         failure = "the audit trail cannot be written: " + e.getMessage();

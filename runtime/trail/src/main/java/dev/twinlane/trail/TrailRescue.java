@@ -53,7 +53,7 @@ final class TrailRescue {
       if (!archivedHere.covers(first, last)) {
         archivist.mend(batches);
       }
-      archivist.saveCauses(first, batches, finder.find(new Span(first, last), true));
+      archivist.saveCauses(first, batches, finder.find(new Span(first, last)));
     } catch (IOException e) {
       if (!archivedThere.plus(shelvedThere).covers(first, last)) {
         throw e;

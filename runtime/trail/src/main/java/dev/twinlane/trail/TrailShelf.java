@@ -206,7 +206,7 @@ final class TrailShelf {
     if (kind == Kind.TRAIL) {
       archivist.mend(batches);
     } else {
-      archivist.saveCauses(span.first(), batches, finder.find(new Span(span.first(), last), true));
+      archivist.saveCauses(span.first(), batches, finder.find(new Span(span.first(), last)));
     }
     found = find(kind, span.first());
     if (found.isEmpty()) {

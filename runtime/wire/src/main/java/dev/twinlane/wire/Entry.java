@@ -48,7 +48,8 @@ public sealed interface Entry {
               Commanded.class,
               EndHalts.class,
               Maintenance.class,
-              LoneStateCopied.class));
+              LoneStateCopied.class,
+              Unanswered.class));
 
   /** Moves log time on and fires timers. It also records where both inputs continue. */
   record Clock(long timeNs, long nextFeedSequence, long nextReportSequence) implements Entry {}
@@ -290,6 +291,15 @@ public sealed interface Entry {
    */
   record SnapshotsHeld(Site site, int worker, int strategy, long older, long newer, long trusted)
       implements Entry {}
+
+  /**
+   * A worker proposes this in place of {@code held} if intents from before its newer snapshot have
+   * no outcome yet. That snapshot lets the log go that holds their causes, which the audit trail
+   * must then keep. The leader logs {@code held} behind it.
+   *
+   * @param causes their positions, less those that the worker has named with an earlier snapshot
+   */
+  record Unanswered(SnapshotsHeld held, List<Long> causes) implements Entry {}
 
   /**
    * The log that a strategy's absent twin would need is lost, or soon will be. The hashes of the

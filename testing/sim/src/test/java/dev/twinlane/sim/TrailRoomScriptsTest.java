@@ -18,12 +18,16 @@ import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.io.Names;
 import dev.twinlane.trail.StoredTrail;
 import dev.twinlane.trail.Trail;
+import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While both archives are full, the audit trail fills the data disks. None of it is given up. */
@@ -76,38 +80,66 @@ class TrailRoomScriptsTest {
 
   @Test
   void outcomesThatComeSegmentsLaterKeepTheirCauses() throws IOException {
-    assertThat(causesLostIfOrdersWait(1500)).isEmpty();
+    assertThat(causesLostIfOrdersWait(script -> script.runMs(1500))).isEmpty();
   }
 
   @Test
-  @ExpectedToFail("AR9: a cause is dropped with its segment if its intent has no outcome by then")
   void outcomesThatComeAfterTheirSegmentWasDroppedKeepTheirCauses() throws IOException {
-    assertThat(causesLostIfOrdersWait(12_000)).isEmpty();
+    assertThat(causesLostIfOrdersWait(script -> script.runMs(12_000))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SOUTH_LOG, SOUTH_WORKER})
+  void causesOfWaitingIntentsOutlastRestarts(String node) throws IOException {
+    Consumer<Script> restarts =
+        script -> {
+          for (int i = 0; i < 4; i++) {
+            script.runMs(3000);
+            script.powerOff(100, node);
+          }
+        };
+    assertThat(causesLostIfOrdersWait(restarts)).isEmpty();
+  }
+
+  @Test
+  void causesOfWaitingIntentsOutlastSegmentsThatExpireEarly() throws IOException {
+    Consumer<Script> withLittleRoom =
+        script -> {
+          LOGS.stream()
+              .map(log -> script.node(log).archive())
+              .forEach(archive -> archive.setCapacityBytes(archive.usedBytes() + (1 << 20)));
+          script.runMs(16_000);
+        };
+    assertThat(causesLostIfOrdersWait(withLittleRoom)).isEmpty();
   }
 
   /** Returns those of the orders that waited longest whose causes a site cannot give. */
-  private static List<Long> causesLostIfOrdersWait(long waitMs) throws IOException {
+  private static List<Long> causesLostIfOrdersWait(Consumer<Script> meanwhile) throws IOException {
     Script script = withFullArchives(1, 30);
     script.runMs(3000);
     List.of(NORTH_WORKER, SOUTH_WORKER)
         .forEach(worker -> script.network.cut(worker, Names.EXCHANGE));
-    script.runMs(waitMs);
+    meanwhile.accept(script);
     script.network.healAll();
     script.runMs(8000);
     LOGS.forEach(log -> script.node(log).archive().setCapacityBytes(1L << 30));
     script.runMs(3000);
 
-    FakeEndpoint<?> lane = script.firstLane(SOUTH_LOG);
-    Trail trail = new StoredTrail(List.of(lane.disk(), lane.archive()), 7, 0);
-    List<Long> lost = new ArrayList<>();
-    for (Report late :
+    List<Order> longest =
         script.tap.reports(Report.Type.ACCEPTED).stream()
             .map(Tap.Heard::report)
             .sorted(Comparator.comparingLong(report -> report.order.causeTimeNs - report.timeNs))
             .limit(20)
-            .toList()) {
-      if (trail.about(late.order.strategy, late.order.id).cause().isEmpty()) {
-        lost.add(late.order.id);
+            .map(report -> report.order)
+            .toList();
+    List<Long> lost = new ArrayList<>();
+    for (String log : LOGS) {
+      FakeEndpoint<?> lane = script.firstLane(log);
+      Trail trail = new StoredTrail(List.of(lane.disk(), lane.archive()), 7, 0);
+      for (Order late : longest) {
+        if (trail.about(late.strategy, late.id).cause().isEmpty()) {
+          lost.add(late.id);
+        }
       }
     }
     return lost;

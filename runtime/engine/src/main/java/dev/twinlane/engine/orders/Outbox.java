@@ -1,6 +1,9 @@
 package dev.twinlane.engine.orders;
 
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A strategy's saved intents that have no outcome in the log yet, in log order. */
 public interface Outbox {
@@ -13,6 +16,19 @@ public interface Outbox {
    * the exchange has taken the first, the rest are unlinked and never expire.
    */
   boolean next(long afterId, Order into);
+
+  /** Returns the positions above {@code after} and up to {@code last} that caused its intents. */
+  default List<Long> causes(long after, long last) {
+    List<Long> causes = new ArrayList<>();
+    Order intent = new Order();
+    for (long cause = after; next(OrderIds.of(cause + 1, 0) - 1, intent); causes.add(cause)) {
+      cause = OrderIds.position(intent.id);
+      if (cause > last) {
+        break;
+      }
+    }
+    return causes;
+  }
 
   /** Returns the highest ID that the exchange has taken, or 0. */
   long lastTakenId();

@@ -11,14 +11,18 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Settings;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** All that a lane's leader does beyond replication, for one term. */
 final class Leadership {
   private static final int HASHES_TAG = Entry.CODEC.tagOf(Entry.Hashes.class);
   private static final int HELD_TAG = Entry.CODEC.tagOf(Entry.SnapshotsHeld.class);
+  private static final int UNANSWERED_TAG = Entry.CODEC.tagOf(Entry.Unanswered.class);
   private static final int HALT_TAG = Entry.CODEC.tagOf(Entry.Halt.class);
 
   private final LaneState state;
@@ -31,6 +35,10 @@ final class Leadership {
   private final SiteReturn siteReturn;
   private final Mover mover;
   private final HaltAppender halts;
+
+  /** By site and strategy, the last snapshots whose unanswered intents this term has logged. */
+  private final Map<Map.Entry<Site, Integer>, Entry.SnapshotsHeld> named = new HashMap<>();
+
   private @Nullable Link commander;
   private long commandPosition;
   private AdminMessage.Answer verdict = AdminMessage.Answer.DONE;
@@ -73,8 +81,22 @@ final class Leadership {
       if (!due.hashes().isEmpty() && appender.hasRoom()) {
         appender.add(due);
       }
+    } else if (Codec.tag(buffer, offset) == UNANSWERED_TAG) {
+      propose((Entry.Unanswered) Entry.CODEC.decode(buffer, offset, length));
     } else if (appender.hasRoom() && !wastesReserve(buffer, offset, length)) {
       appender.add(buffer, offset, length);
+    }
+  }
+
+  /** The worker repeats it until it commits, and it may be long, so a term logs it once. */
+  private void propose(Entry.Unanswered waiting) {
+    Entry.SnapshotsHeld held = waiting.held();
+    if (appender.hasRoom()) {
+      if (!held.equals(named.put(Map.entry(held.site(), held.strategy()), held))) {
+        appender.add(waiting);
+      }
+      byte[] bytes = Entry.CODEC.toBytes(held);
+      propose(new UnsafeBuffer(bytes), 0, bytes.length);
     }
   }
 

@@ -397,6 +397,8 @@ public final class LogLane implements Agent {
     public void onPassing(Entry entry) {
       if (entry instanceof Entry.TakeSnapshots wish && wish.site() == site) {
         controls.send(wish.worker(), new Control.SnapshotsDue(state.position));
+      } else if (entry instanceof Entry.Unanswered waiting) {
+        trail.keep(waiting, state.position);
       } else if (entry instanceof Entry.Halt halt) {
         halts.onLogged(state.halts);
         notes.halted(halt, state.position);

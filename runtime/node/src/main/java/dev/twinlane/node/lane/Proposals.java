@@ -35,10 +35,13 @@ final class Proposals {
             || ((entry instanceof Entry.TrustAlone || entry instanceof Entry.Abandon)
                 && worker == 0)
             || (entry instanceof Entry.Hashes hashes && hashes.site() == site)
-            || (entry instanceof Entry.SnapshotsHeld held
-                && held.site() == site
-                && fits(held.worker(), worker)),
+            || (entry instanceof Entry.SnapshotsHeld held && isOwn(held, site, worker))
+            || (entry instanceof Entry.Unanswered waiting && isOwn(waiting.held(), site, worker)),
         "a worker may not propose that entry");
+  }
+
+  private static boolean isOwn(Entry.SnapshotsHeld held, Site site, int worker) {
+    return held.site() == site && fits(held.worker(), worker);
   }
 
   static boolean fits(int named, int worker) {

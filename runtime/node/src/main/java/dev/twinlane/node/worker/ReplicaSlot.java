@@ -110,6 +110,9 @@ final class ReplicaSlot {
 
   private Entry.@Nullable SnapshotsHeld held;
 
+  /** Whether a proposal of {@link #held} waits for the replica. */
+  private boolean proposingSnapshots;
+
   /** The position that a snapshot has been asked from since {@link #held} last changed. */
   private long snapshotFor;
 
@@ -361,8 +364,29 @@ final class ReplicaSlot {
     if (awaitsLoneStateEntry()) {
       proposer.propose(new Entry.LoneStateCopied(strategy()));
     }
-    if (holdsUnloggedSnapshots()) {
-      proposer.propose(Objects.requireNonNull(held));
+    if (!proposingSnapshots && holdsUnloggedSnapshots()) {
+      proposingSnapshots = true;
+      whenStill(this::proposeSnapshots);
+    }
+  }
+
+  /**
+   * A newer snapshot lets log go, so the intents from that log that have no outcome yet are named
+   * with it. Only a replica that has come as far knows them.
+   */
+  private void proposeSnapshots() {
+    proposingSnapshots = false;
+    Entry.SnapshotsHeld snapshots = held;
+    long named = standing.held().newer();
+    if (snapshots == null) {
+      return;
+    } else if (snapshots.newer() <= named) {
+      proposer.propose(snapshots);
+    } else if (position() >= snapshots.newer()) {
+      read(still -> still.outbox().causes(named, snapshots.newer()))
+          .<Entry>map(
+              causes -> causes.isEmpty() ? snapshots : new Entry.Unanswered(snapshots, causes))
+          .ifPresent(proposer::propose);
     }
   }
 

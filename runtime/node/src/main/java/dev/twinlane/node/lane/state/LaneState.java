@@ -288,7 +288,7 @@ public final class LaneState {
       gone = declared.site();
     } else if (entry instanceof Entry.SiteBack back) {
       gone = back.site() == gone ? null : gone;
-    } else if (entry instanceof Entry.TakeSnapshots) {
+    } else if (entry instanceof Entry.TakeSnapshots || entry instanceof Entry.Unanswered) {
       listener.onPassing(entry);
     } else {
       applyToStrategy(entry);
