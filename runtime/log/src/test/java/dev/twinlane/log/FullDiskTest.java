@@ -1,12 +1,21 @@
 package dev.twinlane.log;
 
+import static dev.twinlane.fakes.World.SECOND_NS;
 import static dev.twinlane.io.Site.NORTH;
 import static dev.twinlane.io.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.FakeVolume;
+import dev.twinlane.fakes.World;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Environment;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.store.BatchView;
+import dev.twinlane.log.store.LogStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class FullDiskTest {
@@ -39,6 +48,50 @@ class FullDiskTest {
     assertThat(ArchiveTest.has(cluster, SOUTH, Trouble.Kind.DISK_FULL)).isTrue();
 
     trimAndGoOn(cluster);
+  }
+
+  @Test
+  void siteThatFillsItsDiskAsSoonAsItStartsLeavesRoomForItsSummary() {
+    Cluster cluster = Cluster.running(1);
+    FakeNode north = cluster.node(NORTH);
+    cluster.endpoint(NORTH, 0).call(driver -> driver.log.trim(1, new byte[12_000]));
+    cluster.runMs(100);
+    north.crash();
+    north.data().setCapacityBytes(400_000);
+    cluster.runMs(10_000);
+    north.restart();
+    cluster.runMs(1_000);
+
+    assertThat(ArchiveTest.has(cluster, NORTH, Trouble.Kind.DISK_FULL)).isTrue();
+    assertThat(400_000 - north.data().usedBytes()).isGreaterThan(12_000);
+  }
+
+  /** Each segment's last block takes more of the disk than the batches in it. */
+  @Test
+  void batchesThatAreSaidToFitLeaveRoomForTheSummary() {
+    for (int capacityBytes = 40_000; capacityBytes < 200_000; capacityBytes += 1_000) {
+      World world = new World(1);
+      FakeVolume data = world.node(Cluster.NORTH).data();
+      data.setCapacityBytes(capacityBytes);
+      world.start(Cluster.NORTH, FullDiskTest::storeAllThatFits);
+      world.runFor(SECOND_NS);
+
+      assertThat(capacityBytes - data.usedBytes()).isBetween(3_000L, capacityBytes / 2L + 10_000);
+    }
+  }
+
+  private static Agent storeAllThatFits(Environment environment) {
+    try {
+      Limits limits = new Limits(Cluster.TIMEOUT_NS, 16 << 10, 32 << 10, 1);
+      LogStore store = new LogStore(environment, limits, 0, null);
+      store.reserve.expectSummary(3_000);
+      while (store.reserve.fits(BatchView.HEADER_BYTES + 3_000)) {
+        store.append(1, new UnsafeBuffer(new byte[3_000]), 0, 3_000, 1);
+      }
+      return store.writer::poll;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test

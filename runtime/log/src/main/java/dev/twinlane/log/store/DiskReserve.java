@@ -84,10 +84,17 @@ public final class DiskReserve implements Job {
   }
 
   /**
-   * Returns whether every lane could store so much and leave half of the last room for trimming.
+   * Returns whether every lane could store so much, and leave half of the last room for trimming.
+   * That must hold a summary even once each segment's last block is filled up.
    */
   public boolean fits(int bytes) {
-    return freeBytes() - (long) limits.lanesPerDisk * bytes >= floorBytes(space) / 2;
+    // Two neighbours hold more than one segment's worth.
+    long segments = 2 + 2 * (appendedBytes - measuredBytes + bytes) / limits.segmentBytes;
+    long forSummary = Math.min(summaryBytes, floorBytes(space) / limits.lanesPerDisk);
+    return freeBytes() - (long) limits.lanesPerDisk * bytes
+        >= Math.max(
+            floorBytes(space) / 2,
+            limits.lanesPerDisk * (forSummary + segments * Disk.BLOCK_BYTES));
   }
 
   public Optional<Trouble> trouble() {

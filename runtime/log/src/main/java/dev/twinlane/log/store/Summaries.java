@@ -26,6 +26,7 @@ public final class Summaries {
     Optional<Stored> read = SmallFiles.read(store.disk, name).map(CODEC::fromBytes);
     damaged = read.isEmpty() && store.disk.exists(name);
     stored = read.orElse(NONE);
+    store.reserve.expectSummary(stored.bytes().length);
     // The base may lie inside a segment, past damage that no peer can mend any more.
     if (store.matches(stored.base(), stored.baseTerm())) {
       store.commit(stored.base());
