@@ -87,6 +87,8 @@ final class PeerDispatcher {
     } else if (message instanceof PeerMessage.Lineage lineage) {
       peer.generations = lineage;
       member.generations.onNews(lineage);
+    } else if (message instanceof PeerMessage.Share share && peer.site == null) {
+      member.witnessShare.onTold(share);
     } else if (message instanceof PeerMessage.Piece piece) {
       pieces
           .computeIfAbsent(peer, any -> new Pieces.Receiver())

@@ -22,7 +22,8 @@ public sealed interface PeerMessage {
               Mend.class,
               Summary.class,
               Piece.class,
-              Lineage.class));
+              Lineage.class,
+              Share.class));
 
   /** Opens a session. The incarnation is drawn anew in each life of the sender. */
   record Hello(int version, int clusterId, int lane, long incarnation) implements PeerMessage {}
@@ -64,6 +65,16 @@ public sealed interface PeerMessage {
    */
   record Lineage(Generations.Counts counts, boolean durable) implements PeerMessage {
     static final Lineage NONE = new Lineage(Generations.Counts.NONE, false);
+  }
+
+  /**
+   * How much of a lane's log the witness can hold. See {@link WitnessShare}.
+   *
+   * @param mostBytes if nothing else were on its disk
+   */
+  record Share(long mostBytes, long presentBytes) implements PeerMessage {
+    /** Twice what any leader leaves uncommitted. It holds on a link until the witness says less. */
+    static final Share AMPLE = new Share(32 << 20, 32 << 20);
   }
 
   /** Part of an encoded message of {@code total} bytes. See {@link Pieces}. */

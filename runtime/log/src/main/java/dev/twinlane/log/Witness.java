@@ -3,6 +3,7 @@ package dev.twinlane.log;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.store.DiskReserve;
 import dev.twinlane.log.store.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +22,10 @@ public final class Witness implements Agent {
 
   private final Environment environment;
   private final long configuredBytes;
+
+  /** The quota if nothing else were on the disk. */
+  private final long mostQuotaBytes;
+
   private final List<Member> lanes = new ArrayList<>();
   private final TieBreak tieBreak;
   private Usage reported = Usage.LOW;
@@ -31,7 +36,9 @@ public final class Witness implements Agent {
     int count = config.preferredLeaders().size();
     try {
       // Space comes back a segment at a time, so segments are small beside the quota.
-      long mostBytes = Math.min(configuredBytes, environment.disk().space().totalBytes());
+      long diskBytes = environment.disk().space().totalBytes();
+      long mostBytes = Math.min(configuredBytes, diskBytes);
+      mostQuotaBytes = Math.min(configuredBytes, diskBytes - DiskReserve.bytesOf(diskBytes));
       int segmentBytes = (int) Math.min(config.segmentBytes(), mostBytes / (8L * count));
       int memoryBytes = Math.min(config.memoryBytes(), MEMORY_BYTES);
       Limits limits = new Limits(config.failureTimeoutNs(), segmentBytes, memoryBytes, count);
@@ -50,7 +57,9 @@ public final class Witness implements Agent {
   @Override
   public long poll(long nowNs) {
     long dueNs = Long.MAX_VALUE;
+    long quotaBytes = quotaBytes();
     for (int i = 0; i < lanes.size(); i++) {
+      lanes.get(i).witnessShare.tell(mostQuotaBytes, quotaBytes);
       drop(lanes.get(i).store);
       dueNs = Math.min(dueNs, lanes.get(i).poll(nowNs));
     }
