@@ -35,6 +35,9 @@ import picocli.CommandLine.ScopeType;
     synopsisSubcommandLabel = "COMMAND",
     versionProvider = Main.Version.class)
 public final class Main {
+  /** What the JVM makes of an argument's bytes that are not of the locale's character set. */
+  private static final char UNREADABLE = '\uFFFD';
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -62,6 +65,12 @@ public final class Main {
       // The kill switch does not wait for the other commands' classes.
       CommandLine halt = new CommandLine(new Main()).addSubcommand(new HaltCommands.Halt(out));
       return execute(halt, out, err, arguments);
+    }
+    for (String argument : arguments) {
+      if (argument.indexOf(UNREADABLE) >= 0) {
+        err.println("twinlane: the locale cannot read '" + argument + "'; set LC_ALL=C.UTF-8");
+        return 2;
+      }
     }
     Menu.Deferred cluster =
         () -> List.of(new CommandLine(new Cluster()).addSubcommand(new ConfigureCommand(out)));

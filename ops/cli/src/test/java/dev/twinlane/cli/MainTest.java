@@ -32,6 +32,7 @@ class MainTest {
       textBlock =
           """
           frobnicate | frobnicate
+          set --cluster DIR/c a --param note=Z\uFFFDrich | the locale cannot read
           lab | Missing required subcommand
           lab run DIR/none.toml | --out
           lab run DIR/none.toml --out DIR/out | none.toml

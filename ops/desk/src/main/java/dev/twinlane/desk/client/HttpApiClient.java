@@ -30,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 final class HttpApiClient implements ApiClient {
   private static final int CONNECT_MS = 2000;
 
+  static {
+    // By default a POST whose answer is lost is sent again, and is then refused as a second change.
+    System.setProperty("sun.net.http.retryPost", "false");
+  }
+
   private final Path directory;
   private final ClusterConfig config;
   private final String name;
