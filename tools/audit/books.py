@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
+from . import halts
 from .faults import ALLOWANCE_S, DISK_BLOCKS
 from .record import Record, Row, seconds
 from .starvation import Starvation
@@ -142,10 +143,13 @@ def statuses_are_true(record: Record) -> Iterator[str]:
     cancelled = Counter(i["strategy"] for i in record.intents if i["outcome"] == "cancelled-unsent")
     starvation = Starvation(record)
     waited: set[tuple[str, str]] = set()
+    earlier: dict[str, Answer] = {}
     for answer in (a for a in record.answers if a.route == "status"):
         start, end = answer.start - CACHED_S - ALLOWANCE_S, answer.end + ALLOWANCE_S
         starved = starvation.of_status(answer.desk, start, end)
         start -= starved
+        repeated = answer.desk in earlier and _same_look(earlier[answer.desk], answer)
+        earlier[answer.desk] = answer
         for shown in answer.body.get("strategies", ()):
             name, state, epoch = shown["name"], shown["state"], shown["epoch"]
             said = f"{answer.desk} at {answer.start:.2f} s showed {name}"
@@ -155,13 +159,31 @@ def statuses_are_true(record: Record) -> Iterator[str]:
             if state == "trading" and shown["emitter"] != site:
                 yield f"{said} trading from {shown['emitter']}, which did not hold epoch {epoch}"
             # One look can fall between two leases, and many do if the nodes get no core.
-            lapse = (answer.desk, name) not in waited or starved >= record.failure_timeout
+            first = repeated or (answer.desk, name) not in waited
+            lapse = first or starved >= record.failure_timeout
             (waited.add if state == "waiting" else waited.discard)((answer.desk, name))
             stopped = not lapse if state == "waiting" else state not in SENDING
+            stopped = stopped and not _restrained(record, name, state, start - BEAT_S, answer.end)
             if stopped and _flows(fresh[name], start - BEAT_S, end + BEAT_S):
                 yield f"{said} as {state}, while the exchange took its orders throughout"
             if shown["cancelledUnsent"] > cancelled[name]:
                 yield f"{said} with more intents cancelled unsent than the log has"
+
+
+def _same_look(first: Answer, second: Answer) -> bool:
+    """Whether two answers of a desk are from one look, which is not yet too old."""
+    ages = [answer.body.get("ageMs", 0) / 1000 for answer in (first, second)]
+    return ages[1] <= CACHED_S and second.start - ages[1] <= first.end - ages[0] + 0.001
+
+
+def _restrained(record: Record, name: str, state: str, start: float, end: float) -> bool:
+    """Whether the log took a halt or a pause in a span. It may be over in less than a beat."""
+    if state == "halted":
+        given = [(h.start, h.answered) for h in halts.given(record) if h.logged and h.covers(name)]
+    else:
+        pauses = (c for c in record.commands if list(c.words[:2]) == ["pause", name])
+        given = [(c.start, c.end) for c in pauses if c.code == 0 and state == "paused"]
+    return any(asked <= end and start <= answered for asked, answered in given)
 
 
 def _flows(times: list[float], start: float, end: float) -> bool:

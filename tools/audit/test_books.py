@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import json
 import unittest
 from dataclasses import replace
 from typing import Any
 
 from . import books, checker, runner
 from .faults import Fault
+from .operators import Command
 from .record import Record
 from .test_checker import SECOND, expire, sound
 from .watcher import Answer
@@ -102,6 +104,30 @@ class BooksTest(unittest.TestCase):
         self.assertTrue(any(books.statuses_are_true(record)))
         expire(record, "a", 9, 9)
         self.assertFalse(any(books.statuses_are_true(record)))
+
+    def test_one_look_counts_once_while_it_is_recent(self) -> None:
+        for later, age_ms, breach in ((1.0, 1000, False), (1.0, 800, True), (1.6, 1600, True)):
+            record = told("status", status(state="waiting") | {"ageMs": 0})
+            again = status(state="waiting") | {"ageMs": age_ms}
+            record.answers.append(Answer(10 + later, 10.01 + later, "north.desk", "status", again))
+            self.assertEqual(breach, any(books.statuses_are_true(record)), age_ms)
+
+    def test_only_a_recent_halt_or_pause_that_was_logged_explains_a_short_stop(self) -> None:
+        for line, at, code, logged, state, breach in (
+            ("halt a", 9.5, 0, True, "halted", False),
+            ("halt a", 9.5, 1, False, "halted", True),
+            ("halt b", 9.5, 0, True, "halted", True),
+            ("halt a", 5.0, 0, True, "halted", True),
+            ("halt a", 11.5, 0, True, "halted", True),
+            ("halt a", 9.5, 0, True, "paused", True),
+            ("pause a", 9.5, 0, True, "paused", False),
+            ("pause a", 9.5, 1, False, "paused", True),
+            ("pause a", 9.5, 0, True, "faulted", True),
+        ):
+            record = told("status", status(state=state))
+            answer = json.dumps({"logged": logged})
+            record.commands.append(Command("op", line.split(), at, at + 0.2, code, answer))
+            self.assertEqual(breach, any(books.statuses_are_true(record)), (line, at, state))
 
     def test_a_set_of_runs_that_exercised_too_little_fails(self) -> None:
         results = [runner.Result(name, hazards={"halts": 1}) for name in "ab"]

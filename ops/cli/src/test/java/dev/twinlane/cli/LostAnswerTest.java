@@ -1,5 +1,7 @@
 package dev.twinlane.cli;
 
+import java.io.OutputStream;
+import java.io.PrintStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -48,7 +50,8 @@ class LostAnswerTest {
           call.close();
         });
     desk.start();
-    try (ApiClients clients = new ApiClients(laptop, Users.draw("ann"), System.err)) {
+    PrintStream alarms = new PrintStream(OutputStream.nullOutputStream(), false, UTF_8);
+    try (ApiClients clients = new ApiClients(laptop, Users.draw("ann"), alarms)) {
       ApiClient client = clients.best();
       assertThatThrownBy(() -> client.send("/api/lift", new byte[1], Duration.ofMinutes(1)))
           .isInstanceOf(IOException.class);
