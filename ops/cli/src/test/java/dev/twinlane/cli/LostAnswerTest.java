@@ -1,7 +1,5 @@
 package dev.twinlane.cli;
 
-import java.io.OutputStream;
-import java.io.PrintStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +10,8 @@ import dev.twinlane.desk.client.ApiClient;
 import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.server.ClusterFiles;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
