@@ -7,6 +7,12 @@ public final class Limits {
   /** How long a detour by the witness is kept up once it has helped: stalls seldom come alone. */
   static final long HEDGE_HOLD_NS = 1_000_000_000L;
 
+  /**
+   * The memory tail takes its room in arrays of this size, which a node's JVM puts straight among
+   * its old objects. Only a full collection frees those, so short-lived buffers must be smaller.
+   */
+  public static final int SLAB_BYTES = 4 << 20;
+
   public final long timeoutNs;
   final long heartbeatNs;
   public final int segmentBytes;

@@ -18,6 +18,7 @@ final class MemoryTail {
   private final ArrayDeque<Chunk> free = new ArrayDeque<>();
   private final BatchView view = new BatchView();
   private long heldBytes;
+  private long slabsBytes;
   private long last;
 
   MemoryTail(Limits limits) {
@@ -34,16 +35,37 @@ final class MemoryTail {
 
   void add(BatchView batch) {
     Chunk chunk = chunks.isEmpty() ? null : chunks.get(chunks.size() - 1);
-    if (chunk == null || chunk.length + batch.size() > chunk.bytes.length) {
-      boolean reuse = batch.size() <= limits.chunkBytes && !free.isEmpty();
-      chunk = reuse ? free.pop() : new Chunk(Math.max(batch.size(), limits.chunkBytes));
+    if (chunk == null || chunk.end + batch.size() > chunk.start + chunk.capacity) {
+      chunk = emptyChunk(batch.size());
       chunk.first = batch.firstPosition();
       chunks.add(chunk);
-      heldBytes += chunk.bytes.length;
+      heldBytes += chunk.capacity;
     }
-    batch.copyTo(chunk.bytes, chunk.length);
-    chunk.length += batch.size();
+    batch.copyTo(chunk.bytes, chunk.end);
+    chunk.end += batch.size();
     last = batch.lastPosition();
+  }
+
+  private Chunk emptyChunk(int leastBytes) {
+    if (free.isEmpty()) {
+      addSlab();
+    }
+    if (leastBytes <= limits.chunkBytes && !free.isEmpty()) {
+      return free.pop();
+    }
+    int capacity = Math.max(leastBytes, limits.chunkBytes);
+    return new Chunk(new byte[capacity], 0, capacity, false);
+  }
+
+  /** Slabs are kept for good, so they cover only what the tail usually holds. */
+  private void addSlab() {
+    long wantedBytes = limits.memoryBytes + limits.memoryBytes / 8 - slabsBytes;
+    int count = (int) (Math.min(Limits.SLAB_BYTES, wantedBytes) / limits.chunkBytes);
+    byte[] slab = new byte[count * limits.chunkBytes];
+    slabsBytes += slab.length;
+    for (int i = 0; i < count; i++) {
+      free.add(new Chunk(slab, i * limits.chunkBytes, limits.chunkBytes, true));
+    }
   }
 
   /** Frees the oldest chunks, as far as they are committed and memory is short. */
@@ -63,9 +85,9 @@ final class MemoryTail {
     while (!chunks.isEmpty() && chunks.get(chunks.size() - 1).first > position) {
       release(chunks.remove(chunks.size() - 1));
     }
-    if (cut.offset > 0) {
-      Chunk chunk = chunks.get(chunks.size() - 1);
-      chunk.length = cut.offset;
+    Chunk chunk = cut.chunk;
+    if (chunk != null && chunk.first <= position) {
+      chunk.end = cut.offset;
       chunk.version++;
     }
     last = position;
@@ -79,11 +101,10 @@ final class MemoryTail {
   }
 
   private void release(Chunk chunk) {
-    heldBytes -= chunk.bytes.length;
-    chunk.length = 0;
+    heldBytes -= chunk.capacity;
+    chunk.end = chunk.start;
     chunk.version++;
-    if (chunk.bytes.length == limits.chunkBytes
-        && free.size() < limits.memoryBytes / limits.chunkBytes) {
+    if (chunk.reused) {
       free.push(chunk);
     }
   }
@@ -117,7 +138,7 @@ final class MemoryTail {
           || view.wrap(holder.bytes, offset).firstPosition() > position) {
         chunk = holder;
         version = holder.version;
-        offset = 0;
+        offset = holder.start;
       }
       while (found.wrap(holder.bytes, offset).lastPosition() < position) {
         offset += found.size();
@@ -128,14 +149,24 @@ final class MemoryTail {
 
   private static final class Chunk {
     final byte[] bytes;
+    final int start;
+    final int capacity;
+
+    /** Whether it is part of a slab. Any other is dropped once it is empty. */
+    final boolean reused;
+
     long first;
-    int length;
+    int end;
 
     /** Changes whenever offsets into the chunk lose their meaning. */
     long version;
 
-    Chunk(int capacity) {
-      bytes = new byte[capacity];
+    Chunk(byte[] bytes, int start, int capacity, boolean reused) {
+      this.bytes = bytes;
+      this.start = start;
+      this.capacity = capacity;
+      this.reused = reused;
+      end = start;
     }
   }
 }
