@@ -41,6 +41,19 @@ class FiguresScriptsTest {
   }
 
   @Seeds
+  void replicaThatHasYetToReadTheLogsClockIsGivenNoLag(long seed) {
+    Script script = new Script(Setting.northTrades(seed));
+    script.stage.checks.replicas().slow(Site.SOUTH, 1, 20 * MILLISECOND_NS);
+    long fromNs = script.nowNs();
+    script.powerOff(300, SOUTH_WORKER);
+    while (script.nowNs() - fromNs < 2000 * MILLISECOND_NS) {
+      assertThat(script.lane(SOUTH_LOG).toString()).doesNotContainPattern("\\d{6} ms");
+      assertThat(twins(script)).allMatch(one -> one.standbyLagNs() < 60_000 * MILLISECOND_NS);
+      script.runMs(1);
+    }
+  }
+
+  @Seeds
   void bothSitesValueEveryStrategyAlikeSlowOnesIncluded(long seed) {
     Script script = new Script(Setting.northTrades(seed));
     script.stage.checks.replicas().slow(Site.SOUTH, 1, MILLISECOND_NS / 2);

@@ -27,7 +27,7 @@ record EmissionReport(LaneState state, WorkerHealth seats, long nowNs) {
               new WorkerPath(
                   Names.worker(site, worker),
                   nowNs - seat.heardNs(),
-                  last.delayNs,
+                  last.delayNs == Renewal.UNMEASURED_NS ? 0 : last.delayNs,
                   last.echoNs,
                   last.waitingNs,
                   sickness(site, worker)));
@@ -40,7 +40,8 @@ record EmissionReport(LaneState state, WorkerHealth seats, long nowNs) {
   Emission of(StrategyRecord hosted, boolean flowing) {
     GrantState right = hosted.right;
     WorkerHealth.Seat emitter = seats.at(right.site(), hosted.worker());
-    boolean measured = right.holder() == emitter.holder() && emitter.able(hosted.strategy(), nowNs);
+    boolean measured =
+        right.holder() == emitter.holder() && emitter.measured(hosted.strategy(), nowNs);
     return new Emission(
         measured ? emitter.latest().delayNs(hosted.strategy()) : -1,
         obstacle(hosted),
@@ -92,7 +93,7 @@ record EmissionReport(LaneState state, WorkerHealth seats, long nowNs) {
     WorkerHealth.Seat seat = seats.at(site, hosted.worker());
     String name = Names.worker(site, hosted.worker());
     String cause = sickness(site, hosted.worker());
-    if (seat.fresh(nowNs) && !seat.able(hosted.strategy(), nowNs)) {
+    if (seat.fresh(nowNs) && !seat.measured(hosted.strategy(), nowNs)) {
       return name + " has no replica of it that has caught up";
     }
     return cause.isEmpty()
@@ -122,6 +123,8 @@ record EmissionReport(LaneState state, WorkerHealth seats, long nowNs) {
       return "the way between " + name + " and the log's leader takes " + ms(last.waitingNs);
     } else if (last.waitingNs > seats.settings().readyLagNs()) {
       return "the way from " + name + " through a commit and back takes " + ms(last.waitingNs);
+    } else if (last.delayNs == Renewal.UNMEASURED_NS) {
+      return "";
     } else if (slowerThanTwin(seat, twin, renewal -> renewal.delayNs)) {
       return name + " replays " + ms(last.delayNs) + " behind the exchange";
     } else if (last.delayNs - last.waitingNs > seats.settings().readyLagNs()) {

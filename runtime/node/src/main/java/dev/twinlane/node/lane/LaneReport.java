@@ -129,7 +129,7 @@ final class LaneReport {
       WorkerHealth.Seat standby,
       long nowNs) {
     int strategy = hosted.strategy();
-    boolean hasStandby = present && standby.able(strategy, nowNs);
+    boolean hasStandby = present && standby.measured(strategy, nowNs);
     AdminMessage.Hashes hashes = AdminMessage.Hashes.UNCHECKED;
     if (hosted.agreement.differs()) {
       hashes = AdminMessage.Hashes.DIFFER;

@@ -183,6 +183,11 @@ final class WorkerHealth {
       return fresh(nowNs) && latest.ready(strategy);
     }
 
+    /** Returns whether it is able, and can tell how far behind it is. */
+    boolean measured(int strategy, long nowNs) {
+      return able(strategy, nowNs) && latest.delayNs(strategy) != Renewal.UNMEASURED_NS;
+    }
+
     /** Returns whether it is able, in touch with the log, and nearly level with that. */
     boolean ready(int strategy, long nowNs) {
       return able(strategy, nowNs)

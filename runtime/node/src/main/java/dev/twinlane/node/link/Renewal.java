@@ -21,6 +21,9 @@ public final class Renewal {
   /** Far beyond any measurement, and low enough that sums of them cannot overflow. */
   private static final long LONGEST_NS = 1L << 50;
 
+  /** The delay of a replica that has applied no clock entry since it was loaded. */
+  public static final long UNMEASURED_NS = LONGEST_NS;
+
   private static final Overload[] OVERLOADS = Overload.values();
 
   /** Where every ready replica needs more than a core. */

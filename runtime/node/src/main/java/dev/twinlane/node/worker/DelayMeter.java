@@ -1,5 +1,7 @@
 package dev.twinlane.node.worker;
 
+import dev.twinlane.node.link.Renewal;
+
 /**
  * Measures how long after their time on the venue's clock a replica applies the log's clock
  * entries. They stand among the ticks, so a tick takes as long. Both twins time the same entries.
@@ -30,6 +32,6 @@ final class DelayMeter {
   long read(long arrivalNs, long gapNs, long nowNs) {
     read = true;
     long overdueNs = Math.max(0, arrivalNs - timeNs - gapNs);
-    return timeNs == 0 ? overdueNs : Math.max(overdueNs, peakNs + arrivalNs - nowNs);
+    return timeNs == 0 ? Renewal.UNMEASURED_NS : Math.max(overdueNs, peakNs + arrivalNs - nowNs);
   }
 }
