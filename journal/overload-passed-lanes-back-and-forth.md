@@ -15,6 +15,18 @@ At full size that fix left at least 36 in 35 s, since the preferred site often l
 
 **Left.** A site that turns late by itself, within 1 s of such a return or of an overload, keeps the lane for up to 8 s. Its leader measures the same in both cases. `LeaderChoiceTest` has this as expected to fail.
 
+## EM23: a false failover freed a lane that was kept
+
+In a run of `headroom.toml` with the fix above, the lanes were handed over 35 times in the 32 s from the peak's start. Most came in threes, after a starved leader had been out of touch.
+
+**Cause.** A lane counted as bouncing only if this site had given it up. One that was lost in an election and handed back began afresh.
+
+**Fix.** A new term does not end the 8 s for which a lane is kept. It does not lengthen them either.
+
+**Test.** `PeakScriptsTest.laneThatIsKeptInAnOverloadIsStillKeptAfterAFalseFailover`: four terms before, and two after.
+
+**Left (EM24).** After those 8 s the lane tries the other site again, and comes back. That costs two handovers and moves no emitter. Never trying would make PR8 last for ever. `PeakScriptsTest` has this as expected to fail.
+
 ## Emitters went home to a worker that kept stalling
 
 After the peak, 99 rights were called home to a worker that had lost its lease 13 ms before. They left at its next stall, and 67 others were called.
@@ -27,7 +39,7 @@ After the peak, 99 rights were called home to a worker that had lost its lease 1
 
 ## `headroom.toml` on 32 cores
 
-One run, with the first fix of the lanes and without that of the emitters. It was not run again.
+The first run had the first fix of the lanes, and not that of the emitters.
 
 | | |
 |---|---|
@@ -36,6 +48,17 @@ One run, with the first fix of the lanes and without that of the emitters. It wa
 | Why | About six in seven because a starved worker's lease ran out, which moves up to 500 strategies at once |
 | The lab's verdict on P7 | Broken by one order, which arrived 810 ms old from a worker whose lease had run out at least 0.3 s before, in a second in which its threads waited 676 ms for cores. The exchange refused it as too late. |
 | On P9 | Broken by two intents. The first could not expire, and waited 2,045 ms. |
+
+The second run had both, and neither EM23 nor [EM22](em20-em22-full-collections.md).
+
+| | |
+|---|---|
+| Intents that expired | 835,072 of 960,277. Trading resumed in the first second after the peak. In the run's last second, 4 s later, 12% still expired, and 501 strategies did not trade yet. |
+| Hedges and cancels | All were sent. The longest wait was 5.1 s. |
+| Changes of emitter | 2,516: 2,001 in the peak's first 7 s, during the workers' full collections, none in the next 28 s, and 499 after the close |
+| The lab's verdicts | P1 to P8 held. P9 failed, because the machine had too few cores for most intents to be judged. |
+
+The late order of the first run is the case that the exchange's own check of age is for. A worker checks an order's age and its lease, and writes it in the same pass, but it can lose its core in between.
 
 So the scenario still overloads this machine, and fails. Intents whose ticks are older than their age limit expire, as P7 demands. A fill waits in the log behind the older ticks, so its hedge is as late as they are. Letting it
 overtake them had [orders on old prices count as fresh](nk1-reports-overtook-ticks.md).

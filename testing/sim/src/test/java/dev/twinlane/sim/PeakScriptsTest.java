@@ -15,6 +15,8 @@ import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.io.Names;
 import dev.twinlane.wire.Order;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ticks reach both sites ever later, and workers stall, as on machines that lack cores. */
 class PeakScriptsTest {
@@ -46,6 +48,49 @@ class PeakScriptsTest {
     script.finish();
     assertThat(script.count("cancelled")).as("expired after the peak").isEqualTo(cancelled);
     assertThat(script.count("grant")).as("grants").isEqualTo(grants);
+  }
+
+  @Seeds
+  void laneThatIsKeptInAnOverloadIsStillKeptAfterAFalseFailover(long seed) {
+    Script script = overloaded(seed);
+    long term = term(script);
+    script.node(NORTH_LOG).pauseFor(100 * MILLISECOND_NS);
+    delayOnlyTheLeadersFeed(script, 3000);
+    assertThat(term(script) - term).as("the failover, and one return").isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("EM24: an overloaded lane tries its other site again every 8 s")
+  void laneThatMakesEitherLeaderLateStaysWhereItIs() {
+    Script script = overloaded(1);
+    long term = term(script);
+    delayOnlyTheLeadersFeed(script, 10_000);
+    assertThat(term(script)).isEqualTo(term);
+  }
+
+  /** Returns a cluster whose lane has bounced, and is now kept away from its preferred site. */
+  private static Script overloaded(long seed) {
+    Setting setting = Setting.northTrades(seed);
+    setting.marketNs = 30 * SECOND_NS;
+    Script script = new Script(setting);
+    delayOnlyTheLeadersFeed(script, 3000);
+    return script;
+  }
+
+  /** Only a leader takes the ticks, so only its link to the exchange backs up. */
+  private static void delayOnlyTheLeadersFeed(Script script, long durationMs) {
+    long endNs = script.nowNs() + durationMs * MILLISECOND_NS;
+    while (script.nowNs() < endNs) {
+      for (String log : List.of(NORTH_LOG, SOUTH_LOG)) {
+        boolean leads = script.lane(log).member().role().equals("leader");
+        script.network.slowOneWay(Names.EXCHANGE, log, leads ? 60 * MILLISECOND_NS : 0);
+      }
+      script.runMs(20);
+    }
+  }
+
+  private static long term(Script script) {
+    return script.lane(SOUTH_LOG).member().term();
   }
 
   private static void delayFeeds(Script script, long extraNs) {

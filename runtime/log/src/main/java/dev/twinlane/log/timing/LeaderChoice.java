@@ -82,8 +82,11 @@ public final class LeaderChoice {
     // Under overload each site is late only while it leads, and would pass the lane back for ever.
     long soonNs = bounces > 0 ? LONGEST_STABLE_NS : BOUNCE_NS;
     boolean bounced = !home && gaveUp && nowNs - ledNs < soonNs;
-    bounces = bounced ? bounces + 1 : 0;
-    keepUntilNs = bounced ? nowNs + LONGEST_STABLE_NS : 0;
+    // Overload causes false failovers too. A lane that returns from one is kept as it was.
+    if (nowNs >= keepUntilNs) {
+      bounces = bounced ? bounces + 1 : 0;
+      keepUntilNs = bounced ? nowNs + LONGEST_STABLE_NS : 0;
+    }
     gaveUp = false;
     wellForNs = 0;
     regret = 0;
