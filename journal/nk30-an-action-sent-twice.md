@@ -9,4 +9,6 @@ with 2, which says that nothing has changed.
 
 **Test.** `LostAnswerTest`. The mock desk got the action twice before the fix.
 
+On real processes, the tester's script now passes.
+
 **Cost.** None.

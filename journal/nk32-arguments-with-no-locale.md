@@ -9,4 +9,6 @@ is refused. A halt is never refused for it.
 
 **Test.** A row of `MainTest.badInputGetsOneLineAndChangesNothing`, which failed before the fix, and a line of `release/check`.
 
+On real processes, the tester's script now passes.
+
 **Cost.** None.
