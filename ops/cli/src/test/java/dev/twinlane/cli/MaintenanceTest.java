@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,27 @@ class MaintenanceTest {
   @AfterEach
   void stopNodes() throws IOException {
     cluster.close();
+  }
+
+  @Test
+  void ofTwoCrossedHandoversOnlyOneThatSucceedsStands() throws Exception {
+    for (int round = 0; round < 3; round++) {
+      FutureTask<Outcome> north = new FutureTask<>(() -> cluster.run("handover north"));
+      new Thread(north).start();
+      Map<String, Outcome> given =
+          Map.of("south", cluster.run("handover south"), "north", north.get());
+
+      assertThat(given.values()).anyMatch(one -> one.exitCode() == 2);
+      try (Operator operator = new Operator(directory)) {
+        Health health = Health.of(operator.config().topology(), operator.survey(PATIENCE));
+        given.forEach(
+            (site, outcome) ->
+                assertThat(outcome.exitCode())
+                    .as("%s", given)
+                    .isEqualTo(health.handedOver().contains(site + ".worker1") ? 0 : 2));
+      }
+      given.keySet().forEach(site -> cluster.run("handover " + site + " --undo").succeeded());
+    }
   }
 
   @Test

@@ -46,8 +46,18 @@ public record ControlRoutes(Desk desk) {
       desk.operator().commandAllLanes(order, sight.basis(body.seen), timeout);
       return Reply.message(undone(body.target, workers));
     }
-    requireTwinsAtWork(workers);
+    Health before = desk.views().fresh().health();
+    requireTwinsAtWork(workers, before);
+    boolean stood =
+        before.handedOver().stream()
+            .anyMatch(
+                one ->
+                    Names.siteOf(one).orElseThrow() == workers.site()
+                        && workers.include(Names.workerOf(one)));
     desk.operator().commandAllLanes(order, timeout);
+    if (!stood) {
+      withdrawIfCrossed(workers, user, timeout);
+    }
     long startNs = System.nanoTime();
     for (String left = left(workers); !left.isEmpty(); left = left(workers)) {
       if (System.nanoTime() - startNs > timeout.toNanos()
@@ -77,9 +87,21 @@ public record ControlRoutes(Desk desk) {
                 + ".");
   }
 
+  /** Of two handovers that pass the first look together, at least one sees the other now. */
+  private void withdrawIfCrossed(Workers workers, String user, Duration timeout)
+      throws IOException {
+    try {
+      requireTwinsAtWork(workers, desk.views().fresh().health());
+    } catch (BadInputException crossed) {
+      Entry undo = new Entry.Handover(workers.site(), workers.worker(), false, user);
+      desk.operator().commandAllLanes(undo, Basis.now(desk.operator()), timeout);
+      throw crossed;
+    }
+  }
+
   /** With both of a pair handed over, each emitter would go home, which undoes the first. */
-  private void requireTwinsAtWork(Workers workers) {
-    for (String twin : desk.views().fresh().health().drained()) {
+  private static void requireTwinsAtWork(Workers workers, Health health) {
+    for (String twin : health.drained()) {
       if (Names.siteOf(twin).orElseThrow() != workers.site()
           && workers.include(Names.workerOf(twin))) {
         throw new BadInputException(
