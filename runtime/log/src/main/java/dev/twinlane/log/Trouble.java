@@ -22,8 +22,10 @@ public record Trouble(Kind kind, String peer, String text) {
     /** The data disk is down to its reserve. */
     DISK_FULL,
     ARCHIVE_FILLING,
-    /** The archive fails, or has lately lost segments for lack of room. */
+    /** The archive fails, or has lately lost segments and is still short of room. */
     ARCHIVE_FULL,
+    /** It has lately lost segments for lack of room, and has room now. */
+    ARCHIVE_WAS_FULL,
     /** It has not yet read all of its log back from the disk, so that is no checked copy. */
     LOG_UNREAD
   }

@@ -1,9 +1,11 @@
 package dev.twinlane.sim;
 
 import static dev.twinlane.sim.Script.NORTH_LOG;
+import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.health.Cover;
+import dev.twinlane.fakes.FakeVolume;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
@@ -35,6 +37,23 @@ class MaintenanceScriptsTest {
     script.ask(Names.WITNESS, new AdminMessage.StandAside(false));
     restart(Names.WITNESS);
     assertThat(obstacles(NORTH_LOG)).noneMatch(why -> why.contains("maintenance"));
+  }
+
+  @Test
+  void archiveThatHasRoomAgainKeepsNoNodeOutOfMaintenance() {
+    script.runUntil(() -> script.count("log trimmed") > 0);
+    SmallDisks.shrinkDisks(script);
+    FakeVolume archive = script.node(SOUTH_LOG).archive();
+    SmallDisks.fill(archive);
+    script.runUntil(
+        () -> script.node(SOUTH_LOG).alarms().stream().anyMatch(line -> line.contains("lane0: ")));
+    script.runMs(3000);
+    assertThat(obstacles(NORTH_LOG)).anyMatch(why -> why.contains("archive"));
+
+    archive.setCapacityBytes(1L << 30);
+    script.runMs(4000);
+    assertThat(obstacles(NORTH_LOG)).isEmpty();
+    assertThat(script.health().alerts()).anyMatch(alert -> alert.line().contains("ArchiveFull"));
   }
 
   private void restart(String node) {

@@ -267,7 +267,13 @@ public record Cover(Topology topology, String node, Survey survey) {
 
   private static boolean stopsTakeover(Trouble trouble) {
     return switch (trouble.kind()) {
-      case QUOTA_HALF_USED, TIE_BROKEN, UNVOUCHED, ARCHIVE_DAMAGED, ARCHIVE_FILLING, ARCHIVE_FULL ->
+      case QUOTA_HALF_USED,
+          TIE_BROKEN,
+          UNVOUCHED,
+          ARCHIVE_DAMAGED,
+          ARCHIVE_FILLING,
+          ARCHIVE_FULL,
+          ARCHIVE_WAS_FULL ->
           false;
       case OUT_OF_TOUCH,
           DISK_STALLED,
@@ -305,7 +311,7 @@ public record Cover(Topology topology, String node, Survey survey) {
       obstacles.add(endpoint + " is recovering: " + status.waiting());
     }
     status.troubles().stream()
-        .filter(matters)
+        .filter(matters.and(trouble -> trouble.kind() != Trouble.Kind.ARCHIVE_WAS_FULL))
         .forEach(trouble -> obstacles.add(endpoint + ": " + trouble.text()));
     return Optional.of(status);
   }

@@ -139,7 +139,7 @@ final class NodeAlerts {
         case IN_MAINTENANCE -> add(AlertKind.NODE_IN_MAINTENANCE, node, trouble.text());
         case DISK_FULL -> add(AlertKind.DISK_FULL, node, trouble.text());
         case ARCHIVE_FILLING -> add(AlertKind.ARCHIVE_FILLING, node, trouble.text());
-        case ARCHIVE_FULL -> add(AlertKind.ARCHIVE_FULL, node, trouble.text());
+        case ARCHIVE_FULL, ARCHIVE_WAS_FULL -> add(AlertKind.ARCHIVE_FULL, node, trouble.text());
         case UNVOUCHED, LOG_UNREAD -> {}
       }
     }

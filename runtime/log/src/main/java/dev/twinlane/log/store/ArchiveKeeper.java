@@ -175,11 +175,19 @@ final class ArchiveKeeper {
 
   Optional<Trouble> trouble(long nowNs) {
     long leftBytes = space.freeBytes() - marginBytes();
-    if (!failure.isEmpty() || nowNs < lossShownUntilNs) {
-      return Optional.of(Trouble.of(Trouble.Kind.ARCHIVE_FULL, failure.isEmpty() ? loss : failure));
-    } else if (indexed
-        && leftBytes / store.limits.lanesPerDisk < index.bytes() / 2
-        && leftBytes / store.limits.lanesPerDisk < policy.limitBytes() - index.bytes()) {
+    boolean filling =
+        indexed
+            && leftBytes / store.limits.lanesPerDisk < index.bytes() / 2
+            && leftBytes / store.limits.lanesPerDisk < policy.limitBytes() - index.bytes();
+    if (!failure.isEmpty()) {
+      return Optional.of(Trouble.of(Trouble.Kind.ARCHIVE_FULL, failure));
+    } else if (nowNs < lossShownUntilNs) {
+      boolean mended = !filling && roomBytes() >= 0;
+      return Optional.of(
+          mended
+              ? Trouble.of(Trouble.Kind.ARCHIVE_WAS_FULL, loss + "; the archive has room again")
+              : Trouble.of(Trouble.Kind.ARCHIVE_FULL, loss));
+    } else if (filling) {
       String left = Math.max(0, leftBytes >> 20) + " MB";
       return Optional.of(
           Trouble.of(
