@@ -21,7 +21,8 @@ import picocli.CommandLine.Parameters;
     name = "verify",
     description = {
       "Checks the checksums, positions and terms of a log's files, and its audit trail.",
-      "Exit 0: sound. 1: damaged. 3: only the last write is torn, as a power loss may leave it."
+      "Exit 0: sound. 1: damaged, or some of it is missing.",
+      "3: only the last write is torn, as a power loss may leave it."
     })
 final class LogVerifyCommand implements Callable<Integer> {
   static final String DIRECTORIES = "A data or archive directory, or one above some.";
@@ -79,13 +80,21 @@ final class LogVerifyCommand implements Callable<Integer> {
     }
     table.lines().forEach(out::println);
     for (Inspection.Flaw flaw : result.flaws()) {
-      String label = flaw.torn() ? "TORN    " : "DAMAGED ";
+      String label = flaw.torn() ? "TORN    " : flaw.missing() ? "MISSING " : "DAMAGED ";
       out.println(
           TextTable.printable(
-              label + flaw.file() + " at byte " + flaw.offset() + ": " + flaw.what()));
+              label
+                  + flaw.file()
+                  + (flaw.missing() ? "" : " at byte " + flaw.offset())
+                  + ": "
+                  + flaw.what()));
     }
     if (result.flaws().isEmpty()) {
       out.println("All is sound.");
+    } else if (result.verdict().equals(Verification.INCOMPLETE)) {
+      out.println(
+          "No file is damaged. Files were removed, the site was declared gone meanwhile, or its"
+              + " archive was full. The other site may have what is missing.");
     }
   }
 

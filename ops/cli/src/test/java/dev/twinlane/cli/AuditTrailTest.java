@@ -188,6 +188,7 @@ class AuditTrailTest {
     run("explain " + known.substring(0, 9) + "00100000000 --log DIR/run").refused("record ends at");
     run("explain " + known + " --log DIR/none").refused("is not a directory");
     run("export --log DIR/run --strategy nobody --out DIR/none.csv").refused("no strategy named");
+    run("replay any --log DIR/run/data/witness/main").refused("is the witness's");
     run("log verify ROOT/docs").refused("no log and no archive");
     run("log dump DIR/run --type tock").refused("tick");
     run("log dump DIR/run --from 9 --to 8").refused("--to");

@@ -74,6 +74,11 @@ public final class NodeDirectories implements Closeable {
         .findAny();
   }
 
+  /** Returns the name of the node that has claimed a directory, if one has. */
+  public static Optional<String> nodeOf(Disk directory) throws IOException {
+    return owner(directory).map(mark -> mark.substring(0, mark.indexOf(' ')));
+  }
+
   HostEnvironment.Disks disks(String endpoint) throws IOException {
     Path own = config.archiveDirectory(endpoint);
     return new HostEnvironment.Disks(

@@ -137,7 +137,7 @@ final class Search {
 
   private void findCause() throws IOException {
     MutableDirectBuffer record = new ExpandableArrayBuffer();
-    shelf.log.read(
+    shelf.readLog(
         position,
         position,
         (batch, term) ->

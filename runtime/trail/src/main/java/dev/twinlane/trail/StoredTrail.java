@@ -2,7 +2,8 @@ package dev.twinlane.trail;
 
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Disk;
-import dev.twinlane.log.store.Inspection;
+import dev.twinlane.log.Batch;
+import dev.twinlane.log.store.MovingFiles;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import java.io.IOException;
@@ -10,7 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableDirectByteBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -24,7 +25,6 @@ public final class StoredTrail implements Trail {
   private static final int STEP_BYTES = 48 << 10;
 
   private static final int STEP_VOLUMES = 64;
-  private static final int TRIES = 5;
 
   private final TrailFiles shelf;
   private final MutableDirectBuffer gathered = new ExpandableDirectByteBuffer();
@@ -32,8 +32,14 @@ public final class StoredTrail implements Trail {
   private long stopAt;
   private long previous;
 
+  /** Reads the directories of log nodes. */
   public StoredTrail(List<Disk> disks, int clusterId, int lane) {
-    shelf = new TrailFiles(disks, clusterId, lane);
+    this(disks, clusterId, lane, UnaryOperator.identity());
+  }
+
+  /** Reads the witness's too, whose {@linkplain Batch#packed packed} batches it must unpack. */
+  public StoredTrail(List<Disk> disks, int clusterId, int lane, UnaryOperator<Batch> unpack) {
+    shelf = new TrailFiles(disks, clusterId, lane, unpack);
   }
 
   /** Returns the cluster that a directory's volumes belong to, if it has a sound one. */
@@ -47,42 +53,6 @@ public final class StoredTrail implements Trail {
       }
     }
     return OptionalInt.empty();
-  }
-
-  /**
-   * Checks every page of a lane's volumes, and returns how many volumes there are. Missing ones are
-   * a flaw where no segment is left to make them from.
-   *
-   * @param logFirst the first position that the segments hold, or 0 if there are none
-   */
-  public static int verify(
-      List<Disk> disks, int lane, long logFirst, Consumer<Inspection.Flaw> flaws)
-      throws IOException {
-    int count = 0;
-    long reached = 0;
-    TrailFile volume = new TrailFile();
-    for (TrailFileName.Kind kind : TrailFileName.Kind.values()) {
-      for (TrailFileName.Shelved shelved : TrailFileName.list(disks, lane, kind)) {
-        count++;
-        long first =
-            logFirst == 0 ? shelved.spine().first() : Math.min(logFirst, shelved.spine().first());
-        if (kind == TrailFileName.Kind.TRAIL && first > reached + 1) {
-          String what =
-              "no trail before it covers positions " + (reached + 1) + " to " + (first - 1);
-          flaws.accept(new Inspection.Flaw(shelved.path(), 0, what, false));
-        }
-        reached = Math.max(reached, shelved.spine().last());
-        try (TrailFile opened = volume.open(shelved)) {
-          opened.check();
-        } catch (Pages.Damage damage) {
-          String what = String.valueOf(damage.getMessage());
-          flaws.accept(new Inspection.Flaw(shelved.path(), damage.offset, what, false));
-        } catch (NoSuchFileException replaced) {
-          count--; // a running node has put a longer one in its place
-        }
-      }
-    }
-    return count;
   }
 
   @Override
@@ -116,20 +86,14 @@ public final class StoredTrail implements Trail {
     return attempt(query.position() == 1 || query.position() > shelf.end(), () -> gather(query));
   }
 
-  /** A running node moves and replaces files, so one may go between the listing and the read. */
   private <T> T attempt(boolean refresh, Background.Work<T> work) throws IOException {
-    for (int tries = 1; ; tries++) {
-      try {
-        if (refresh || tries > 1) {
-          shelf.refresh();
-        }
-        return work.call();
-      } catch (NoSuchFileException gone) {
-        if (tries == TRIES) {
-          throw gone;
-        }
-      }
-    }
+    return MovingFiles.retry(
+        again -> {
+          if (refresh || again) {
+            shelf.refresh();
+          }
+          return work.call();
+        });
   }
 
   /** Gathers a step before any of it is visited, since damage makes it go back. */

@@ -2,10 +2,12 @@ package dev.twinlane.trail;
 
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Disk;
+import dev.twinlane.log.Batch;
 import dev.twinlane.log.store.StoredLog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class TrailFiles {
   private static final int DRAFT_BYTES = 4 << 20;
 
-  final StoredLog log;
+  private final StoredLog log;
+  private final UnaryOperator<Batch> unpack;
   private final List<Disk> disks;
   private final int clusterId;
   private final int lane;
@@ -30,7 +33,8 @@ final class TrailFiles {
 
   private long end;
 
-  TrailFiles(List<Disk> disks, int clusterId, int lane) {
+  TrailFiles(List<Disk> disks, int clusterId, int lane, UnaryOperator<Batch> unpack) {
+    this.unpack = unpack;
     this.disks = disks;
     this.clusterId = clusterId;
     this.lane = lane;
@@ -94,9 +98,14 @@ final class TrailFiles {
     return TrailFileName.list(disks, lane, TrailFileName.Kind.CAUSES);
   }
 
+  /** Like {@link StoredLog#read}, with each batch as the sites hold it. */
+  void readLog(long first, long last, StoredLog.Visitor visitor) throws IOException {
+    log.read(first, last, (batch, term) -> visitor.visit(unpack.apply(batch), term));
+  }
+
   private void draftFrom(long first, long last) throws IOException {
     draft.start(first);
-    log.read(
+    readLog(
         first,
         last,
         (batch, term) -> {

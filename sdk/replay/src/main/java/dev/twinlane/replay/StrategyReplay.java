@@ -184,6 +184,7 @@ public final class StrategyReplay {
     position = 0;
     try {
       for (Batch batch : History.readCommitted(disks, from)) {
+        MalformedException.check(!batch.packed(), "a replay cannot read the witness's files");
         DirectBuffer records = batch.buffer();
         int end = batch.offset() + batch.length();
         for (int at = batch.offset();

@@ -2,8 +2,10 @@ package dev.twinlane.admin.audit;
 
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.io.Disk;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.lane.feed.WitnessBatches;
 import dev.twinlane.trail.StoredTrail;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.wire.OrderIds;
@@ -53,18 +55,20 @@ public final class Audit {
     return audit;
   }
 
+  /** Reads a lane's directories of any of its members. */
+  static Trail trailIn(List<Disk> disks, int clusterId, int lane) {
+    return new StoredTrail(disks, clusterId, lane, new WitnessBatches()::unpacked);
+  }
+
   /** Reads files, and changes none. */
   public static Audit of(LogDirectories directories, IntFunction<String> symbols) {
     int clusterId = directories.requireClusterId();
     Map<Integer, List<Trail>> lanes = new TreeMap<>();
     directories
         .lanes()
-        .forEach(
-            (lane, disks) -> lanes.put(lane, List.of(new StoredTrail(disks, clusterId, lane))));
+        .forEach((lane, disks) -> lanes.put(lane, List.of(trailIn(disks, clusterId, lane))));
     Map<Integer, Path> empty = directories.emptyLanes();
-    empty
-        .keySet()
-        .forEach(lane -> lanes.put(lane, List.of(new StoredTrail(List.of(), clusterId, lane))));
+    empty.keySet().forEach(lane -> lanes.put(lane, List.of(trailIn(List.of(), clusterId, lane))));
     Audit audit = new Audit(clusterId, lanes, symbols);
     audit.doubts =
         lane ->

@@ -4,6 +4,7 @@ import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.host.ReadOnlyDisk;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Disk;
+import dev.twinlane.io.Names;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.server.NodeDirectories;
@@ -38,6 +39,11 @@ public final class LogDirectories {
   private final Map<Integer, Path> clusters = new TreeMap<>();
   private final Set<Path> seen = new HashSet<>();
   private final Map<Path, Integer> bare = new TreeMap<>();
+
+  /** By lane, one data directory and one archive, where there is any. */
+  final Map<Integer, Path> data = new TreeMap<>();
+
+  final Map<Integer, Path> archives = new TreeMap<>();
 
   /** Throws {@link BadInputException} if they hold no log, or they are of different clusters. */
   public LogDirectories(List<Path> roots) throws IOException {
@@ -122,10 +128,23 @@ public final class LogDirectories {
     }
     Matcher named = LANE_DIRECTORY.matcher(String.valueOf(directory.getFileName()));
     if (here.isEmpty() && named.matches()) {
-      bare.put(directory.toRealPath(), Integer.parseInt(named.group(1)));
+      int lane = Integer.parseInt(named.group(1));
+      bare.put(directory.toRealPath(), lane);
+      if (NodeDirectories.nodeOf(new ReadOnlyDisk(directory.resolve("..")))
+          .filter(Names::isLogNode)
+          .isPresent()) {
+        noteKind(directory, lane);
+      }
     } else if (!here.isEmpty() && seen.add(directory.toRealPath())) {
       add(directory, here);
     }
+  }
+
+  private void noteKind(Path directory, int lane) throws IOException {
+    String live = "lane" + lane + "(\\.ballot|-.*\\.log1)";
+    boolean isData =
+        new ReadOnlyDisk(directory).list().stream().anyMatch(name -> name.matches(live));
+    (isData ? data : archives).putIfAbsent(lane, directory);
   }
 
   private void add(Path directory, Set<Integer> itsLanes) throws IOException {
@@ -134,6 +153,7 @@ public final class LogDirectories {
     OptionalInt owner = NodeDirectories.clusterOf(new ReadOnlyDisk(node));
     for (int lane : itsLanes) {
       lanes.computeIfAbsent(lane, first -> new ArrayList<>()).add(disk);
+      noteKind(directory, lane);
       owner = owner.isPresent() ? owner : StoredTrail.clusterOf(disk, lane);
     }
     owner.ifPresent(cluster -> clusters.putIfAbsent(cluster, node));

@@ -3,21 +3,24 @@ package dev.twinlane.admin.audit;
 import dev.twinlane.io.Disk;
 import dev.twinlane.log.store.Inspection;
 import dev.twinlane.node.lane.feed.WitnessBatches;
-import dev.twinlane.trail.StoredTrail;
+import dev.twinlane.trail.TrailInspection;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * What a check of all of a log's files found.
  *
- * @param verdict {@link #SOUND}, {@link #TORN} or {@link #DAMAGED}
+ * @param verdict {@link #SOUND}, {@link #TORN}, {@link #INCOMPLETE} or {@link #DAMAGED}
  */
 public record Verification(String verdict, List<Lane> lanes, List<Inspection.Flaw> flaws) {
   public static final String SOUND = "sound";
   public static final String TORN = "torn";
+  public static final String INCOMPLETE = "incomplete";
   public static final String DAMAGED = "damaged";
 
   /** One lane's segments, and how many files of its audit trail there are. */
@@ -34,27 +37,45 @@ public record Verification(String verdict, List<Lane> lanes, List<Inspection.Fla
   private static Verification check(LogDirectories directories) throws IOException {
     List<Lane> lanes = new ArrayList<>();
     List<Inspection.Flaw> flaws = new ArrayList<>();
-    WitnessBatches witnessBatches = new WitnessBatches();
     for (Map.Entry<Integer, List<Disk>> lane : directories.lanes().entrySet()) {
-      int number = lane.getKey();
-      Inspection.Totals log =
-          Inspection.run(
-              lane.getValue(),
-              number,
-              batch -> LogListing.check(witnessBatches.unpacked(batch)),
-              flaws::add);
-      lanes.add(
-          new Lane(
-              number, log, StoredTrail.verify(lane.getValue(), number, log.first(), flaws::add)));
+      lanes.add(check(directories, lane.getKey(), lane.getValue(), flaws::add));
     }
     directories
         .emptyLanes()
         .forEach(
             (lane, at) ->
                 flaws.add(
-                    new Inspection.Flaw(
-                        at.toString(), 0, "it holds no record of lane " + lane, false)));
-    boolean damaged = flaws.stream().anyMatch(flaw -> !flaw.torn());
-    return new Verification(damaged ? DAMAGED : flaws.isEmpty() ? SOUND : TORN, lanes, flaws);
+                    Inspection.Flaw.gap(at.toString(), "it holds no record of lane " + lane)));
+    return new Verification(verdictOn(flaws), lanes, flaws);
+  }
+
+  private static Lane check(
+      LogDirectories directories, int lane, List<Disk> disks, Consumer<Inspection.Flaw> flaws)
+      throws IOException {
+    TrailInspection trail = new TrailInspection(disks, lane);
+    long trailEnd = trail.end(); // First, since a running node adds to both.
+    WitnessBatches witnessBatches = new WitnessBatches();
+    Inspection.Totals log =
+        Inspection.run(
+            disks, lane, batch -> LogListing.check(witnessBatches.unpacked(batch)), flaws);
+    Path data = directories.data.get(lane);
+    if (data != null && log.last() < trailEnd) {
+      String what = "the log ends at position " + log.last() + ", and the trail at " + trailEnd;
+      flaws.accept(Inspection.Flaw.gap(data.toString(), what));
+    }
+    Path archive = directories.archives.get(lane);
+    if (archive != null) {
+      trail.checkCover(archive.toString(), log.first(), flaws);
+    }
+    return new Lane(lane, log, trail.checkPages(flaws));
+  }
+
+  private static String verdictOn(List<Inspection.Flaw> flaws) {
+    if (flaws.stream().anyMatch(flaw -> !flaw.torn() && !flaw.missing())) {
+      return DAMAGED;
+    } else if (flaws.stream().anyMatch(Inspection.Flaw::missing)) {
+      return INCOMPLETE;
+    }
+    return flaws.isEmpty() ? SOUND : TORN;
   }
 }

@@ -9,7 +9,6 @@ import dev.twinlane.fakes.FakeDisk;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Site;
-import dev.twinlane.trail.StoredTrail;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -117,7 +116,7 @@ abstract class AuditFixture {
   }
 
   private static Trail trail(List<Disk> disks) {
-    return new StoredTrail(disks, ScriptedLane.CLUSTER, 0);
+    return Audit.trailIn(disks, ScriptedLane.CLUSTER, 0);
   }
 
   static Explanation explain(Order order, Disk... disks) throws IOException {

@@ -14,11 +14,15 @@ import dev.twinlane.log.LogReader;
 import dev.twinlane.log.Logs;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.log.Witness;
+import dev.twinlane.log.frame.Packing;
+import dev.twinlane.node.lane.feed.RecentFeed;
+import dev.twinlane.node.lane.feed.RecordPacking;
 import dev.twinlane.trail.TrailKeeper;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Ticks;
 import java.io.IOException;
 import java.util.EnumMap;
@@ -37,6 +41,7 @@ final class ScriptedLane {
   static final int SYMBOL = 3;
 
   final World world = new World(1);
+  final FakeEndpoint<?> witness;
 
   /** 2031-03-14T00:00:00Z at the start. */
   long timeNs = 1_931_212_800L * World.SECOND_NS;
@@ -56,7 +61,7 @@ final class ScriptedLane {
             1 << 30,
             RETENTION_MS,
             Long.MAX_VALUE);
-    world.start(Names.WITNESS, environment -> new Witness(environment, config));
+    witness = world.start(Names.WITNESS, environment -> new Witness(environment, config));
     for (Site site : Site.values()) {
       members.put(
           site,
@@ -146,6 +151,7 @@ final class ScriptedLane {
   private static final class Member implements Agent, ReplicatedLog.Owner {
     final ReplicatedLog log;
     final TrailKeeper keeper;
+    private final Packing packing = new RecordPacking(new RecentFeed(Settings.DEFAULTS));
     private LogReader reader;
     long position;
 
@@ -171,6 +177,11 @@ final class ScriptedLane {
         position = batch.lastPosition();
       }
       return Math.min(dueNs, keeper.poll(log, position, nowNs));
+    }
+
+    @Override
+    public Packing packing() {
+      return packing;
     }
 
     @Override

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.fakes.FakeDisk;
 import dev.twinlane.fakes.World;
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.Names;
 import dev.twinlane.log.store.Inspection;
-import dev.twinlane.trail.StoredTrail;
+import dev.twinlane.trail.TrailInspection;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.OrderIds;
 import java.io.IOException;
@@ -27,7 +29,7 @@ class TrailDamageTest extends AuditFixture {
     archive.flipBit(volume, 4096 + 17, 0);
 
     List<Inspection.Flaw> flaws = new ArrayList<>();
-    StoredTrail.verify(List.of(archive), 0, 1, flaws::add);
+    new TrailInspection(List.of(archive), 0).checkPages(flaws::add);
     assertThat(flaws)
         .singleElement()
         .matches(at -> at.file().endsWith(volume) && at.offset() == 4096);
@@ -101,7 +103,7 @@ class TrailDamageTest extends AuditFixture {
     archive.flipBit(segments.get(0), 20_000, 3);
     assertThat(flaws())
         .singleElement()
-        .matches(at -> at.file().endsWith(segments.get(0)) && !at.torn())
+        .matches(at -> at.file().endsWith(segments.get(0)) && !at.torn() && !at.missing())
         .matches(at -> at.offset() > 20_000 - 8_200 && at.offset() <= 20_000);
     archive.flipBit(segments.get(0), 20_000, 3);
 
@@ -112,12 +114,25 @@ class TrailDamageTest extends AuditFixture {
     archive.delete(
         segments.stream().filter(name -> !name.contains("-at1-")).findFirst().orElseThrow());
     assertThat(flaws())
-        .extracting(Inspection.Flaw::what)
-        .anyMatch(what -> what.contains("no file before it"));
+        .anyMatch(flaw -> flaw.missing() && flaw.what().contains("no file before it"));
     archive.deleteAll("");
     assertThat(flaws())
         .extracting(Inspection.Flaw::what)
         .anyMatch(what -> what.contains("ends in term 9"));
+  }
+
+  @Test
+  void theWitnesssFilesGiveWhatASiteMissed() throws IOException {
+    List<String> all = new ArrayList<>(trade(5));
+    lane.settle();
+    lane.world.node(Names.logNode(SOUTH)).crash();
+    all.addAll(trade(5));
+    lane.settle();
+    Disk[] left = {lane.at(SOUTH).disk(), lane.witness.disk()};
+
+    assertThat(ids(everything(), left)).isEqualTo(all);
+    OrderIds.Parts last = OrderIds.parse(all.get(9));
+    assertThat(audit(List.of(left)).explain(last)).isEqualTo(audit(List.of(data)).explain(last));
   }
 
   private List<Inspection.Flaw> flaws() throws IOException {

@@ -6,14 +6,17 @@ import dev.twinlane.engine.Replica;
 import dev.twinlane.host.ReadOnlyDisk;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Disk;
+import dev.twinlane.io.Names;
 import dev.twinlane.replay.StrategyReplay;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
+import dev.twinlane.server.NodeDirectories;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +94,14 @@ public final class ReplayCommand implements Callable<Integer> {
     return true;
   }
 
-  private List<StrategyReplay.Lane> lanes(@Nullable ClusterConfig config) {
+  private List<StrategyReplay.Lane> lanes(@Nullable ClusterConfig config) throws IOException {
+    for (Path log : logs) {
+      // Its one directory holds all lanes.
+      if (NodeDirectories.nodeOf(new ReadOnlyDisk(log.resolve("..")))
+          .equals(Optional.of(Names.WITNESS))) {
+        throw new BadInputException(log + " is the witness's; give the directories of log nodes");
+      }
+    }
     if (!logs.isEmpty()) {
       return List.of(new StrategyReplay.Lane(disks(logs), disks(snapshots)));
     }

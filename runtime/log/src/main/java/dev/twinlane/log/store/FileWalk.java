@@ -38,6 +38,11 @@ final class FileWalk implements Closeable {
     return position;
   }
 
+  /** Returns whether some file is meant to hold the next position, and to have it committed. */
+  boolean hasSureFile() {
+    return files.stream().anyMatch(source -> source.sure() && source.holds(position));
+  }
+
   /** Returns the next batch, or null at the end or where no file has one. */
   @Nullable BatchView next() throws IOException {
     BatchView batch = null;
@@ -45,7 +50,7 @@ final class FileWalk implements Closeable {
       batch = file != null && position <= fileLast ? readOn() : null;
       for (int i = 0; batch == null && i < files.size(); i++) {
         LogFile source = files.get(i);
-        if (source.first() <= position && position <= source.last()) {
+        if (source.holds(position)) {
           open(source);
           batch = readOn();
         }

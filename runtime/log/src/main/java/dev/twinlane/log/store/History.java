@@ -5,6 +5,7 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.log.Batch;
 import dev.twinlane.log.Limits;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads a lane's whole committed log from stopped members' directories. */
 public final class History {
   private static final int MAX_READ_BYTES = 1 << 20;
-  private static final int TRIES = 10;
 
   private History() {}
 
@@ -38,7 +38,11 @@ public final class History {
 
           @Override
           @Nullable Batch read() throws IOException {
-            return whileFilesMove(this::readOn).orElse(null);
+            try {
+              return MovingFiles.retry(this::readOn).orElse(null);
+            } catch (NoSuchFileException missing) {
+              throw noSoundCopy();
+            }
           }
 
           private Optional<Batch> readOn(boolean again) throws IOException {
@@ -50,29 +54,20 @@ public final class History {
             }
             Batch batch = walk.next();
             if (batch == null && walk.position() <= commitPosition) {
-              throw new MalformedException(
-                  "no directory has a sound copy of log position " + walk.position());
+              if (again && walk.hasSureFile()) {
+                throw noSoundCopy();
+              }
+              // The listing may be old, or have missed a file that was being moved.
+              throw new NoSuchFileException("the segment of position " + walk.position());
             }
             return Optional.ofNullable(batch);
           }
+
+          private MalformedException noSoundCopy() {
+            return new MalformedException(
+                "no directory has a sound copy of log position " + walk.position());
+          }
         };
-  }
-
-  private interface Attempt<T> {
-    T run(boolean again) throws IOException;
-  }
-
-  /** A running member moves segments to its archive, between their listing and their reading. */
-  private static <T> T whileFilesMove(Attempt<T> attempt) throws IOException {
-    for (int tries = 1; ; tries++) {
-      try {
-        return attempt.run(tries > 1);
-      } catch (IOException | MalformedException e) {
-        if (tries == TRIES) {
-          throw e;
-        }
-      }
-    }
   }
 
   /**
@@ -84,7 +79,7 @@ public final class History {
     List<Disk> ordered = new ArrayList<>();
     long commit = 0;
     for (Disk disk : disks) {
-      long known = whileFilesMove(again -> commitIn(disk, new Segments(disk, "")));
+      long known = MovingFiles.retry(again -> commitIn(disk, new Segments(disk, "")));
       for (ArchivedSegment segment : ArchivedSegment.list(disk)) {
         known = Math.max(known, segment.last());
       }
@@ -101,7 +96,7 @@ public final class History {
   public static long unbrokenFrom(List<Disk> disks, long to) throws IOException {
     List<LogFile> files = new ArrayList<>();
     for (Disk disk : disks) {
-      files.addAll(whileFilesMove(again -> LogFile.list(disk, "")));
+      files.addAll(MovingFiles.retry(again -> LogFile.list(disk, "")));
     }
     files.sort(Comparator.comparingLong(LogFile::first));
     long from = files.isEmpty() ? 1 : files.get(0).first();

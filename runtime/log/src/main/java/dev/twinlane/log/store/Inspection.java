@@ -21,8 +21,17 @@ public final class Inspection {
    *
    * @param file the file's path
    * @param torn whether it is only the log's last write, as a power loss may leave it
+   * @param missing whether it is only a gap before a file, as a site's long absence leaves one
    */
-  public record Flaw(String file, long offset, String what, boolean torn) {}
+  public record Flaw(String file, long offset, String what, boolean torn, boolean missing) {
+    public static Flaw damage(String file, long offset, String what) {
+      return new Flaw(file, offset, what, false, false);
+    }
+
+    public static Flaw gap(String file, String what) {
+      return new Flaw(file, 0, what, false, true);
+    }
+  }
 
   /** What was read. The positions are 0 if there was no sound batch. */
   public record Totals(int files, long batches, long bytes, long first, long last, long term) {}
@@ -67,7 +76,7 @@ public final class Inspection {
       for (String name :
           List.of(prefix + ".ballot", prefix + ".summary", prefix + ".generations")) {
         if (disk.exists(name) && SmallFiles.read(disk, name).isEmpty()) {
-          flaws.accept(new Flaw(disk + "/" + name, 0, "its checksum does not hold", false));
+          flaws.accept(Flaw.damage(disk + "/" + name, 0, "its checksum does not hold"));
         }
       }
     }
@@ -75,7 +84,8 @@ public final class Inspection {
     long reached = files.isEmpty() ? 0 : files.get(0).first() - 1;
     for (LogFile file : files) {
       if (file.first() > reached + 1) {
-        report(file, 0, "no file before it holds " + span(reached + 1, file.first() - 1));
+        String gap = span(reached + 1, file.first() - 1);
+        flaws.accept(Flaw.gap(path(file), "no file before it holds " + gap));
       }
       try (DiskFile opened = file.disk().openDirect(file.name())) {
         reached = Math.max(reached, check(file, opened));
@@ -111,7 +121,7 @@ public final class Inspection {
     if (file.last() == Long.MAX_VALUE) {
       if (!isBlankFrom(opened, offset) && !hasGrown(opened, expected, offset)) {
         String what = "the write after position " + (expected - 1) + " is torn or damaged";
-        flaws.accept(new Flaw(path(file), offset, what, true));
+        flaws.accept(new Flaw(path(file), offset, what, true, false));
       }
       return expected - 1;
     }
@@ -160,7 +170,7 @@ public final class Inspection {
   }
 
   private void report(LogFile file, long offset, String what) {
-    flaws.accept(new Flaw(path(file), offset, what, false));
+    flaws.accept(Flaw.damage(path(file), offset, what));
   }
 
   private static String path(LogFile file) {

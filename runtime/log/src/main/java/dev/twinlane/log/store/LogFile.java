@@ -38,6 +38,10 @@ record LogFile(Disk disk, String name, long first, long last, boolean sure) {
     return files;
   }
 
+  boolean holds(long position) {
+    return first <= position && position <= last;
+  }
+
   /** Returns the part that is committed, if its directory's log is so up to {@code commit}. */
   LogFile committedTo(long commit) {
     return sure ? this : new LogFile(disk, name, first, Math.min(last, commit), true);

@@ -34,6 +34,7 @@ public final class StoredLog {
   public void refresh() throws IOException {
     files.clear();
     commitPosition = 0;
+    List<LogFile> tails = new ArrayList<>();
     for (Disk disk : disks) {
       List<LogFile> found = LogFile.list(disk, prefix);
       long commit = 0;
@@ -46,7 +47,46 @@ public final class StoredLog {
           files.add(part);
           commitPosition = Math.max(commitPosition, part.last());
         }
+        if (part.last() < file.last()) {
+          tails.add(file);
+        }
       }
+    }
+    for (Disk disk : disks) {
+      // A directory's live segments are listed first, the oldest foremost.
+      LogFile oldest =
+          files.stream().filter(file -> file.disk().equals(disk)).findFirst().orElse(null);
+      if (oldest != null) {
+        joinTails(tails, oldest);
+      }
+    }
+  }
+
+  /**
+   * A site that stopped does not know its last batches as committed, and the witness's log starts
+   * behind them. They are committed if they end in the term that a committed segment follows.
+   */
+  private void joinTails(List<LogFile> tails, LogFile next) throws IOException {
+    long end = next.first() - 1;
+    Segment named = Segment.parse(next.name()).orElse(null);
+    if (named == null || files.stream().anyMatch(file -> file.holds(end))) {
+      return;
+    }
+    for (LogFile tail : tails) {
+      if (tail.holds(end) && termAt(tail, end) == named.previousTerm) {
+        tails.stream()
+            .filter(file -> file.disk().equals(tail.disk()) && file.first() <= end)
+            .forEach(file -> files.add(file.committedTo(end)));
+      }
+    }
+  }
+
+  /** Returns the term of a file's batch that ends at a position, or -1 if it has none. */
+  private long termAt(LogFile file, long position) throws IOException {
+    try (walk) {
+      walk.start(List.of(file), position, position);
+      BatchView batch = walk.next();
+      return batch != null && batch.lastPosition() == position ? batch.term() : -1;
     }
   }
 

@@ -1,0 +1,106 @@
+package dev.twinlane.admin.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.fakes.FakeDisk;
+import dev.twinlane.io.DiskFile;
+import dev.twinlane.log.store.Inspection;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Files are lost from a copy of a log node whose first segments have expired. */
+class VerificationTest extends AuditFixture {
+  @TempDir Path copy;
+
+  @BeforeEach
+  void outliveTheFirstSegments() {
+    trade(20);
+    lane.fill(2);
+    lane.expire();
+    lane.fill(3);
+    trade(20);
+    lane.settle();
+  }
+
+  @Test
+  void bothDirectoriesAreSoundTogetherAndAlone() throws IOException {
+    copyAllBut("");
+
+    for (String given : List.of("", "data", "archive")) {
+      assertThat(verify(given).verdict()).isEqualTo(Verification.SOUND);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "trail1, no trail covers positions 1 to",
+    "causes1, no file has the causes at positions 1 to"
+  })
+  void lostVolumesAreMissed(String kind, String what) throws IOException {
+    copyAllBut(".*" + kind + ".*");
+
+    assertOnlyMisses(what);
+  }
+
+  @Test
+  void aLostNewestSegmentIsMissed() throws IOException {
+    List<String> segments = data.list().stream().filter(name -> name.endsWith(".log1")).toList();
+    copyAllBut(segments.get(segments.size() - 1));
+
+    assertOnlyMisses("the log ends at position");
+  }
+
+  @Test
+  void aGapBetweenSoundSegmentsIsNotCalledDamage() throws IOException {
+    lane.trim();
+    List<String> segments =
+        archive.list().stream()
+            .filter(name -> name.endsWith(".archive1"))
+            .sorted(Comparator.comparing(String::length).thenComparing(name -> name))
+            .toList();
+    copyAllBut(segments.get(1));
+
+    assertOnlyMisses("no file before it holds");
+  }
+
+  private void assertOnlyMisses(String what) throws IOException {
+    Verification found = verify("");
+    assertThat(found.flaws())
+        .map(Inspection.Flaw::what)
+        .singleElement()
+        .asString()
+        .startsWith(what);
+    assertThat(found.verdict()).isEqualTo(Verification.INCOMPLETE);
+  }
+
+  private Verification verify(String directory) throws IOException {
+    return Verification.of(new LogDirectories(List.of(copy.resolve(directory))));
+  }
+
+  private void copyAllBut(String lost) throws IOException {
+    copy(data, "data", lost);
+    copy(archive, "archive", lost);
+  }
+
+  private void copy(FakeDisk disk, String directory, String lost) throws IOException {
+    Path target = Files.createDirectory(copy.resolve(directory));
+    for (String name : disk.list()) {
+      if (!name.matches(lost)) {
+        try (DiskFile file = disk.open(name)) {
+          ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
+          file.read(0, bytes);
+          Files.write(target.resolve(name), bytes.array());
+        }
+      }
+    }
+  }
+}
