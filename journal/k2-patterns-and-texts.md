@@ -14,5 +14,4 @@ at version 2 of the rules.
 
 **Cost.** A pattern runs twice. The first form of the fix compiled it once for each probe, which a tester showed would fault a sound list of 500 names.
 
-**Open (NW4).** The tester of this fix found more calls that outlast their charge: `equalsIgnoreCase` and `contains` on long texts, a huge `MathContext`, and a repeated `{0,1}`.
-No fix was tried yet. `BudgetsTest.aSearchThatComparesEveryPlaceIsStopped` is expected to fail.
+Calls that still outlasted their charge are in [NW4](nw4-calls-that-outlast-the-budget.md).

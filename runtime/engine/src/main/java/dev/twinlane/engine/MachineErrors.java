@@ -15,7 +15,8 @@ public final class MachineErrors {
    */
   private static final Pattern OF_THE_MACHINE =
       Pattern.compile(
-          "Java heap space|GC overhead|Metaspace|Compressed class space|a fault occurred in");
+          "Java heap space|GC overhead|Metaspace|Compressed class space|a fault occurred in"
+              + "|unable to create native thread");
 
   private MachineErrors() {}
 

@@ -3,10 +3,14 @@ package dev.twinlane.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +20,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runaway code faults its own strategy. */
 class BudgetsTest extends CompiledStrategies {
+  private static final String LONG_TEXTS =
+      """
+      final String text = "a".repeat(40_000), same = "a".repeat(40_000), upper = "A".repeat(40_000);
+      final String blank = " ".repeat(40_000), zeros = "0".repeat(40_000), word = "a".repeat(20_000) + 'b';
+      final String name = "a name of more than sixteen letters", all = text + name + name + name.substring(0, 20);
+      """;
+
   @ParameterizedTest
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   @CsvSource(
@@ -89,13 +100,127 @@ class BudgetsTest extends CompiledStrategies {
   }
 
   @Test
-  @ExpectedToFail("NW4: a search is charged by the lengths of its texts, and not by their product")
   void aSearchThatComparesEveryPlaceIsStopped() throws IOException {
     StrategyCode code =
         code(
             "final String text = \"a\".repeat(40_000), word = \"a\".repeat(20_000) + 'b';",
             "text.contains(word);");
     assertThat(afterOneTick(code.admit("Mine"), 2).fault()).contains("too many steps");
+  }
+
+  /** Each ends by itself within seconds, but must not be let to. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "for (int i = 0; i < 1000; i++) text.equalsIgnoreCase(upper);",
+        "for (int i = 0; i < 1000; i++) text.compareTo(same);",
+        "for (int i = 0; i < 1000; i++) java.util.Objects.equals(text, same);",
+        "for (int i = 0; i < 1000; i++) ((Object) text).equals(same);",
+        "for (int i = 0; i < 1000; i++) String.CASE_INSENSITIVE_ORDER.compare(text, upper);",
+        "for (int i = 0; i < 1000; i++) text.regionMatches(true, 0, upper, 0, 40_000);",
+        "for (int i = 0; i < 1000; i++) blank.isBlank();",
+        "for (int i = 0; i < 1000; i++) Long.parseLong(zeros);",
+        "java.util.function.Predicate<String> p = text::endsWith; for (int i = 0; i < 1000; i++) p.test(same);",
+        "text.lastIndexOf(word);",
+        "text.replace(word, \"\");",
+        "\"\".matches(text);",
+        "\"\".matches(\"a{0}\" + \"{0,1}\".repeat(26) + 'c');",
+        "\"\".matches(\"^{100000000}\");",
+        "\"\".matches(\"{100000000}\");",
+        "\"\".matches(\"(?i:{100000000})\");",
+        "java.math.BigDecimal.ONE.divide(new java.math.BigDecimal(3), new java.math.MathContext(200_000));",
+        "java.math.BigDecimal.TEN.sqrt(new java.math.MathContext(30_000));",
+        "new java.math.BigDecimal(2, new java.math.MathContext(9)).pow(1000).pow(1000);",
+        "for (int i = 0; i < 10; i++) new java.math.BigInteger(zeros);",
+        "java.util.function.Function<String, Object> f = java.math.BigDecimal::new; for (int i = 0; i < 10; i++) f.apply(zeros);",
+        "java.math.BigInteger.ONE.shiftLeft(1500).nextProbablePrime();",
+        "var n = java.math.BigInteger.ONE.shiftLeft(8000).setBit(0); n.shiftRight(1).modPow(n, n);"
+      })
+  void aCallIsChargedForAllThatItMayDo(String bug) throws IOException {
+    assertThat(afterOneTick(code(LONG_TEXTS, bug).admit("Mine"), 2).fault())
+        .contains("too many steps");
+  }
+
+  @Test
+  void ordinaryUseOfThoseCallsIsAffordable() throws IOException {
+    String work =
+        """
+        for (int i = 0; i < 30_000; i++) { text.startsWith("ab", i); text.equals("b"); }
+        for (int i = 0; i < 1000; i++) { "a|b".split("\\\\|"); text.contains("aa"); }
+        var rate = new java.math.BigDecimal("1.0005").pow(252, java.math.MathContext.DECIMAL128);
+        java.util.function.Function<String, java.math.BigInteger> parse = java.math.BigInteger::new;
+        if (!parse.apply("1000000000000").nextProbablePrime().isProbablePrime(1)
+            || rate.sqrt(java.math.MathContext.DECIMAL64).intValue() != 1
+            || all.indexOf(name) != 40_000 || all.lastIndexOf(name) != 40_000 + name.length()
+            || all.indexOf(name, 40_040) != -1 || all.lastIndexOf(name, 39_999) != -1) {
+          throw new IllegalStateException();
+        }
+        """;
+    StrategyCode code = code(LONG_TEXTS, work);
+    assertThat(afterOneTick(code.admit("Mine"), 2).fault()).isEmpty();
+  }
+
+  /** 2,701 is 37 times 73, and passes the JDK's test for nearly a fifth of its random numbers. */
+  @Test
+  void aPrimeIsNeverToldByChance() throws IOException {
+    String work =
+        "for (int i = 0; i < 500; i++) if (java.math.BigInteger.valueOf(2701).isProbablePrime(1))"
+            + " throw new IllegalStateException();";
+    assertThat(afterOneTick(code("", work).admit("Mine"), 2).fault()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          "ab".repeat(2_000); "(a|b)*"; ''
+          "ab".repeat(20_000); "(a|b)*"; ''
+          "ab".repeat(8_000); "((((((((a|b))))))))*"; ''
+          "a"; "(".repeat(20_000) + "a" + ")".repeat(20_000); ''
+          "a"; "(a)" + "b?".repeat(50_000); ''
+          "ab".repeat(200_000); "(a|b)*"; onTick at position 3 took too many steps
+          """)
+  void aPatternEndsAlikeWhateverStackIsLeft(String text, String regex, String fault)
+      throws Exception {
+    StrategyCode code =
+        code(
+            "final String text = %s, regex = %s;".formatted(text, regex),
+            "if (!text.matches(regex)) throw new IllegalStateException();");
+    assertThat(faultsOnTwoStacks(code)).containsOnly(fault);
+  }
+
+  @Test
+  @ExpectedToFail("NW4: calls that the JDK makes of itself are neither counted nor held to a depth")
+  void aChainOfTheJdksOwnFunctionsEndsAlikeWhateverStackIsLeft() throws Exception {
+    List<String> faults =
+        faultsOnTwoStacks(
+            code(
+                "",
+                "var f = java.util.function.LongUnaryOperator.identity();"
+                    + " for (int i = 0; i < 50_000; i++) f = f.andThen(Math::abs); f.applyAsLong(1);"));
+    assertThat(faults).containsOnly(faults.get(0));
+  }
+
+  @Test
+  @ExpectedToFail("NW4: a list or a record is charged by its elements, and not by their lengths")
+  void longTextsInAListAreChargedForToo() throws IOException {
+    String bug =
+        "for (int i = 0; i < 1000; i++) java.util.List.of(text).equals(java.util.List.of(same));";
+    assertThat(afterOneTick(code(LONG_TEXTS, bug).admit("Mine"), 2).fault())
+        .contains("too many steps");
+  }
+
+  /** Stands for two JVMs that have compiled different methods, whose frames differ in size. */
+  private static List<String> faultsOnTwoStacks(StrategyCode code) throws Exception {
+    List<String> faults = new ArrayList<>();
+    for (long bytes : List.of(256L << 20, 512L << 10)) {
+      Strategy strategy = code.admit("Mine");
+      FutureTask<String> run = new FutureTask<>(() -> afterOneTick(strategy, 2).fault());
+      new Thread(null, run, "replay", bytes).start();
+      faults.add(run.get());
+    }
+    return faults;
   }
 
   @Test

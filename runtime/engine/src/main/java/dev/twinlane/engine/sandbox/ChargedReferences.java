@@ -37,7 +37,8 @@ final class ChargedReferences {
   private void redirect(ClassNode type, InvokeDynamicInsnNode reference) {
     Handle target = (Handle) reference.bsmArgs[1];
     List<Type> arguments = new ArrayList<>(Arrays.asList(Type.getArgumentTypes(target.getDesc())));
-    if (target.getTag() != Opcodes.H_INVOKESTATIC) {
+    boolean makes = target.getTag() == Opcodes.H_NEWINVOKESPECIAL;
+    if (target.getTag() != Opcodes.H_INVOKESTATIC && !makes) {
       // A captured value must have exactly its argument's type.
       Type[] captured = Type.getArgumentTypes(reference.desc);
       arguments.add(0, captured.length > 0 ? captured[0] : Type.getObjectType(target.getOwner()));
@@ -45,7 +46,7 @@ final class ChargedReferences {
     Method method =
         new Method(
             "charged-" + bridges.size(),
-            Type.getReturnType(target.getDesc()),
+            makes ? Type.getObjectType(target.getOwner()) : Type.getReturnType(target.getDesc()),
             arguments.toArray(Type[]::new));
     bridges.add(new Bridge(method, target));
     reference.bsmArgs[1] =
@@ -72,6 +73,11 @@ final class ChargedReferences {
           new MethodNode(
               access, bridge.method.getName(), bridge.method.getDescriptor(), null, null);
       GeneratorAdapter writer = new GeneratorAdapter(access, bridge.method, code);
+      if (target.getTag() == Opcodes.H_NEWINVOKESPECIAL) {
+        opcode = Opcodes.INVOKESPECIAL;
+        writer.newInstance(Type.getObjectType(target.getOwner()));
+        writer.dup();
+      }
       writer.loadArgs();
       code.visitMethodInsn(
           opcode, target.getOwner(), target.getName(), target.getDesc(), target.isInterface());

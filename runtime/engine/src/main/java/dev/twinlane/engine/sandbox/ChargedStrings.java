@@ -11,6 +11,8 @@ import java.util.regex.Matcher;
  * that rewritten bytecode can call it.
  */
 public final class ChargedStrings {
+  private static final int SHORT_WORD = 16;
+
   private ChargedStrings() {}
 
   public static int indexOf(String text, int wanted, int from) {
@@ -18,37 +20,75 @@ public final class ChargedStrings {
   }
 
   public static int indexOf(String text, String wanted, int from) {
-    return passedTo(text.indexOf(wanted, from), text, from);
+    return passedTo(search(text, wanted, from, true), text, from);
+  }
+
+  public static int indexOf(String text, String wanted) {
+    return indexOf(text, wanted, 0);
+  }
+
+  public static boolean contains(String text, CharSequence wanted) {
+    return indexOf(text, wanted.toString()) >= 0;
+  }
+
+  public static int lastIndexOf(String text, String wanted, int from) {
+    int found = search(text, wanted, from, false);
+    Meter.pass((long) Math.min(from, text.length()) - found);
+    return found;
+  }
+
+  public static int lastIndexOf(String text, String wanted) {
+    return lastIndexOf(text, wanted, text.length());
+  }
+
+  /** A long word is charged at each place where it begins to fit, which can be every place. */
+  private static int search(String text, String word, int from, boolean forwards) {
+    String head = word.length() > SHORT_WORD ? word.substring(0, SHORT_WORD) : word;
+    int at = forwards ? text.indexOf(head, from) : text.lastIndexOf(head, from);
+    while (at >= 0 && word.length() > SHORT_WORD) {
+      Meter.pass(Math.min(word.length(), text.length() - at));
+      if (text.startsWith(word, at)) {
+        break;
+      }
+      at = forwards ? text.indexOf(head, at + 1) : text.lastIndexOf(head, at - 1);
+    }
+    return at;
   }
 
   public static boolean matches(String text, String regex) {
-    TrialMatch.run(text, regex, Matcher::matches);
-    return text.matches(regex);
+    return TrialMatch.run(
+        text,
+        regex,
+        trial -> trial.matcher().matches(),
+        pattern -> pattern.matcher(text).matches());
   }
 
   public static String replaceAll(String text, String regex, String replacement) {
-    tryReplacing(text, regex, replacement, Integer.MAX_VALUE);
-    return text.replaceAll(regex, replacement);
+    return TrialMatch.run(
+        text,
+        regex,
+        trial -> tryReplacing(trial, replacement, Integer.MAX_VALUE),
+        pattern -> pattern.matcher(text).replaceAll(replacement));
   }
 
   public static String replaceFirst(String text, String regex, String replacement) {
-    tryReplacing(text, regex, replacement, 1);
-    return text.replaceFirst(regex, replacement);
-  }
-
-  private static void tryReplacing(String text, String regex, String replacement, int most) {
-    TrialMatch.run(
+    return TrialMatch.run(
         text,
         regex,
-        matcher -> {
-          long groups = replacement.chars().filter(each -> each == '$').count();
-          StringBuilder made = new StringBuilder();
-          for (int i = 0; i < most && matcher.find(); i++) {
-            Meter.passAll(replacement.length() + groups * (matcher.end() - matcher.start()));
-            matcher.appendReplacement(made, replacement);
-            Meter.afford(made.length());
-          }
-        });
+        trial -> tryReplacing(trial, replacement, 1),
+        pattern -> pattern.matcher(text).replaceFirst(replacement));
+  }
+
+  private static void tryReplacing(TrialMatch trial, String replacement, int most) {
+    Meter.pass(replacement.length());
+    long groups = replacement.chars().filter(each -> each == '$').count();
+    StringBuilder made = new StringBuilder();
+    Matcher matcher = trial.matcher();
+    for (int i = 0; i < most && trial.find(); i++) {
+      Meter.passAll(replacement.length() + groups * (matcher.end() - matcher.start()));
+      matcher.appendReplacement(made, replacement);
+      Meter.afford(made.length());
+    }
   }
 
   public static String[] split(String text, String regex) {
@@ -56,15 +96,15 @@ public final class ChargedStrings {
   }
 
   public static String[] split(String text, String regex, int limit) {
-    TrialMatch.run(
+    return TrialMatch.run(
         text,
         regex,
-        matcher -> {
-          for (int found = 0; (limit <= 0 || found <= limit) && matcher.find(); found++) {
+        trial -> {
+          for (int found = 0; (limit <= 0 || found <= limit) && trial.find(); found++) {
             Meter.pass(1);
           }
-        });
-    return text.split(regex, limit);
+        },
+        pattern -> pattern.split(text, limit));
   }
 
   public static String repeat(String text, int count) {
@@ -82,12 +122,17 @@ public final class ChargedStrings {
     String wanted = target.toString();
     String with = replacement.toString();
     Meter.pass(text.length());
-    long found =
-        wanted.isEmpty()
-            ? text.length() + 1
-            : (text.length() - text.replace(wanted, "").length()) / wanted.length();
+    long found = wanted.isEmpty() ? text.length() + 1 : count(text, wanted);
     Meter.afford(found * with.length());
     return text.replace(wanted, with);
+  }
+
+  private static int count(String text, String word) {
+    int found = 0;
+    for (int at = 0; (at = search(text, word, at, true)) >= 0; at += word.length()) {
+      found++;
+    }
+    return found;
   }
 
   public static String join(CharSequence between, CharSequence[] parts) {

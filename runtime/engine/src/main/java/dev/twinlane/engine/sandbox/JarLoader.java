@@ -4,7 +4,7 @@ import dev.twinlane.api.Strategy;
 
 /**
  * Defines a jar's classes, with budgets written into them. Beside them it shows only the JDK, the
- * API, the {@link Meter} and {@link ChargedStrings}.
+ * API, and the classes that charge the {@link Meter}.
  */
 final class JarLoader extends ClassLoader {
   final Program program;
@@ -27,6 +27,7 @@ final class JarLoader extends ClassLoader {
   protected Class<?> findClass(String name) throws ClassNotFoundException {
     if (isApi(name)
         || name.equals(Meter.class.getName())
+        || name.equals(WorkPrices.class.getName())
         || name.equals(ChargedStrings.class.getName())) {
       return Meter.class.getClassLoader().loadClass(name);
     }

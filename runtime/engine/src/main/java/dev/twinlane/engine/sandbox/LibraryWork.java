@@ -9,35 +9,75 @@ import org.objectweb.asm.Type;
 
 /** Writes the charge for a call of the JDK or the API whose time grows with its arguments. */
 final class LibraryWork {
+  private static final String STRING = "java/lang/String\\.";
+  private static final String BIG = "java/math/Big\\w+\\.";
+
+  /** These may pass over each of their arguments. Here and below, the descriptor follows. */
   private static final Pattern PASSES =
       Pattern.compile(
           "java/util/Arrays\\.(?!binarySearch|asList|copyOf).*"
-              + "|java/(util/List|util/Collection|lang/Iterable)\\.(contains.*|.*[iI]ndexOf|equals|forEach|sort|toArray|copyOf|replaceAll)"
-              + "|java/lang/String\\.(contains|.*[iI]ndexOf|replace|toCharArray)"
-              + "|java/lang/System\\.arraycopy|java/math/Big.*\\.(?!<init>).*"
-              + "|dev/twinlane/api/LongMap\\.forEach");
+              + "|java/(util/List|util/Collection|lang/Iterable)\\.(contains.*|.*[iI]ndexOf|equals|forEach|sort|toArray|copyOf|replaceAll)\\(.*"
+              + "|java/lang/String\\.(.*[iI]ndexOf|replace|toCharArray|isBlank|strip\\w*|trim)\\(.*"
+              + "|java/lang/\\w+\\.(parse\\w+|valueOf|decode)\\(Ljava/lang/String;.*"
+              + "|java/math/Big\\w+\\.(?!<init>\\([IJD]\\)).*"
+              + "|dev/twinlane/api/LongMap\\.forEach.*");
 
   /** These take the start and the end of a range as their second and third values. */
   private static final Pattern RANGED =
-      Pattern.compile("java/util/Arrays\\.\\w+\\(\\[(\\w|L[^;]+;)II.*|.*/LongMap\\.forEach\\(JJ.*");
+      Pattern.compile(
+          "java/util/Arrays\\.(?!binarySearch|copyOf)\\w+\\(\\[(\\w|L[^;]+;)II.*|dev/twinlane/api/LongMap\\.forEach\\(JJ.*"
+              + "|java/lang/String\\.(getChars|codePointCount).*");
 
   /** Those that {@link ChargedStrings} has. */
   private static final Pattern STOOD_IN_FOR =
       Pattern.compile(
-          "java/lang/String\\.(indexOf\\((I|Ljava/lang/String;)I\\)I|replace\\(L.*"
-              + "|(matches|split|replaceAll|replaceFirst|repeat|indent|join)\\(.*)");
+          STRING
+              + "(indexOf\\(II\\)I|(indexOf|lastIndexOf)\\(Ljava/lang/String;I?\\)I|replace\\(L.*"
+              + "|(contains|matches|split|replaceAll|replaceFirst|repeat|indent|join)\\(.*)");
 
   private static final Pattern GROWS =
-      Pattern.compile("java/math/.*\\.(pow|shiftLeft|setBit|setScale|movePoint.*|divide)");
+      Pattern.compile(
+          BIG + "(pow|shiftLeft|(set|clear|flip)Bit|setScale|movePoint\\w+|divide)\\(.*");
+
+  /**
+   * A further charge for some calls.
+   *
+   * @param method its name in {@link WorkPrices}
+   * @param places the values that it is given. A receiver is the first, and -1 is the last
+   */
+  private record Price(Pattern calls, String method, List<Integer> places) {
+    Price(String calls, String method, Integer... places) {
+      this(Pattern.compile(calls), method, List.of(places));
+    }
+  }
+
+  private static final List<Price> PRICES =
+      List.of(
+          new Price("java/lang/System\\.arraycopy.*", "span", -1),
+          new Price(STRING + "(regionMatches|offsetByCodePoints).*", "span", -1),
+          new Price(
+              "java/(lang/(String|Object|Comparable)|util/Objects)\\.((content)?[eE]quals|compareTo|(starts|ends)With).*",
+              "compare",
+              0,
+              1),
+          new Price("java/util/Comparator\\.compare\\(.*", "compare", 1, 2),
+          new Price(BIG + "<init>\\((Ljava/lang/String;|\\[C).*", "parse", 1),
+          new Price(BIG + "pow\\(I\\).*", "raise", 0, 1),
+          new Price(BIG + "modPow.*", "raiseModulo", 1, 2),
+          new Price(BIG + "(sqrt|gcd|modInverse).*", "approach", -1),
+          new Price(BIG + "(is|next)ProbablePrime.*", "testPrimes", 0));
 
   private LibraryWork() {}
 
   static boolean isCharged(Program.Member call) {
-    return hasStandIn(call) || PASSES.matcher(call.owner() + "." + call.name()).matches();
+    return is(call, STOOD_IN_FOR)
+        || is(call, PASSES)
+        || is(call, RANGED)
+        || PRICES.stream().anyMatch(price -> is(call, price.calls));
   }
 
-  private static boolean hasStandIn(Program.Member call) {
-    return STOOD_IN_FOR.matcher(call.owner() + "." + call.name() + call.descriptor()).matches();
+  private static boolean is(Program.Member call, Pattern calls) {
+    return calls.matcher(call.owner() + "." + call.name() + call.descriptor()).matches();
   }
 
   /** Writes a call and its charge. {@code newSlot} finds a local variable that no frame names. */
@@ -47,7 +87,7 @@ final class LibraryWork {
       Program.Member call,
       boolean isInterface,
       ToIntFunction<Type> newSlot) {
-    if (hasStandIn(call)) {
+    if (is(call, STOOD_IN_FOR)) {
       code.visitMethodInsn(
           Opcodes.INVOKESTATIC,
           Type.getInternalName(ChargedStrings.class),
@@ -67,34 +107,46 @@ final class LibraryWork {
   /** Leaves the stack as it was. */
   private static void charge(
       MethodVisitor code, int opcode, Program.Member call, ToIntFunction<Type> newSlot) {
-    String name = call.owner() + "." + call.name();
     List<Type> types = call.argumentTypes(opcode != Opcodes.INVOKESTATIC);
     int[] slots = types.stream().mapToInt(newSlot).toArray();
     for (int i = slots.length - 1; i >= 0; i--) {
       code.visitVarInsn(types.get(i).getOpcode(Opcodes.ISTORE), slots[i]);
     }
-    if (call.name().equals("arraycopy")) {
-      loadLong(code, types.get(4), slots[4]);
-      meter(code, "pass", "(J)V");
-    } else if (RANGED.matcher(name + call.descriptor()).matches()) {
+    if (is(call, RANGED)) {
       loadLong(code, types.get(2), slots[2]);
       loadLong(code, types.get(1), slots[1]);
       code.visitInsn(Opcodes.LSUB);
-      meter(code, "pass", "(J)V");
-    } else {
-      for (int i = 0; i < slots.length; i++) {
+      invoke(code, Meter.class, "pass", "(J)V");
+    } else if (is(call, PASSES)) {
+      // A constructor's receiver cannot be handed on yet.
+      for (int i = call.name().equals("<init>") ? 1 : 0; i < slots.length; i++) {
         if (types.get(i).getSort() >= Type.ARRAY) {
-          code.visitVarInsn(Opcodes.ALOAD, slots[i]);
-          meter(code, "passOver", "(Ljava/lang/Object;)V");
-        } else if (types.get(i).equals(Type.INT_TYPE) && GROWS.matcher(name).matches()) {
-          code.visitVarInsn(Opcodes.ILOAD, slots[i]);
-          meter(code, "grow", "(I)V");
+          price(code, "passOver", List.of(i), types, slots);
+        } else if (types.get(i).equals(Type.INT_TYPE) && is(call, GROWS)) {
+          price(code, "grow", List.of(i), types, slots);
         }
       }
     }
+    PRICES.stream()
+        .filter(price -> is(call, price.calls))
+        .forEach(price -> price(code, price.method, price.places, types, slots));
     for (int i = 0; i < slots.length; i++) {
       code.visitVarInsn(types.get(i).getOpcode(Opcodes.ILOAD), slots[i]);
     }
+    if (call.name().equals("isProbablePrime")) {
+      invoke(code, WorkPrices.class, "certainty", "(I)I");
+    }
+  }
+
+  private static void price(
+      MethodVisitor code, String method, List<Integer> places, List<Type> types, int[] slots) {
+    StringBuilder descriptor = new StringBuilder("(");
+    for (int place : places) {
+      int i = Math.floorMod(place, slots.length);
+      code.visitVarInsn(types.get(i).getOpcode(Opcodes.ILOAD), slots[i]);
+      descriptor.append(types.get(i).equals(Type.INT_TYPE) ? "I" : "Ljava/lang/Object;");
+    }
+    invoke(code, WorkPrices.class, method, descriptor + ")V");
   }
 
   private static void loadLong(MethodVisitor code, Type type, int slot) {
@@ -104,8 +156,8 @@ final class LibraryWork {
     }
   }
 
-  private static void meter(MethodVisitor code, String name, String descriptor) {
+  private static void invoke(MethodVisitor code, Class<?> owner, String name, String descriptor) {
     code.visitMethodInsn(
-        Opcodes.INVOKESTATIC, Type.getInternalName(Meter.class), name, descriptor, false);
+        Opcodes.INVOKESTATIC, Type.getInternalName(owner), name, descriptor, false);
   }
 }

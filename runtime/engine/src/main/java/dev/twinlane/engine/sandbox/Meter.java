@@ -1,10 +1,5 @@
 package dev.twinlane.engine.sandbox;
 
-import dev.twinlane.api.LongMap;
-import java.lang.reflect.Array;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,9 +70,19 @@ public final class Meter {
   static void afford(long characters) {
     Meter meter = current();
     if (meter.countsWork && characters > meter.stepsLeft / STEPS_PER_ELEMENT) {
-      meter.stepsLeft = Math.min(meter.stepsLeft, -1);
-      meter.check();
+      throw meter.exhaust();
     }
+  }
+
+  /** Ends the callback, whatever its code catches. Returns what to throw. */
+  BudgetExceeded exhaust() {
+    stepsLeft = Math.min(stepsLeft, -1);
+    return overrun();
+  }
+
+  /** Makes this the meter of the calling thread too, which works while the owner waits for it. */
+  void adopt() {
+    CURRENT.set(this);
   }
 
   boolean countsWork() {
@@ -119,34 +124,6 @@ public final class Meter {
     current().spend(elements);
   }
 
-  /** Charges for what a call of the JDK or the API may do with an argument. */
-  public static void passOver(@Nullable Object argument) {
-    if (argument instanceof BigDecimal decimal) {
-      multiply(decimal.unscaledValue().bitLength() + 4L * Math.abs((long) decimal.scale()));
-    } else if (argument instanceof BigInteger integer) {
-      multiply(integer.bitLength());
-    } else if (argument instanceof LongMap map) {
-      pass(map.slots());
-    } else if (argument instanceof String text) {
-      pass(text.length());
-    } else if (argument instanceof List<?> list
-        && !(list.getClass().getClassLoader() instanceof JarLoader)) {
-      pass(list.size());
-    } else if (argument != null && argument.getClass().isArray()) {
-      pass(Array.getLength(argument));
-    }
-  }
-
-  /** Charges for making a number of about so many digits. */
-  public static void grow(int digits) {
-    multiply(4L * Math.abs((long) digits));
-  }
-
-  private static void multiply(long bits) {
-    long words = bits / Long.SIZE + 1;
-    current().spend(words * words);
-  }
-
   private void spend(long work) {
     workLeft -= work;
     if (countsWork && workLeft < 0 && stepsLeft >= 0) {
@@ -178,11 +155,15 @@ public final class Meter {
 
   public void check() {
     if (stepsLeft < 0) {
-      if (swallowed != null) {
-        throw swallowed;
-      }
-      throw new BudgetExceeded(
-          stepsLeft <= TOO_DEEP ? "more than " + MAX_DEPTH + " nested calls" : "too many steps");
+      throw overrun();
     }
+  }
+
+  private BudgetExceeded overrun() {
+    if (swallowed != null) {
+      throw swallowed;
+    }
+    return new BudgetExceeded(
+        stepsLeft <= TOO_DEEP ? "more than " + MAX_DEPTH + " nested calls" : "too many steps");
   }
 }

@@ -1,0 +1,16 @@
+# NW4: calls of the JDK that outlasted the budget
+
+Found by the tester of K2's fix. A loop of `equalsIgnoreCase` on 200 KB, one `contains` of 1 MB in 2 MB, a huge `MathContext`, `nextProbablePrime` and a repeated `{0,1}` each held their lane with no end.
+
+**Cause.** Comparisons were free. A search was charged by the sum of its lengths, a number only by its present size, and a pattern's counts had no probe. Each pattern was compiled three times a call, for a charge of a few units.
+
+**Fix.** `WorkPrices` has a price for each kind of call. A search for a long word is charged at each place where its first 16 characters fit. `ProbedPattern` probes after each count, and keeps compiled patterns.
+All of it starts at version 2 of the rules.
+
+**Test.** `BudgetsTest.aCallIsChargedForAllThatItMayDo` and `aSearchThatComparesEveryPlaceIsStopped` fail without the fix. `ordinaryUseOfThoseCallsIsAffordable` guards the other side.
+`ProbedPatternTest` compares the matches of over 10,000 random patterns with and without probes.
+
+**Cost.** `equals` and `compareTo` look the meter up. A search for a prime of 1,024 bits passes the default budget.
+
+**Open.** Long texts inside lists, arrays and records are charged as one element each. Functions that the JDK composes call each other with no count and no limit on depth, since no instruction of the strategy lies between them.
+`longTextsInAListAreChargedForToo` and `aChainOfTheJdksOwnFunctionsEndsAlikeWhateverStackIsLeft` are expected to fail.
