@@ -14,4 +14,4 @@ A data set is new by its hash. A worker counts the sets in force or those that i
 
 **Rerun.** `NK25.sh` exits with 0.
 
-**Cost.** After a dry run, its instances take heap for two minutes. A heap that was found too full is believed for one. The upgrades of one command are each judged alone, and a move is not judged.
+**Cost.** After a dry run, its instances take heap for two minutes. A heap that was found too full is believed for one. Changes and moves are judged together since [NW9](nw9-heap-of-changes-and-moves.md).

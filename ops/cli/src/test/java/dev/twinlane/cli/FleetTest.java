@@ -1,11 +1,16 @@
 package dev.twinlane.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.admin.client.Parallel;
+import dev.twinlane.desk.client.ApiClient;
+import dev.twinlane.desk.client.ApiClients;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -157,6 +162,25 @@ class FleetTest {
     cluster.run(deploy).refused("with other code or settings");
     run("retire once");
     cluster.run(deploy).refused("it is retired");
+  }
+
+  @Test
+  void aDeploymentWithFirstPositionsIsTriedLikeAnyOther() throws Exception {
+    save(1, "Momentum", 1);
+    run("apply DIR/fleet.toml --yes --timeout 120");
+    String body =
+        """
+        {"target": {"strategies": [{"name": "more", "jar": "%s", "symbols": ["S0"],
+          "className": "dev.twinlane.examples.Momentum", "parameters": {"sead": "1"},
+          "origin": {"positions": [], "symbolNames": "", "sizes": []}}]}}
+        """
+            .formatted(run("fleet").replaceFirst("(?s).*sha256:(\\w+).*", "$1"));
+    try (ApiClients desks = new ApiClients(directory, null, System.err)) {
+      ApiClient desk = desks.best();
+      byte[] request = body.getBytes(StandardCharsets.UTF_8);
+      assertThatThrownBy(() -> desk.ask("/api/deploy", request, Duration.ofSeconds(60)))
+          .hasMessageContaining("has no parameter sead");
+    }
   }
 
   private String save(int count, String kind, int seed) throws IOException {

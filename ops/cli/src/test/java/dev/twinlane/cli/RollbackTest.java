@@ -10,6 +10,7 @@ import dev.twinlane.wire.Entry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -125,6 +126,43 @@ class RollbackTest {
     cluster.await("show one", "FAULTED");
     run(upgrade + "First$Second --param lot=3");
     cluster.await("show one", " 3, cost");
+  }
+
+  @Test
+  void anUpgradeOrARollbackEndsAFaultThoughItKeepsTheJar() throws Exception {
+    for (String mend : List.of(upgrade + "First --param lot=2", "rollback one")) {
+      logUnrehearsed(Entry.Change.Action.REVISE, draft -> draft.parameters.put("lot", "104"));
+      cluster.await("show one", "FAULTED");
+      run(mend);
+      assertThat(run("show one")).doesNotContain("FAULTED");
+    }
+  }
+
+  @Test
+  void aChangeThatMayHaveFailedIsNotTakenAsMadeWhileNoReplicaRuns() throws Exception {
+    logUnrehearsed(Entry.Change.Action.REVISE);
+    cluster.await("show one", "FAULTED");
+    cluster.stop("north.worker1");
+    cluster.stop("south.worker1");
+
+    Outcome blind = cluster.run("fleet");
+    assertThat(blind.exitCode()).as("%s", blind).isOne();
+    assertThat(blind.out()).startsWith("# INCOMPLETE: the last change of one may have failed");
+    assertThat(cluster.run("set one --param lot=1").err()).contains("may have failed");
+
+    cluster.start("node --print-command", "south.worker1");
+    cluster.await("fleet", "class = \"First\"");
+  }
+
+  @Test
+  void aRollbackBringsBackAParameterThatItsCodeNoLongerRead() throws Exception {
+    String plain = "public class Plain implements dev.twinlane.api.Strategy {}";
+    run("set one --param lot=1");
+    run("upgrade one --class Plain" + cluster.jar("plain", "Plain", plain));
+    run(upgrade + "First");
+    run("set one --unset lot");
+    run("rollback one");
+    assertThat(run("fleet")).contains("class = \"Plain\"", "\"lot\" = \"1\"");
   }
 
   /** Stands for a change whose dry run passed, on a state that has moved on since. */

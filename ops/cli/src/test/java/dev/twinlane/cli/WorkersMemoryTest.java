@@ -32,6 +32,15 @@ public class Hoarder implements Strategy {
 }
 """;
 
+  private static final String TABLE =
+"""
+import dev.twinlane.api.*;
+public class Sized implements Strategy {
+  private long[] table;
+  public void declare(Setup setup) { table = new long[(int) setup.parameters().whole("mb", 0) << 17]; }
+}
+""";
+
   private static final String COUNTER =
 """
 import dev.twinlane.api.*;
@@ -60,6 +69,37 @@ public class Counter implements Strategy {
       Outcome many = cluster.run("apply --yes " + fleet(20));
       many.refused("MB of heap");
       cluster.awaitStatus("no strategy is deployed");
+    }
+  }
+
+  @Test
+  void changesAndMovesThatDoNotFitAHeapTogetherAreRefused() throws Exception {
+    try (LocalCluster cluster = new LocalCluster(directory)) {
+      String toml =
+          LocalCluster.toml(directory) + "market = '" + Outcome.ROOT + "/scenarios/demo.toml'";
+      cluster.configure(toml.replace("workers = [", "workers = [\"127.0.0.1\", ")).succeeded();
+      for (String node : ClusterFiles.read(directory).nodes().keySet()) {
+        int heapMb = node.endsWith("worker1") ? 512 : node.endsWith("worker2") ? 160 : 0;
+        cluster.start(
+            "node --print-command",
+            node,
+            heapMb == 0 ? "" : "-Xms%1$dm -Xmx%1$dm".formatted(heapMb));
+      }
+      cluster.awaitStatus("no strategy is deployed");
+      String deploy =
+          "deploy --class Sized --symbols 0 --worker 1" + cluster.jar("sized", "Sized", TABLE);
+      for (int i = 0; i < 8; i++) {
+        cluster
+            .run(deploy + " --name t" + i + (i % 2 == 0 ? " --home north" : " --home south"))
+            .succeeded();
+      }
+      cluster.awaitStatus("8 with a ready standby");
+
+      cluster.run("set t* --param mb=60").refused("would need 480 MB more heap");
+      cluster.run("set t* --param mb=25").succeeded();
+      cluster.run("set t* --param mb=26").succeeded();
+      cluster.run("drain 1").refused("would need 208 MB more heap");
+      cluster.run("move t0 2").succeeded();
     }
   }
 

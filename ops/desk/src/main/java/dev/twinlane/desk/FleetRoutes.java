@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The actions that deploy, change, stop and start strategies, and the uploads that they need. */
@@ -158,8 +159,15 @@ public record FleetRoutes(Desk desk) {
   }
 
   private Reply export() throws IOException {
-    List<Spec> specs = roster(0).specs();
-    return new Reply(new Fleet.Target(specs, false), () -> FleetFile.write(specs), true);
+    Roster roster = roster(0);
+    List<Spec> specs = roster.specs();
+    List<String> gaps = roster.gaps();
+    return new Reply(
+        new Fleet.Target(specs, false),
+        () ->
+            Stream.concat(gaps.stream().map(gap -> "# " + gap), FleetFile.write(specs).stream())
+                .toList(),
+        gaps.isEmpty());
   }
 
   private Reply show(String name) throws IOException {

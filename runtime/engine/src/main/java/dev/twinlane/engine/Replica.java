@@ -11,6 +11,7 @@ import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.Outbox;
 import dev.twinlane.engine.orders.Positions;
+import dev.twinlane.engine.sandbox.HeapWeight;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.state.Memory;
@@ -107,12 +108,23 @@ public final class Replica implements Stateful {
   public static void checkStarts(Deployment deployment, Strategy code, Map<String, DataSet> data) {
     Replica blank = blank(deployment, 1, code);
     blank.runner.countWork(true);
+    tryStart(blank, data).checkParameters();
+  }
+
+  /** Likewise for one with a saved state, which has run before and need only not fault. */
+  public static void checkRestores(
+      Deployment deployment, Strategy code, Map<String, DataSet> data) {
+    Replica unused = tryStart(blank(deployment, 1, code), data);
+  }
+
+  private static Replica tryStart(Replica blank, Map<String, DataSet> data) {
     Replica replica = start(blank, data);
     replica.memory().free();
     if (!replica.fault().isEmpty()) {
-      throw new BadInputException(deployment.className() + " does not start: " + replica.fault());
+      throw new BadInputException(
+          blank.deployment.className() + " does not start: " + replica.fault());
     }
-    replica.checkParameters();
+    return replica;
   }
 
   private static Replica start(Replica blank, Map<String, DataSet> data) {
@@ -313,6 +325,11 @@ public final class Replica implements Stateful {
   /** Returns the size of its memory, without the cost of bringing that up to date. */
   public long bytes() {
     return ledger.memory.bytes();
+  }
+
+  /** Returns about how much heap its code's fields take. Slow; any thread may call it. */
+  public long heapBytes() {
+    return HeapWeight.of(code);
   }
 
   /** Returns whether a change is still copying its state. {@link #hash} would wait for that. */

@@ -140,8 +140,14 @@ final class Revision {
         });
   }
 
-  /** A parameter that stays as it was is excused, so that new code may stop reading it. */
+  /**
+   * A parameter that stays as it was is excused, so that new code may stop reading it. So are those
+   * of a rollback, with which its code has run.
+   */
   private String unusedParameters() {
+    if (action == Entry.Change.Action.ROLLBACK) {
+      return "";
+    }
     Map<String, String> changed = new HashMap<>(next.parameters());
     changed.entrySet().removeAll(old.deployment().parameters().entrySet());
     return made.unusedParameters(changed.keySet());
@@ -211,7 +217,11 @@ final class Revision {
     DeploymentRecord.write(ledger.memory, next);
     ledger.fields.set(ReplicaFields.Field.STARTED, 1);
     boolean resumes = action == Entry.Change.Action.RESUME;
-    if (resumes || upgrade || !started) {
+    // An upgrade may keep the jar, and mend a parameter or a limit.
+    boolean mends =
+        (action == Entry.Change.Action.UPGRADE || action == Entry.Change.Action.ROLLBACK)
+            && ledger.fields.followsRules(2);
+    if (resumes || upgrade || mends || !started) {
       made.runner().clearFault();
     }
     if (resumes) {

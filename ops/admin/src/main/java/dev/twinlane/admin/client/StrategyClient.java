@@ -2,7 +2,6 @@ package dev.twinlane.admin.client;
 
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
-import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
@@ -37,6 +36,8 @@ import java.util.stream.Stream;
  */
 public final class StrategyClient {
   private static final Duration ATTEMPT = Duration.ofSeconds(2);
+  private static final Duration WEIGHING = Duration.ofSeconds(10);
+  private static final long LEAST_HEAP_BYTES = 1 << 20;
   private static final int POSITIONS_NAMED = 5;
   private static final String CLOSE_FIRST =
       ". Close that first, or give retire --keep-positions to leave it open for good";
@@ -113,6 +114,24 @@ public final class StrategyClient {
   }
 
   /**
+   * Likewise, with the deployment in force, which a replica may have to tell. If none does, it
+   * stays in doubt. {@code awaitsLoading} gives a replica the time to load.
+   */
+  public AdminMessage.Description inForce(String endpoint, boolean awaitsLoading)
+      throws IOException {
+    AdminMessage.Description logged = describe(endpoint);
+    if (!logged.inDoubt()) {
+      return logged;
+    }
+    try {
+      Duration patience = awaitsLoading ? patience(logged.deployment().stateBytes()) : ATTEMPT;
+      return logged.inForce(await(logged, any -> true, patience));
+    } catch (IOException noReplica) {
+      return logged;
+    }
+  }
+
+  /**
    * Waits until the workers in reach have loaded all that a deployment names, with so much data.
    */
   public void prepare(Deployment next, long dataBytes) throws IOException {
@@ -166,32 +185,76 @@ public final class StrategyClient {
             timeout));
   }
 
-  /** Tries a change on the present state, at the site that is not emitting if that is ready. */
-  public Aged<Replica.Rehearsal> rehearse(Entry.Change.Action action, Deployment next)
+  /**
+   * Tries the change that is to follow {@code before} on the present state, at the site that is not
+   * emitting if that is ready and up to date.
+   */
+  public Aged<AdminMessage.Rehearsed> rehearse(
+      AdminMessage.Description before, Entry.Change.Action action, Deployment next)
       throws IOException {
     Duration patience = patience(next.stateBytes());
-    List<String> endpoints = new ArrayList<>(someWorkers());
-    if (action == Entry.Change.Action.SET_POSITIONS) {
-      // Its outcome shows today's fills. Other rehearsals need not hold up the emitter for that.
-      Map<String, Long> lateNs = new HashMap<>();
-      endpoints.forEach(
-          endpoint ->
-              lateNs.put(
-                  endpoint,
-                  glance(endpoint)
-                      .filter(books -> books.isOld(settings()))
-                      .map(Aged::ageNs)
-                      .orElse(0L)));
-      endpoints.sort(Comparator.comparing(lateNs::get));
+    Map<String, Long> lateNs = lateness(before);
+    if (Collections.min(lateNs.values()) == Long.MAX_VALUE) {
+      await(before, any -> true);
+      lateNs = lateness(before);
     }
     AdminMessage.Rehearsed tried =
         operator.insist(
-            endpoints,
+            someWorkers().stream().sorted(Comparator.comparing(lateNs::get)).toList(),
             new AdminMessage.Prepare(next, Optional.of(action), Scrutiny.LOAD),
             AdminMessage.Rehearsed.class,
             patience,
             patience);
-    return Aged.of(tried.outcome(), tried.age(), survey, lane);
+    return Aged.of(tried, tried.age(), survey, lane);
+  }
+
+  /**
+   * Returns each worker's age: 0 if it is up to date, and the most if it has yet to reach {@code
+   * last}.
+   */
+  private Map<String, Long> lateness(AdminMessage.Description last) throws IOException {
+    Map<String, Long> lateNs = new HashMap<>();
+    for (String endpoint : someWorkers()) {
+      lateNs.put(
+          endpoint,
+          glance(endpoint)
+              .filter(books -> books.value().position() >= last.position())
+              .map(books -> books.isOld(settings()) ? books.ageNs() : 0)
+              .orElse(Long.MAX_VALUE));
+    }
+    return lateNs;
+  }
+
+  /** Returns about how much heap it takes on a worker, or 0 if no replica can say. */
+  public long heapBytes() {
+    for (String endpoint : workersInReach()) {
+      try {
+        AdminMessage weigh = new AdminMessage.Weigh(strategy);
+        if (operator.ask(endpoint, AdminMessage.SERVICE, AdminMessage.CODEC, weigh, WEIGHING)
+            instanceof AdminMessage.Weight weight) {
+          return weight.heapBytes();
+        }
+      } catch (IOException silent) {
+        // Its twin may know. A strategy must be able to leave workers that are sick.
+      }
+    }
+    return 0;
+  }
+
+  /** Throws {@link BadInputException} unless its workers' heaps can take so much more. */
+  public void requireHeapRoom(long bytes, String what) throws IOException {
+    if (bytes < LEAST_HEAP_BYTES) {
+      return;
+    }
+    for (String endpoint : workersInReach()) {
+      try {
+        operator.insist(List.of(endpoint), new AdminMessage.CheckHeap(bytes), timeout, timeout);
+      } catch (BadInputException full) {
+        throw new BadInputException(
+            "%s would need %d MB more heap on %s, where %s"
+                .formatted(what, bytes >> 20, Names.nodeOf(endpoint), full.getMessage()));
+      }
+    }
   }
 
   /** Commits a deployment or a change. */
@@ -417,7 +480,13 @@ public final class StrategyClient {
   /** Returns the books of a replica that is past a description and meets a condition. */
   public AdminMessage.Books await(
       AdminMessage.Description after, Predicate<AdminMessage.Books> condition) throws IOException {
-    long endNs = System.nanoTime() + patience(after.deployment().stateBytes()).toNanos();
+    return await(after, condition, patience(after.deployment().stateBytes()));
+  }
+
+  private AdminMessage.Books await(
+      AdminMessage.Description after, Predicate<AdminMessage.Books> condition, Duration patience)
+      throws IOException {
+    long endNs = System.nanoTime() + patience.toNanos();
     List<String> endpoints = new ArrayList<>(someWorkers());
     while (true) {
       Collections.rotate(endpoints, 1);

@@ -64,7 +64,7 @@ record Difference(
               spec,
               () ->
                   index == null
-                      ? Step.deploying(newcomers.place(spec), spec.where(), spec.origin() != null)
+                      ? Step.deploying(newcomers.place(spec), spec.where(), spec.isUntried())
                       : again(
                           spec,
                           described.get(index),

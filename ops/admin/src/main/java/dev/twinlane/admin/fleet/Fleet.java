@@ -39,6 +39,7 @@ public record Fleet(Roster roster, Basis seen, String who) {
               ? "- " + one.name() + ": is retired"
               : "  " + one.name() + ": is not listed, and stays");
     }
+    lines.addAll(roster.gaps());
     int retired = target.prune ? difference.unlisted().size() : 0;
     return Plan.of(
         difference.steps(),

@@ -38,6 +38,9 @@ final class Rollout {
   /** The strategies whose rehearsal has shown that a large state is to be copied. */
   private final Set<String> largeCopies = ConcurrentHashMap.newKeySet();
 
+  /** What the rehearsed changes would add to the heaps, by worker. */
+  private final Map<Integer, Long> heapGrowth = new ConcurrentHashMap<>();
+
   private final Roster roster;
   private final String who;
   private final List<Step> steps;
@@ -53,6 +56,11 @@ final class Rollout {
    * BadInputException} if one would fault.
    */
   Outcome rehearse(long dataBytes) throws IOException {
+    for (Step step : steps) {
+      if (step.before() != null && step.before().inDoubt()) {
+        throw new IOException("nothing was done, since " + Step.doubt(step.name()));
+      }
+    }
     if (steps.size() > 1) {
       checkRoom();
     }
@@ -60,6 +68,7 @@ final class Rollout {
       Growth.checkRoom(roster.layout(), steps);
     }
     Outcome tried = Outcome.join(Parallel.map(steps, step -> rehearse(step, dataBytes)));
+    checkHeaps();
     if (steps.stream().anyMatch(Growth::addsData)) {
       // Only the workers know each set's size, and which they held already.
       Survey loaded = roster.operator.surveyWhenLed(roster.timeout);
@@ -90,6 +99,15 @@ final class Rollout {
     }
   }
 
+  private void checkHeaps() throws IOException {
+    for (Step step : steps) {
+      Long bytes = heapGrowth.remove(step.worker());
+      if (bytes != null) {
+        roster.client(step).requireHeapRoom(bytes, "the changes");
+      }
+    }
+  }
+
   private Set<String> running() throws IOException {
     return roster.all().stream().map(Health.StrategyHealth::name).collect(Collectors.toSet());
   }
@@ -104,8 +122,10 @@ final class Rollout {
       if (step.before() == null) {
         return Outcome.join(List.of());
       }
-      Aged<Replica.Rehearsal> tried = client.rehearse(step.action(), step.next());
-      Replica.Rehearsal rehearsal = tried.value();
+      Aged<AdminMessage.Rehearsed> tried =
+          client.rehearse(step.before(), step.triedAs(), step.next());
+      Replica.Rehearsal rehearsal = tried.value().outcome();
+      heapGrowth.merge(step.worker(), tried.value().heapGrowthBytes(), Long::sum);
       if (!rehearsal.problem().isEmpty()) {
         throw new BadInputException(
             step.name() + " is unchanged, since in a dry run " + rehearsal.problem());

@@ -18,7 +18,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.apache.commons.io.FilenameUtils;
 
@@ -28,6 +30,7 @@ public final class Roster {
   final SymbolNames symbols;
   final Duration timeout;
   private final Map<Integer, String> leaders = new HashMap<>();
+  private final Set<String> gaps = new TreeSet<>();
   private Survey survey;
 
   public Roster(Operator operator, Survey survey, SymbolNames symbols, Duration timeout) {
@@ -102,34 +105,40 @@ public final class Roster {
 
   /**
    * Returns strategies with every change so far that did not fail. Each lane's leader is proven
-   * once.
+   * once. One that no replica can speak for stays in doubt, and is among the {@link #gaps}.
    */
   List<AdminMessage.Description> describe(List<Health.StrategyHealth> strategies)
       throws IOException {
+    return describe(strategies, true);
+  }
+
+  private List<AdminMessage.Description> describe(
+      List<Health.StrategyHealth> strategies, boolean awaitsLoading) throws IOException {
     for (Health.StrategyHealth one : strategies) {
       if (!leaders.containsKey(one.lane())) {
         leaders.put(one.lane(), client(one).provenLeader());
       }
     }
-    return Parallel.map(
-        strategies,
-        one -> {
-          StrategyClient client = client(one);
-          AdminMessage.Description logged =
-              client.describe(Objects.requireNonNull(leaders.get(one.lane())));
-          return isFaulted(one) ? logged.inForce(client.await(logged, any -> true)) : logged;
-        });
+    List<AdminMessage.Description> described =
+        Parallel.map(
+            strategies,
+            one ->
+                client(one)
+                    .inForce(Objects.requireNonNull(leaders.get(one.lane())), awaitsLoading));
+    described.stream()
+        .filter(AdminMessage.Description::inDoubt)
+        .forEach(one -> gaps.add("INCOMPLETE: " + Step.doubt(one.deployment().name())));
+    return described;
   }
 
-  private boolean isFaulted(Health.StrategyHealth one) {
-    return survey.workers().values().stream()
-        .flatMap(worker -> worker.replicas().stream())
-        .anyMatch(replica -> replica.strategy() == one.number() && !replica.problem().isEmpty());
+  /** Returns a line for each strategy that was described in doubt. */
+  public List<String> gaps() {
+    return List.copyOf(gaps);
   }
 
   /** Returns the running fleet, as a file would state it. */
   public List<Spec> specs() throws IOException {
-    return describe(all().stream().filter(Roster::isLive).toList()).stream()
+    return describe(all().stream().filter(Roster::isLive).toList(), false).stream()
         .map(now -> Spec.of(now.deployment(), symbols))
         .toList();
   }

@@ -50,9 +50,14 @@ public record Spec(
   /**
    * The first books of a restored strategy, and the {@link Instruments} by which it laid its state
    * out. It keeps those until its next change, whatever the market has now.
+   *
+   * @param untried whether to deploy it even if it cannot start, as one that never did
    */
   public record Origin(
-      List<Deployment.Carried> positions, String symbolNames, List<Instruments.Run> sizes) {
+      List<Deployment.Carried> positions,
+      String symbolNames,
+      List<Instruments.Run> sizes,
+      boolean untried) {
     void applyTo(Draft draft, int[] symbols) {
       List<Instrument> saved = new Instruments(symbolNames, sizes).unpack();
       Map<Integer, Instrument> bySymbol = new HashMap<>();
@@ -101,7 +106,11 @@ public record Spec(
         saved.parameters(),
         Limit.of(saved),
         data,
-        new Origin(saved.carried(), saved.instruments().names(), saved.instruments().runs()));
+        new Origin(
+            saved.carried(),
+            saved.instruments().names(),
+            saved.instruments().runs(),
+            !data.containsKey(SavedState.DATA_SET)));
   }
 
   /** Returns it without one of its data sets. */
@@ -121,6 +130,10 @@ public record Spec(
         limits,
         rest,
         origin);
+  }
+
+  boolean isUntried() {
+    return origin != null && origin.untried;
   }
 
   Optional<Site> homeSite() {

@@ -1,6 +1,7 @@
 package dev.twinlane.admin.fleet;
 
 import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.engine.SavedState;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.Prepare.Scrutiny;
 import dev.twinlane.wire.Deployment;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param before the strategy as the log has it, or null if this deploys it
  * @param where the place in a file that asks for it, or empty
- * @param known whether it repeats a deployment that this cluster or a lost one has taken
+ * @param known whether it repeats a deployment that was taken before, and needs no trial
  */
 record Step(
     AdminMessage.@Nullable Description before,
@@ -48,11 +49,23 @@ record Step(
         now, upgrades ? Entry.Change.Action.UPGRADE : asked, next, worker, where, false);
   }
 
+  /** Says why it is not known what a strategy runs under. */
+  static String doubt(String name) {
+    return "the last change of " + name + " may have failed, and no replica in reach can say";
+  }
+
   Scrutiny scrutiny() {
     if (before == null) {
-      return known ? Scrutiny.LOAD : Scrutiny.START;
+      boolean restores = next.data().containsKey(SavedState.DATA_SET);
+      return known ? Scrutiny.LOAD : restores ? Scrutiny.RESTORE : Scrutiny.START;
     }
     return next.hasSameCode(before.deployment()) ? Scrutiny.LOAD : Scrutiny.ADMIT;
+  }
+
+  /** A rollback that brings parameters of its own must have them checked, as an upgrade does. */
+  Entry.Change.Action triedAs() {
+    boolean exact = before != null && before.formerCode().equals(Optional.of(next.code()));
+    return action == Entry.Change.Action.ROLLBACK && !exact ? Entry.Change.Action.UPGRADE : action;
   }
 
   String name() {
@@ -71,7 +84,7 @@ record Step(
       return new Entry.Deploy(next, who);
     }
     Optional<Deployment.Code> replaced =
-        action == Entry.Change.Action.UPGRADE && before.lastFailed()
+        action == Entry.Change.Action.UPGRADE
             ? Optional.of(before.deployment().code())
             : Optional.empty();
     return new Entry.Change(action, next, before.changes() + 1, who, replaced);

@@ -2,6 +2,8 @@ package dev.twinlane.admin.placement;
 
 import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.Parallel;
+import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Alert;
 import dev.twinlane.io.BadInputException;
@@ -15,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Moves strategies between workers, and waits until they have arrived. It is safe to repeat. */
 public record Relocation(Operator operator, Supplier<Survey> surveys, Duration timeout) {
@@ -32,6 +35,7 @@ public record Relocation(Operator operator, Supplier<Survey> surveys, Duration t
       new Planner(layout).checkRoom(worker, name, tenant.bytes());
 
       requireRunning(layout, worker);
+      checkHeaps(List.of(new Planner.Move(tenant, worker)));
     }
     order(List.of(new Planner.Move(tenant, worker)), seen);
     await(t -> t.number() == tenant.number() && (t.worker() != worker || t.movingTo() != 0));
@@ -39,7 +43,7 @@ public record Relocation(Operator operator, Supplier<Survey> surveys, Duration t
 
   /** Closes a worker to further strategies, and moves its own away. */
   public List<Planner.Move> drain(int worker) throws IOException {
-    planDrain(worker); // a drain that cannot be done changes nothing
+    checkHeaps(planDrain(worker)); // a drain that cannot be done changes nothing
     operator.commandAllLanes(new Entry.DrainWorker(worker, true), timeout);
     // Only now is it certain that no other strategy comes.
     Basis seen = Basis.now(operator);
@@ -61,6 +65,7 @@ public record Relocation(Operator operator, Supplier<Survey> surveys, Duration t
 
   public List<Planner.Move> rebalance(boolean dryRun, Basis seen) throws IOException {
     List<Planner.Move> moves = new Planner(layout()).rebalance();
+    checkHeaps(moves);
     if (!dryRun) {
       order(moves, seen);
       await(t -> t.movingTo() != 0);
@@ -71,6 +76,25 @@ public record Relocation(Operator operator, Supplier<Survey> surveys, Duration t
   private List<Planner.Move> planDrain(int worker) throws IOException {
     Layout layout = layout();
     return new Planner(layout).drain(layout.pair(worker).number());
+  }
+
+  /** The planner counts state, and not what strategies hold in their fields. */
+  private void checkHeaps(List<Planner.Move> moves) throws IOException {
+    Survey survey = surveys.get();
+    for (List<Planner.Move> arriving :
+        moves.stream().collect(Collectors.groupingBy(Planner.Move::to)).values()) {
+      List<Long> weights =
+          Parallel.map(
+              arriving, move -> client(survey, move.tenant(), move.tenant().worker()).heapBytes());
+      client(survey, arriving.get(0).tenant(), arriving.get(0).to())
+          .requireHeapRoom(
+              weights.stream().mapToLong(Long::longValue).sum(),
+              Alert.some(arriving.stream().map(move -> move.tenant().name()).toList(), ", "));
+    }
+  }
+
+  private StrategyClient client(Survey survey, Layout.Tenant tenant, int worker) {
+    return new StrategyClient(operator, survey, tenant.number(), tenant.lane(), worker, timeout);
   }
 
   /** A move needs both new workers, but neither of the old ones. */

@@ -1,6 +1,7 @@
 package dev.twinlane.engine.sandbox;
 
 import dev.twinlane.api.Strategy;
+import java.util.List;
 
 /**
  * Defines a jar's classes, with budgets written into them. Beside them it shows only the JDK, the
@@ -9,13 +10,23 @@ import dev.twinlane.api.Strategy;
 final class JarLoader extends ClassLoader {
   final Program program;
   private final ClassHierarchy family;
+  private final boolean forOneStrategy;
 
-  JarLoader(Program program) {
+  JarLoader(Program program, boolean forOneStrategy) {
     super("strategy", ClassLoader.getPlatformClassLoader());
     this.program = program;
+    this.forOneStrategy = forOneStrategy;
     family = new ClassHierarchy(program);
     // Both replicas must skip assert statements, whatever flags their JVMs have.
     setDefaultAssertionStatus(false);
+  }
+
+  /** Returns its classes if no other strategy shares them, and otherwise none. */
+  List<Class<?>> classesOfOneStrategy() {
+    return program.classes().stream()
+        .filter(type -> forOneStrategy)
+        .<Class<?>>map(type -> findLoadedClass(type.name.replace('/', '.')))
+        .toList();
   }
 
   /** Returns whether an internal name belongs to the API. */

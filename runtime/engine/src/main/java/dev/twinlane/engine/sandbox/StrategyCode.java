@@ -70,7 +70,7 @@ public final class StrategyCode {
       Class<? extends Strategy> type = first.type;
       if (!first.shared) {
         Meter.current().reset(Meter.EVENT_STEPS, countsWork);
-        type = initialize(className, new JarLoader(first.program));
+        type = initialize(className, new JarLoader(first.program, true));
       }
       return type.getConstructor().newInstance();
     } catch (InvocationTargetException | ExceptionInInitializerError e) {
@@ -127,7 +127,7 @@ public final class StrategyCode {
     if (program.classes().isEmpty()) {
       throw unusable(className, "the jar has no such class");
     }
-    JarLoader loader = new JarLoader(program);
+    JarLoader loader = new JarLoader(program, false);
     Class<?> type = find(className, false, loader);
     if (!Strategy.class.isAssignableFrom(type)) {
       throw unusable(className, "it does not implement " + Strategy.class.getName());

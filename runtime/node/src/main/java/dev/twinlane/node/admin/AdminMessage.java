@@ -54,7 +54,10 @@ public sealed interface AdminMessage {
               Inventories.class,
               GetClaims.class,
               Claims.class,
-              ReadBack.class));
+              ReadBack.class,
+              Weigh.class,
+              Weight.class,
+              CheckHeap.class));
 
   /**
    * Answered by a {@link LaneStatus}, {@link WorkerStatus} or {@link WitnessStatus}.
@@ -124,7 +127,8 @@ public sealed interface AdminMessage {
    * @param position where that change, or else its deployment, stands in the log
    * @param operator who asked for that
    * @param halt who halted it and why, or empty
-   * @param lastFailed whether {@link #inForce} has put an earlier deployment in place of the log's
+   * @param inDoubt whether the last change may have failed. Only a replica can say, through {@link
+   *     #inForce}
    */
   record Description(
       Deployment deployment,
@@ -134,26 +138,19 @@ public sealed interface AdminMessage {
       boolean paused,
       String halt,
       Optional<Deployment.Code> formerCode,
-      boolean lastFailed)
+      boolean inDoubt)
       implements AdminMessage {
     /**
      * Returns it with the deployment in force in a replica that is past it, which after a failed
      * change is an earlier one. Symbols that such a change added keep their indexes, as dropped.
      */
     public Description inForce(Books books) {
-      Deployment running = books.faultedUnder().orElse(deployment);
-      Deployment kept = running.withWorker(deployment.worker()).withIndexesOf(deployment);
-      return books.faultedUnder().isEmpty()
-          ? this
-          : new Description(
-              kept,
-              changes,
-              position,
-              operator,
-              paused,
-              halt,
-              formerCode,
-              !kept.isSameAs(deployment));
+      Deployment kept =
+          books
+              .faultedUnder()
+              .map(running -> running.withWorker(deployment.worker()).withIndexesOf(deployment))
+              .orElse(deployment);
+      return new Description(kept, changes, position, operator, paused, halt, formerCode, false);
     }
   }
 
@@ -223,7 +220,9 @@ public sealed interface AdminMessage {
       /** It must also start, and have a use for each parameter. */
       START,
       /** Nothing. Its change will copy the state, so the worker readies a memory if it has room. */
-      COPY
+      COPY,
+      /** It has run in another cluster, and must start from its saved state. */
+      RESTORE
     }
   }
 
@@ -233,7 +232,17 @@ public sealed interface AdminMessage {
   /** The number of a lane's strategies, and the size of their deployments. */
   record Room(int strategies, long bytes) implements AdminMessage {}
 
-  record Rehearsed(Replica.Rehearsal outcome, Age age) implements AdminMessage {}
+  /** {@code heapGrowthBytes} is what the change would add to each of its workers' heaps. */
+  record Rehearsed(Replica.Rehearsal outcome, Age age, long heapGrowthBytes)
+      implements AdminMessage {}
+
+  /** Asks a worker for a strategy's {@link Weight}. */
+  record Weigh(int strategy) implements AdminMessage {}
+
+  record Weight(long heapBytes) implements AdminMessage {}
+
+  /** Asks a worker whether its heap can take so much more of strategies' fields. */
+  record CheckHeap(long bytes) implements AdminMessage {}
 
   /**
    * Has a worker or a log node obey a halt at once. It needs no leader.

@@ -11,7 +11,7 @@ import java.lang.ref.Reference;
  */
 enum HeapLimit {
   NEW_STRATEGY(70),
-  /** A trial of new code, parameters or data, beside the instance that runs. */
+  /** A trial of new code, parameters or data, beside the instance that runs; or a move. */
   NEW_CODE(80),
   /** The rest is for the garbage of callbacks. */
   LOAD(90);
@@ -29,5 +29,11 @@ enum HeapLimit {
     } finally {
       Reference.reachabilityFence(code);
     }
+  }
+
+  /** Throws {@link OutOfMemoryError} if the heap would be fuller with so much more. */
+  void requireRoom(WorkerHooks hooks, long bytes) {
+    double more = 100.0 * (double) bytes / (double) Runtime.getRuntime().maxMemory();
+    hooks.requireHeapBelow((int) Math.max(0, percent - more));
   }
 }

@@ -3,6 +3,7 @@ package dev.twinlane.node.worker;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.artifact.Artifacts;
+import dev.twinlane.engine.sandbox.HeapWeight;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.BadInputException;
@@ -107,11 +108,14 @@ final class Reviser {
       Consumer<AdminMessage> answer) {
     try {
       Strategy code = materials.code().get();
-      if (request.scrutiny() != AdminMessage.Prepare.Scrutiny.LOAD) {
-        StrategyCode.checkAdmissible(code);
-      }
-      if (request.scrutiny() == AdminMessage.Prepare.Scrutiny.START) {
-        Replica.checkStarts(request.deployment(), code, materials.data());
+      switch (request.scrutiny()) {
+        case ADMIT -> StrategyCode.checkAdmissible(code);
+        case START -> {
+          StrategyCode.checkAdmissible(code);
+          Replica.checkStarts(request.deployment(), code, materials.data());
+        }
+        case RESTORE -> Replica.checkRestores(request.deployment(), code, materials.data());
+        case LOAD, COPY -> {}
       }
       if (isNew) {
         HeapLimit.NEW_STRATEGY.require(hooks, code);
@@ -130,6 +134,39 @@ final class Reviser {
       return () ->
           answer.accept(new AdminMessage.Answer(String.valueOf(refused.getMessage()), false));
     }
+  }
+
+  /** Answers with the heap that a strategy takes. The slot is null if it is not here. */
+  void weigh(@Nullable ReplicaSlot slot, Consumer<AdminMessage> answer) {
+    if (slot == null || !slot.mayAnswer()) {
+      answer.accept(WorkerReport.NO_REPLICA);
+    } else if (slot.busy()) {
+      slot.whenStill(() -> weigh(slot, answer));
+    } else {
+      Replica replica = slot.replica();
+      answerOfHeap(() -> new AdminMessage.Weight(replica.heapBytes()), answer);
+    }
+  }
+
+  void checkHeap(long bytes, Consumer<AdminMessage> answer) {
+    answerOfHeap(
+        () -> {
+          HeapLimit.NEW_CODE.requireRoom(hooks, bytes);
+          return AdminMessage.Answer.DONE;
+        },
+        answer);
+  }
+
+  private void answerOfHeap(Supplier<AdminMessage> look, Consumer<AdminMessage> answer) {
+    background.<AdminMessage>submit(
+        () -> {
+          try {
+            return look.get();
+          } catch (OutOfMemoryError noRoom) {
+            return new AdminMessage.Answer(String.valueOf(noRoom.getMessage()), false);
+          }
+        },
+        answer);
   }
 
   /** A strategy that wrote all over a fresh memory would wait for the kernel at each huge page. */
@@ -263,8 +300,9 @@ final class Reviser {
       return true;
     }
     AdminMessage.Age age = WorkerReport.age(replica, exchangeTimeNs);
-    Consumer<Replica.Rehearsal> ended =
-        outcome -> {
+    Consumer<Tried> ended =
+        tried -> {
+          Replica.Rehearsal outcome = tried.outcome;
           returned.accept(slot, replica);
           if (slot.condemned) {
             answer.accept(WorkerReport.NO_REPLICA);
@@ -273,19 +311,23 @@ final class Reviser {
           boolean fits = !outcome.problem().isEmpty() || reserveGrowth(slot, next);
           answer.accept(
               new AdminMessage.Rehearsed(
-                  fits ? outcome : Replica.Rehearsal.failed(noRoomToGrow(next)), age));
+                  fits ? outcome : Replica.Rehearsal.failed(noRoomToGrow(next)),
+                  age,
+                  tried.heapGrowthBytes));
         };
     slot.holdReplay();
     lend(
         slot,
         () -> rehearseWithinHeap(replica, action, next, materials),
         ended,
-        problem -> ended.accept(Replica.Rehearsal.failed(problem)));
+        problem -> ended.accept(new Tried(Replica.Rehearsal.failed(problem), 0)));
     return true;
   }
 
+  private record Tried(Replica.Rehearsal outcome, long heapGrowthBytes) {}
+
   /** Only a rehearsal runs {@code declare}, which may fill fields according to a parameter. */
-  private Replica.Rehearsal rehearseWithinHeap(
+  private Tried rehearseWithinHeap(
       Replica replica, Entry.Change.Action action, Deployment next, Artifacts materials) {
     List<Strategy> last = new ArrayList<>();
     Supplier<Strategy> maker =
@@ -296,10 +338,11 @@ final class Reviser {
         };
     Replica.Rehearsal outcome =
         replica.rehearse(action, next, new Artifacts(maker, materials.data()));
-    if (!next.retired() && !next.code().equals(replica.deployment().code())) {
-      last.forEach(code -> HeapLimit.NEW_CODE.require(hooks, code));
+    if (last.isEmpty() || next.retired() || next.code().equals(replica.deployment().code())) {
+      return new Tried(outcome, 0);
     }
-    return outcome;
+    HeapLimit.NEW_CODE.require(hooks, last.get(0));
+    return new Tried(outcome, Math.max(0, HeapWeight.of(last.get(0)) - replica.heapBytes()));
   }
 
   /** One strategy's lack of memory must not stop the worker's others. */

@@ -102,6 +102,10 @@ public final class WorkerLane implements Agent {
       answer.accept(AdminMessage.Answer.DONE);
     } else if (request instanceof AdminMessage.Prepare prepare) {
       replicas.reviser().prepare(replicas.find(prepare.deployment().strategy()), prepare, answer);
+    } else if (request instanceof AdminMessage.Weigh weigh) {
+      replicas.reviser().weigh(replicas.find(weigh.strategy()), answer);
+    } else if (request instanceof AdminMessage.CheckHeap check) {
+      replicas.reviser().checkHeap(check.bytes(), answer);
     } else {
       throw new BadInputException("a worker only reports its status, prepares changes and halts");
     }

@@ -144,7 +144,7 @@ public final class StrategyRecord {
         changes.paused(),
         hold.describe(),
         changes.formerCode(),
-        false);
+        !changes.formerFiles().isEmpty());
   }
 
   /** Returns how an operator has stopped it, or empty. */
