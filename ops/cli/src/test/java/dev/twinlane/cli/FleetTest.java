@@ -7,6 +7,8 @@ import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.desk.client.ApiClient;
 import dev.twinlane.desk.client.ApiClients;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -175,7 +177,8 @@ class FleetTest {
           "origin": {"positions": [], "symbolNames": "", "sizes": []}}]}}
         """
             .formatted(run("fleet").replaceFirst("(?s).*sha256:(\\w+).*", "$1"));
-    try (ApiClients desks = new ApiClients(directory, null, System.err)) {
+    PrintStream alarms = new PrintStream(OutputStream.nullOutputStream());
+    try (ApiClients desks = new ApiClients(directory, null, alarms)) {
       ApiClient desk = desks.best();
       byte[] request = body.getBytes(StandardCharsets.UTF_8);
       assertThatThrownBy(() -> desk.ask("/api/deploy", request, Duration.ofSeconds(60)))

@@ -8,6 +8,7 @@ import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -149,6 +150,8 @@ class RollbackTest {
     assertThat(blind.exitCode()).as("%s", blind).isOne();
     assertThat(blind.out()).startsWith("# INCOMPLETE: the last change of one may have failed");
     assertThat(cluster.run("set one --param lot=1").err()).contains("may have failed");
+    Files.writeString(directory.resolve("blind.toml"), blind.out());
+    assertThat(cluster.run("apply DIR/blind.toml --yes").err()).contains("may have failed");
 
     cluster.start("node --print-command", "south.worker1");
     cluster.await("fleet", "class = \"First\"");

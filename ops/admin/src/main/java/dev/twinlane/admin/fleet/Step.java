@@ -75,6 +75,7 @@ record Step(
   /** The same start-of-day positions mean something new on each day, so they always count. */
   boolean changesNothing() {
     return before != null
+        && !before.inDoubt()
         && action != Entry.Change.Action.SET_POSITIONS
         && next.isSameAs(before.deployment());
   }
