@@ -130,6 +130,8 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [AR6: an empty `last` cell traded the old price again](ar6-empty-last-price.md)
 - [AR7: the exchange stopped when its archive was full or failed](ar7-exchange-archive-fails.md)
 - [AR8: a second `rollback` undid a later setting](ar8-second-rollback.md)
+- [AR10: a site that caught up filled its disk for good](ar10-no-room-for-the-summary-again.md)
+- [AR12: `maintenance` was refused for an hour after an archive had been full](ar12-maintenance-after-a-full-archive.md)
 - [COPY: a change that copied a large state let intents expire](copy-stopped-both-twins.md)
 - [D8: a witness that was vouched for while behind elected a site that lacked commits](d8-vouch-while-behind.md)
 - [DB1: one halt hid another](db1-one-halt-hid-another.md)
@@ -213,6 +215,8 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NO25: "safe to stop" ignored a witness that stalls now and then](no25-stalling-witness.md)
 - [NO26: a desk whose disk hung failed commands at random](no26-desk-disk-hangs.md)
 - [NO27, AR9: full archives lost the causes of late outcomes](no27-late-outcomes.md)
+- [NO30: `export`, `explain` and `replay` crashed on the witness's files](no30-witness-files.md)
+- [NO31, AR11: `log verify` missed lost files, and called a gap damage](no31-ar11-log-verify.md)
 - [A log that filled its disk left no room for its summary](no-room-for-the-summary.md)
 - [NT1: a table that is only read was copied for each strategy](nt1-tables-copied.md)
 - [NT2: one overloaded strategy moved the choice in a split](nt2-overloaded-strategy-in-a-split.md)
