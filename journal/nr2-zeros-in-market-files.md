@@ -13,4 +13,7 @@ Where quotes and trades never share a row, a trade's zero quotes are no news. On
 **Test.** Six new tests in `VendorLayoutsTest`, and the one that was expected to fail. 15 of the class's 34 cases fail without the fix. The tester's script exits with 0.
 About 75 other spellings of each of two such files gave the same ticks, a refusal that names the cause, or the change that was meant.
 
+**NX2.** The tester of this fix found three files that it misread: a few trades among many zeros, of which it lost one; a merged file whose first trade came late; and yesterday's `last` beside an empty book.
+Many zeros now count as gaps however few the prices, and a trade's zero quotes are padding whenever they would empty a book and no row has had both. Each file has a test, and the tester's script exits with 0.
+
 **Cost.** Such files give other ticks, so their backtests have other hashes. Where under half of the rows have a price and trades are frequent, one trade and two equal ones cannot be told apart; a note says which was chosen.

@@ -6,7 +6,7 @@ package dev.twinlane.market;
  * It matters when the same price and size stand on both sides of such a gap.
  */
 final class PriceGaps {
-  /** Fewer prices than this show no habit. */
+  /** Fewer prices or zeros than this show no habit. */
   private static final int TELLING = 8;
 
   /** After so many prices the reading is settled, so that a long gap cannot change it. */
@@ -37,8 +37,8 @@ final class PriceGaps {
 
   /** Returns whether only trades have a price, so that one after a gap is new. */
   boolean partTrades() {
-    return prices < TELLING
-        ? empties >= prices
-        : empties + zeros >= prices && (double) repeats < MOST_ALIKE * (double) prices;
+    // A few zeros are a feed's lapses, and not its way to say that nothing has traded.
+    long gaps = empties + (zeros < TELLING ? 0 : zeros);
+    return gaps >= prices && (prices < TELLING || (double) repeats < MOST_ALIKE * (double) prices);
   }
 }

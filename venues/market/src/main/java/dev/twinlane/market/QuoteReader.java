@@ -70,8 +70,11 @@ final class QuoteReader implements TextFile.Table {
     neededWidth = layout.neededWidth();
     times = new Times(layout, options);
     prices = new PriceScale(options.priceScale());
-    apart = hasPricesApart(firstRows);
-    trades = new Trades(layout, numbers, firstRows, apart, notes);
+    List<List<String>> priced =
+        firstRows.stream().filter(row -> isPriced(row, Column.PRICE)).toList();
+    apart = priced.stream().noneMatch(this::isQuoted);
+    boolean shownApart = apart && !priced.isEmpty() && firstRows.stream().anyMatch(this::isQuoted);
+    trades = new Trades(layout, numbers, firstRows, shownApart, notes);
     contractTerms = layout.contractTerms();
     oneSideARow = hasOneSideARow(firstRows);
     if (oneSideARow) {
@@ -109,19 +112,8 @@ final class QuoteReader implements TextFile.Table {
     return balance > 0;
   }
 
-  private boolean hasPricesApart(List<List<String>> rows) {
-    boolean quotes = false;
-    boolean price = false;
-    for (List<String> row : rows) {
-      boolean quoted = isPriced(row, Column.BID) || isPriced(row, Column.ASK);
-      boolean priced = isPriced(row, Column.PRICE);
-      if (quoted && priced) {
-        return false;
-      }
-      quotes |= quoted;
-      price |= priced;
-    }
-    return quotes && price;
+  private boolean isQuoted(List<String> row) {
+    return isPriced(row, Column.BID) || isPriced(row, Column.ASK);
   }
 
   private void noteIfUnsized(Column price, Column size) {
@@ -181,10 +173,12 @@ final class QuoteReader implements TextFile.Table {
       return false;
     }
     apart = !isPriced(row, Column.BID) && !isPriced(row, Column.ASK);
-    if (apart) {
+    // With no quote to lose, the zeros may as well be true, as before the open.
+    boolean padded = apart && !top.book.isEmpty();
+    if (padded) {
       notes.accept("The rows give quotes or a trade, so zeros for a trade's quotes are no news.");
     }
-    return apart;
+    return padded;
   }
 
   private void lapse() {

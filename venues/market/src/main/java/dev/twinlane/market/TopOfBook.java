@@ -49,6 +49,10 @@ final class TopOfBook {
     show(timeNs, ask);
   }
 
+  boolean isEmpty() {
+    return bid.price == 0 && ask.price == 0;
+  }
+
   /** Has the next quote of each side give a tick, even if it is the same as the last. */
   void lapse() {
     bid.lapsed = true;

@@ -189,6 +189,29 @@ class VendorLayoutsTest {
   }
 
   @Test
+  void aFewTradesAmongManyZerosAllCount() throws IOException {
+    String zeros = "\n9:30,2,3,0,0".repeat(200);
+
+    assertThat(trades("time,bid,ask,last,last_size" + (zeros + "\n9:30,2,3,3,5").repeat(3)))
+        .hasSize(3);
+  }
+
+  @Test
+  void aMergedFileMayHaveItsFirstTradeLate() throws IOException {
+    String quote = "\n9:30,2,3,0,0";
+    String rows = "time,bid,ask,price,size" + quote.repeat(9000) + "\n9:30,0,0,3,5" + quote;
+
+    assertThat(ticks(rows)).hasSize(3);
+  }
+
+  @Test
+  void yesterdaysLastPriceBesideAnEmptyBookIsNoTrade() throws IOException {
+    String rows = "\n9:29,0,0,9,7".repeat(5) + "\n9:30,2,3,0,0".repeat(5);
+
+    assertThat(trades("time,bid,ask,last,last_size" + rows)).isEmpty();
+  }
+
+  @Test
   void aPriceOfSizeZeroDoesNotHideTheNextTrade() throws IOException {
     assertThat(trades("time,bid,ask,last,last_size\n9:30,2,3,9,1\n9:30,2,3,3,0\n9:30,2,3,3,1"))
         .containsExactly("0 X TRADE 1 30000");

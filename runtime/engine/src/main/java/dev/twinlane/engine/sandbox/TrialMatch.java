@@ -20,13 +20,11 @@ final class TrialMatch {
   private static final int LEVELS_IN_PLACE = 500;
   private static final int MOST_LEVELS = 250_000;
   private static final long STACK_BYTES = 1024L * MOST_LEVELS;
-  private static final int CALL_WORK = 50;
+  private static final int CALL_WORK = 200;
   private static final int THREAD_WORK = 10_000;
 
   /** The repeats that may recurse at each turn: of a group, or of something of varying length. */
   private static final Pattern NESTS = Pattern.compile("\\)\\s*[*+{]|,\\d*}|\\\\[RX]");
-
-  private static final Pattern END_OF_FIRST_WORD = Pattern.compile("[|(]|\\z");
 
   private static final class TooDeep extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -57,8 +55,11 @@ final class TrialMatch {
       return use.apply(Pattern.compile(regex));
     }
     // The JDK's table for a pattern that begins with a word takes the square of its length.
-    long word = END_OF_FIRST_WORD.matcher(regex).results().findFirst().orElseThrow().start();
-    Meter.passAll(CALL_WORK + regex.length() + word * word / 16);
+    int word = 0;
+    while (word < regex.length() && regex.charAt(word) != '|' && regex.charAt(word) != '(') {
+      word++;
+    }
+    Meter.passAll(CALL_WORK + regex.length() + (long) word * word / 16);
     Function<Integer, T> within =
         levels -> {
           if (regex.length() > levels) {
