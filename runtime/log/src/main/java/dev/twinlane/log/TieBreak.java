@@ -68,6 +68,12 @@ final class TieBreak {
 
   private Reason reason = Reason.NONE;
 
+  /**
+   * How long the chosen site has failed for in all, since it last led every lane. Lapses that are
+   * each too short to end the choice can still keep it from ever being elected.
+   */
+  private long lapsedNs;
+
   /** How long a link that has split before must hold before the choice ends. */
   private long backOffNs;
 
@@ -138,8 +144,12 @@ final class TieBreak {
     watchBacklog(current, nowNs);
     Reason present = reasonToEnd(current, stage, nowNs);
     if (present != reason) {
+      lapsedNs = reason == Reason.FAILED ? nowNs - settledNs : lapsedNs;
+      settledNs = present == Reason.FAILED ? nowNs - lapsedNs : nowNs;
       reason = present;
-      settledNs = nowNs;
+    }
+    if (lanesLed(current) == lanes.size()) {
+      lapsedNs = 0;
     }
     if (reason == Reason.NONE || nowNs - settledNs < patienceNs(reason, current)) {
       return;
@@ -162,6 +172,7 @@ final class TieBreak {
     chosen = site;
     provisional = null;
     standIn = false;
+    lapsedNs = 0;
     backlog = backlog(site);
     fitnessAtRest = fitness(site);
     fetchesUntilNs = environment.nowNs() + FETCH_PAUSE_NS;
@@ -254,13 +265,16 @@ final class TieBreak {
   }
 
   private boolean leadsAny(Site site) {
+    return lanesLed(site) > 0;
+  }
+
+  private int lanesLed(Site site) {
+    int led = 0;
     for (int i = 0; i < lanes.size(); i++) {
       Peer peer = lanes.get(i).peers[site.ordinal()];
-      if (peer.active() && leads(lanes.get(i), peer)) {
-        return true;
-      }
+      led += peer.active() && leads(lanes.get(i), peer) ? 1 : 0;
     }
-    return false;
+    return led;
   }
 
   private boolean aloneInALane(Site site) {

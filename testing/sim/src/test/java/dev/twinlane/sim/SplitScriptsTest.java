@@ -6,6 +6,7 @@ import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import java.util.List;
@@ -199,6 +200,28 @@ class SplitScriptsTest {
 
   private static long lastPosition(Script script, Site site) {
     return script.lane(Names.logNode(site)).member().lastPosition();
+  }
+
+  /** Each of its silences is too short to end the choice, and too long for it to be elected. */
+  @ParameterizedTest(name = "every {0} ms, healed: {1}")
+  @CsvSource({"160, false", "160, true", "200, false", "200, true"})
+  void chosenSiteThatKeepsLapsingAndLeadsNothingLosesTheChoice(long everyMs, boolean healed) {
+    Script script = script(1);
+    script.network.cut(NORTH_LOG, SOUTH_LOG);
+    script.runMs(1500);
+    Site chosen = tradersSince(script, script.nowNs() - SECOND_NS / 2).get(0);
+    FakeNode log = script.node(Names.logNode(chosen));
+
+    script.stage.cluster.endpoints(log).forEach(lane -> lane.slow(everyMs * MILLISECOND_NS));
+    script.runMs(1000);
+    if (healed) {
+      script.network.heal(NORTH_LOG, SOUTH_LOG);
+    }
+    script.runMs(5000);
+
+    long sinceNs = script.nowNs() - SECOND_NS;
+    assertThat(script.tap.sentSince(sinceNs).stream().map(seen -> seen.order().strategy).distinct())
+        .hasSameSizeAs(Setting.KINDS);
   }
 
   @Test
