@@ -297,12 +297,15 @@ is stopped by that bug, until the mend is logged, and only if each of its intent
 
 Changed after that reading: the mutants `SEND_OUT_OF_ORDER` and `SEND_AFTER_CANCEL` seal the orders that they send, or the exchange would refuse those for another reason.
 
-The second model found those as strict, and these still weaker than they need be:
+The second model found those as strict, and five checks still weaker than they need be. They are now stricter, and seeds 1 to 2,000 hold with them.
 
-| Check | What is weaker | Strict form |
-|---|---|---|
-| One site trades in a split | Any log node's alarm of a low disk starts its grace again | Excuse only the trading site, and only if its disk really is low. |
-| A replica's hashes and intents | They are skipped once it calls itself damaged | Fail unless damage was planted there. |
-| A strategy that a planted write has misled | Its intents stay unchecked, also those before the write and after the cure | Check both. |
-| The excuse for a runaway | The emitter's word is enough | Ask every replica that has caught up. |
-| `WitnessReturnsTest` | Only 5 of its 24 seeds have unlike sites | Play all both ways. |
+| Check | Was | Is | Planted breach |
+|---|---|---|---|
+| One site trades in a split | Any log node's alarm of a low disk started its grace again. | An alarm counts only if the disk has at most twice its reserve free, and not while the other site trades steadily. | `PlantedBreachesTest` |
+| A replica's hashes and intents | They were skipped once it called itself damaged. | Damage that was not planted there fails the run. | `PlantedBreachesTest` |
+| A strategy that a planted write has misled | All its intents went unchecked. | Only the fate of those from the write to the misled replica's last intent. Sound replicas must agree on those too. | `OrderCheckTest` |
+| The excuse for a runaway | The emitter's word was enough. | A ready standby, and any replica that is as far as the emitter, must be latched too. | `PlantedBreachesTest` |
+| `WitnessReturnsTest` | Only 5 of its 24 seeds had unlike sites. | All are played both ways. It names no leader, so it no longer waits for the home one, which two unlike seeds never get. | The mutant `HELP_BOTH_ON_RETURN` |
+
+Seeds 202050 and 211808 flipped bits in the exchange's journal within a second of its archive's being full, while it said that it had one copy. That is the loss of both copies,
+which the fault model excludes, so the simulator now harms the exchange's data only while it has two.

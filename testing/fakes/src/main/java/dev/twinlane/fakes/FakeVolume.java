@@ -103,7 +103,7 @@ public final class FakeVolume {
     return host;
   }
 
-  Disk.Space space() {
+  public Disk.Space space() {
     long totalBytes = capacityBytes == Long.MAX_VALUE ? USUAL_BYTES : capacityBytes;
     return new Disk.Space(totalBytes, Math.max(0, totalBytes - usedBytes() - foreignBytes));
   }

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The fault model's limit on lost data: one log member at a time, one of two twins, and the
- * exchange's data disk but not its mirror. A node counts as lost until it has caught up again.
+ * exchange's data disk while its mirror is whole. A node counts as lost until it has caught up
+ * again.
  */
 final class LossBudget {
   private final Stage stage;
@@ -76,8 +77,13 @@ final class LossBudget {
         .allMatch(
             node -> {
               Loss loss = lossesByGroup.get(group(node));
-              return loss == null || (loss.node == node && !loss.pinned);
+              return !holdsOnlyJournal(node)
+                  && (loss == null || (loss.node == node && !loss.pinned));
             });
+  }
+
+  private boolean holdsOnlyJournal(FakeNode node) {
+    return node.name().equals(Names.EXCHANGE) && stage.checks.journalHasOneCopy();
   }
 
   private void forgetRepaired() {

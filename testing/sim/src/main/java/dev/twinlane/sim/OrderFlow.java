@@ -5,8 +5,8 @@ import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.wire.Guards;
+import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Requires orders, and a status that tells of them. It keeps the market open for that, with as many
@@ -50,6 +50,17 @@ final class OrderFlow {
     return "the market is open";
   }
 
+  /** Returns whether the emitter is latched off, and so is every replica that has caught up. */
+  static boolean isLatchedOff(List<ReplicaStatus> replicas, boolean standbyReady) {
+    return replicas.stream()
+        .filter(ReplicaStatus::emitting)
+        .anyMatch(
+            emitter ->
+                replicas.stream()
+                    .filter(replica -> standbyReady || replica.position() >= emitter.position())
+                    .allMatch(replica -> replica.denials().runaway()));
+  }
+
   private void ring(ExchangeControl bell) {
     if (!ringing) {
       ringing = true;
@@ -87,7 +98,7 @@ final class OrderFlow {
     private String obstacle(StrategyStatus strategy) {
       int number = strategy.strategy();
       if (stage.checks.orders().isHeldUp(number)
-          && !isRunaway(number)
+          && !isRunaway(strategy)
           && !hasMetPlantedBug(number)) {
         return "no ordinary order arrives from " + strategy;
       }
@@ -103,10 +114,10 @@ final class OrderFlow {
     }
 
     /** Tight guards may latch a strategy off before any fresh decision of it can be sent. */
-    private boolean isRunaway(int strategy) {
-      Guards guards = stage.plan.deployments().get(strategy).limits().guards();
+    private boolean isRunaway(StrategyStatus strategy) {
+      Guards guards = stage.plan.deployments().get(strategy.strategy()).limits().guards();
       return !guards.equals(Strategies.ANY_PRICE)
-          && emitters(strategy).anyMatch(replica -> replica.denials().runaway());
+          && isLatchedOff(replicas(strategy.strategy()), strategy.standbyReady());
     }
 
     /** It decides nothing more, and a lasting fault can hold up the jar that would mend it. */
@@ -120,14 +131,16 @@ final class OrderFlow {
               .getOrDefault(Juggler.BUG, "")
               .isEmpty()
           && stage.checks.orders().isFinished(strategy)
-          && emitters(strategy)
-              .anyMatch(replica -> replica.problem().endsWith(Juggler.BUG_MESSAGE));
+          && replicas(strategy).stream()
+              .anyMatch(
+                  replica -> replica.emitting() && replica.problem().endsWith(Juggler.BUG_MESSAGE));
     }
 
-    private Stream<ReplicaStatus> emitters(int strategy) {
+    private List<ReplicaStatus> replicas(int strategy) {
       return stage.operator.survey().workers().values().stream()
           .flatMap(worker -> worker.replicas().stream())
-          .filter(replica -> replica.strategy() == strategy && replica.emitting());
+          .filter(replica -> replica.strategy() == strategy)
+          .toList();
     }
   }
 }

@@ -10,6 +10,7 @@ import dev.twinlane.sim.check.LogFacts;
 import dev.twinlane.sim.check.OrderCheck;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,20 @@ class OrderCheckTest {
     assertThat(check.unfinished()).contains("no outcome");
     check.concluded("north.worker1/0", hedge, Report.Type.ACCEPTED);
     assertThat(check.unfinished()).isEmpty();
+  }
+
+  @Test
+  void misledStrategyIsExcusedOnlyFromTheWriteToItsLastStrayIntent() {
+    Order during = saved(OrderIds.of(10, 0), false, Order.NEVER_EXPIRES);
+    Order after = saved(OrderIds.of(11, 0), false, Order.NEVER_EXPIRES);
+    check.mislead(0, 9);
+    check.strayed(during);
+
+    assertThatThrownBy(() -> cancel(hedge)).hasMessageContaining("must-send");
+    cancel(during);
+    assertThatThrownBy(() -> cancel(after)).hasMessageContaining("must-send");
+    assertThatThrownBy(() -> check.concluded("south.worker1/0", during, Report.Type.ACCEPTED))
+        .hasMessageContaining("is both");
   }
 
   private Order saved(long id, boolean linked, long maxAgeNs) {

@@ -7,13 +7,23 @@ import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.twinlane.api.Denial;
+import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.fakes.FakeDisk;
 import dev.twinlane.fakes.FakeEndpoint;
+import dev.twinlane.fakes.FakeVolume;
+import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
 import dev.twinlane.sim.check.HaltCheck;
 import dev.twinlane.sim.check.LogCheck;
+import dev.twinlane.sim.check.ReplicaCheck;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** The checks that watch a whole cluster are each shown a breach just beyond what they allow. */
@@ -74,6 +84,71 @@ class PlantedBreachesTest {
     assertThat(halts.isKept(halt)).isTrue();
     assertThatThrownBy(() -> script.runMs(1000))
         .hasMessageContaining("halt: north.worker1/0 sends");
+  }
+
+  @Test
+  void lowDiskOfTheTradingSiteLetsTradingPass() {
+    passTradingAfterAlarm(site -> site, true);
+    assertThat(script.tap.sentSince(script.nowNs() - 1000 * MILLISECOND_NS)).isNotEmpty();
+  }
+
+  @Test
+  void lowDiskOfTheOtherSiteExcusesNoSecondTrader() {
+    assertThatThrownBy(() -> passTradingAfterAlarm(Site::other, true))
+        .hasMessageContaining("both sites trade");
+  }
+
+  @Test
+  void falseAlarmOfALowDiskExcusesNoSecondTrader() {
+    assertThatThrownBy(() -> passTradingAfterAlarm(site -> site, false))
+        .hasMessageContaining("both sites trade");
+  }
+
+  @Test
+  void replicaThatCallsItselfDamagedIsCaught() {
+    ReplicaCheck replicas = script.stage.checks.replicas();
+    String endpoint = script.firstLane(NORTH_WORKER).name();
+    assertThat(replicas.damage(endpoint, 0, new SplittableRandom(1))).isTrue();
+    replicas.running(endpoint, 0).orElseThrow().memory().scan();
+    script.runMs(3000);
+
+    replicas.running(endpoint, 0).orElseThrow().memory().distrust("a whim");
+    assertThatThrownBy(() -> script.runMs(3000))
+        .hasMessageContaining("nothing was planted there: a whim");
+  }
+
+  @Test
+  void runawayIsNotExcusedOnItsEmittersWordAlone() {
+    ReplicaStatus emitter = replica(100, true, true);
+
+    assertThat(OrderFlow.isLatchedOff(List.of(emitter, replica(99, false, true)), true)).isTrue();
+    assertThat(OrderFlow.isLatchedOff(List.of(emitter, replica(9, false, false)), false)).isTrue();
+    assertThat(OrderFlow.isLatchedOff(List.of(emitter, replica(99, false, false)), true)).isFalse();
+    assertThat(OrderFlow.isLatchedOff(List.of(emitter, replica(100, false, false)), false))
+        .isFalse();
+    assertThat(OrderFlow.isLatchedOff(List.of(replica(100, false, true)), true)).isFalse();
+  }
+
+  private static ReplicaStatus replica(long position, boolean emitting, boolean runaway) {
+    Denials denials = new Denials(1, Denial.NONE, 0, runaway);
+    return new ReplicaStatus(
+        0, position, 0, 0, 0, 0, emitting, false, 0, "", Map.of(), denials, "");
+  }
+
+  /** In a settled split, the checks hear an alarm, but not of the cut that moves the trading. */
+  private void passTradingAfterAlarm(UnaryOperator<Site> alarmed, boolean low) {
+    script.network.cut(NORTH_LOG, SOUTH_LOG);
+    script.runMs(2000);
+    Site trader = script.tap.sent.get(script.tap.sent.size() - 1).site();
+    script.network.cut(Names.logNode(trader), Names.WITNESS);
+    script.world.runFor(100 * MILLISECOND_NS);
+
+    FakeEndpoint<?> member = script.firstLane(Names.logNode(alarmed.apply(trader)));
+    FakeVolume disk = member.node().data();
+    disk.setForeignBytes(low ? disk.space().freeBytes() : 0);
+    script.stage.checks.onMessage(member.name(), true, "its data disk has only 0 MB free");
+    disk.setForeignBytes(0);
+    script.world.runFor(2000 * MILLISECOND_NS);
   }
 
   private void deleteArchivedLog(String... nodes) throws IOException {

@@ -61,7 +61,9 @@ final class Script {
         .limit(stage.plan.deployments().size() - setting.leftOut)
         .forEach(d -> stage.operator.deploy(d, Strategies.jar(), () -> {}));
     await(progress::trading);
-    await(this::ledFromHome);
+    if (setting.namesLeader) {
+      await(this::ledFromHome);
+    }
     stage.operator.openMarket();
     runMs(1000);
   }

@@ -29,6 +29,9 @@ final class Setting {
   /** Some seeds make one site so much the better that it rightly keeps what scripts want home. */
   boolean sitesAlike = SEED_SHIFT != 0;
 
+  /** Whether the script starts only when the first lane is led from its home. */
+  boolean namesLeader = true;
+
   /** Strategies are dealt to the lanes in turn. Each is at home away from its lane's leader. */
   List<Site> leaders = Topology.crossedLanes(2);
 

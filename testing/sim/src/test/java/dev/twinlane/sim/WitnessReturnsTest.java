@@ -19,6 +19,7 @@ class WitnessReturnsTest {
   void onlyOneSiteTradesInAnOldSplitWhicheverLinkComesBackFirst(long seed, boolean alike) {
     Setting setting = new Setting(seed);
     setting.sitesAlike = alike;
+    setting.namesLeader = false;
     Script script = new Script(setting);
     List<String> logs = List.of(NORTH_LOG, SOUTH_LOG);
     script.network.cut(NORTH_LOG, SOUTH_LOG);
@@ -32,10 +33,9 @@ class WitnessReturnsTest {
     assertThat(script.tap.sentSince(healedNs).stream().map(Tap.Seen::site).distinct()).hasSize(1);
   }
 
-  /** Unlike sites get few seeds, since some keep a lane from being led at home at the start. */
   static Stream<Arguments> seeds() {
-    return Stream.concat(
-        LongStream.rangeClosed(1, 24).mapToObj(seed -> Arguments.of(seed, true)),
-        LongStream.rangeClosed(1, 5).mapToObj(seed -> Arguments.of(seed, false)));
+    return LongStream.rangeClosed(1, 24)
+        .boxed()
+        .flatMap(seed -> Stream.of(Arguments.of(seed, true), Arguments.of(seed, false)));
   }
 }

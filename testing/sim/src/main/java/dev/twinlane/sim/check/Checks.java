@@ -58,6 +58,7 @@ public final class Checks implements Observer {
   private final CRC32C frames = new CRC32C();
   private Consumer<FakeNode> stopped = node -> {};
   private long digest;
+  private boolean journalHasOneCopy;
 
   public Checks(World world, Plan plan, Events events) {
     this.world = world;
@@ -97,6 +98,11 @@ public final class Checks implements Observer {
   /** Returns a digest of every frame sent and its time. */
   public long digest() {
     return digest;
+  }
+
+  /** Returns whether the exchange has last said that its archive lacks some of its journal. */
+  public boolean journalHasOneCopy() {
+    return journalHasOneCopy;
   }
 
   public void whenStopped(Consumer<FakeNode> action) {
@@ -148,9 +154,10 @@ public final class Checks implements Observer {
     if (message.startsWith("malformed frame")) {
       throw Events.violation(endpoint, "got a", message);
     }
+    journalHasOneCopy |= message.contains("the journal has one copy");
+    journalHasOneCopy &= !message.contains("keeps up with the journal again");
     if (message.startsWith(DISK_LOW)) {
-      // A disk that fills by itself is a fault too, for which trading may pass to the other site.
-      emitters.review();
+      emitters.onDiskLow(Names.nodeOf(endpoint));
     }
     // A site that has won but committed nothing yet is where Raft's subtle cases begin.
     boolean won = message.contains(": leading term");

@@ -8,8 +8,10 @@ import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.Observer;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Disk;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.store.DiskReserve;
 import dev.twinlane.sim.Events;
 import dev.twinlane.sim.Plan;
 import dev.twinlane.wire.Order;
@@ -100,6 +102,15 @@ public final class EmitterCheck {
     FakeNetwork network = world.network();
     boolean cut = network.isCut(north, south) || network.isCut(south, north);
     split.review(cut || !joined(north, south), world.nowNs());
+  }
+
+  /** A member says that its data disk is low, which counts only if the disk bears it out. */
+  void onDiskLow(String node) {
+    Disk.Space space = world.node(node).data().space();
+    // The member also counts what it has still to write.
+    if (space.freeBytes() <= 2 * DiskReserve.bytesOf(space.totalBytes())) {
+      Names.siteOf(node).ifPresent(site -> split.onDiskLow(site, world.nowNs()));
+    }
   }
 
   /** A renewal can cross one gap and then the other, so each is timed by itself. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Follows each intent from the replicas that save it to the exchange and back. */
 public final class OrderCheck implements Observer {
   private static final int FEW = 2;
+  private static final long NEVER = Long.MAX_VALUE;
 
   private final Events events;
   private final LogFacts facts;
@@ -35,19 +36,32 @@ public final class OrderCheck implements Observer {
     return waits;
   }
 
-  /**
-   * One of a strategy's replicas now makes other orders than its twin, and may send them. From here
-   * on its orders are held only to their epochs and their order, and to its positions at the end.
-   */
-  void mislead(int strategy) {
-    Book book = book(strategy);
-    book.misled = true;
-    book.intents.clear();
-    book.outcomes = 0;
+  /** From a position on, one of a strategy's replicas makes other orders than its twin. */
+  public void mislead(int strategy, long position) {
+    book(strategy).misledAt = position;
   }
 
   boolean isMisled(int strategy) {
-    return book(strategy).misled;
+    return book(strategy).misledAt != NEVER;
+  }
+
+  boolean followsMisleading(Order order) {
+    return OrderIds.position(order.id) > book(order.strategy).misledAt;
+  }
+
+  /** The misled replica saved an intent, which it may send in place of its twin's. */
+  public void strayed(Order order) {
+    Book book = book(order.strategy);
+    book.strayedTo = Math.max(book.strayedTo, OrderIds.position(order.id));
+  }
+
+  /**
+   * From the write to the misled replica's last intent, an ID may stand for two orders. Those are
+   * held to their epochs and their order, and sound replicas must agree on them and their outcomes.
+   */
+  private boolean isAmbiguous(Order order) {
+    return followsMisleading(order)
+        && OrderIds.position(order.id) <= book(order.strategy).strayedTo;
   }
 
   /** A replica saved an intent. Whoever gets to a position first has seen all before it. */
@@ -58,6 +72,8 @@ public final class OrderCheck implements Observer {
       Intent first = order.linked && last != null ? last.getValue().first : null;
       intents.put(order.id, new Intent(order, first));
       events.count("intent");
+      events.count(
+          "intent of a sound replica after a misleading", followsMisleading(order) ? 1 : 0);
       facts.halts().saved(order);
       events.trace(endpoint, "saves", describe(order), order.linked ? "linked" : "");
     } else if (find(endpoint, order).order.causeTimeNs != order.causeTimeNs) {
@@ -69,15 +85,10 @@ public final class OrderCheck implements Observer {
   public void concluded(String endpoint, Order order, Report.Type outcome) {
     Intent intent = find(endpoint, order);
     boolean cancelled = outcome == Report.Type.CANCELLED_UNSENT;
-    boolean early = cancelled && order.causeTimeNs >= dayEndedNs && !facts.halts().mayCancel(order);
     if (intent.outcome != null && intent.outcome != outcome) {
       throw violation("P4:", describe(order), "is both", intent.outcome, "and", outcome);
-    } else if (cancelled == intent.taken) {
-      throw violation("P1:", describe(order), "is", outcome, "but taken is", intent.taken);
-    } else if (early && intent.first.taken) {
-      throw violation("a leg is left alone: its partner", describe(order), "was cancelled");
-    } else if (early && intent.first.order.maxAgeNs == Order.NEVER_EXPIRES) {
-      throw violation("P1: the must-send", describe(order), "was cancelled");
+    } else if (!isAmbiguous(order)) {
+      checkFate(intent, order, outcome);
     }
     if (intent.outcome == null) {
       intent.outcome = outcome;
@@ -92,10 +103,22 @@ public final class OrderCheck implements Observer {
     }
   }
 
+  private void checkFate(Intent intent, Order order, Report.Type outcome) {
+    boolean cancelled = outcome == Report.Type.CANCELLED_UNSENT;
+    boolean early = cancelled && order.causeTimeNs >= dayEndedNs && !facts.halts().mayCancel(order);
+    if (cancelled == intent.taken) {
+      throw violation("P1:", describe(order), "is", outcome, "but taken is", intent.taken);
+    } else if (early && intent.first.taken) {
+      throw violation("a leg is left alone: its partner", describe(order), "was cancelled");
+    } else if (early && intent.first.order.maxAgeNs == Order.NEVER_EXPIRES) {
+      throw violation("P1: the must-send", describe(order), "was cancelled");
+    }
+  }
+
   /** An emitter sends an order. Returns how old it may be. */
   long sending(String endpoint, long epoch, Order order) {
     facts.halts().sending(endpoint, order);
-    if (isMisled(order.strategy)) {
+    if (isAmbiguous(order)) {
       return order.linked ? Order.NEVER_EXPIRES : order.maxAgeNs;
     }
     Intent intent = find(endpoint, order);
@@ -127,7 +150,8 @@ public final class OrderCheck implements Observer {
     events.log(Names.EXCHANGE, "order " + result.label(), describe(order), site, "epoch", epoch);
     requireGrant(site, order.strategy, epoch);
     Book book = book(order.strategy);
-    Intent intent = book.misled ? new Intent(order, null) : find(Names.EXCHANGE, order);
+    boolean ambiguous = isAmbiguous(order);
+    Intent intent = ambiguous ? new Intent(order, null) : find(Names.EXCHANGE, order);
     if ((result == Result.STALE_EPOCH) != (epoch < book.epoch) || epoch > book.epoch) {
       throw violation("P2: an order of epoch", epoch, "is", result, "in epoch", book.epoch);
     } else if (result == Result.STALE_EPOCH) {
@@ -136,7 +160,7 @@ public final class OrderCheck implements Observer {
       throw violation("P2:", describe(order), "reached the exchange twice");
     } else if (order.id < book.lastTakenId) {
       throw violation("P3:", describe(order), "is out of order");
-    } else if (book.misled) {
+    } else if (ambiguous) {
       book.lastTakenId = result == Result.TOO_LATE ? book.lastTakenId : order.id;
       return;
     } else if (cameTooLate(intent, order, timeNs, result)) {
@@ -201,6 +225,7 @@ public final class OrderCheck implements Observer {
     List<Intent> ordinary =
         book.intents.tailMap(book.talliedAfter, false).values().stream()
             .filter(one -> one.first == one && one.order.maxAgeNs != Order.NEVER_EXPIRES)
+            .filter(one -> !isAmbiguous(one.order))
             .toList();
     return ordinary.stream().noneMatch(intent -> intent.taken)
         && (ordinary.size() > FEW || ordinary.stream().anyMatch(intent -> intent.outcome == null));
@@ -227,8 +252,9 @@ public final class OrderCheck implements Observer {
     for (Book book : books.values()) {
       for (Intent intent : book.intents.values()) {
         // A leg that outlives its taken first is cancelled by itself, when its day ends.
-        if (facts.cancels(intent.first.taken ? intent.order : intent.first.order)
-            != (intent.outcome == Report.Type.CANCELLED_UNSENT)) {
+        boolean logged = facts.cancels(intent.first.taken ? intent.order : intent.first.order);
+        if (logged != (intent.outcome == Report.Type.CANCELLED_UNSENT)
+            && !isAmbiguous(intent.order)) {
           throw violation(
               "P1: the log does not bear out that",
               describe(intent.order),
@@ -279,7 +305,8 @@ public final class OrderCheck implements Observer {
     long lastTakenId;
     long talliedAfter;
     int outcomes;
-    boolean misled;
+    long misledAt = NEVER;
+    long strayedTo;
   }
 
   private static final class Intent {

@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -41,6 +42,7 @@ public final class ReplicaCheck {
   private final Events events;
   private final OrderCheck orders;
   private final LogFacts facts;
+  private final DamageCheck damages = new DamageCheck();
   private final Map<List<Long>, Long> hashes = new HashMap<>();
   private final Map<List<Object>, Long> furthest = new HashMap<>();
 
@@ -59,7 +61,6 @@ public final class ReplicaCheck {
 
   private final Map<Site, Boolean> starved = new HashMap<>();
 
-  /** The last replica that was seen of each copy. It may have been freed since. */
   private final Map<Copy, Replica> running = new HashMap<>();
 
   /** The workers' lanes in which the next callback finds the heap full. */
@@ -111,7 +112,7 @@ public final class ReplicaCheck {
    * state. Returns false if it is not running.
    */
   public boolean damage(String endpoint, int strategy, RandomGenerator random) {
-    Replica replica = running.get(new Copy(endpoint, strategy));
+    Replica replica = running(endpoint, strategy).orElse(null);
     if (replica == null || replica.isFilling()) {
       return false;
     }
@@ -129,7 +130,13 @@ public final class ReplicaCheck {
       }
     }
     block.release();
+    damages.planted(new Copy(endpoint, strategy), replica.memory());
     return true;
+  }
+
+  /** Returns the replica that was last at a checkpoint there. It may have been freed since. */
+  public Optional<Replica> running(String endpoint, int strategy) {
+    return Optional.ofNullable(running.get(new Copy(endpoint, strategy)));
   }
 
   /** Returns a replica that is still spoiled, or empty. */
@@ -169,6 +176,7 @@ public final class ReplicaCheck {
 
       @Override
       public long replayNs(Replica replica, int entries, long measuredNs) {
+        damages.look(endpoint, replica);
         // Costs differ by replica and drift, so that turns are batched, cut and handed over.
         long mix =
             Hashing.hash(replica.position() >> 10) + 7L * replica.strategy() + site.ordinal();
@@ -185,8 +193,11 @@ public final class ReplicaCheck {
 
       @Override
       public void onIntent(Replica replica, Order order) {
-        if (!isFollowed(replica)) {
+        if (damages.look(endpoint, replica)) {
           return; // Should this intent leave all the same, the check of what is sent finds it.
+        } else if (strays(replica, order)) {
+          orders.strayed(order);
+          return;
         }
         orders.saved(endpoint, order);
         facts.limits().saved(order, replica.timeNs());
@@ -196,7 +207,7 @@ public final class ReplicaCheck {
 
       @Override
       public void onOutcome(Replica replica, Order order, Report.Type outcome) {
-        if (isFollowed(replica)) {
+        if (!damages.look(endpoint, replica) && !strays(replica, order)) {
           orders.concluded(endpoint, order, outcome);
         }
       }
@@ -209,14 +220,20 @@ public final class ReplicaCheck {
             () -> {
               if (heapsToFill.remove(endpoint)) {
                 events.count("heap ran out in a callback");
+                damages.heapRanOut(endpoint);
                 throw new OutOfMemoryError("Java heap space");
               }
             })
         : code;
   }
 
-  private boolean isFollowed(Replica replica) {
-    return replica.damage().isEmpty() && !orders.isMisled(replica.strategy());
+  /** Returns whether an intent is one of those that a misled replica made after the write. */
+  private boolean strays(Replica replica, Order order) {
+    return orders.followsMisleading(order) && replica.memory().getLong(lastWord(replica)) != 0;
+  }
+
+  private static long lastWord(Replica replica) {
+    return Ledger.tailOffset(replica.deployment()) - Long.BYTES;
   }
 
   private void compare(String endpoint, Replica replica) {
@@ -239,7 +256,7 @@ public final class ReplicaCheck {
             .findAny()
             .orElse(null);
     Memory memory = replica.memory();
-    long lastWord = Ledger.tailOffset(replica.deployment()) - Long.BYTES;
+    long lastWord = lastWord(replica);
     boolean hasSpareWord = !replica.deployment().retired();
     List<Object> who = List.of(endpoint, strategy);
     boolean isNew = position > furthest.getOrDefault(who, 0L);
@@ -251,17 +268,18 @@ public final class ReplicaCheck {
         memory.putLong(lastWord, position);
       }
       if (plant.misleads) {
-        orders.mislead(strategy);
+        orders.mislead(strategy, position);
         long dice = lastWord + Long.BYTES - (replica.deployment().stateBytes() & -Long.BYTES);
         memory.putLong(dice, ~memory.getLong(dice));
       }
       events.log(endpoint, "replica spoiled", "strategy", strategy, "at", position);
     }
     long mark = hasSpareWord ? memory.getLong(lastWord) : 0;
-    if (!replica.damage().isEmpty()) {
+    if (damages.look(endpoint, replica)) {
       return;
     }
     Copy name = new Copy(endpoint, strategy);
+    damages.sound(name, memory);
     noteHealing(name, new Seen(position, replica.deployment(), mark));
     if (mark != 0) {
       spoiled.add(name);
@@ -299,12 +317,12 @@ public final class ReplicaCheck {
         && now.mark == 0
         && now.position > last.position
         && !now.deployment.isSameAs(last.deployment)) {
-      healedAt.merge(List.of((long) copy.strategy, last.mark), now.position, Math::min);
+      healedAt.merge(List.of((long) copy.strategy(), last.mark), now.position, Math::min);
     }
   }
 
   private boolean hosted(Copy copy) {
-    return facts.host(copy.strategy) == Names.workerOf(Names.nodeOf(copy.endpoint));
+    return facts.host(copy.strategy()) == Names.workerOf(Names.nodeOf(copy.endpoint()));
   }
 
   /** A spoiled replica that the strategy leaves behind needs no cure. */
@@ -313,8 +331,6 @@ public final class ReplicaCheck {
     plants.removeAll(left);
     left.forEach(plant -> plant.cured.run());
   }
-
-  private record Copy(String endpoint, int strategy) {}
 
   private record Seen(long position, Deployment deployment, long mark) {}
 

@@ -48,6 +48,14 @@ final class SplitCheck {
     }
   }
 
+  /** A disk that fills by itself is a fault too, but no reason for trading to pass to its site. */
+  void onDiskLow(Site site, long nowNs) {
+    if (steadyTrader != site.other()) {
+      reviewedNs = nowNs;
+      steadyTrader = null;
+    }
+  }
+
   /** A site sends an order, in a lane whose leases may last for {@code leaseNs}. */
   void onOrder(Site site, long leaseNs, long nowNs) {
     long lengthenedNs = leaseNs - plan.topology().settings().leaseNs();
