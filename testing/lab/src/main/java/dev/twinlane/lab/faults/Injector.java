@@ -17,6 +17,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -47,6 +48,7 @@ public final class Injector implements AutoCloseable {
   private final AtomicInteger playing = new AtomicInteger();
   private final Map<Object, Fault> happened = new ConcurrentHashMap<>();
   private final Map<String, Object> diskLocks = new ConcurrentHashMap<>();
+  private final Sightings sightings = new Sightings();
 
   public Injector(
       Scenario scenario, Rig rig, Operator operator, Timeline timeline, Listener listener) {
@@ -69,6 +71,13 @@ public final class Injector implements AutoCloseable {
             .filter(machine -> Names.workerOf(machine.name()) > 0)
             .forEach(w -> spawn(fault, playing, () -> pauseAtSend(fault.aimedAt(w.name()), w)));
       }
+    }
+  }
+
+  /** Hears which nodes have answered a look that is now in the evidence. */
+  public void onLook(long askedNs, Set<String> answering) {
+    if (!isDone()) {
+      sightings.add(askedNs, answering);
     }
   }
 
@@ -100,6 +109,9 @@ public final class Injector implements AutoCloseable {
       copyDisks(fault, copies);
     }
     timeline.sleepUntil(fault.atNs());
+    if (fault.looks() > 0) {
+      awaitLooks(fault, number);
+    }
     boolean kills = fault.effect().kills();
     if (kills) {
       hit(fault).forEach(Machine::measure);
@@ -125,6 +137,15 @@ public final class Injector implements AutoCloseable {
       active.remove(fault);
       command(fault, false);
     }
+  }
+
+  /** Follows the faults before it, however late they are, but not beyond the close. */
+  private void awaitLooks(PlannedFault fault, int earlier) throws InterruptedException {
+    while (happened.size() < earlier && timeline.nowNs() < scenario.durationNs()) {
+      TimeUnit.MILLISECONDS.sleep(1);
+    }
+    List<String> nodes = hit(fault).stream().map(Machine::name).toList();
+    sightings.await(fault.looks(), nodes, timeline.nowNs(), scenario.durationNs());
   }
 
   private void stutter(PlannedFault fault, long startNs, RandomGenerator random)

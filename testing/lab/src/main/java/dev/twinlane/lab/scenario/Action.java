@@ -5,7 +5,7 @@ import java.util.Locale;
 
 /** What a fault does, with the keys that it takes besides the common ones. */
 public enum Action {
-  KILL,
+  KILL("looks"),
   REBOOT,
   PAUSE,
   WIPE,

@@ -15,6 +15,7 @@ final class FaultReader {
   private static final long MAX_ADDED_DELAY_NS = 60 * Section.SECOND_NS;
   private static final long MIN_GAP_NS = 1_000_000;
   private static final int MAX_FAULTS = 1000;
+  private static final int MAX_LOOKS = 1000;
 
   private FaultReader() {}
 
@@ -64,7 +65,8 @@ final class FaultReader {
         table.flag("one_way", false),
         amountNs,
         action == Action.SLOW ? table.number("factor", 1, 1_000_000) : 0,
-        everyNs);
+        everyNs,
+        table.has("looks") ? (int) table.whole("looks", 0, MAX_LOOKS) : 0);
   }
 
   private static List<String> targetsOf(Action action, List<String> targets) {

@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param forNs how long it lasts, or {@link Fault#NEVER}
  * @param amountNs an {@code add}, a clock jump's {@code by} or a rollback's {@code copy_at}
+ * @param looks how often its target must be seen under the faults before it
  */
 public record PlannedFault(
     long atNs,
@@ -19,7 +20,8 @@ public record PlannedFault(
     boolean oneWay,
     long amountNs,
     double factor,
-    long everyNs) {
+    long everyNs,
+    int looks) {
 
   public boolean isUndone() {
     return forNs != Fault.NEVER;
@@ -28,13 +30,13 @@ public record PlannedFault(
   /** Returns the same fault aimed at one node. */
   public PlannedFault aimedAt(String node) {
     return new PlannedFault(
-        atNs, action, node, forNs, peer, keep, oneWay, amountNs, factor, everyNs);
+        atNs, action, node, forNs, peer, keep, oneWay, amountNs, factor, everyNs, looks);
   }
 
   /** Returns another action on the same target. */
   public PlannedFault as(Action other) {
     return new PlannedFault(
-        atNs, other, target, forNs, peer, keep, oneWay, amountNs, factor, everyNs);
+        atNs, other, target, forNs, peer, keep, oneWay, amountNs, factor, everyNs, looks);
   }
 
   /** Returns the record of this fault, had it lasted from {@code startNs} to {@code endNs}. */

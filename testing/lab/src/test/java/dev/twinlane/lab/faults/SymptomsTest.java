@@ -70,6 +70,6 @@ class SymptomsTest {
   }
 
   private static PlannedFault fault(Action action, String target, String peer, long amountNs) {
-    return new PlannedFault(0, action, target, 1, peer, List.of(), false, amountNs, 0, 50);
+    return new PlannedFault(0, action, target, 1, peer, List.of(), false, amountNs, 0, 50, 0);
   }
 }

@@ -72,6 +72,7 @@ class ScenarioTest {
                 false,
                 -60_000_000_000L,
                 0,
+                0,
                 0),
             new PlannedFault(
                 4_000_000_000L,
@@ -81,6 +82,7 @@ class ScenarioTest {
                 "south.log",
                 List.of(),
                 false,
+                0,
                 0,
                 0,
                 0));
