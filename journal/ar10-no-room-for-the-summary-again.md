@@ -11,6 +11,6 @@ and could trim only after writing a summary of 3,000. The archive had no part in
 
 **Fix.** `DiskReserve.fits` counts the blocks, and a node takes the size from its stored summary when it starts.
 
-**Test.** `FullDiskTest.batchesThatAreSaidToFitLeaveRoomForTheSummary` and `siteThatFillsItsDiskAsSoonAsItStartsLeavesRoomForItsSummary`. Both fail without the fix.
+**Test.** `FullDiskTest.batchesThatAreSaidToFitLeaveRoomForTheSummary` and `siteThatFillsItsDiskAsSoonAsItStartsLeavesRoomForItsSummary`. Both fail without the fix. The story now holds on all 100 seeds, though any change moves them.
 
 **Cost.** A member refuses batches up to a few blocks sooner.

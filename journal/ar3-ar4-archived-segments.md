@@ -11,7 +11,7 @@ and the segments counted until the next listing, which can be 30 s away.
 A strategy that needed them counts as having one copy. Both cases raise an alarm.
 
 **Test.** `SecondCopyScriptsTest.logNodeStaysUntilTheOtherHasWhatItsArchivedSegmentsLack`. Both of its cases fail without the read-back, and with the folders removed orders are lost too.
-On real processes, `explain` now keeps its tick.
+On real processes, `explain` now keeps its tick. AR3's script passes. It once failed on a starved machine, where the restarted workers took 27 s to listen, and the cluster was ready 4 s after the script gave up.
 
 **Cost.** `maintenance begin` of a log node takes as long as reading the other's archive. A finished pass holds for ten times as long as it took. The witness has no archive, so its maintenance reads no segments.
 The damaged segment itself is not repaired.

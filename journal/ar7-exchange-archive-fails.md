@@ -18,5 +18,6 @@ Heartbeats say when the journal has one copy, and the status raises `ArchiveFull
 
 **Test.** `FailingArchiveTest`, and `ArchiveAwayScriptsTest.exchangeTradesOnWithAFullArchiveAndAnAlertSaysSo`. On real processes, with every write to the archive refused,
 orders went on, also after a restart. Once the archive had caught up, the exchange started from it alone.
+On a file system with no free block, it also outlasted a kill, a loss of its scratch space and a new trading day, and the export matched its record.
 
 **Cost.** Losing the data disk meanwhile loses the entries since, and the lanes halt. A start still needs to read the archive, which holds the older journal.
