@@ -10,6 +10,8 @@ All of it starts at version 2 of the rules.
 **Test.** `BudgetsTest.aCallIsChargedForAllThatItMayDo` and `aSearchThatComparesEveryPlaceIsStopped` fail without the fix. `ordinaryUseOfThoseCallsIsAffordable` guards the other side.
 `ProbedPatternTest` compares the matches of over 10,000 random patterns with and without probes.
 
+**Rerun.** All 15 of the tester's callbacks now fault. Its script still exits with 1: a loop of `split` takes 1.7 s more CPU than a plain loop, and it allows 1.5 s. With the optimizing compiler off, the difference is 0.1 s.
+
 **Cost.** `equals` and `compareTo` look the meter up. A search for a prime of 1,024 bits passes the default budget.
 
 **Open.** Long texts inside lists, arrays and records are charged as one element each. Functions that the JDK composes call each other with no count and no limit on depth, since no instruction of the strategy lies between them.

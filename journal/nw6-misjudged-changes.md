@@ -10,7 +10,7 @@ The NW rows were leads from reading the code. The tester of clients found NK31 a
 | NW8 | An `upgrade` or a `rollback` that kept the jar, and mended a parameter or a limit, left the strategy faulted. | Both end a fault, from version 2 of the rules. | `RollbackTest.anUpgradeOrARollbackEndsAFaultThoughItKeepsTheJar` |
 | NK31 | `rollback` was refused if the earlier code had run with a parameter that it no longer read, and that was unset since. | A rollback's parameters are excused, unless the request adds its own. | `RollbackTest.aRollbackBringsBackAParameterThatItsCodeNoLongerRead` |
 
-Each test fails with its fix taken out. All but `RehearsalTest` run on real processes.
+Each test fails with its fix taken out. All but `RehearsalTest` run on real processes. The scripts of NK31 and NK33 exit with 0.
 
 An `upgrade` that changes nothing still leaves a fault, says so, and exits with 1. A command is repeated to finish its job, and must not then restart code that has just faulted.
 

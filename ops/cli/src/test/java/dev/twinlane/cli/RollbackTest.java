@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which code is in force, and which a rollback returns to, when changes repeat or fail. */
 @Timeout(300)
@@ -166,6 +167,32 @@ class RollbackTest {
     run("set one --unset lot");
     run("rollback one");
     assertThat(run("fleet")).contains("class = \"Plain\"", "\"lot\" = \"1\"");
+  }
+
+  @Test
+  @ExpectedToFail("NW10: the log does not say that a change failed, so the trail takes it as made")
+  void aCancelAfterAFailedUpgradeIsExportedWithTheJarInForce() throws Exception {
+    String resting =
+        """
+        import dev.twinlane.api.*;
+        public class Resting implements Strategy {
+          public void onQuote(Context context, Tick quote) {
+            if (context.openOrderCount() == 0) { context.buy(0, 1, quote.price() * 9 / 10); }
+          }
+        }
+        """;
+    String failing = run("fleet").replaceFirst("(?s).*sha256:(\\w+).*", "$1");
+    run("upgrade one --class Resting" + cluster.jar("resting", "Resting", resting));
+    cluster.await("show one", " 1 open");
+    logUnrehearsed(
+        Entry.Change.Action.UPGRADE,
+        draft -> {
+          draft.jarHash = failing;
+          draft.className = "First$Failing";
+        });
+    run("pause one --cancel-orders");
+    cluster.await("export orders", "cancel");
+    assertThat(run("export orders")).doesNotContain(failing.substring(0, 8));
   }
 
   /** Stands for a change whose dry run passed, on a state that has moved on since. */
