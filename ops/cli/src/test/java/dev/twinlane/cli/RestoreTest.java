@@ -194,6 +194,16 @@ class RestoreTest {
   }
 
   @Test
+  void aCopyWithNoCheckedSnapshotSaysSo() throws Exception {
+    try (LocalCluster cluster = start(old)) {
+      cluster.stop("south.worker1");
+      deployLadders(cluster, 1, "none");
+      assertThat(cluster.run(restore("north") + " --dry-run").succeeded())
+          .contains("which no twin has checked");
+    }
+  }
+
+  @Test
   void aRetiredStrategyKeepsItsPositions() throws Exception {
     String restore = restore("north");
     venueSays("gone,S0,70,12.5\n", "");

@@ -36,8 +36,8 @@ public final class ClusterCopy {
 
   private record Found(StoredSnapshot snapshot, Deployment deployment) {}
 
-  /** {@code passedOver} hears of each snapshot that turns out to be damaged. */
-  public ClusterCopy(List<Path> roots, Consumer<String> passedOver) throws IOException {
+  /** {@code notes} hears of each snapshot that is damaged, or is taken unchecked. */
+  public ClusterCopy(List<Path> roots, Consumer<String> notes) throws IOException {
 
     for (Path root : roots) {
       if (!Files.isDirectory(root)) {
@@ -63,7 +63,7 @@ public final class ClusterCopy {
             .collect(
                 Collectors.groupingBy(StoredSnapshot::strategy, TreeMap::new, Collectors.toList()));
     for (List<StoredSnapshot> ofOne : byNumber.values()) {
-      choose(ofOne, passedOver);
+      choose(ofOne, notes);
     }
     if (byName.isEmpty()) {
       throw new BadInputException("the copy holds no snapshot of a strategy that is not retired");
@@ -71,37 +71,37 @@ public final class ClusterCopy {
   }
 
   /** Only a header has a checksum of its own, so a name counts once the whole image is sound. */
-  private void choose(List<StoredSnapshot> bestFirst, Consumer<String> passedOver)
-      throws IOException {
-    Found chosen = null;
+  private void choose(List<StoredSnapshot> bestFirst, Consumer<String> notes) throws IOException {
     for (StoredSnapshot snapshot : bestFirst) {
-      if (chosen != null) {
-        if (snapshot.trusted() && !chosen.snapshot.trusted()) {
-          passedOver.accept(
-              "%s, for the later %s, which no twin has checked. Delete that one if its replica had gone wrong"
-                  .formatted(snapshot, chosen.snapshot));
-        }
-        break;
-      }
       try {
         Memory memory = snapshot.read();
         Deployment deployment = Replica.deploymentIn(memory);
         memory.free();
-        if (deployment.retired()) {
-          retired.put(deployment.name(), new Found(snapshot, deployment));
-          return;
+        (deployment.retired() ? retired : byName)
+            .put(deployment.name(), new Found(snapshot, deployment));
+        if (!deployment.retired() && !snapshot.trusted()) {
+          notes.accept(unchecked(snapshot, bestFirst));
         }
-        chosen = new Found(snapshot, deployment);
+        return;
       } catch (MalformedException e) {
-        passedOver.accept(String.valueOf(e.getMessage()));
+        notes.accept("Passed over: " + e.getMessage());
       }
     }
-    if (chosen == null) {
-      throw new BadInputException(
-          "every snapshot of strategy %d in the copy is damaged; add another copy, or delete them"
-              .formatted(bestFirst.get(0).strategy()));
-    }
-    byName.put(chosen.deployment.name(), chosen);
+    throw new BadInputException(
+        "every snapshot of strategy %d in the copy is damaged; add another copy, or delete them"
+            .formatted(bestFirst.get(0).strategy()));
+  }
+
+  private static String unchecked(StoredSnapshot taken, List<StoredSnapshot> bestFirst) {
+    return bestFirst.subList(bestFirst.indexOf(taken), bestFirst.size()).stream()
+        .filter(StoredSnapshot::trusted)
+        .findFirst()
+        .map(
+            older ->
+                "Passed over: %s, for the later %s, which no twin has checked. Delete that one if its replica had gone wrong"
+                    .formatted(older, taken))
+        .orElse(
+            "Taken: " + taken + ", which no twin has checked. The copy has no other that one has");
   }
 
   public int clusterId() {

@@ -100,7 +100,7 @@ public final class RestoreCommand extends RolloutCommand {
     ClusterConfig config = ClusterFiles.read(cluster.directory);
     symbols = new SymbolNames(config);
     VenueBook.requireNoOpenOrders(openOrders);
-    ClusterCopy copy = new ClusterCopy(roots, why -> out.println("Passed over: " + why));
+    ClusterCopy copy = new ClusterCopy(roots, out::println);
     if (copy.clusterId() == config.topology().clusterId()) {
       if (!dryRun) {
         throw new BadInputException(SAME_CLUSTER);
