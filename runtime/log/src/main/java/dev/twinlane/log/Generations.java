@@ -1,12 +1,10 @@
 package dev.twinlane.log;
 
 import dev.twinlane.io.Codec;
-import dev.twinlane.io.Disk;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.SmallFiles;
 import dev.twinlane.log.frame.Flags;
 import dev.twinlane.log.store.LogStore;
-import dev.twinlane.log.store.NoRoom;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -98,11 +96,12 @@ final class Generations {
     known = known.highest(other).with(member.site, own());
   }
 
+  /** Scratch space may be full, or cleared under a running node. That costs only the counter. */
   private void keepInScratch() {
-    Disk scratch = member.environment.scratch();
     try {
-      if (!NoRoom.attempt(scratch, () -> SmallFiles.write(scratch, name, CODEC.toBytes(known)))
-          .isEmpty()) {
+      try {
+        SmallFiles.write(member.environment.scratch(), name, CODEC.toBytes(known));
+      } catch (IOException notKept) {
         store.writer.counter.invalidate();
       }
     } catch (IOException e) {

@@ -4,6 +4,7 @@ import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -57,9 +58,16 @@ public final class SyncCounter {
     scratch.delete(name);
   }
 
-  /** Starts to keep the counter, once the disk is known to be current. */
+  /**
+   * Starts to keep the counter, once the disk is known to be current. Scratch space that was
+   * cleared meanwhile keeps none, so the next life hears both others, as after a reboot.
+   */
   public void enable() throws IOException {
-    file = scratch.open(name);
+    try {
+      file = scratch.open(name);
+    } catch (NoSuchFileException cleared) {
+      return;
+    }
     write();
   }
 
