@@ -78,13 +78,11 @@ final class LastStarts {
   }
 
   /**
-   * While a strategy trades, the start of the nearest replica that runs is enough, if its twin runs
-   * too. Without a twin that start lies on one disk, so the better of the twin's and this node's
-   * {@linkplain SecondCopies copy} stays as well. If it does not trade, nobody knows which worker
-   * will bring it back.
+   * A start lies on one disk, and a replica's memory is no copy of it. So two stay: the best, and
+   * the better of the twin's and this node's {@linkplain SecondCopies copy}.
    *
-   * <p>Twins that are being compared soon have a newer start. Others may not for days, so their log
-   * is left to the other site if that has room.
+   * <p>Twins that are being compared soon have a newer start, so that of the nearest stays here.
+   * Any other may not be renewed for days, and its log is left to the other site if that has room.
    */
   private long of(LaneState state, StrategyRecord hosted, Keeper keeper, long nowNs) {
     Site near = state.gone != here && runs(hosted, here, nowNs) ? here : here.other();
@@ -96,10 +94,8 @@ final class LastStarts {
     long oldest = alone ? log.oldestPosition() : peerLog.oldestPosition();
     long nearStart = start(state, hosted, near, oldest);
     long farStart = start(state, hosted, near.other(), oldest);
-    if (sound && runs(hosted, near.other(), nowNs)) {
-      return nearStart != NONE ? nearStart : farStart;
-    }
     long copy = copies.position(hosted.strategy());
+    long nearest = NONE;
     if (copy != 0 && copy + 1 >= oldest && state.gone == null) {
       // It takes the place of the lesser start.
       long best =
@@ -109,12 +105,14 @@ final class LastStarts {
       long lesser = nearStart == NONE || farStart == NONE ? 0 : Math.min(nearStart, farStart);
       nearStart = best;
       farStart = Math.max(lesser, copy + 1);
+    } else if (sound && runs(hosted, near.other(), nowNs)) {
+      nearest = nearStart != NONE ? nearStart : farStart;
     }
     if (alone) {
       nearStart = peerLog.takesOver(nearStart) ? NONE : nearStart;
       farStart = peerLog.takesOver(farStart) ? NONE : farStart;
     }
-    return Math.min(nearStart, farStart);
+    return Math.min(nearest, Math.min(nearStart, farStart));
   }
 
   /** A worker with no trusted snapshot that the log reaches falls back on an untrusted one. */

@@ -11,12 +11,15 @@ import java.util.ArrayDeque;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * Stands in for an absent twin's disk. When the log from that twin's snapshot is about to be
- * dropped, this node copies the running replica's snapshot, so that no strategy's state lies on one
- * disk.
+ * Stands in for the disk of a twin that is absent or takes no snapshots. When the log from that
+ * twin's snapshot is about to be dropped, this node copies the other replica's snapshot, so that no
+ * strategy's state lies on one disk.
  */
 final class SecondCopies {
   private static final long RETRY_NS = 1_000_000_000L;
+
+  /** Both twins are asked for a snapshot when room is short, and one is always done first. */
+  private static final long TWIN_PATIENCE_NS = 1_000_000_000L;
 
   private final ReplicatedLog log;
   private final PeerLog peerLog;
@@ -26,6 +29,9 @@ final class SecondCopies {
 
   /** By strategy, the trusted snapshot that was last asked for. */
   private final Int2ObjectHashMap<Attempt> attempts = new Int2ObjectHashMap<>();
+
+  /** By strategy, the start of a running twin, and since when that has had to be renewed. */
+  private final Int2ObjectHashMap<Attempt> awaited = new Int2ObjectHashMap<>();
 
   private final ArrayDeque<StrategyRecord> due = new ArrayDeque<>();
 
@@ -75,12 +81,21 @@ final class SecondCopies {
         && hosted.restorableFrom(best) > second
         && second < retention.safeFrom()
         && !peerLog.takesOver(second)
-        && retention.absent(hosted, best.other())
+        && (retention.absent(hosted, best.other()) || isOverdue(strategy, lesser, nowNs))
         && !retention.absent(hosted, best)
         && (fits || copies.couldWait(hosted.memoryBytes()))
         && mayTry(strategy, hosted.held(best).trusted(), nowNs)) {
       copies.fetch(strategy, Names.endpoint(Names.worker(best, hosted.worker()), lane), fits);
     }
+  }
+
+  private boolean isOverdue(int strategy, long start, long nowNs) {
+    Attempt first = awaited.get(strategy);
+    if (first == null || first.position != start) {
+      awaited.put(strategy, new Attempt(start, nowNs));
+      return false;
+    }
+    return nowNs - first.atNs >= TWIN_PATIENCE_NS;
   }
 
   private boolean mayTry(int strategy, long position, long nowNs) {
