@@ -311,13 +311,15 @@ public final class StrategyClient {
   }
 
   private void requireReplica(Site site) throws IOException {
+    String endpoint = Names.endpoint(Names.worker(site, worker), lane);
     try {
-      booksAt(Names.endpoint(Names.worker(site, worker), lane));
+      booksAt(endpoint);
+      operator.insist(List.of(endpoint), new AdminMessage.ProbeDisk(), timeout, Duration.ZERO);
     } catch (IOException e) {
       throw new IOException(
           "nothing was done, since a rebuild would stop trading until the replica at "
               + site.label()
-              + " runs: "
+              + " runs, and its disk answers: "
               + e.getMessage(),
           e);
     }

@@ -52,6 +52,7 @@ public sealed interface AdminMessage {
               Part.class,
               GetInventories.class,
               Inventories.class,
+              ProbeDisk.class,
               GetClaims.class,
               Claims.class,
               ReadBack.class,
@@ -288,6 +289,9 @@ public sealed interface AdminMessage {
    * @param withArchivedLog whether that member has archived segments, which take long to read
    */
   record ReadBack(boolean withArchivedLog) implements AdminMessage {}
+
+  /** A worker answers once its data disk has, whether that took a write or refused it. */
+  record ProbeDisk() implements AdminMessage {}
 
   /**
    * The answer to a request.

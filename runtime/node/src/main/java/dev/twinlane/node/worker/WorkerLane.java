@@ -95,6 +95,8 @@ public final class WorkerLane implements Agent {
     } else if (request instanceof AdminMessage.ReadBack) {
       replicas.snapshots().readBack();
       answer.accept(AdminMessage.Answer.DONE);
+    } else if (request instanceof AdminMessage.ProbeDisk) {
+      replicas.snapshots().probeDisk(() -> answer.accept(AdminMessage.Answer.DONE));
     } else if (request instanceof AdminMessage.Latch latch) {
       halts.onRequest(latch, answer);
     } else if (request instanceof AdminMessage.Command command && asksForSnapshots(command)) {

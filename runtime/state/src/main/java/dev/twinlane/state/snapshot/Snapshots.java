@@ -2,10 +2,13 @@ package dev.twinlane.state.snapshot;
 
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Names;
+import dev.twinlane.io.SmallFiles;
 import dev.twinlane.state.Memory;
 import dev.twinlane.state.Rehearsal;
+import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -88,6 +91,7 @@ public final class Snapshots implements Agent {
   /** A read-back holds for so many times as long as it took. */
   private static final int READ_BACK_HOLDS_FOR = 10;
 
+  private static final String PROBE_FILE = "probe";
   private static final long UNDER_WAY = Long.MAX_VALUE;
 
   private final SnapshotContext context;
@@ -252,6 +256,22 @@ public final class Snapshots implements Agent {
       accounts.values().forEach(account -> account.doubted = true);
       context.wakeNs = 0;
     }
+  }
+
+  /** Calls back once a write has ended, well or not. On a disk that hangs, it never does. */
+  public void probeDisk(Runnable answered) {
+    Disk disk = context.environment.disk();
+    context.submit(
+        () -> {
+          try {
+            SmallFiles.write(disk, PROBE_FILE, new byte[0]);
+            disk.delete(PROBE_FILE);
+          } catch (IOException fullOrReadOnly) {
+            // A replica can be loaded all the same.
+          }
+          return true;
+        },
+        unused -> answered.run());
   }
 
   private int unread() {

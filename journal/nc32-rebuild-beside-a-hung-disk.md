@@ -1,0 +1,11 @@
+# NC32: `rebuild` stopped a strategy for as long as one worker's disk hung
+
+Found by the tester of the core.
+
+**Cause.** The command asked only whether both replicas run. One on a hung disk runs, but cannot be loaded again, and trading waits for both.
+
+**Fix.** Each worker must first answer `ProbeDisk`, which it does when a small write has ended, well or not. Otherwise nothing is done.
+
+**Test.** `ProbeDiskTest` covers the worker's side. The command's refusal has no JUnit test.
+
+**Cost.** One more message in wire version 3. The refusal comes after the command's timeout.
