@@ -39,7 +39,8 @@ public final class Witness implements Agent {
       long diskBytes = environment.disk().space().totalBytes();
       long mostBytes = Math.min(configuredBytes, diskBytes);
       mostQuotaBytes = Math.min(configuredBytes, diskBytes - DiskReserve.bytesOf(diskBytes));
-      int segmentBytes = (int) Math.min(config.segmentBytes(), mostBytes / (8L * count));
+      long eighthBytes = Math.max(1, mostBytes / (8L * count));
+      int segmentBytes = (int) Math.min(config.segmentBytes(), eighthBytes);
       int memoryBytes = Math.min(config.memoryBytes(), MEMORY_BYTES);
       Limits limits = new Limits(config.failureTimeoutNs(), segmentBytes, memoryBytes, count);
       tieBreak = new TieBreak(environment, limits.timeoutNs, lanes);
