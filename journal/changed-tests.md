@@ -309,3 +309,9 @@ The second model found those as strict, and five checks still weaker than they n
 
 Seeds 202050 and 211808 flipped bits in the exchange's journal within a second of its archive's being full, while it said that it had one copy. That is the loss of both copies,
 which the fault model excludes, so the simulator now harms the exchange's data only while it has two.
+
+Seed 226272 planted a divergence after both log nodes' disks and an archive had been wiped in turn, when the status said that no trusted start was left. The strategy stayed suspended, as it must.
+Nothing is now planted while every log node that knows the strategy says so.
+
+In seed 218762 a strategy was deployed into a split whose chosen site had lacked memory for half a second. The choice passed on, and the sites traded one after the other. The check allows that only after a
+fault begins, and now counts this one from each load that it refuses, as it does a low disk.

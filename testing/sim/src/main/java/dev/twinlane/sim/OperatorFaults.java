@@ -113,7 +113,7 @@ final class OperatorFaults {
     Site site = stage.siteNear(node);
     String name = Names.worker(site, stage.checks.facts().host(deployment.strategy()));
     List<FakeNode> worker = List.of(stage.world.node(name));
-    if (!budget.spend(worker)) {
+    if (hasNoTrustedStart(deployment) || !budget.spend(worker)) {
       return false;
     }
     budget.pin(worker, true);
@@ -121,6 +121,18 @@ final class OperatorFaults {
     String endpoint = Names.endpoint(name, deployment.lane());
     spoiler.spoil(endpoint, deployment.strategy(), () -> budget.pin(worker, false));
     return true;
+  }
+
+  /** Earlier losses may have left nothing to rebuild it from, which the status then says. */
+  private boolean hasNoTrustedStart(Deployment deployment) {
+    List<AdminMessage.LaneStatus> views =
+        stage.operator.survey().lanes().values().stream()
+            .filter(view -> view.member().lane() == deployment.lane())
+            .filter(view -> !view.strategies().isEmpty())
+            .toList();
+    return !views.isEmpty()
+        && views.stream()
+            .allMatch(view -> view.retention().unrestorable().contains(deployment.strategy()));
   }
 
   /** Nothing is kept for a site that is gone, so all its data counts as lost. */

@@ -158,6 +158,9 @@ public final class Checks implements Observer {
     journalHasOneCopy &= !message.contains("keeps up with the journal again");
     if (message.startsWith(DISK_LOW)) {
       emitters.onDiskLow(Names.nodeOf(endpoint));
+    } else if (alarm && message.contains(ReplicaCheck.NO_MEMORY)) {
+      // A planted lack of memory strikes only when a replica is next loaded.
+      emitters.onShortage(Names.nodeOf(endpoint));
     }
     // A site that has won but committed nothing yet is where Raft's subtle cases begin.
     boolean won = message.contains(": leading term");

@@ -109,8 +109,12 @@ public final class EmitterCheck {
     Disk.Space space = world.node(node).data().space();
     // The member also counts what it has still to write.
     if (space.freeBytes() <= 2 * DiskReserve.bytesOf(space.totalBytes())) {
-      Names.siteOf(node).ifPresent(site -> split.onDiskLow(site, world.nowNs()));
+      onShortage(node);
     }
+  }
+
+  void onShortage(String node) {
+    Names.siteOf(node).ifPresent(site -> split.onShortage(site, world.nowNs()));
   }
 
   /** A renewal can cross one gap and then the other, so each is timed by itself. */

@@ -36,6 +36,8 @@ import org.agrona.collections.Hashing;
  * strategy uses: the word then marks every copy of the spoiled state, snapshots included.
  */
 public final class ReplicaCheck {
+  static final String NO_MEMORY = "the machine has no memory left";
+
   private static final long[] ENTRY_NS = {100, 100, 2_000, 20_000, 60_000};
 
   private final World world;
@@ -160,7 +162,7 @@ public final class ReplicaCheck {
         return className -> {
           if (starved.getOrDefault(site, false)) {
             events.count("no memory for a replica", 1);
-            throw new OutOfMemoryError("the machine has no memory left");
+            throw new OutOfMemoryError(NO_MEMORY);
           }
           return withHeap(Strategies.create(className), endpoint);
         };

@@ -48,8 +48,10 @@ final class SplitCheck {
     }
   }
 
-  /** A disk that fills by itself is a fault too, but no reason for trading to pass to its site. */
-  void onDiskLow(Site site, long nowNs) {
+  /**
+   * A site runs out of disk or memory. That is a fault too, but no reason to pass trading to it.
+   */
+  void onShortage(Site site, long nowNs) {
     if (steadyTrader != site.other()) {
       reviewedNs = nowNs;
       steadyTrader = null;
