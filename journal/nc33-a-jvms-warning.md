@@ -10,4 +10,6 @@ the line too.
 
 **Test.** A line of `release/check` provokes a warning. Before the fix, that command printed two lines.
 
+On real processes, the tester's script now passes.
+
 **Cost.** None.
