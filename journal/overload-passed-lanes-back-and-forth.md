@@ -58,9 +58,17 @@ The second run had both, and neither EM23 nor [EM22](em20-em22-full-collections.
 | Changes of emitter | 2,516: 2,001 in the peak's first 7 s, during the workers' full collections, none in the next 28 s, and 499 after the close |
 | The lab's verdicts | P1 to P8 held. P9 failed, because the machine had too few cores for most intents to be judged. |
 
+The third run had all the fixes, and passed. One run cannot tell how much of the gain is theirs and how much the host's.
+
+| | |
+|---|---|
+| Intents that expired | 83,656 of 960,586. All but 3 were caused in the peak's first 9 s, and none after the peak. |
+| Changes of emitter | 2,961: 1,001 after the cold open, 1,960 in the peak's first 4 s, and none later. Half began with a lease that ran out. What stalled those workers was not recorded. |
+| Handovers of lanes | 21 in the 32 s from the peak's start |
+
 The late order of the first run is the case that the exchange's own check of age is for. A worker checks an order's age and its lease, and writes it in the same pass, but it can lose its core in between.
 
-So the scenario still overloads this machine, and fails. Intents whose ticks are older than their age limit expire, as P7 demands. A fill waits in the log behind the older ticks, so its hedge is as late as they are. Letting it
+So the scenario still overloads this machine. Intents whose ticks are older than their age limit expire, as P7 demands. A fill waits in the log behind the older ticks, so its hedge is as late as they are. Letting it
 overtake them had [orders on old prices count as fresh](nk1-reports-overtook-ticks.md).
 
 `PeakScriptsTest` has ticks come ever later while workers stall. No emitter moves, hedges and cancels go, the status and an alert say that nothing else does, and nothing expires afterwards. It held before these fixes too.
