@@ -1,4 +1,4 @@
-# T3: the status believed a log node that was cut off
+# T3, NX4: the status believed a log node that was cut off
 
 Found by the audit in CI, in 2 of 28 runs. A desk at an isolated site showed strategies as `halted` or `waiting`, while the other site sent their
 orders. The second form came from reading the code.
@@ -13,5 +13,8 @@ term, or, with no word of the witness, while it is in touch with a peer. Otherwi
 follower's view is passed over while it is cut from a leader that answers.
 
 **Test.** `CutOffViewTest`. Both tests failed on all three seeds before the fix. The audit's check is unchanged.
+
+**NX4.** The tester of this fix found `waiting` for 0.1 s after a split healed, in 3 of 9 heals. The follower was in touch again, but had no fresh word of the workers.
+Now the more advanced view gives what the log holds, and the leader says who can send. `HealthTest.aFollowerThatIsAheadSpeaksForTheLogAndTheLeaderForWhoCanSend` shows it.
 
 **Cost.** At an isolated site, commands that need a leader are refused a second sooner.

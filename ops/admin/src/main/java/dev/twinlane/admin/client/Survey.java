@@ -1,5 +1,7 @@
 package dev.twinlane.admin.client;
 
+import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
+import java.util.ArrayList;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
@@ -43,7 +45,20 @@ public record Survey(
         .map(Map.Entry::getValue)
         .filter(
             view -> leader.isEmpty() || !view.member().misses(Names.nodeOf(leader.get().getKey())))
-        .max(Comparator.comparingLong(LaneStatus::position));
+        .max(Comparator.comparingLong(LaneStatus::position))
+        .map(view -> leader.map(log -> asHeardBy(log.getValue(), view)).orElse(view));
+  }
+
+  /** The leader gives the leases, so it knows best who can send. Strategies join at the end. */
+  private static LaneStatus asHeardBy(LaneStatus leader, LaneStatus view) {
+    if (view.member().equals(leader.member())) {
+      return view;
+    }
+    List<StrategyStatus> all = new ArrayList<>(view.strategies());
+    for (int i = 0; i < Math.min(all.size(), leader.strategies().size()); i++) {
+      all.set(i, all.get(i).asHeardBy(leader.strategies().get(i)));
+    }
+    return view.with(all);
   }
 
   /** Returns the endpoint and view of a lane's leader, unless another may have replaced it. */

@@ -56,6 +56,16 @@ class HealthTest {
   }
 
   @Test
+  void aFollowerThatIsAheadSpeaksForTheLogAndTheLeaderForWhoCanSend() {
+    lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
+    lanes.put("north.log/0", lane("follower", 10, "", strategy(false, false, "")));
+    assertThat(Health.of(ONE_LANE, new Survey(lanes, Map.of(), null, Map.of())).ready()).isTrue();
+
+    lanes.put("north.log/0", lane("follower", 10, "", strategy(0, true, true, "paused", "")));
+    assertOnly(StrategyState.PAUSED, Map.of());
+  }
+
+  @Test
   void aLaneWithoutALeaderIsNotReadyWhateverItLastKnew() {
     lanes.put(
         "north.log/0",

@@ -401,6 +401,14 @@ public sealed interface AdminMessage {
     public String halt() {
       return Entry.Halt.describe(halts);
     }
+
+    /** Returns this status with what another log node hears of the same emitter and its twin. */
+    public StrategyStatus asHeardBy(StrategyStatus other) {
+      if (other.epoch != epoch || !other.emitter.equals(emitter)) {
+        return this;
+      }
+      return new StrategyStatus(strategy, name, code, home, worker, movingTo, stateBytes, emitter, epoch, other.trading, other.standbyReady, other.emission, twins, mishaps, cancelledUnsent, stopped, reduceOnly, suspended, halts, paused);
+    }
   }
 
   /**
