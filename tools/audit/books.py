@@ -173,13 +173,14 @@ def statuses_are_true(record: Record) -> Iterator[str]:
 def _same_look(first: Answer, second: Answer) -> bool:
     """Whether two answers of a desk are from one look, which is not yet too old."""
     ages = [answer.body.get("ageMs", 0) / 1000 for answer in (first, second)]
-    return ages[1] <= CACHED_S and second.start - ages[1] <= first.end - ages[0] + 0.001
+    alike = all(first.body.get(key) == second.body.get(key) for key in ("strategies", "members"))
+    return alike and ages[1] <= CACHED_S and second.start - ages[1] <= first.end - ages[0] + 0.001
 
 
 def _restrained(record: Record, name: str, state: str, start: float, end: float) -> bool:
     """Whether the log took a halt or a pause in a span. It may be over in less than a beat."""
     if state == "halted":
-        given = [(h.start, h.answered) for h in halts.given(record) if h.logged and h.covers(name)]
+        given = [(h.start, h.answered) for h in halts.logged_by(record, name, end)]
     else:
         pauses = (c for c in record.commands if list(c.words[:2]) == ["pause", name])
         given = [(c.start, c.end) for c in pauses if c.code == 0 and state == "paused"]

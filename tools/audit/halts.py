@@ -109,6 +109,14 @@ def _committed_by(record: Record, strategy: str, time: float) -> float:
     return max((int(row["commit_position"]) for row in soon), default=math.inf)
 
 
+def logged_by(record: Record, strategy: str, time: float) -> Iterator[Halt]:
+    """The confirmed halts of a strategy that its lane had committed by a time."""
+    committed = _committed_by(record, strategy, time)
+    for halt in (h for h in given(record) if h.logged and h.covers(strategy)):
+        if any(place <= committed for place in _places(record, halt, strategy)):
+            yield halt
+
+
 def nothing_sent(record: Record) -> Iterator[str]:
     """Only cancels leave a halted worker, and what the halt held back never does."""
     for halt in given(record):

@@ -10,8 +10,8 @@ from typing import Any
 from . import books, checker, runner
 from .faults import Fault
 from .operators import Command
-from .record import Record
-from .test_checker import SECOND, expire, sound
+from .record import Hold, Record
+from .test_checker import SECOND, expire, member, sound
 from .watcher import Answer
 
 # When, which order, shares bought, and what rests afterwards.
@@ -111,21 +111,27 @@ class BooksTest(unittest.TestCase):
             again = status(state="waiting") | {"ageMs": age_ms}
             record.answers.append(Answer(10 + later, 10.01 + later, "north.desk", "status", again))
             self.assertEqual(breach, any(books.statuses_are_true(record)), age_ms)
+            again["members"] = {"north.log": []}
+            self.assertTrue(any(books.statuses_are_true(record)))
 
     def test_only_a_recent_halt_or_pause_that_was_logged_explains_a_short_stop(self) -> None:
-        for line, at, code, logged, state, breach in (
-            ("halt a", 9.5, 0, True, "halted", False),
-            ("halt a", 9.5, 1, False, "halted", True),
-            ("halt b", 9.5, 0, True, "halted", True),
-            ("halt a", 5.0, 0, True, "halted", True),
-            ("halt a", 11.5, 0, True, "halted", True),
-            ("halt a", 9.5, 0, True, "paused", True),
-            ("pause a", 9.5, 0, True, "paused", False),
-            ("pause a", 9.5, 1, False, "paused", True),
-            ("pause a", 9.5, 0, True, "faulted", True),
+        for line, at, code, place, state, breach in (
+            ("halt a", 9.5, 0, 20, "halted", False),
+            ("halt a", 9.5, 0, 0, "halted", True),
+            ("halt a", 9.5, 0, 21, "halted", True),
+            ("halt b", 9.5, 0, 20, "halted", True),
+            ("halt a", 5.0, 0, 20, "halted", True),
+            ("halt a", 11.5, 0, 20, "halted", True),
+            ("halt a", 9.5, 0, 20, "paused", True),
+            ("pause a", 9.5, 0, 20, "paused", False),
+            ("pause a", 9.5, 1, 0, "paused", True),
+            ("pause a", 9.5, 0, 20, "faulted", True),
         ):
             record = told("status", status(state=state))
-            answer = json.dumps({"logged": logged})
+            record.status = [member(10, "north.log/0", "leader") | {"commit_position": "20"}]
+            record.status[0]["time_ns"] = str(int(10.2 * SECOND))
+            record.holds = {Hold(0, place, "a", False, "halter", "op")} if place else set()
+            answer = json.dumps({"logged": place > 0})
             record.commands.append(Command("op", line.split(), at, at + 0.2, code, answer))
             self.assertEqual(breach, any(books.statuses_are_true(record)), (line, at, state))
 

@@ -191,7 +191,7 @@ class RollbackTest {
           draft.className = "First$Failing";
         });
     run("pause one --cancel-orders");
-    cluster.await("export orders", "cancel");
+    cluster.await("export orders", ",cancel,");
     assertThat(run("export orders")).doesNotContain(failing.substring(0, 8));
   }
 

@@ -98,7 +98,10 @@ public class Counter implements Strategy {
       cluster.run("set t* --param mb=60").refused("would need 480 MB more heap");
       cluster.run("set t* --param mb=25").succeeded();
       cluster.run("set t* --param mb=26").succeeded();
-      cluster.run("drain 1").refused("would need 208 MB more heap");
+      // A standby may not have made the last change yet.
+      Outcome drain = cluster.run("drain 1");
+      drain.refused("MB more heap");
+      assertThat(drain.err()).containsPattern("would need 20[0-8] MB");
       cluster.run("move t0 2").succeeded();
     }
   }

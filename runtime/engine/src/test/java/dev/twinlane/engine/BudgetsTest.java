@@ -198,7 +198,7 @@ class BudgetsTest extends CompiledStrategies {
             code(
                 "",
                 "var f = java.util.function.LongUnaryOperator.identity();"
-                    + " for (int i = 0; i < 50_000; i++) f = f.andThen(Math::abs); f.applyAsLong(1);"));
+                    + " for (int i = 0; i < 200_000; i++) f = f.andThen(Math::abs); f.applyAsLong(1);"));
     assertThat(faults).containsOnly(faults.get(0));
   }
 

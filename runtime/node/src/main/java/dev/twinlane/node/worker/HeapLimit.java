@@ -34,6 +34,11 @@ enum HeapLimit {
   /** Throws {@link OutOfMemoryError} if the heap would be fuller with so much more. */
   void requireRoom(WorkerHooks hooks, long bytes) {
     double more = 100.0 * (double) bytes / (double) Runtime.getRuntime().maxMemory();
-    hooks.requireHeapBelow((int) Math.max(0, percent - more));
+    if (more >= percent) {
+      // Measuring the heap would stop every strategy for a collection, and change nothing.
+      throw new OutOfMemoryError(
+          "the worker has " + (Runtime.getRuntime().maxMemory() >> 20) + " MB of heap");
+    }
+    hooks.requireHeapBelow((int) (percent - more));
   }
 }
