@@ -1,5 +1,6 @@
 package dev.twinlane.io;
 
+import java.nio.file.NoSuchFileException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -52,6 +53,15 @@ public interface Disk {
 
   /** The size of a file system, and how much of it this process could still fill. */
   record Space(long totalBytes, long freeBytes) {}
+
+  /** Returns the failure by which every disk says that a file, or its directory, is not there. */
+  static IOException missing(String name) {
+    return new NoSuchFileException(name);
+  }
+
+  static boolean isMissing(IOException failure) {
+    return failure instanceof NoSuchFileException;
+  }
 
   /** Allocates a buffer fit for {@link #openDirect} files. */
   static ByteBuffer alignedBuffer(int bytes) {

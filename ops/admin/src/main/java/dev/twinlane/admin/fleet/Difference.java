@@ -32,18 +32,7 @@ record Difference(
    * @param deployOnly whether a spec of a running strategy must repeat its first deployment
    */
   static Difference of(Roster roster, List<Spec> specs, boolean deployOnly) throws IOException {
-    Set<String> names = new HashSet<>();
-    for (Spec spec : specs) {
-      at(
-          spec,
-          () -> {
-            Deployment.checkName(spec.name());
-            if (!names.add(spec.name())) {
-              throw new BadInputException("it is listed twice");
-            }
-            return spec.symbolNumbers(roster.symbols);
-          });
-    }
+    Set<String> names = check(specs, roster.symbols);
     List<Health.StrategyHealth> all = roster.all();
     List<Health.StrategyHealth> listed =
         all.stream().filter(one -> names.contains(one.name())).toList();
@@ -77,6 +66,23 @@ record Difference(
         steps,
         described.stream().map(AdminMessage.Description::deployment).toList(),
         all.stream().filter(one -> Roster.isLive(one) && !names.contains(one.name())).toList());
+  }
+
+  /** Refuses what is wrong in any cluster, with no wait for this one. Returns the names. */
+  static Set<String> check(List<Spec> specs, SymbolNames symbols) throws IOException {
+    Set<String> names = new HashSet<>();
+    for (Spec spec : specs) {
+      at(
+          spec,
+          () -> {
+            Deployment.checkName(spec.name());
+            if (!names.add(spec.name())) {
+              throw new BadInputException("it is listed twice");
+            }
+            return spec.symbolNumbers(symbols);
+          });
+    }
+    return names;
   }
 
   private static Step again(

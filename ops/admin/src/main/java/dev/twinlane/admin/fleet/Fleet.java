@@ -29,6 +29,7 @@ public record Fleet(Roster roster, Basis seen, String who) {
 
   /** Compares the cluster with a target. {@code deployOnly} is as for {@link #deploy}. */
   public Plan plan(Target target, boolean deployOnly) throws IOException {
+    Difference.check(target.strategies, roster.symbols);
     boolean unused = roster.isEmpty();
     Difference difference = Difference.of(roster, target.strategies, deployOnly);
     List<String> lines = new ArrayList<>();

@@ -5,7 +5,6 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.log.Batch;
 import dev.twinlane.log.Limits;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -40,8 +39,11 @@ public final class History {
           @Nullable Batch read() throws IOException {
             try {
               return MovingFiles.retry(this::readOn).orElse(null);
-            } catch (NoSuchFileException missing) {
-              throw noSoundCopy();
+            } catch (IOException failure) {
+              if (Disk.isMissing(failure)) {
+                throw noSoundCopy();
+              }
+              throw failure;
             }
           }
 
@@ -58,7 +60,7 @@ public final class History {
                 throw noSoundCopy();
               }
               // The listing may be old, or have missed a file that was being moved.
-              throw new NoSuchFileException("the segment of position " + walk.position());
+              throw Disk.missing("the segment of position " + walk.position());
             }
             return Optional.ofNullable(batch);
           }

@@ -1,7 +1,7 @@
 package dev.twinlane.log.store;
 
+import dev.twinlane.io.Disk;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 
 /** A running node moves and replaces files, so one may go between its listing and its reading. */
 public final class MovingFiles {
@@ -19,9 +19,9 @@ public final class MovingFiles {
     for (int tries = 1; ; tries++) {
       try {
         return attempt.run(tries > 1);
-      } catch (NoSuchFileException gone) {
-        if (tries == TRIES) {
-          throw gone;
+      } catch (IOException failure) {
+        if (tries == TRIES || !Disk.isMissing(failure)) {
+          throw failure;
         }
       }
     }

@@ -4,7 +4,6 @@ import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -65,8 +64,11 @@ public final class SyncCounter {
   public void enable() throws IOException {
     try {
       file = scratch.open(name);
-    } catch (NoSuchFileException cleared) {
-      return;
+    } catch (IOException failure) {
+      if (Disk.isMissing(failure)) {
+        return;
+      }
+      throw failure;
     }
     write();
   }
