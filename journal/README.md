@@ -101,6 +101,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [What "flat" and "bounded" mean](soak.md)
 - [Reading the code against what it relies on](conformance.md)
 - [Switches that are off by default](switches.md)
+- [What the fixes since 0.2.0 cost](cost-of-the-fixes.md)
 - [Tests that were changed](changed-tests.md)
 
 ## Faults that were found, and why the tests had missed them

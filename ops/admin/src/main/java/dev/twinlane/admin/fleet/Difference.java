@@ -69,7 +69,7 @@ record Difference(
   }
 
   /** Refuses what is wrong in any cluster, with no wait for this one. Returns the names. */
-  static Set<String> check(List<Spec> specs, SymbolNames symbols) throws IOException {
+  static Set<String> check(List<Spec> specs, SymbolNames symbols) {
     Set<String> names = new HashSet<>();
     for (Spec spec : specs) {
       at(
