@@ -5,7 +5,7 @@ went on.
 
 **Cause.** Each looked at the twins before either was logged.
 
-**Fix.** A handover looks again once it is logged. If its twin is handed over too, it undoes itself and is refused.
+**Fix.** A handover looks again once it is logged. If its twin is handed over too, it undoes itself and is refused. A worker of its site that was handed over before stays so (NZ2, which the tester of this fix found by reading; no test covers it).
 
 **Test.** `MaintenanceTest.ofTwoCrossedHandoversOnlyOneThatSucceedsStands`, on real processes. Before the fix, both stood.
 

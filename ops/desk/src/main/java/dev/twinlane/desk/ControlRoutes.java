@@ -48,16 +48,8 @@ public record ControlRoutes(Desk desk) {
     }
     Health before = desk.views().fresh().health();
     requireTwinsAtWork(workers, before);
-    boolean stood =
-        before.handedOver().stream()
-            .anyMatch(
-                one ->
-                    Names.siteOf(one).orElseThrow() == workers.site()
-                        && workers.include(Names.workerOf(one)));
     desk.operator().commandAllLanes(order, timeout);
-    if (!stood) {
-      withdrawIfCrossed(workers, user, timeout);
-    }
+    withdrawIfCrossed(workers, before, user, timeout);
     long startNs = System.nanoTime();
     for (String left = left(workers); !left.isEmpty(); left = left(workers)) {
       if (System.nanoTime() - startNs > timeout.toNanos()
@@ -88,13 +80,19 @@ public record ControlRoutes(Desk desk) {
   }
 
   /** Of two handovers that pass the first look together, at least one sees the other now. */
-  private void withdrawIfCrossed(Workers workers, String user, Duration timeout)
+  private void withdrawIfCrossed(Workers workers, Health before, String user, Duration timeout)
       throws IOException {
     try {
       requireTwinsAtWork(workers, desk.views().fresh().health());
     } catch (BadInputException crossed) {
       Entry undo = new Entry.Handover(workers.site(), workers.worker(), false, user);
       desk.operator().commandAllLanes(undo, Basis.now(desk.operator()), timeout);
+      for (String stood : before.handedOver()) {
+        int worker = Names.workerOf(stood);
+        if (Names.siteOf(stood).orElseThrow() == workers.site() && workers.include(worker)) {
+          desk.operator().commandAllLanes(new Entry.Handover(workers.site(), worker, true, user), timeout);
+        }
+      }
       throw crossed;
     }
   }
