@@ -37,7 +37,7 @@ public class Hoarder implements Strategy {
 import dev.twinlane.api.*;
 public class Sized implements Strategy {
   private long[] table;
-  public void declare(Setup setup) { table = new long[(int) setup.parameters().whole("mb", 0) << 17]; }
+  public void declare(Setup setup) { table = new long[(int) setup.parameters().whole("mb", 0) * setup.symbolCount() << 17]; }
 }
 """;
 
@@ -97,6 +97,7 @@ public class Counter implements Strategy {
 
       cluster.run("set t* --param mb=60").refused("would need 480 MB more heap");
       cluster.run("set t* --param mb=25").succeeded();
+      cluster.run("subscribe t* --add 1,2").refused("more heap");
       cluster.run("set t* --param mb=26").succeeded();
       // A standby may not have made the last change yet.
       Outcome drain = cluster.run("drain 1");

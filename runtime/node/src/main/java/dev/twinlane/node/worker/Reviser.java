@@ -326,7 +326,7 @@ final class Reviser {
 
   private record Tried(Replica.Rehearsal outcome, long heapGrowthBytes) {}
 
-  /** Only a rehearsal runs {@code declare}, which may fill fields according to a parameter. */
+  /** Only a rehearsal runs {@code declare}, which may size fields by a parameter or the symbols. */
   private Tried rehearseWithinHeap(
       Replica replica, Entry.Change.Action action, Deployment next, Artifacts materials) {
     List<Strategy> last = new ArrayList<>();
@@ -338,7 +338,9 @@ final class Reviser {
         };
     Replica.Rehearsal outcome =
         replica.rehearse(action, next, new Artifacts(maker, materials.data()));
-    if (last.isEmpty() || next.retired() || next.code().equals(replica.deployment().code())) {
+    Deployment now = replica.deployment();
+    boolean mayGrow = !next.code().equals(now.code()) || next.symbols().length > now.symbols().length;
+    if (last.isEmpty() || next.retired() || !mayGrow) {
       return new Tried(outcome, 0);
     }
     HeapLimit.NEW_CODE.require(hooks, last.get(0));
