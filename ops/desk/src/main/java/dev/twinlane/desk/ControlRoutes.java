@@ -90,7 +90,8 @@ public record ControlRoutes(Desk desk) {
       for (String stood : before.handedOver()) {
         int worker = Names.workerOf(stood);
         if (Names.siteOf(stood).orElseThrow() == workers.site() && workers.include(worker)) {
-          desk.operator().commandAllLanes(new Entry.Handover(workers.site(), worker, true, user), timeout);
+          desk.operator()
+              .commandAllLanes(new Entry.Handover(workers.site(), worker, true, user), timeout);
         }
       }
       throw crossed;

@@ -1,9 +1,9 @@
 package dev.twinlane.io;
 
-import java.nio.file.NoSuchFileException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import org.agrona.BufferUtil;
 

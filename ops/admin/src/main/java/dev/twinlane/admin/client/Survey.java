@@ -1,16 +1,16 @@
 package dev.twinlane.admin.client;
 
-import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
-import java.util.ArrayList;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -407,7 +407,27 @@ public sealed interface AdminMessage {
       if (other.epoch != epoch || !other.emitter.equals(emitter)) {
         return this;
       }
-      return new StrategyStatus(strategy, name, code, home, worker, movingTo, stateBytes, emitter, epoch, other.trading, other.standbyReady, other.emission, twins, mishaps, cancelledUnsent, stopped, reduceOnly, suspended, halts, paused);
+      return new StrategyStatus(
+          strategy,
+          name,
+          code,
+          home,
+          worker,
+          movingTo,
+          stateBytes,
+          emitter,
+          epoch,
+          other.trading,
+          other.standbyReady,
+          other.emission,
+          twins,
+          mishaps,
+          cancelledUnsent,
+          stopped,
+          reduceOnly,
+          suspended,
+          halts,
+          paused);
     }
   }
 

@@ -339,7 +339,8 @@ final class Reviser {
     Replica.Rehearsal outcome =
         replica.rehearse(action, next, new Artifacts(maker, materials.data()));
     Deployment now = replica.deployment();
-    boolean mayGrow = !next.code().equals(now.code()) || next.symbols().length > now.symbols().length;
+    boolean mayGrow =
+        !next.code().equals(now.code()) || next.symbols().length > now.symbols().length;
     if (last.isEmpty() || next.retired() || !mayGrow) {
       return new Tried(outcome, 0);
     }
