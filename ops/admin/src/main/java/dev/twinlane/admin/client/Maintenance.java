@@ -62,8 +62,9 @@ public final class Maintenance {
     await(Cover::unread, timeout, refusal);
     await(Cover::withoutIt, DOUBT, refusal);
     operator.command(entries(true), Basis.now(operator), timeout);
+    markWitness(true, timeout);
     await(
-        cover -> tell(true, cover).stillOnIt(),
+        Cover::stillOnIt,
         timeout,
         node + " is not safe to stop yet, and stays in maintenance until you end that");
   }
@@ -76,8 +77,9 @@ public final class Maintenance {
         timeout,
         node + " is not back yet, and stays in maintenance");
     operator.command(entries(false), seen, timeout);
+    markWitness(false, timeout);
     await(
-        cover -> tell(false, cover).notWhole(),
+        Cover::notWhole,
         timeout,
         node + " may have its work back, but the cluster is not whole yet");
   }
@@ -94,24 +96,20 @@ public final class Maintenance {
   }
 
   /**
-   * The log says nothing of the witness, which may be down now, so it is told at every look. Only a
-   * look after that shows whether another member has begun at the same time.
+   * The log says nothing of the witness, so it must keep its own mark. Only a look after that shows
+   * whether another member has begun at the same time.
    */
-  private Cover tell(boolean aside, Cover cover) {
-    if (!node.equals(Names.WITNESS) || cover.survey().witness() == null) {
-      return cover;
-    }
+  private void markWitness(boolean aside, Duration timeout) throws IOException {
     try {
-      operator.ask(
-          node,
-          AdminMessage.SERVICE,
-          AdminMessage.CODEC,
-          new AdminMessage.StandAside(aside),
-          GLANCE);
-    } catch (IOException stoppedMeanwhile) {
-      // The look shows that.
+      if (node.equals(Names.WITNESS)) {
+        operator.insist(List.of(node), new AdminMessage.StandAside(aside), GLANCE, timeout);
+      }
+    } catch (IOException e) {
+      throw new IOException(
+          "only the witness can record its maintenance, so repeat this once it answers: "
+              + e.getMessage(),
+          e);
     }
-    return look();
   }
 
   private Cover look() {

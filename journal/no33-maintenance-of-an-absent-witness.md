@@ -1,0 +1,11 @@
+# NO33: `maintenance begin witness` said "safe to stop" and began nothing
+
+Found by the tester of the operator's tools. The witness was between two restarts. It came back unmarked, and a log node of the same lanes was then called safe to stop too.
+
+**Cause.** Only the witness keeps its mark, and the command passed over a witness that did not answer.
+
+**Fix.** `begin` and `end` insist until the witness has confirmed its mark, and otherwise fail and say so.
+
+**Test.** `AbsentWitnessTest`.
+
+**Cost.** A witness that stays down cannot be put in maintenance. While it is down, no other member of its lanes can either.
