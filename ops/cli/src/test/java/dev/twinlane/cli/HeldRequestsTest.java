@@ -16,7 +16,10 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,7 +59,7 @@ class HeldRequestsTest {
 
   @AfterEach
   void stop() {
-    CloseHelper.closeAll(own, own.console(), cluster);
+    CloseHelper.closeAll(own, own == null ? null : own.console(), cluster);
   }
 
   @ParameterizedTest
@@ -81,6 +84,24 @@ class HeldRequestsTest {
   }
 
   @Test
+  void aCommandThatAPausedDeskHeldHasNotSeenTheLaterHalt() throws Exception {
+    cluster.signal(DESK, "STOP");
+    Matcher seen;
+    try (Socket held = connect()) {
+      send(held, "GET /api/now?seen=true", "");
+      haltLate();
+      Thread.sleep(3000); // the length of the pause
+      cluster.signal(DESK, "CONT");
+      seen = Pattern.compile("\"seen\" ?: ?\\[[^]]*]").matcher(answer(held));
+    }
+    assertThat(seen.find()).isTrue();
+    try (Socket next = connect()) {
+      send(next, "POST /api/lift", "{\"strategy\": \"*\", " + seen.group() + "}");
+      assertThat(answer(next)).contains("STILL HALTED", "late");
+    }
+  }
+
+  @Test
   void oneThatWaitsForItsRecordLeavesTheLaterHalt() throws Exception {
     Route lift =
         own.router().routes().stream()
@@ -93,6 +114,7 @@ class HeldRequestsTest {
             Map.of(),
             LIFT.getBytes(StandardCharsets.UTF_8),
             own.sightAt(System.nanoTime()));
+    arrived.sight().basis(List.of()); // waits for the log's answer
 
     haltLate();
 
@@ -122,17 +144,21 @@ class HeldRequestsTest {
   }
 
   private void sendLift(Socket socket) throws IOException {
+    send(socket, "POST /api/lift", LIFT);
+  }
+
+  private void send(Socket socket, String target, String body) throws IOException {
     String request =
         String.join(
             "\r\n",
-            "POST /api/lift HTTP/1.1",
+            target + " HTTP/1.1",
             "Host: desk",
             "Connection: close",
             "Authorization: " + Credentials.read(directory.resolve(Credentials.FILE)).header(),
             "Content-Type: application/json",
-            "Content-Length: " + LIFT.length(),
+            "Content-Length: " + body.length(),
             "",
-            LIFT);
+            body);
     socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
   }
 

@@ -1,6 +1,7 @@
 package dev.twinlane.desk;
 
 import dev.twinlane.admin.audit.Audit;
+import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.client.SymbolNames;
@@ -124,6 +125,11 @@ public final class Desk implements AutoCloseable {
   /** Returns what the sender of a request that was read at a time can have seen. */
   public Sight sightAt(long readNs) {
     return hindsight.at(readNs);
+  }
+
+  /** Returns what a command that has just been given can have seen. */
+  Basis basisForCommand() {
+    return hindsight.forCommand();
   }
 
   /** Makes the routes. Call it once. */

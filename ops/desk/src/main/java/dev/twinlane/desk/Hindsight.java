@@ -6,8 +6,8 @@ import dev.twinlane.desk.http.Sight;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 
 /**
  * Says what the sender of an action can have seen, if it does not say so itself. That is what the
@@ -19,7 +19,10 @@ final class Hindsight implements AutoCloseable {
   /** A shorter wait is part of any request. */
   private static final long HELD_NS = 300_000_000L;
 
-  /** What a pause has left in the sockets is read in no longer than it lasted, or than this. */
+  /** A command takes about as long to start and find a desk, and may wait out a silent lane. */
+  private static final long COMMAND_HELD_NS = 2_500_000_000L;
+
+  /** What a pause has left in the sockets is read within this time. */
   private static final long BACKLOG_NS = 2_000_000_000L;
 
   private static final long BEAT_NS = 50_000_000L;
@@ -32,9 +35,8 @@ final class Hindsight implements AutoCloseable {
   private final Thread heart = new Thread(this::beatUntilClosed, "hindsight");
   private final Deque<Look> newestFirst = new ArrayDeque<>();
   private long beatNs = System.nanoTime();
-  private long pausedNs = beatNs;
-  private long backlogEndNs = beatNs;
-  private long pauses;
+  private final Holds ofActions = new Holds(HELD_NS);
+  private final Holds ofCommands = new Holds(COMMAND_HELD_NS);
 
   Hindsight(Operator operator) {
     this.operator = operator;
@@ -52,25 +54,26 @@ final class Hindsight implements AutoCloseable {
    * Returns the sight of a request that the desk read at a time. It asks the log at once, so that
    * what is logged while the action waits for its record does not count as seen.
    */
-  synchronized Sight at(long readNs) {
-    Supplier<Basis> atArrival = Basis.ask(operator);
-    long pausesBefore = pausesSoFar();
-    long sentNs = readNs - backlogEndNs < 0 && pausedNs - readNs < 0 ? pausedNs : readNs;
-    boolean held = System.nanoTime() - sentNs > HELD_NS;
-    return claimed -> {
-      if (!claimed.isEmpty()) {
-        return Basis.of(operator, claimed);
-      }
-      Basis answered = atArrival.get();
-      return held || pausesSoFar() > pausesBefore ? knownAt(sentNs) : answered;
-    };
+  Sight at(long readNs) {
+    CompletableFuture<Basis> seen = ask(readNs, ofActions);
+    return claimed -> claimed.isEmpty() ? seen.join() : Basis.of(operator, claimed);
   }
 
-  private synchronized long pausesSoFar() {
-    if (heart.isAlive()) {
-      beat();
+  /** Returns what a command that asks now is to send as seen. */
+  Basis forCommand() {
+    return ask(System.nanoTime(), ofCommands).join();
+  }
+
+  /** An answer that comes late tells of a later moment, whatever has held it or its question. */
+  private synchronized CompletableFuture<Basis> ask(long readNs, Holds holds) {
+    // The desk of a single command has no earlier looks, and is that command's own process.
+    if (!heart.isAlive()) {
+      return Basis.ask(operator);
     }
-    return pauses;
+    beat();
+    long sentNs = holds.earliestSentNs(readNs);
+    return Basis.ask(operator)
+        .thenApply(answer -> System.nanoTime() - sentNs > holds.leastNs ? knownAt(sentNs) : answer);
   }
 
   private synchronized Basis knownAt(long timeNs) {
@@ -100,12 +103,30 @@ final class Hindsight implements AutoCloseable {
 
   private synchronized void beat() {
     long nowNs = System.nanoTime();
-    if (nowNs - beatNs > HELD_NS) {
-      // Pauses that follow each other closely are one.
-      pausedNs = beatNs - backlogEndNs < 0 ? pausedNs : beatNs;
-      backlogEndNs = nowNs + Math.min(nowNs - pausedNs, BACKLOG_NS);
-      pauses++;
-    }
+    ofActions.onGap(beatNs, nowNs);
+    ofCommands.onGap(beatNs, nowNs);
     beatNs = nowNs;
+  }
+
+  /** The desk's last pause of some length. Pauses that follow each other closely are one. */
+  private static final class Holds {
+    private final long leastNs;
+    private long pausedNs = System.nanoTime();
+    private long backlogEndNs = pausedNs;
+
+    Holds(long leastNs) {
+      this.leastNs = leastNs;
+    }
+
+    void onGap(long fromNs, long toNs) {
+      if (toNs - fromNs > leastNs) {
+        pausedNs = earliestSentNs(fromNs);
+        backlogEndNs = toNs + BACKLOG_NS;
+      }
+    }
+
+    long earliestSentNs(long readNs) {
+      return readNs - backlogEndNs < 0 && pausedNs - readNs < 0 ? pausedNs : readNs;
+    }
   }
 }
