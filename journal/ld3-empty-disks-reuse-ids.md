@@ -16,3 +16,6 @@ since one that has just started shows no strategy either.
 
 **Cost.** Wiping a test cluster's disks now takes a new `cluster configure` too. The guard is only as good as the directory: a copy from before the first
 deployment, one that cannot be written, and a program that calls the API itself go without it.
+
+**Left (NX3).** A tester repeated IDs in two more ways. A cluster that 0.2.0 filled has no file until its first deployment, change or `apply`, which
+`aClusterThatAnOlderReleaseFilledIsKnownAsUsedToo` shows. And the guard asks whether all lanes are empty, so one lane that lost all three disks passes; that has no test.

@@ -6,6 +6,9 @@ Found by the tester of the operator's tools, with snapshots that were taken whil
 
 **Fix.** It speaks whenever the snapshot that it takes is unchecked, and names the newest checked one if there is one.
 
-**Test.** `RestoreTest.aCopyWithNoCheckedSnapshotSaysSo`.
+Two leads of the same tester are closed with it. A snapshot with a damaged header was skipped in silence; it is now named, and a strategy with no other is refused.
+Only the first copy of a data set was tried; now each is.
+
+**Test.** `RestoreTest.aCopyWithNoCheckedSnapshotSaysSo`, and for the leads `strategyGoesOnWithItsStateAndTheVenuesPositions`.
 
 **Cost.** None.

@@ -2,6 +2,7 @@ package dev.twinlane.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.server.ClusterFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster is lost, and a new one goes on from a copy of some of its directories. */
 class RestoreTest {
@@ -88,6 +90,9 @@ class RestoreTest {
       }
       """;
 
+  private static final String DEPLOY_ANOTHER =
+      "deploy --class Ladder --home north --symbols S0 --name next --jar DIR/ladder.jar";
+
   @TempDir Path old;
   @TempDir Path fresh;
 
@@ -114,11 +119,16 @@ class RestoreTest {
       venueSays("keeper,1,many,12.5\n", "");
       assertRefused(cluster.run(restore), "positions.csv:2: the quantity must be a whole number");
       venueSays("keeper,1,-300,12.5\n", "");
-      damageSnapshots("north.worker1");
+      damage("data/north.worker1", ".snapshot", 1 << 20);
       assertRefused(cluster.run(restore), "every snapshot of strategy 0 in the copy is damaged");
+      damage("data/north.worker1", ".snapshot", 3);
+      Outcome headless = cluster.run(restore);
+      assertRefused(headless, "every snapshot of strategy 0 in the copy is damaged");
+      assertThat(headless.out()).contains("has a damaged header");
       assertThat(cluster.run("status").out()).contains("no strategy is deployed");
 
-      restore += " --from " + old.resolve("data/south.worker1");
+      damage("archive/north.log", "data-", 0);
+      restore += " --from %1$s/data/south.worker1 --from %1$s/archive/south.log".formatted(old);
       assertThat(cluster.run(restore).succeeded()).contains("the copy holds 0, the venue -300");
       assertThat(cluster.run(restore).succeeded()).contains("To restore: 0.");
       assertThat(cluster.run("show keeper").succeeded())
@@ -179,8 +189,19 @@ class RestoreTest {
     }
 
     assertRefusedOnEmptyDisks(fresh, restore("north"));
-    assertRefusedOnEmptyDisks(
-        old, "deploy --class Ladder --home north --symbols S0 --name next --jar DIR/ladder.jar");
+    assertRefusedOnEmptyDisks(old, DEPLOY_ANOTHER);
+  }
+
+  @Test
+  @ExpectedToFail("NX3: only a deployment or a change of this release marks the directory")
+  void aClusterThatAnOlderReleaseFilledIsKnownAsUsedToo() throws Exception {
+    try (LocalCluster cluster = start(old)) {
+      deployLadders(cluster, 1, "none");
+      Files.delete(old.resolve("used-" + ClusterFiles.read(old).topology().clusterId()));
+      cluster.run("status");
+    }
+
+    assertRefusedOnEmptyDisks(old, DEPLOY_ANOTHER);
   }
 
   private static void assertRefusedOnEmptyDisks(Path directory, String command) throws Exception {
@@ -316,11 +337,11 @@ class RestoreTest {
     cluster.await(restore(site) + " --dry-run", "when 1 orders were open");
   }
 
-  private void damageSnapshots(String worker) throws IOException {
-    try (Stream<Path> files = Files.walk(old.resolve("data").resolve(worker))) {
-      for (Path file : files.filter(each -> each.toString().endsWith(".snapshot")).toList()) {
+  private void damage(String directory, String inName, long position) throws IOException {
+    try (Stream<Path> files = Files.walk(old.resolve(directory))) {
+      for (Path file : files.filter(each -> each.toFile().getName().contains(inName)).toList()) {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-          channel.write(ByteBuffer.wrap(new byte[] {1}), 1 << 20);
+          channel.write(ByteBuffer.wrap(new byte[] {1}), position);
         }
       }
     }

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.backup;
 
+import dev.twinlane.admin.client.DataFile;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.artifact.ArtifactFinder;
@@ -24,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The snapshots, jars and data sets anywhere under some directories. It never writes there. */
@@ -33,6 +33,7 @@ public final class ClusterCopy {
   private final Map<String, Found> byName = new TreeMap<>();
 
   private final Map<String, Found> retired = new TreeMap<>();
+  private final Map<String, Path> dataSets = new TreeMap<>();
 
   private record Found(StoredSnapshot snapshot, Deployment deployment) {}
 
@@ -48,8 +49,15 @@ public final class ClusterCopy {
       }
     }
     List<StoredSnapshot> snapshots = new ArrayList<>();
+    Map<Integer, List<StoredSnapshot>> byNumber = new TreeMap<>();
     for (Path directory : directories) {
-      snapshots.addAll(StoredSnapshot.list(new ReadOnlyDisk(directory)));
+      snapshots.addAll(
+          StoredSnapshot.list(
+              new ReadOnlyDisk(directory),
+              (file, strategy) -> {
+                notes.accept("Passed over: " + file + " has a damaged header");
+                byNumber.put(strategy, new ArrayList<>());
+              }));
     }
     if (snapshots.stream().map(StoredSnapshot::clusterId).distinct().count() > 1) {
       throw new BadInputException("the copy holds snapshots of more than one cluster");
@@ -58,12 +66,10 @@ public final class ClusterCopy {
         Comparator.comparingLong(StoredSnapshot::position)
             .thenComparing(StoredSnapshot::trusted)
             .reversed());
-    Map<Integer, List<StoredSnapshot>> byNumber =
-        snapshots.stream()
-            .collect(
-                Collectors.groupingBy(StoredSnapshot::strategy, TreeMap::new, Collectors.toList()));
-    for (List<StoredSnapshot> ofOne : byNumber.values()) {
-      choose(ofOne, notes);
+    snapshots.forEach(
+        one -> byNumber.computeIfAbsent(one.strategy(), any -> new ArrayList<>()).add(one));
+    for (Map.Entry<Integer, List<StoredSnapshot>> ofOne : byNumber.entrySet()) {
+      choose(ofOne.getKey(), ofOne.getValue(), notes);
     }
     if (byName.isEmpty()) {
       throw new BadInputException("the copy holds no snapshot of a strategy that is not retired");
@@ -71,7 +77,8 @@ public final class ClusterCopy {
   }
 
   /** Only a header has a checksum of its own, so a name counts once the whole image is sound. */
-  private void choose(List<StoredSnapshot> bestFirst, Consumer<String> notes) throws IOException {
+  private void choose(int strategy, List<StoredSnapshot> bestFirst, Consumer<String> notes)
+      throws IOException {
     for (StoredSnapshot snapshot : bestFirst) {
       try {
         Memory memory = snapshot.read();
@@ -89,7 +96,7 @@ public final class ClusterCopy {
     }
     throw new BadInputException(
         "every snapshot of strategy %d in the copy is damaged; add another copy, or delete them"
-            .formatted(bestFirst.get(0).strategy()));
+            .formatted(strategy));
   }
 
   private static String unchecked(StoredSnapshot taken, List<StoredSnapshot> bestFirst) {
@@ -139,13 +146,25 @@ public final class ClusterCopy {
     throw lacks(deployment, file);
   }
 
+  /** Returns a sound copy if there is one. The last is left for the caller to check. */
   public Path dataSet(Deployment deployment, String hash) {
     String file = ArtifactFinder.DATA_PREFIX + hash;
-    return directories.stream()
-        .map(directory -> directory.resolve(file))
-        .filter(Files::isRegularFile)
-        .findFirst()
-        .orElseThrow(() -> lacks(deployment, file));
+    return dataSets.computeIfAbsent(
+        hash,
+        any ->
+            directories.stream()
+                .map(directory -> directory.resolve(file))
+                .filter(Files::isRegularFile)
+                .reduce((first, next) -> matches(first, hash) ? first : next)
+                .orElseThrow(() -> lacks(deployment, file)));
+  }
+
+  private static boolean matches(Path copy, String hash) {
+    try {
+      return DataFile.of(copy).hash().equals(hash);
+    } catch (BadInputException emptyOrUnreadable) {
+      return false;
+    }
   }
 
   private static BadInputException lacks(Deployment deployment, String file) {

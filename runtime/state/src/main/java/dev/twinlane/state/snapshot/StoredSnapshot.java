@@ -9,6 +9,7 @@ import dev.twinlane.state.WordHash;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.agrona.DirectBuffer;
 
 /**
@@ -27,6 +28,12 @@ public final class StoredSnapshot {
 
   /** Lists the finished snapshots in a worker's directory for one lane. */
   public static List<StoredSnapshot> list(Disk disk) throws IOException {
+    return list(disk, (file, strategy) -> {});
+  }
+
+  /** Likewise. {@code damaged} hears of each file whose header is neither sound nor blank. */
+  public static List<StoredSnapshot> list(Disk disk, ObjIntConsumer<String> damaged)
+      throws IOException {
     List<StoredSnapshot> found = new ArrayList<>();
     Chunk chunk = new Chunk();
     for (String name : disk.list()) {
@@ -37,6 +44,9 @@ public final class StoredSnapshot {
         Header header = Header.decode(chunk.slice(0, Header.BYTES));
         if (header != null && header.fits(0, Long.MAX_VALUE)) {
           found.add(new StoredSnapshot(disk, name, header));
+        } else if (!Header.isBlank(chunk.slice(0, Header.BYTES))
+            && SnapshotSlot.strategyOf(name) >= 0) {
+          damaged.accept(name + " in " + disk, SnapshotSlot.strategyOf(name));
         }
       }
     }
