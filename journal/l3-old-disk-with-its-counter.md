@@ -37,7 +37,7 @@ Extending `generations.pml` to copies and vouches showed two more ways to the sa
 | A copy of the newer disk goes back to the first machine, whose counter fits it. Two machines then hold one generation. | A counter speaks only for a disk that last served there, in the generation that it has now. |
 | No peer hears of a vouch, so the next recovery elsewhere takes the same generation. | The counter is kept only once a peer has saved the generation. |
 
-A vouch is also refused until one peer has answered, or an empty disk would take a generation that the peers know as current.
+A vouch is also refused until one peer has answered, or an empty disk would take a generation that the peers know as current. The script of the tester who found that (NB4) now exits with 0 on real processes.
 
 **Test.** The three `diskLeftBehind…LosesNoCommit` and `diskThatHasMovedIsVouchedFor…` in `BadDiskTest` fail without their rules, as does the model. On real processes, with a second scratch directory
 for the second machine, the vouch was refused, `--moved` was taken, and a pause confirmed afterwards stood.

@@ -16,7 +16,7 @@ The status said that the other site could be lost, and `maintenance` or `site-go
 `witnessKeepsItsCopyUntil…` and `readingBackOnRequest…`; and `AlertsTest.siteThatHasNotReadItsLogBack…`. Each fails before its part of the fix.
 
 The tester of the log found two faults in this fix. A gone site's unread log held the floor, so `site-gone` freed nothing (NB2). And a site read first until the witness was full, so commits
-stopped (NB3). `siteWhoseDiskHangsWhileItReadsBack…` and `siteStopsReadingFirstBeforeTheWitnessIsFull` fail without the two limits above.
+stopped (NB3). `siteWhoseDiskHangsWhileItReadsBack…` and `siteStopsReadingFirstBeforeTheWitnessIsFull` fail without the two limits above. On real processes, both of the tester's scripts now exit with 0, in one run each.
 
 **Not taken.** Always reading first. After a power cut at both sites, trading would wait for the whole log to be read, which makes no copy safer.
 

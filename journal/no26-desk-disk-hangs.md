@@ -8,6 +8,8 @@ the same way.
 
 **Fix.** Both writes have 5 s. The command then goes on to the other desk, and a sign-in holds until the desk restarts.
 
-**Test.** `ActionLogTest.anActionIsLeftToTheOtherDeskWhenTheDiskHangs`.
+The watchdog later learned to double its patience with a slow archive, which let a slow desk hold commands again. A desk's never grows (`Watchdog.strict`).
+
+**Test.** `ActionLogTest.anActionIsLeftToTheOtherDeskWhenTheDiskHangs`, and `WatchedDiskTest.aStrictWatchdogGivesUp…`.
 
 **Cost.** An action that meets a disk which is slower than that must be repeated.

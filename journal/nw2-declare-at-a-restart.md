@@ -10,4 +10,6 @@ the strategy started. Patterns were also charged far too much.
 
 **Test.** `BudgetsTest.whatStartedUnderOlderRulesResumesFromASnapshotUnderTheNew` and `aLongListOfNamesMayBeMatchedForEachOfThem`.
 
+**Rerun.** The tester's script exits with 0 on real processes, in one run.
+
 **Cost.** A change or a `resume` of such a strategy still runs `declare` under the new budget.

@@ -15,4 +15,4 @@ and `aTreeOfManyClassesIsFollowedWithinBounds`. The cases of K4, NK12 and NK13 s
 
 **Cost.** Some jars that passed are refused when they are deployed again. Left open: a table that holds a field's array beside new ones. The first
 form of the fix refused any change that might be to such an array, and a tester showed (NW1) that this refuses sound code, such as `steps[0] = PRIOR` before
-a loop that fills the other rows. Which row is meant depends on values that the check cannot know.
+a loop that fills the other rows. Which row is meant depends on values that the check cannot know. That tester's script now exits with 0.
