@@ -264,6 +264,7 @@ public final class Peer implements LinkHandler {
     longestSilenceNs = member.limits.timeoutNs / 2;
     beatAtNs = 0;
     member.generations.tell(this);
+    member.witnessShare.onOpen(this);
   }
 
   @Override

@@ -16,7 +16,7 @@ final class WitnessShare {
   /** At the witness, what each site has been told on its present link. */
   private final Share[] told = new Share[2];
 
-  /** At a site, the witness's last word. */
+  /** At a site, the witness's last word. It stands while the witness is away. */
   private Share heard = Share.AMPLE;
 
   WitnessShare(Member member, LogConfig config) {
@@ -52,8 +52,8 @@ final class WitnessShare {
     heard = share;
   }
 
-  /** Starts again once a peer's link has closed. */
-  void forget(Peer peer) {
+  /** Starts again on a peer's new link. */
+  void onOpen(Peer peer) {
     told[peer == member.peers[0] ? 0 : 1] = Share.AMPLE;
     heard = peer.site == null ? Share.AMPLE : heard;
   }

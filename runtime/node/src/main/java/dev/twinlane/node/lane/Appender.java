@@ -4,6 +4,7 @@ import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Ticks;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -39,10 +40,12 @@ public final class Appender {
 
   /**
    * Returns how many ticks may be on their way, so that they leave the data disk the reserve with
-   * which the log gets trimmed.
+   * which the log gets trimmed, and so that the witness can hold all that is uncommitted.
    */
   long roomForTicks() {
-    return (log.dataRoomBytes() + DISK_BYTES_PER_TICK - 1) / DISK_BYTES_PER_TICK;
+    return Math.min(
+        (log.dataRoomBytes() + DISK_BYTES_PER_TICK - 1) / DISK_BYTES_PER_TICK,
+        log.witnessRoomBytes() / Ticks.TICK_BYTES);
   }
 
   /**

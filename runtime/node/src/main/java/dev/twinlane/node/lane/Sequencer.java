@@ -372,7 +372,7 @@ final class Sequencer {
         return;
       }
       if (appender.roomForTicks() == 0) {
-        // They were allowed while the disk had room, and would now use up its reserve.
+        // They were allowed while there was room.
         refused = true;
         return;
       }
