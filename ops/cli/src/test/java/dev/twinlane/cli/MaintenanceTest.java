@@ -60,6 +60,16 @@ class MaintenanceTest {
   }
 
   @Test
+  void aRebuildIsRefusedWhileALogNodeIsDown() throws Exception {
+    cluster.stop("north.log");
+    cluster.awaitStatus("2 of 2 known strategies trading (0 from north, 2 from south)");
+
+    Outcome rebuild = cluster.run("rebuild south-trend");
+    assertThat(rebuild.err()).contains("nothing was done", "north.log/");
+    assertThat(rebuild.exitCode()).isEqualTo(1);
+  }
+
+  @Test
   void ofTwoCrossedHandoversOnlyOneThatSucceedsStands() throws Exception {
     for (int round = 0; round < 3; round++) {
       FutureTask<Outcome> north = new FutureTask<>(() -> cluster.run("handover north"));

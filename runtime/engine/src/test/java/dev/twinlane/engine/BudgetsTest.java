@@ -129,6 +129,7 @@ class BudgetsTest extends CompiledStrategies {
         "\"\".matches(\"{100000000}\");",
         "\"\".matches(\"(?i:{100000000})\");",
         "java.math.BigDecimal.ONE.divide(new java.math.BigDecimal(3), new java.math.MathContext(200_000));",
+        "new java.math.BigDecimal(3).pow(50_000_000, java.math.MathContext.UNLIMITED);",
         "java.math.BigDecimal.TEN.sqrt(new java.math.MathContext(30_000));",
         "new java.math.BigDecimal(2, new java.math.MathContext(9)).pow(1000).pow(1000);",
         "for (int i = 0; i < 10; i++) new java.math.BigInteger(zeros);",
@@ -148,6 +149,7 @@ class BudgetsTest extends CompiledStrategies {
         for (int i = 0; i < 30_000; i++) { text.startsWith("ab", i); text.equals("b"); }
         for (int i = 0; i < 1000; i++) { "a|b".split("\\\\|"); text.contains("aa"); }
         var rate = new java.math.BigDecimal("1.0005").pow(252, java.math.MathContext.DECIMAL128);
+        new java.math.BigDecimal("0.99999").pow(86_400, java.math.MathContext.DECIMAL64);
         java.util.function.Function<String, java.math.BigInteger> parse = java.math.BigInteger::new;
         if (!parse.apply("1000000000000").nextProbablePrime().isProbablePrime(1)
             || rate.sqrt(java.math.MathContext.DECIMAL64).intValue() != 1

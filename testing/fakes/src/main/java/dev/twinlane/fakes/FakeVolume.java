@@ -22,6 +22,7 @@ public final class FakeVolume {
   private boolean readOnly;
   private long capacityBytes = Long.MAX_VALUE;
   private long foreignBytes;
+  private boolean copyOnWrite;
 
   public FakeVolume(long seed) {
     this(new SplittableRandom(seed), new Host() {});
@@ -90,6 +91,11 @@ public final class FakeVolume {
     capacityBytes = bytes;
   }
 
+  /** While set, a write over old data needs room too. */
+  public void setCopyOnWrite(boolean on) {
+    copyOnWrite = on;
+  }
+
   /** Lets another program's files take this much of the capacity. */
   public void setForeignBytes(long bytes) {
     foreignBytes = bytes;
@@ -122,7 +128,8 @@ public final class FakeVolume {
 
   void reserve(long bytes) throws IOException {
     beforeWrite();
-    if (bytes > 0 && capacityBytes != Long.MAX_VALUE && bytes > space().freeBytes()) {
+    long needed = copyOnWrite ? Math.max(bytes, Disk.BLOCK_BYTES) : bytes;
+    if (needed > 0 && capacityBytes != Long.MAX_VALUE && needed > space().freeBytes()) {
       throw new Fault("No space left on device");
     }
   }

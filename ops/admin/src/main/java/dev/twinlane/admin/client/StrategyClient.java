@@ -1,5 +1,6 @@
 package dev.twinlane.admin.client;
 
+import dev.twinlane.log.Trouble;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.engine.orders.Holding;
@@ -310,9 +311,21 @@ public final class StrategyClient {
     commit(new Entry.Rebuild(strategy));
   }
 
+  /** A worker whose log node is away still answers, but replays nothing. */
+  private void requireLog(Site site) throws IOException {
+    String endpoint = operator.config().topology().logNodes().endpoint(site, lane);
+    AdminMessage.LaneStatus log = survey.lanes().get(endpoint);
+    if (log == null
+        || !log.member().waiting().isEmpty()
+        || log.member().troubles().stream().anyMatch(t -> t.kind() == Trouble.Kind.DISK_STALLED)) {
+      throw new IOException(endpoint + " does not serve");
+    }
+  }
+
   private void requireReplica(Site site) throws IOException {
     String endpoint = Names.endpoint(Names.worker(site, worker), lane);
     try {
+      requireLog(site);
       booksAt(endpoint);
       operator.insist(List.of(endpoint), new AdminMessage.ProbeDisk(), timeout, Duration.ZERO);
     } catch (IOException e) {

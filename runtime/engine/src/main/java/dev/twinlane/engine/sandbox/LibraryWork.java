@@ -37,7 +37,7 @@ final class LibraryWork {
 
   private static final Pattern GROWS =
       Pattern.compile(
-          BIG + "(pow|shiftLeft|(set|clear|flip)Bit|setScale|movePoint\\w+|divide)\\(.*");
+          BIG + "(pow(?=\\(I\\))|shiftLeft|(set|clear|flip)Bit|setScale|movePoint\\w+|divide)\\(.*");
 
   /**
    * A further charge for some calls.
@@ -63,6 +63,7 @@ final class LibraryWork {
           new Price("java/util/Comparator\\.compare\\(.*", "compare", 1, 2),
           new Price(BIG + "<init>\\((Ljava/lang/String;|\\[C).*", "parse", 1),
           new Price(BIG + "pow\\(I\\).*", "raise", 0, 1),
+          new Price(BIG + "pow\\(IL.*", "raiseRounded", 0, 1, 2),
           new Price(BIG + "modPow.*", "raiseModulo", 1, 2),
           new Price(BIG + "(sqrt|gcd|modInverse).*", "approach", -1),
           new Price(BIG + "(is|next)ProbablePrime.*", "testPrimes", 0));

@@ -62,6 +62,16 @@ public final class WorkPrices {
     multiply(bits(base instanceof BigDecimal it ? it.unscaledValue() : base) * exponent, 1);
   }
 
+  /** Each bit of the exponent takes up to two products, which are rounded if there is a limit. */
+  public static void raiseRounded(@Nullable Object base, int exponent, @Nullable Object context) {
+    if (context instanceof MathContext limit && limit.getPrecision() > 0) {
+      multiply(bits(base) + (double) BITS_PER_DIGIT * limit.getPrecision(), 2 * Integer.SIZE);
+    } else {
+      grow(exponent);
+      raise(base, exponent);
+    }
+  }
+
   public static void raiseModulo(@Nullable Object exponent, @Nullable Object modulus) {
     multiply(bits(modulus), bits(exponent));
   }

@@ -1,5 +1,6 @@
 package dev.twinlane.state.snapshot;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.twinlane.state.snapshot.Owner.STRATEGY;
 import static dev.twinlane.state.snapshot.Twins.LIMIT_NS;
 import static dev.twinlane.state.snapshot.Twins.NORTH;
@@ -64,6 +65,20 @@ final class SnapshotsTest {
     north.node().data().setCapacityBytes(Long.MAX_VALUE);
     twins.snapshotAt(north, 50_000);
     assertThat(twins.rebootAndRestore(north)).isEqualTo(50_000);
+  }
+
+  @Test
+  @ExpectedToFail("NC36: a mark of trust is written in place, and its failure stops the worker")
+  void fullDiskThatCopiesOnWriteDelaysAMarkOfTrustButStopsNoWorker() {
+    FakeEndpoint<Owner> north = twins.startWith(NORTH, 20_000);
+    north.node().data().setCopyOnWrite(true);
+    north.node().data().setCapacityBytes(north.node().data().usedBytes());
+    north.call(owner -> owner.snapshots.trust(Owner.STRATEGY, owner.position, Proof.TWINS));
+    world.runFor(World.SECOND_NS);
+
+    north.node().data().setCapacityBytes(Long.MAX_VALUE);
+    world.runFor(10 * World.SECOND_NS);
+    assertThat(north.agent().trusted).isEqualTo(20_000);
   }
 
   @Test
