@@ -1,12 +1,12 @@
 package dev.twinlane.admin.client;
 
-import dev.twinlane.log.Trouble;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.log.Trouble;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.Prepare.Scrutiny;
 import dev.twinlane.node.lane.command.LaneRoom;

@@ -37,7 +37,8 @@ final class LibraryWork {
 
   private static final Pattern GROWS =
       Pattern.compile(
-          BIG + "(pow(?=\\(I\\))|shiftLeft|(set|clear|flip)Bit|setScale|movePoint\\w+|divide)\\(.*");
+          BIG
+              + "(pow(?=\\(I\\))|shiftLeft|(set|clear|flip)Bit|setScale|movePoint\\w+|divide)\\(.*");
 
   /**
    * A further charge for some calls.

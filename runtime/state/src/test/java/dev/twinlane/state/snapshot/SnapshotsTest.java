@@ -1,6 +1,5 @@
 package dev.twinlane.state.snapshot;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.twinlane.state.snapshot.Owner.STRATEGY;
 import static dev.twinlane.state.snapshot.Twins.LIMIT_NS;
 import static dev.twinlane.state.snapshot.Twins.NORTH;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SnapshotsTest {
   private static final long BYTES = (3 << 20) + 1000;
