@@ -11,8 +11,8 @@ import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,7 +38,6 @@ public final class TestCluster {
     Topology topology = new Topology(clusterId, 1, Topology.crossedLanes(2), settings);
     Map<String, ClusterConfig.Node> nodes = new TreeMap<>();
     Map<String, ClusterConfig.Endpoint> endpoints = new TreeMap<>();
-    List<ServerSocket> held = new ArrayList<>();
     for (String node : ClusterConfig.nodeNames(topology)) {
       Path home = directory.resolve(node);
       nodes.put(
@@ -46,14 +45,9 @@ public final class TestCluster {
           new ClusterConfig.Node(
               home.resolve("data"), home.resolve("archive"), home.resolve("scratch"), Map.of()));
       for (String endpoint : ClusterConfig.endpointsOf(topology, node)) {
-        ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        held.add(free);
-        Address address = Address.loopback(free.getLocalPort());
+        Address address = Address.loopback(reservePort());
         endpoints.put(endpoint, new ClusterConfig.Endpoint(address, address));
       }
-    }
-    for (ServerSocket socket : held) {
-      socket.close();
     }
     ExchangeConfig exchange =
         ExchangeConfig.of(
@@ -62,5 +56,17 @@ public final class TestCluster {
         new ClusterConfig(ClusterConfig.VERSION, topology, nodes, endpoints, Json.tree(exchange));
     NewCluster.write(directory, config);
     return config;
+  }
+
+  /**
+   * Returns a port that is left in TIME_WAIT. A server can still listen on it, but for a minute the
+   * system gives it to no test that runs beside this one.
+   */
+  private static int reservePort() throws IOException {
+    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Socket caller = new Socket(free.getInetAddress(), free.getLocalPort())) {
+      free.accept().close();
+      return caller.getPort();
+    }
   }
 }
