@@ -7,8 +7,10 @@ import static dev.twinlane.lab.hazards.Played.where;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.lab.hazards.Played.Row;
+import dev.twinlane.lab.scenario.Scenario;
 import java.util.List;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Judges timings, so it needs a quiet machine and runs only when it is named. */
@@ -22,6 +24,14 @@ class BigSnapshotsCheck {
   private final Played run = new Played("big-snapshots");
   private final List<Row> samples = run.rows("status.csv", row -> !row.is("snapshots_taken", ""));
   private final List<Row> exchange = run.rows("exchange.csv");
+
+  @BeforeAll
+  static void requireCoresToSpare() {
+    assertThat(Scenario.CORES_TO_SPARE)
+        .as(
+            "it has 16 cores and -Dtwinlane.crowded=false, or the nodes would not run as in production")
+        .isTrue();
+  }
 
   @Test
   void snapshotsOfBusyStrategiesMoveNoEmitterAndStallNoStrategy() {
