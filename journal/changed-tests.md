@@ -301,17 +301,22 @@ The second model found those as strict, and five checks still weaker than they n
 
 | Check | Was | Is | Planted breach |
 |---|---|---|---|
-| One site trades in a split | Any log node's alarm of a low disk started its grace again. | An alarm counts only if the disk has at most twice its reserve free, and not while the other site trades steadily. | `PlantedBreachesTest` |
+| One site trades in a split | Any log node's alarm of a low disk started its grace again. | An alarm counts only if the disk has at most twice its reserve free, and not while the other site is the one that trades. | `PlantedBreachesTest` |
 | A replica's hashes and intents | They were skipped once it called itself damaged. | Damage that was not planted there fails the run. | `PlantedBreachesTest` |
 | A strategy that a planted write has misled | All its intents went unchecked. | Only the fate of those from the write to the misled replica's last intent. Sound replicas must agree on those too. | `OrderCheckTest` |
 | The excuse for a runaway | The emitter's word was enough. | A ready standby, and any replica that is as far as the emitter, must be latched too. | `PlantedBreachesTest` |
-| `WitnessReturnsTest` | Only 5 of its 24 seeds had unlike sites. | All are played both ways. It names no leader, so it no longer waits for the home one, which two unlike seeds never get. | The mutant `HELP_BOTH_ON_RETURN` |
+| `WitnessReturnsTest` | Only 5 of its 24 seeds had unlike sites. | All are played both ways. Two unlike seeds never get their home leader, and start without it. | The mutant `HELP_BOTH_ON_RETURN` |
 
 Seeds 202050 and 211808 flipped bits in the exchange's journal within a second of its archive's being full, while it said that it had one copy. That is the loss of both copies,
 which the fault model excludes, so the simulator now harms the exchange's data only while it has two.
 
 Seed 226272 planted a divergence after both log nodes' disks and an archive had been wiped in turn, when the status said that no trusted start was left. The strategy stayed suspended, as it must.
-Nothing is now planted while every log node that knows the strategy says so.
+Once an archive has been wiped, nothing is now planted while every log node that answers says so. That still takes the product's word, and one log node's is enough.
 
 In seed 218762 a strategy was deployed into a split whose chosen site had lacked memory for half a second. The choice passed on, and the sites traded one after the other. The check allows that only after a
 fault begins, and now counts this one from each load that it refuses, as it does a low disk.
+
+`UnacknowledgedOrdersTest` failed if its kill was 0.2 s late. The kill now follows the cut by three samples, not by a second, with 750 orders a second for 500. No assertion changed.
+A second model read these last changes, and they follow its stricter forms, except for the trusted start. Nor does the end of a run require that the journal has two copies again.
+
+**Open.** `HELP_BOTH_ON_RETURN` drops the witness's whole provisional choice. With only `Comeback` switched off, `WitnessReturnsTest` still passes, as did over 400 other runs of a witness's return. So no test shows that SE1's fix is needed.

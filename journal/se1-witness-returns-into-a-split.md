@@ -12,5 +12,6 @@ the patience before any choice, or until either site hears the other. The usual 
 **What failed.** Helping the site that is heard first. That could be the one with the shorter log, which `ElectionTest` caught.
 
 **Test.** `WitnessReturnsTest`. Five of seeds 1 to 24 failed so before the fix, with unlike sites. Seeds 1 to 72 hold with it, with sites alike. It was not run on real processes.
+On later code the test [passes without the fix too](changed-tests.md#the-last-fixes), for a reason that was not found.
 
 **Cost.** A lane that only the other site can lead waits that long: 175 ms at the default timeout. Links that come back further apart are a choice that passes on, and the former site then stops within its lease.

@@ -8,6 +8,7 @@ to keep the choice, and too seldom to be elected.
 
 **Fix.** The chosen site's lapses add up until it leads every lane (`TieBreak`).
 
-**Test.** `SplitScriptsTest.chosenSiteThatKeepsLapsingAndLeadsNothingLosesTheChoice`. Its four cases sent no order before the fix, and both seeds hold after it.
+**Test.** `SplitScriptsTest.chosenSiteThatKeepsLapsingAndLeadsNothingLosesTheChoice`. Its four cases sent no order before the fix, and both seeds hold after it. It did not show on real processes: with a log node that ran for 3 ms in 153,
+one run each before and after the fix passed the choice to South within a second.
 
 **Cost.** A site that has two short lapses before it has won all its lanes can now lose the choice.

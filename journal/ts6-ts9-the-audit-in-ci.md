@@ -20,12 +20,13 @@ status throughout, and each answer must fit a moment within its stated age. `tes
 before it cut North's power, and now waits until the audit has seen North for that long.
 
 **A late kill.** In `UnacknowledgedOrdersTest` North must die while it still sends into a cut link, which it does for about 1.2 s. The kill was due a second after the cut,
-so 0.2 s of lateness failed the test. It now follows the cut by two answered samples (`looks`), which also ensures the status that the test reads. On a loaded machine it came 0.45 s after
-the cut. The assertions are the same, and about half as many orders are lost on the way: 207 against 387. A stall of about a second still fails it, as it would end North's lease.
+so 0.2 s of lateness failed the test. It now follows the cut by three answered samples (`looks`), which also ensures the status that the test reads.
+That is about 0.6 s, and the orders come half as fast again, so that no fewer are lost on the way: 457 in one run, against 387. The assertions are the same. A stall of over half a second can still fail it.
 A version that also took the cut for the end of North's turn was withdrawn: it could pass with no emitting site dying.
 
 No other test compares elapsed real time with an upper bound, but for time-outs, and none draws from an unseeded `Random`.
 The hazard tests still need a status sample, or a fill, within a second or so of their fault.
 
-**Snapshots.** `BigSnapshotsCheck` judges a speed, needs 16 quiet cores, and has [never met its limit](jvm-pauses.md#results), so CI does not run it. `BusySnapshotsTest` runs
+**Snapshots.** `BigSnapshotsCheck` judges a speed, needs 16 quiet cores, and has [never met its limit](jvm-pauses.md#results), so CI does not run it. It runs
+[by name](../testing/README.md#on-real-processes), and refuses the tests' usual crowded settings, under which its figures would mean nothing. `BusySnapshotsTest` runs
 the rest at 64 MB: both twins replay, and orders go out, while their snapshots are written.

@@ -123,14 +123,15 @@ final class OperatorFaults {
     return true;
   }
 
-  /** Earlier losses may have left nothing to rebuild it from, which the status then says. */
+  /** A wiped archive may have left nothing to rebuild it from, which the status then says. */
   private boolean hasNoTrustedStart(Deployment deployment) {
     List<AdminMessage.LaneStatus> views =
         stage.operator.survey().lanes().values().stream()
             .filter(view -> view.member().lane() == deployment.lane())
             .filter(view -> !view.strategies().isEmpty())
             .toList();
-    return !views.isEmpty()
+    return stage.events.counts().containsKey("archive wiped")
+        && !views.isEmpty()
         && views.stream()
             .allMatch(view -> view.retention().unrestorable().contains(deployment.strategy()));
   }

@@ -58,7 +58,11 @@ public final class Checks implements Observer {
   private final CRC32C frames = new CRC32C();
   private Consumer<FakeNode> stopped = node -> {};
   private long digest;
-  private boolean journalHasOneCopy;
+
+  /** What the exchange has said in its present life, and what it had said when it last served. */
+  private boolean saysOneCopy;
+
+  private boolean servedWithOneCopy;
 
   public Checks(World world, Plan plan, Events events) {
     this.world = world;
@@ -102,7 +106,7 @@ public final class Checks implements Observer {
 
   /** Returns whether the exchange has last said that its archive lacks some of its journal. */
   public boolean journalHasOneCopy() {
-    return journalHasOneCopy;
+    return saysOneCopy || servedWithOneCopy;
   }
 
   public void whenStopped(Consumer<FakeNode> action) {
@@ -113,6 +117,9 @@ public final class Checks implements Observer {
   public void onSend(Route route, DirectBuffer buffer, int offset, int length) {
     digest = (digest * 31 + world.nowNs()) * 31 + length;
     emitters.onSend(route, buffer, offset, length);
+    if (route.from().equals(Names.EXCHANGE)) {
+      servedWithOneCopy = saysOneCopy;
+    }
     if (length > Disk.BLOCK_BYTES && route.service().startsWith("snapshots")) {
       events.log(route.from(), "snapshot piece sent to the twin");
     }
@@ -154,8 +161,8 @@ public final class Checks implements Observer {
     if (message.startsWith("malformed frame")) {
       throw Events.violation(endpoint, "got a", message);
     }
-    journalHasOneCopy |= message.contains("the journal has one copy");
-    journalHasOneCopy &= !message.contains("keeps up with the journal again");
+    saysOneCopy |= message.contains("the journal has one copy");
+    saysOneCopy &= !message.contains("keeps up with the journal again");
     if (message.startsWith(DISK_LOW)) {
       emitters.onDiskLow(Names.nodeOf(endpoint));
     } else if (alarm && message.contains(ReplicaCheck.NO_MEMORY)) {
@@ -172,6 +179,10 @@ public final class Checks implements Observer {
     node.failure().ifPresent(e -> onFailure(node.name(), e));
     if (Cluster.isLogMember(node.name())) {
       unprobed.put(node.name(), world.random().nextInt(1, 20));
+    }
+    if (node.name().equals(Names.EXCHANGE)) {
+      servedWithOneCopy |= saysOneCopy;
+      saysOneCopy = false;
     }
     emitters.onStop(node);
     stopped.accept(node);

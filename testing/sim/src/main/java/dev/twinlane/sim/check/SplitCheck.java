@@ -52,7 +52,7 @@ final class SplitCheck {
    * A site runs out of disk or memory. That is a fault too, but no reason to pass trading to it.
    */
   void onShortage(Site site, long nowNs) {
-    if (steadyTrader != site.other()) {
+    if (trader != site.other()) {
       reviewedNs = nowNs;
       steadyTrader = null;
     }
