@@ -320,3 +320,9 @@ fault begins, and now counts this one from each load that it refuses, as it does
 A second model read these last changes, and they follow its stricter forms, except for the trusted start. Nor does the end of a run require that the journal has two copies again.
 
 **Open.** `HELP_BOTH_ON_RETURN` drops the witness's whole provisional choice. With only `Comeback` switched off, `WitnessReturnsTest` still passes, as did over 400 other runs of a witness's return. So no test shows that SE1's fix is needed.
+
+## The audit's check of the status
+
+It took any stop of under 0.6 s for steady trading. So it would have failed a desk that rightly showed a halt which was lifted at once, or that answered twice from one look. No run of CI is known to have failed for that;
+[T3](t3-a-cut-off-log-nodes-view.md) was the product's fault. It now excuses `halted` or `paused` only for a confirmed command of those seconds, and a halt only once the lane had committed it.
+Two answers count as one look only if their ages, strategies and members agree. A second model read the change, and asked for those last two limits. `test_books` plants a breach of each.

@@ -96,8 +96,9 @@ public class Counter implements Strategy {
       cluster.awaitStatus("8 with a ready standby");
 
       cluster.run("set t* --param mb=60").refused("would need 480 MB more heap");
+      cluster.run("set t* --param mb=15").succeeded();
+      cluster.run("subscribe t* --add 1,2,3").refused("more heap");
       cluster.run("set t* --param mb=25").succeeded();
-      cluster.run("subscribe t* --add 1,2").refused("more heap");
       cluster.run("set t* --param mb=26").succeeded();
       // A standby may not have made the last change yet.
       Outcome drain = cluster.run("drain 1");
