@@ -147,6 +147,8 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [EM8: a halt that only a worker held stayed on its side of a split](em8-halt-at-a-worker.md)
 - [EM10: a slow clock voided every lease](em10-slow-clock.md)
 - [EM11: a repeated cancellation counted twice](em11-cancellation-counted-twice.md)
+- [EM20, EM22: full collections moved every emitter](em20-em22-full-collections.md)
+- [EM21: a standby was said to be 13 days behind](em21-lag-of-13-days.md)
 - [G1, ST5: jars filled the workers' heaps](g1-st5-jars.md)
 - [G2: `explain` stopped both log nodes](g2-explain-stops-nodes.md)
 - [G3: requests within the limits ran a desk out of memory](g3-desk-memory.md)
@@ -170,6 +172,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [L8: `vouch` took a disk that was known to be bad](l8-vouch-for-a-bad-disk.md)
 - [LD1: after the close, books that lacked their last reports passed for whole](ld1-close-without-reports.md)
 - [LD2: `replay` failed when a running node moved a segment](ld2-replay-of-a-live-log.md)
+- [LD3: a cluster that lost all its disks sent its order IDs again](ld3-empty-disks-reuse-ids.md)
 - [NA1: an export passed for whole while its lane was late](na1-export-behind-the-exchange.md)
 - [NA2: six more market files gave false fills](na2-more-market-layouts.md)
 - [NA3: `strategies` gave a profit at a frozen price, unmarked](na3-frozen-profit.md)
@@ -182,6 +185,13 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NC12, NC15: in a split, the choice passed to a site that was far behind](nc12-nc15-choice-and-backlog.md)
 - [NC14: an export passed for whole while the exchange was unheard](nc14-exchange-unheard.md)
 - [NC20: a site that is handed over steps in, against C10](nc20-handover-answer.md)
+- [NC30: a member whose scratch files were deleted stopped at a peer's recovery](nc30-cleared-scratch.md)
+- [NC31: a worker that took no snapshots got no second copy](nc31-twin-without-snapshots.md)
+- [NC32: `rebuild` stopped a strategy for as long as one worker's disk hung](nc32-rebuild-beside-a-hung-disk.md)
+- [NC33: a warning of the JVM kept a node from starting](nc33-a-jvms-warning.md)
+- [NC34: after a standstill in a split, the choice passes to the other site](nc34-choice-after-a-standstill.md)
+- [NC35: intents expire when a split's chosen site stutters](nc35-a-stutter-in-a-split.md)
+- [NC36: a worker stopped on a full disk (open)](nc36-a-mark-on-a-full-disk.md)
 - [NK1, NK2: after an outage, reports overtook the backlog of ticks](nk1-reports-overtook-ticks.md)
 - [NK3: a ticker of digits bought another company's shares](nk3-digits-as-rank.md)
 - [NK4: two routes answered 200 and did nothing](nk4-routes-that-did-nothing.md)
@@ -197,6 +207,8 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NK22 and NK24: an old price passed for the market's](nk22-nk24-old-marks.md)
 - [NK23: a Resume dialog that was left open cleared a later fault](nk23-resume-clears-later-fault.md)
 - [NK25: the limit on the heap held the wrong things](nk25-heap-and-room.md)
+- [NK30: a command that was done exited with 2](nk30-an-action-sent-twice.md)
+- [NK32: with no locale, a parameter was stored garbled](nk32-arguments-with-no-locale.md)
 - [NO1: a strategy stayed paused while the status said that it trades](no1-hidden-pause.md)
 - [NO2: `rollback` went back two upgrades](no2-rollback-too-far.md)
 - [NO3: `rollback` started code that had failed and never ran](no3-failed-code-in-force.md)
@@ -218,10 +230,22 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NO27, AR9: full archives lost the causes of late outcomes](no27-late-outcomes.md)
 - [NO30: `export`, `explain` and `replay` crashed on the witness's files](no30-witness-files.md)
 - [NO31, AR11: `log verify` missed lost files, and called a gap damage](no31-ar11-log-verify.md)
+- [NO32: `restore` took state that no twin had checked, and did not say so](no32-unchecked-copy.md)
+- [NO33: `maintenance begin witness` said "safe to stop" and began nothing](no33-maintenance-of-an-absent-witness.md)
+- [NO34: both sites were handed over at once](no34-two-handovers-at-once.md)
 - [A log that filled its disk left no room for its summary](no-room-for-the-summary.md)
+- [NR2: zeros and long gaps in a market file gave false ticks](nr2-zeros-in-market-files.md)
 - [NT1: a table that is only read was copied for each strategy](nt1-tables-copied.md)
 - [NT2: one overloaded strategy moved the choice in a split](nt2-overloaded-strategy-in-a-split.md)
 - [NW2: a strategy of 0.2.0 was lost at its first restart after the upgrade](nw2-declare-at-a-restart.md)
+- [NW4: calls of the JDK that outlasted the budget](nw4-calls-that-outlast-the-budget.md)
+- [NW5: a pattern or a prime could part the twins](nw5-pattern-overflows-the-stack.md)
+- [NW6 to NW8, NK31, NK33: ways in which a command misjudged a change](nw6-misjudged-changes.md)
+- [NW9: changes and moves could overfill a worker's heap together](nw9-heap-of-changes-and-moves.md)
+- [NW10: a cancel after a failed upgrade is exported with the failed jar (open)](nw10-cancel-under-a-failed-jar.md)
+- [NY2: `rebuild` suspended a strategy while a log node was down](ny2-rebuild-beside-a-dead-log-node.md)
+- [NZ3: an ordinary power faulted a strategy](nz3-a-rounded-power.md)
+- [NZ4: a move to an empty worker was refused (open)](nz4-an-old-measure-of-the-heap.md)
 - [OP1, PR4: a lagging replica's books passed for the present](op1-pr4-old-books.md)
 - [OP2, K7: `unhedged` missed a naked leg, and listed flat books](op2-k7-unhedged.md)
 - [OP3: "yes" to `apply` did more than it had shown](op3-apply-did-more-than-shown.md)
@@ -252,6 +276,9 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [SE3: drift between two echoes let a stale order leave](se3-drift-between-echoes.md)
 - [SE4: `site-gone` could not free a small witness after a new term](se4-tail-larger-than-the-witness.md)
 - [SE5: the choice passed to a site that could never lead](se5-stale-tail-hid-a-gap.md)
+- [SE6: a chosen site that kept lapsing stopped all trading](se6-a-chosen-site-that-keeps-lapsing.md)
+- [SE7: a witness that started on a disk of no size stopped](se7-a-witness-on-a-disk-of-no-size.md)
+- [Seeds 200001 to 240047](seeds-from-200001.md)
 - [A slow log disk, and a witness that lost touch](slow-disk-and-lost-touch.md)
 - [A slow disk filled the witness, and `site-gone` did not last](slow-site-fills-the-witness.md)
 - [`snapshot` failed with both log nodes down](snapshot-without-the-log.md)
@@ -276,6 +303,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [ST12: a flipped bit in a data set suspended its readers](st12-flipped-data-set.md)
 - [ST13: a data set that did not fit blocked all later ones](st13-data-set-blocks-others.md)
 - [T2: a desk showed strategies as waiting while they traded](t2-waiting-while-trading.md)
+- [T3, NX4: the status believed a log node that was cut off](t3-a-cut-off-log-nodes-view.md)
 - [TS1: scripts held only on their own seeds](ts1-scripts-on-other-seeds.md)
 - [TS2, TS3: the random seeds asked too little](ts2-ts3-harder-seeds.md)
 - [TS3: memory never failed in the random seeds](ts3-memory-in-the-seeds.md)
