@@ -8,4 +8,6 @@ Found by the tester of the core. North's log node and the witness both stopped w
 
 **Test.** `BadDiskTest.memberWhoseScratchSpaceFailsOutlivesAPeersRecoveryAndGivesUpItsCounter`.
 
+**Rerun.** The tester's script exits with 0 on real processes, in one run.
+
 **Cost.** None.

@@ -10,4 +10,6 @@ It then restarted, and South's worker lost its disk. No replica loaded again.
 **Test.** The two `LoneStateScriptsTest.stateOutlastsOneLostDiskThough…` hang the standby's disk and the emitter's. Without the fix, each lost all four strategies on three seeds of three.
 A disk that only refused writes lost nothing in the simulator, with or without the fix.
 
+**Rerun.** The tester's script exits with 0 on real processes, in one run with a hung disk.
+
 **Cost.** As in ST4, for a sick twin too. When room is short, a twin whose snapshots end over 1 s after the other's causes a copy that is soon deleted.

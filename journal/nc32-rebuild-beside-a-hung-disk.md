@@ -8,4 +8,6 @@ Found by the tester of the core.
 
 **Test.** `ProbeDiskTest` covers the worker's side. The command's refusal has no JUnit test.
 
+**Rerun.** The tester's script exits with 0 on real processes, in one run.
+
 **Cost.** One more message in wire version 3. The refusal comes after the command's timeout.

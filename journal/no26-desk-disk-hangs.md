@@ -12,4 +12,6 @@ The watchdog later learned to double its patience with a slow archive, which let
 
 **Test.** `ActionLogTest.anActionIsLeftToTheOtherDeskWhenTheDiskHangs`, and `WatchedDiskTest.aStrictWatchdogGivesUp…`.
 
+**Rerun.** The tester's script exits with 0 on real processes, in one run with syncs of 6 s.
+
 **Cost.** An action that meets a disk which is slower than that must be repeated.
