@@ -11,4 +11,4 @@ with 2, which says that nothing has changed.
 
 On real processes, the tester's script now passes.
 
-**Cost.** None.
+**Cost.** A halt is not sent again either. With one desk in reach and no key, a broken connection makes it exit with 1, and it must be given again.

@@ -17,4 +17,6 @@ follower's view is passed over while it is cut from a leader that answers.
 **NX4.** The tester of this fix found `waiting` for 0.1 s after a split healed, in 3 of 9 heals. The follower was in touch again, but had no fresh word of the workers.
 Now the more advanced view gives what the log holds, and the leader says who can send. `HealthTest.aFollowerThatIsAheadSpeaksForTheLogAndTheLeaderForWhoCanSend` shows it.
 
+Six heals were then right on real processes, but **the tester's script still fails**: in 1 of 3 cuts between the sites, one answer showed `waiting` 1.2 s after the cut began. The cause is not established, and there is no test for it.
+
 **Cost.** At an isolated site, commands that need a leader are refused a second sooner.
