@@ -325,9 +325,9 @@ public final class StrategyClient {
   private void requireReplica(Site site) throws IOException {
     String endpoint = Names.endpoint(Names.worker(site, worker), lane);
     try {
-      requireLog(site);
       booksAt(endpoint);
       operator.insist(List.of(endpoint), new AdminMessage.ProbeDisk(), timeout, Duration.ZERO);
+      requireLog(site);
     } catch (IOException e) {
       throw new IOException(
           "nothing was done, since a rebuild would stop trading until the replica at "
