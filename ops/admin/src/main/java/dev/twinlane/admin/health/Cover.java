@@ -318,8 +318,7 @@ public record Cover(Topology topology, String node, Survey survey) {
 
   private void checkLeader(Site site, int lane, List<String> obstacles) {
     String endpoint = topology.logNodes().endpoint(site, lane);
-    LaneStatus view = survey.lanes().get(endpoint);
-    if (view == null || !view.member().role().equals("leader")) {
+    if (survey.leader(lane).filter(leader -> leader.getKey().equals(endpoint)).isEmpty()) {
       obstacles.add(endpoint + " does not lead yet");
     }
   }
