@@ -243,7 +243,9 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NW5: a pattern or a prime could part the twins](nw5-pattern-overflows-the-stack.md)
 - [NW6 to NW8, NK31, NK33: ways in which a command misjudged a change](nw6-misjudged-changes.md)
 - [NW9: changes and moves could overfill a worker's heap together](nw9-heap-of-changes-and-moves.md)
-- [NW10: a cancel after a failed upgrade is exported with the failed jar (open)](nw10-cancel-under-a-failed-jar.md)
+- [NW10: a cancel after a failed upgrade was exported with the failed jar](nw10-cancel-under-a-failed-jar.md)
+- [AR14: `orders --recent` and `cancelled` missed late outcomes](ar14-recent-outcomes.md)
+- [AR15: an operator's cancels were exported with the cause `timer`](ar15-cancels-blamed-on-a-timer.md)
 - [NY2: `rebuild` suspended a strategy while a log node was down](ny2-rebuild-beside-a-dead-log-node.md)
 - [NZ3: an ordinary power faulted a strategy](nz3-a-rounded-power.md)
 - [NZ4: a move to an empty worker was refused (open)](nz4-an-old-measure-of-the-heap.md)

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which code is in force, and which a rollback returns to, when changes repeat or fail. */
 @Timeout(300)
@@ -170,7 +169,6 @@ class RollbackTest {
   }
 
   @Test
-  @ExpectedToFail("NW10: the log does not say that a change failed, so the trail takes it as made")
   void aCancelAfterAFailedUpgradeIsExportedWithTheJarInForce() throws Exception {
     String resting =
         """
@@ -183,16 +181,37 @@ class RollbackTest {
         """;
     String failing = run("fleet").replaceFirst("(?s).*sha256:(\\w+).*", "$1");
     run("upgrade one --class Resting" + cluster.jar("resting", "Resting", resting));
+    String inForce = run("fleet").replaceFirst("(?s).*sha256:(\\w+).*", "$1");
     cluster.await("show one", " 1 open");
-    logUnrehearsed(
-        Entry.Change.Action.UPGRADE,
-        draft -> {
-          draft.jarHash = failing;
-          draft.className = "First$Failing";
-        });
+    for (int i = 0; i < 2; i++) {
+      logUnrehearsed(
+          Entry.Change.Action.UPGRADE,
+          draft -> {
+            draft.jarHash = failing;
+            draft.className = "First$Failing";
+          });
+    }
     run("pause one --cancel-orders");
     cluster.await("export orders", ",cancel,");
     assertThat(run("export orders")).doesNotContain(failing.substring(0, 8));
+    String cancel = lastCancel();
+    assertThat(cancel).contains(",command,", ",1," + inForce);
+    assertThat(run("explain " + cancel.substring(0, cancel.indexOf(','))))
+        .contains("Resting")
+        .doesNotContain("Failing");
+
+    run("resume one");
+    cluster.await("show one", " 1 open");
+    run("pause one --cancel-orders");
+    assertThat(lastCancel()).contains(",6," + inForce);
+  }
+
+  private String lastCancel() {
+    return run("export orders")
+        .lines()
+        .filter(row -> row.contains(",cancel,"))
+        .reduce((a, b) -> b)
+        .orElseThrow();
   }
 
   /** Stands for a change whose dry run passed, on a state that has moved on since. */

@@ -122,7 +122,7 @@ public final class CancelledRoutes {
     // No intent is cancelled before its cause, but log time may trail a tick's by a moment.
     long toNs = latestNs(pending) + FIRST_SPAN_NS;
     return audit.select(
-        new Filter(List.of(Report.Type.CANCELLED_UNSENT), List.of(), fromNs, toNs, 0), true);
+        new Filter(List.of(Report.Type.CANCELLED_UNSENT), List.of(), fromNs, toNs, 0, false), true);
   }
 
   private static long latestNs(Map<String, Mishaps> pending) {

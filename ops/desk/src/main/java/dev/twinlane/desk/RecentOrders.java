@@ -27,7 +27,7 @@ record RecentOrders(Desk desk) {
     Filter filter =
         Filter.parse(
             "orders", request.text("strategy"), request.text("outcome"), "", from.toString(), "");
-    Selection selection = desk.audit().select(filter, true);
+    Selection selection = desk.audit().select(filter.onOutcomes(), true);
     OrderRows rows = new OrderRows(selection, limit);
     selection.read(rows::add);
     String since = TextTable.time(from.toEpochMilli());

@@ -44,7 +44,7 @@ final class LaneEvents {
       runner.cursor().causedBy(Order.Cause.TIMER, clockNs);
     }
     if (hasChores) {
-      doChores();
+      doChores(clockNs);
     }
     Timers timers = ledger.timers;
     for (long due = timers.due(clockNs); due != 0; due &= timers.due(clockNs)) {
@@ -100,10 +100,15 @@ final class LaneEvents {
     hasChores = true;
   }
 
-  private void doChores() {
+  /** They wait for a clock entry, but no timer asks for them. */
+  private void doChores(long clockNs) {
+    if (fields.followsRules(2)) {
+      runner.cursor().causedBy(Order.Cause.COMMAND, clockNs);
+    }
     tellSession();
     hasChores = desk.cancelBelow(fields.get(Field.CANCEL_BELOW_ID));
     runner.announceIntents();
+    runner.cursor().causedBy(Order.Cause.TIMER, clockNs);
   }
 
   private void session(Entry.Session session) {

@@ -58,7 +58,9 @@ public final class ReplicaFields {
      */
     RESTORED_OPEN_NS,
     /** Until the feed reaches this time, a want of rate is due to a backlog, and no breach. */
-    RATE_EXCUSED_NS
+    RATE_EXCUSED_NS,
+    /** From version 2 of the rules, how many changes have failed since the one in force. */
+    FAILED_CHANGES
   }
 
   static final int LAYOUT = 4;

@@ -6,6 +6,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Order;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -202,6 +203,7 @@ final class Revision {
       Replica.Rehearsal unused = discard();
       old.runner().standAt(position);
       old.runner().fault(step, bug.get());
+      countFailure(old.ledger().fields);
       // Log nodes go by the failed change, and send no more ticks of the symbols that it drops.
       old.ledger().forgetQuotesMissedUnder(new SubscribedSymbols(next));
       if (action == Entry.Change.Action.RESUME && old.ledger().fields.followsRules(2)) {
@@ -216,6 +218,7 @@ final class Revision {
     made.log().continueFrom(old.log());
     DeploymentRecord.write(ledger.memory, next);
     ledger.fields.set(ReplicaFields.Field.STARTED, 1);
+    ledger.fields.set(ReplicaFields.Field.FAILED_CHANGES, 0);
     boolean resumes = action == Entry.Change.Action.RESUME;
     // An upgrade may keep the jar, and mend a parameter or a limit.
     boolean mends =
@@ -237,6 +240,13 @@ final class Revision {
       made.runner().cancelOrders();
     }
     return made;
+  }
+
+  private static void countFailure(ReplicaFields fields) {
+    long failed = fields.get(ReplicaFields.Field.FAILED_CHANGES);
+    if (fields.followsRules(2) && failed < Order.MANY_FAILED_CHANGES) {
+      fields.set(ReplicaFields.Field.FAILED_CHANGES, failed + 1);
+    }
   }
 
   private boolean sharesMemory() {

@@ -151,8 +151,7 @@ public final class StoredTrail implements Trail {
     }
     int[] strategies = query.strategies();
     if ((query.types() & Query.bit(report.type)) != 0
-        && TrailFile.timeOf(report) >= query.fromNs()
-        && TrailFile.timeOf(report) < query.toNs()
+        && query.isInTime(report)
         && (strategies.length == 0
             || Arrays.binarySearch(strategies, report.order.strategy) >= 0)) {
       gathered.putLong(length, report.timeNs);

@@ -3,6 +3,8 @@ package dev.twinlane.trail;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -83,10 +85,19 @@ public final class StrategyHistory {
     }
   }
 
-  /** Returns the version that decided at a position. A change holds from its own entry on. */
+  /** Returns the last version that was logged up to a position, which may have failed. */
   public @Nullable Version versionAt(long position) {
     Map.Entry<Long, Version> found = versions.floorEntry(position);
     return found == null ? null : found.getValue();
+  }
+
+  /** Returns the version that was in force when an intent was made, or null if that is unknown. */
+  public @Nullable Version versionOf(Order intent) {
+    Version version = versionAt(OrderIds.position(intent.id));
+    for (int i = 0; i < intent.failedChanges && version != null; i++) {
+      version = versionAt(version.position() - 1);
+    }
+    return intent.failedChanges == Order.MANY_FAILED_CHANGES ? null : version;
   }
 
   /** Returns its name, which never changes, or its number if no version is known. */

@@ -71,14 +71,21 @@ public interface Trail {
    * @param fromNs the earliest time of a fill, or of any other report's cause
    * @param toNs the time after the latest
    * @param types the {@link #bit} of each type of report wanted, or 0 for the other entries
+   * @param byOwnTime whether every report goes by its own time, as a fill does
    */
-  record Query(long position, int[] strategies, long fromNs, long toNs, int types) {
+  record Query(
+      long position, int[] strategies, long fromNs, long toNs, int types, boolean byOwnTime) {
     public static int bit(Report.Type type) {
       return 1 << type.ordinal();
     }
 
     public Query at(long next) {
-      return new Query(next, strategies, fromNs, toNs, types);
+      return new Query(next, strategies, fromNs, toNs, types, byOwnTime);
+    }
+
+    boolean isInTime(Report report) {
+      long timeNs = byOwnTime ? report.timeNs : TrailFile.timeOf(report);
+      return fromNs <= timeNs && timeNs < toNs;
     }
   }
 

@@ -110,7 +110,9 @@ final class TrailFile implements Closeable {
     return header.getLong(END_TIME_AT);
   }
 
-  /** Returns whether a report may be {@linkplain #timeOf filed} in the range, less its end. */
+  /**
+   * Returns whether a report may be {@linkplain #timeOf filed} or made in a range, less its end.
+   */
   boolean mayHold(long fromNs, long toNs) {
     return header.getLong(LATEST_AT) >= fromNs && header.getLong(EARLIEST_AT) < toNs;
   }

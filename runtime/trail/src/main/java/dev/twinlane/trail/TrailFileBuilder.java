@@ -195,7 +195,7 @@ final class TrailFileBuilder {
     }
     lowestRoot = Math.min(lowestRoot, Math.min(lowestIntent, causeOf(report.order.rootId)));
     earliestNs = Math.min(earliestNs, TrailFile.timeOf(report));
-    latestNs = Math.max(latestNs, TrailFile.timeOf(report));
+    latestNs = Math.max(latestNs, Math.max(report.timeNs, TrailFile.timeOf(report)));
   }
 
   private static long causeOf(long id) {

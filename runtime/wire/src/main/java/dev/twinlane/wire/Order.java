@@ -12,6 +12,9 @@ public final class Order {
   /** The {@link #maxAgeNs} of an intent that lasts until its trading day ends. */
   public static final long NEVER_EXPIRES = Long.MAX_VALUE;
 
+  /** The {@link #failedChanges} that stands for any greater number too. */
+  public static final int MANY_FAILED_CHANGES = 63;
+
   /** What is asked of the venue. */
   public enum Kind {
     NEW,
@@ -32,6 +35,7 @@ public final class Order {
 
   private static final int LINKED = 1;
   private static final int IMMEDIATE = 2;
+  private static final int FAILED_CHANGES_SHIFT = 2;
   private static final Kind[] KINDS = Kind.values();
   private static final Cause[] CAUSES = Cause.values();
   private static final Side[] SIDES = Side.values();
@@ -62,6 +66,12 @@ public final class Order {
   /** Whether what does not fill at once is cancelled. A market order is this with a price of 0. */
   public boolean immediate;
 
+  /**
+   * How many of the strategy's last changes before it had failed, which the log does not show. The
+   * deployment before those was in force. Only the runtime's own cancels are made in that state.
+   */
+  public int failedChanges;
+
   /** Returns whether an intent that would arrive at this age is cancelled instead. */
   public static boolean tooOldToSend(long ageNs, long maxAgeNs) {
     return ageNs + Math.min(AGE_MARGIN_NS, maxAgeNs / 10) > maxAgeNs;
@@ -83,7 +93,8 @@ public final class Order {
     buffer.putByte(offset + 56, (byte) kind.ordinal());
     buffer.putByte(offset + 57, (byte) side.ordinal());
     buffer.putByte(offset + 58, (byte) cause.ordinal());
-    buffer.putByte(offset + 59, (byte) ((linked ? LINKED : 0) | (immediate ? IMMEDIATE : 0)));
+    int flags = (linked ? LINKED : 0) | (immediate ? IMMEDIATE : 0);
+    buffer.putByte(offset + 59, (byte) (flags | failedChanges << FAILED_CHANGES_SHIFT));
   }
 
   public void read(DirectBuffer buffer, int offset) {
@@ -100,6 +111,7 @@ public final class Order {
     cause = choice(CAUSES, buffer, offset + 58);
     linked = (buffer.getByte(offset + 59) & LINKED) != 0;
     immediate = (buffer.getByte(offset + 59) & IMMEDIATE) != 0;
+    failedChanges = (buffer.getByte(offset + 59) & 0xff) >> FAILED_CHANGES_SHIFT;
   }
 
   public void copyFrom(Order other) {
@@ -116,6 +128,7 @@ public final class Order {
     cause = other.cause;
     linked = other.linked;
     immediate = other.immediate;
+    failedChanges = other.failedChanges;
   }
 
   /** Returns whether both ask the same of the venue. */

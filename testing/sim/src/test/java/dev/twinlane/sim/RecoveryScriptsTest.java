@@ -272,7 +272,7 @@ class RecoveryScriptsTest {
 
   static List<Order> reports(Trail trail, Report.Type type) throws IOException {
     List<Order> found = new ArrayList<>();
-    var query = new Trail.Query(1, new int[0], 0, Long.MAX_VALUE, Trail.Query.bit(type));
+    var query = new Trail.Query(1, new int[0], 0, Long.MAX_VALUE, Trail.Query.bit(type), false);
     while (query.position() != Trail.END) {
       Trail.Step step =
           trail.read(

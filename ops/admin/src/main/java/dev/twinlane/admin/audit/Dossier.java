@@ -6,6 +6,7 @@ import dev.twinlane.trail.Trail;
 import dev.twinlane.trail.Trail.Kept;
 import dev.twinlane.trail.Trail.Span;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import java.io.IOException;
@@ -24,7 +25,7 @@ final class Dossier {
   record Logged(long position, Report report) {}
 
   final StrategyHistory register = new StrategyHistory();
-  final SettingsInForce settings = new SettingsInForce();
+  SettingsInForce settings = new SettingsInForce();
   final DayIndex almanac = new DayIndex();
   final Set<String> silentSites = new TreeSet<>();
   private final Set<Logged> reports =
@@ -44,10 +45,12 @@ final class Dossier {
       dossier.overtaken |= facts.overtaken();
       dossier.settings.add(facts);
     }
+    List<Trail> heard = List.copyOf(answers.given().keySet());
+    dossier.passFailedChanges(heard, order);
     long root =
         dossier.reports.stream().mapToLong(at -> at.report.order.rootId).min().orElse(order.id());
     if (root != order.id()) {
-      dossier.ask(List.copyOf(answers.given().keySet()), order, root);
+      dossier.ask(heard, order, root);
     }
     return dossier;
   }
@@ -82,6 +85,27 @@ final class Dossier {
       reached = Math.max(reached, span.last());
     }
     return gaps;
+  }
+
+  /** Goes back over the versions that the intent says had failed. */
+  private void passFailedChanges(List<Trail> trails, OrderIds.Parts order) throws IOException {
+    int failed =
+        reports.stream()
+            .filter(at -> at.report.order.id == order.id())
+            .mapToInt(at -> at.report.order.failedChanges)
+            .max()
+            .orElse(0);
+    for (int i = 0; i < failed && settings.position() > 0; i++) {
+      long before = OrderIds.of(settings.position() - 1, 0);
+      settings = new SettingsInForce();
+      if (failed < Order.MANY_FAILED_CHANGES) {
+        Answers.gatherCurrent(
+                trails, trail -> trail.about(order.strategy(), before), Dossier::endOf)
+            .given()
+            .values()
+            .forEach(settings::add);
+      }
+    }
   }
 
   private Answers<Trail.Facts> ask(List<Trail> trails, OrderIds.Parts order, long id)

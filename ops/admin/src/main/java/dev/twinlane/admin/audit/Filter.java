@@ -19,9 +19,15 @@ import java.util.stream.Stream;
  * @param fromNs the earliest time of a fill, or of an intent's cause
  * @param toNs the time after the latest
  * @param tradingDay a day's number, or 0 for all
+ * @param byOwnTime whether the times are those of outcomes, and not of their causes
  */
 public record Filter(
-    List<Report.Type> types, List<String> strategies, long fromNs, long toNs, int tradingDay) {
+    List<Report.Type> types,
+    List<String> strategies,
+    long fromNs,
+    long toNs,
+    int tradingDay,
+    boolean byOwnTime) {
   private static final List<Report.Type> OUTCOMES =
       Arrays.stream(Report.Type.values()).filter(Report.Type::isOutcome).toList();
 
@@ -49,7 +55,12 @@ public record Filter(
         strategies.isEmpty()
             ? List.of()
             : Stream.of(strategies.split(",", -1)).map(String::strip).toList();
-    return new Filter(types(what, outcome), names, fromNs, toNs, tradingDay);
+    return new Filter(types(what, outcome), names, fromNs, toNs, tradingDay, false);
+  }
+
+  /** Returns it with its times applied to outcomes, which can come hours after their causes. */
+  public Filter onOutcomes() {
+    return new Filter(types, strategies, fromNs, toNs, tradingDay, true);
   }
 
   boolean isFills() {

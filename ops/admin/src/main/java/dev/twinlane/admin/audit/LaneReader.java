@@ -18,7 +18,7 @@ import java.util.TreeMap;
 
 /** Goes through one lane's trail, taking each part from whichever site has it. */
 final class LaneReader {
-  private static final Trail.Query REGISTERS = new Trail.Query(1, new int[0], 0, 0, 0);
+  private static final Trail.Query REGISTERS = new Trail.Query(1, new int[0], 0, 0, 0, false);
 
   final int lane;
   final DayIndex almanac = new DayIndex();

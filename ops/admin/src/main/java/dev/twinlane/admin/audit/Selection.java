@@ -147,7 +147,7 @@ public final class Selection {
       long toNs =
           Math.min(filter.toNs(), day == 0 ? Long.MAX_VALUE : lane.almanac.openAfterNs(day));
       lane.read(
-          new Trail.Query(1, strategies, fromNs, toNs, types),
+          new Trail.Query(1, strategies, fromNs, toNs, types, filter.byOwnTime()),
           (timeNs, buffer, record) -> {
             long position = Records.position(buffer, record);
             report.read(buffer, Records.body(record), Records.bodyLength(buffer, record));
@@ -199,7 +199,7 @@ public final class Selection {
   private @Nullable Object[] order(LaneReader lane, StrategyHistory register, Report report) {
     Order order = report.order;
     StrategyHistory.Grant grant = register.grant(report.epoch);
-    StrategyHistory.Version version = register.versionAt(OrderIds.position(order.id));
+    StrategyHistory.Version version = register.versionOf(order);
     return new @Nullable Object[] {
       OrderIds.text(clusterId, lane.lane, order.strategy, order.id),
       register.name(order.strategy),

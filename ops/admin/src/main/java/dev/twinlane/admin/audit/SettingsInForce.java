@@ -44,6 +44,11 @@ final class SettingsInForce {
     return accounts.isEmpty() ? null : accounts.get(0).deployment;
   }
 
+  /** Returns where the {@link #deployment} stands in the log, or 0. */
+  long position() {
+    return accounts.isEmpty() ? 0 : accounts.get(0).position;
+  }
+
   /** Returns the earliest version since which no site has seen a setting differ. */
   Since since(String setting) {
     Object value = accounts.get(0).settings.get(setting);

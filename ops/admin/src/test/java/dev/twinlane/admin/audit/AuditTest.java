@@ -155,6 +155,19 @@ class AuditTest extends AuditFixture {
   }
 
   @Test
+  void recentOutcomesIncludeThoseOfOldCauses() throws IOException {
+    trade(3);
+    Order late = order(lane.ticks(1), 0);
+    lane.timeNs += DAY_NS;
+    log(ACCEPTED, late, 100);
+    lane.settle();
+
+    Filter since = Filter.parse("orders", "", "", "", "2031-03-14T12:00Z", "");
+    assertThat(ids(since, archive)).isEmpty();
+    assertThat(ids(since.onOutcomes(), archive)).containsExactly(id(late).text());
+  }
+
+  @Test
   void anExportKeepsNamesAsTextAndObeysItsFilters() throws IOException {
     lane.add(new Entry.Session(Sequences.first(1), lane.timeNs, true));
     List<String> before = trade(600);

@@ -21,6 +21,7 @@ public final class Intents implements Outbox {
   private static final int CAUSE_SHIFT = 48;
   private static final long LINKED = 1L << 56;
   private static final long IMMEDIATE = 1L << 57;
+  private static final int FAILED_CHANGES_SHIFT = 58;
 
   private static final Order.Kind[] KINDS = Order.Kind.values();
   private static final Order.Cause[] CAUSES = Order.Cause.values();
@@ -81,6 +82,7 @@ public final class Intents implements Outbox {
             | (long) order.kind.ordinal() << KIND_SHIFT
             | (long) order.side.ordinal() << SIDE_SHIFT
             | (long) order.cause.ordinal() << CAUSE_SHIFT
+            | (long) order.failedChanges << FAILED_CHANGES_SHIFT
             | (order.linked ? LINKED : 0)
             | (order.immediate ? IMMEDIATE : 0));
     fields.set(ReplicaFields.Field.LAST_SAVED_ID, order.id);
@@ -106,6 +108,7 @@ public final class Intents implements Outbox {
     into.cause = CAUSES[(byte) (codes >>> CAUSE_SHIFT)];
     into.linked = (codes & LINKED) != 0;
     into.immediate = (codes & IMMEDIATE) != 0;
+    into.failedChanges = (int) (codes >>> FAILED_CHANGES_SHIFT);
   }
 
   /** Removes a row. The rows behind it move down by one. */

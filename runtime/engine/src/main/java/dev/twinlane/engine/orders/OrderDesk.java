@@ -228,6 +228,8 @@ public final class OrderDesk implements Ticket, Receipt {
     intent.side = side;
     intent.linked = false;
     intent.immediate = false;
+    intent.failedChanges =
+        kind == Order.Kind.CANCEL ? (int) ledger.fields.get(ReplicaFields.Field.FAILED_CHANGES) : 0;
   }
 
   private void save(long quantity, long price, boolean neverExpires) {
