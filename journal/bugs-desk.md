@@ -24,7 +24,7 @@ reason: they asked whether the *nodes* did the right thing, and hardly ever whet
 | **Refuse, with NOT HALTED** | The late copy changes nothing, and a script with a fixed key learns at once. |
 
 A log node that is cut off may have read a halt and not its lifting. So "logged" counts as it stands only when the lane's leader has answered too.
-Otherwise the client gives the halt once more, under a new id.
+Otherwise the client gives the halt once more, under a new id, unless [its key is known to be new](se8-one-halt-with-two-ids.md).
 
 ## A closed market
 

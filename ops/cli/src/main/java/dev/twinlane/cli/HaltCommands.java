@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -61,12 +60,9 @@ final class HaltCommands {
     @Override
     protected int run(ApiClients api) throws IOException {
       HaltRoutes.Halt halt =
-          new HaltRoutes.Halt(
-              scope.strategy(),
-              cancelOrders,
-              PendingHalts.fitReason(reason),
-              UUID.randomUUID().toString(),
-              timeoutSeconds);
+          HaltRoutes.Halt.once(
+              scope.strategy(), cancelOrders, PendingHalts.fitReason(reason), timeoutSeconds);
+
       return print(HaltRoutes.reply(new HaltCall(halt, patience()).send(api), cancelOrders));
     }
   }

@@ -30,7 +30,7 @@ final class Preload {
   private static void json() {
     try {
       Json.prepare(ClusterConfig.class);
-      Json.compact(new HaltRoutes.Halt("", false, "", "", 0));
+      Json.compact(new HaltRoutes.Halt("", false, "", "", false, 0));
       Json.parse("{}".getBytes(StandardCharsets.UTF_8), HaltOutcome.class);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

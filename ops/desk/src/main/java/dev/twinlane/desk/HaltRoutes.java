@@ -20,9 +20,25 @@ import java.util.UUID;
  * The actions that stop strategies and let them trade again. A strategy is a name, or * for all.
  */
 public record HaltRoutes(Desk desk) {
-  /** Requests with the same {@code key} count as one halt. Without one, each is new. */
+  /**
+   * Requests with the same {@code key} count as one halt. Without one, each is new.
+   *
+   * @param newKey whether the key was drawn for this halt, and so cannot name a lifted one
+   */
   public record Halt(
-      String strategy, boolean cancelOrders, String reason, String key, int timeoutSeconds) {}
+      String strategy,
+      boolean cancelOrders,
+      String reason,
+      String key,
+      boolean newKey,
+      int timeoutSeconds) {
+    /** Returns a new halt, of which copies may take several ways. */
+    public static Halt once(
+        String strategy, boolean cancelOrders, String reason, int timeoutSeconds) {
+      return new Halt(
+          strategy, cancelOrders, reason, UUID.randomUUID().toString(), true, timeoutSeconds);
+    }
+  }
 
   /**
    * {@code seen} has each lane's position when the user looked, and a later halt is left standing.
@@ -70,7 +86,7 @@ public record HaltRoutes(Desk desk) {
     Entry.Halt order =
         new Entry.Halt(
             id.getLeastSignificantBits(), strategy, body.cancelOrders, user, body.reason);
-    return reply(desk.operator().halt(order, timeout), body.cancelOrders);
+    return reply(desk.operator().halt(order, body.newKey, timeout), body.cancelOrders);
   }
 
   private Reply lift(Lift body, String user, Sight sight) throws IOException {

@@ -35,6 +35,7 @@ final class Halting {
 
   private final Calls calls;
   private final ClusterConfig config;
+  private final boolean newId;
   private final Map<String, Calls.Call> asked = new LinkedHashMap<>();
   private final Map<String, Latched> answers = new TreeMap<>();
 
@@ -47,8 +48,9 @@ final class Halting {
   /** Whether the log cannot have held it before, so that any lifting of it came afterwards. */
   private boolean fresh;
 
-  Halting(Calls calls, ClusterConfig config, Halt given, boolean fresh) {
-    this.fresh = fresh;
+  Halting(Calls calls, ClusterConfig config, Halt given, boolean newId) {
+    this.newId = newId;
+    fresh = newId;
     this.calls = calls;
     this.config = config;
     halt = given.as(given.id(), PendingHalts.fitReason(given.reason()));
@@ -60,12 +62,14 @@ final class Halting {
     start(endpoints(inReach), timeout);
     collect(LEAST_WAIT, () -> lanes().stream().allMatch(this::led));
     long endNs = Math.max(startNs + timeout.toNanos(), System.nanoTime() + LEAST_WAIT.toNanos());
-    boolean renewed = false;
+    // A second ID would part this copy from the others, so a halt that is known to be new gets
+    // none.
+    boolean renewable = !newId;
     do {
       collect(Duration.ZERO, () -> true);
-      if (!renewed && mayBeOldNews()) {
+      if (renewable && mayBeOldNews()) {
         // A log node that is cut off may have read this halt, and not its lifting. A new one binds.
-        renewed = true;
+        renewable = false;
         fresh = true;
         halt = halt.as(UUID.randomUUID().getLeastSignificantBits(), halt.reason());
         answers.clear();

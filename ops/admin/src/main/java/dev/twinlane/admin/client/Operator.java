@@ -242,12 +242,16 @@ public final class Operator implements AutoCloseable {
       throws IOException {
     long id = UUID.randomUUID().getLeastSignificantBits();
     Entry.Halt order = new Entry.Halt(id, strategy, cancelOrders, who, why);
-    return new Halting(calls, config(), order, true).run(node -> true, timeout);
+    return halt(order, true, timeout);
   }
 
-  /** Likewise. Copies of one order that take several ways count as one halt. */
-  public HaltOutcome halt(Entry.Halt order, Duration timeout) throws IOException {
-    return haltAt(node -> true, order, timeout);
+  /**
+   * Likewise. Copies of one order that take several ways count as one halt.
+   *
+   * @param newId whether its ID was drawn for these copies, and so names no earlier halt
+   */
+  public HaltOutcome halt(Entry.Halt order, boolean newId, Duration timeout) throws IOException {
+    return new Halting(calls, config(), order, newId).run(node -> true, timeout);
   }
 
   /** Likewise, as if only some nodes were in reach. */

@@ -38,7 +38,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import org.agrona.IoUtil;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -305,12 +304,8 @@ public final class RestoreCommand extends RolloutCommand {
 
   private void haltAll(ApiClients desks) throws IOException {
     HaltRoutes.Halt halt =
-        new HaltRoutes.Halt(
-            Entry.Halt.ALL,
-            false,
-            "restored from a backup",
-            UUID.randomUUID().toString(),
-            timeoutSeconds);
+        HaltRoutes.Halt.once(Entry.Halt.ALL, false, "restored from a backup", timeoutSeconds);
+
     if (print(HaltRoutes.reply(new HaltCall(halt, patience()).send(desks), false)) != 0) {
       throw new IOException("nothing was restored, since the halt is not certain");
     }
