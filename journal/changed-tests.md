@@ -311,13 +311,16 @@ Seeds 202050 and 211808 flipped bits in the exchange's journal within a second o
 which the fault model excludes, so the simulator now harms the exchange's data only while it has two.
 
 Seed 226272 planted a divergence after both log nodes' disks and an archive had been wiped in turn, when the status said that no trusted start was left. The strategy stayed suspended, as it must.
-Once an archive has been wiped, nothing is now planted while every log node that answers says so. That still takes the product's word, and one log node's is enough.
+Once an archive has been wiped, nothing is now planted while both log nodes say so.
 
 In seed 218762 a strategy was deployed into a split whose chosen site had lacked memory for half a second. The choice passed on, and the sites traded one after the other. The check allows that only after a
 fault begins, and now counts this one from each load that it refuses, as it does a low disk.
 
 `UnacknowledgedOrdersTest` failed if its kill was 0.2 s late. The kill now follows the cut by three samples, not by a second, with 750 orders a second for 500. No assertion changed.
-A second model read these last changes, and they follow its stricter forms, except for the trusted start. Nor does the end of a run require that the journal has two copies again.
+A second model read these last changes, and asked for two stricter forms, which are in: the word of both log nodes, and two copies of the journal at the end of every seed and script.
+The copies are compared byte by byte, and `PlantedBreachesTest` plants a breach.
+
+That test's cut has since given way to [a loss that sets the kill no deadline](ts6-ts9-the-audit-in-ci.md). Half the strategies lose their last orders, not all, and as many are lost in all.
 
 **Open.** `HELP_BOTH_ON_RETURN` drops the witness's whole provisional choice. With only `Comeback` switched off, `WitnessReturnsTest` still passes, as did over 400 other runs of a witness's return. So no test shows that SE1's fix is needed.
 

@@ -8,6 +8,7 @@ import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Operators' commands at bad times, and a replica that goes wrong. */
 final class OperatorFaults {
@@ -123,17 +124,16 @@ final class OperatorFaults {
     return true;
   }
 
-  /** A wiped archive may have left nothing to rebuild it from, which the status then says. */
+  /** A wiped archive may have left nothing to rebuild it from. Both log nodes must say so. */
   private boolean hasNoTrustedStart(Deployment deployment) {
-    List<AdminMessage.LaneStatus> views =
-        stage.operator.survey().lanes().values().stream()
-            .filter(view -> view.member().lane() == deployment.lane())
-            .filter(view -> !view.strategies().isEmpty())
-            .toList();
     return stage.events.counts().containsKey("archive wiped")
-        && !views.isEmpty()
-        && views.stream()
-            .allMatch(view -> view.retention().unrestorable().contains(deployment.strategy()));
+        && Stream.of(Site.values()).allMatch(site -> cannotRestore(site, deployment));
+  }
+
+  private boolean cannotRestore(Site site, Deployment deployment) {
+    String member = Names.endpoint(Names.logNode(site), deployment.lane());
+    return stage.operator.statuses().get(member) instanceof AdminMessage.LaneStatus view
+        && view.retention().unrestorable().contains(deployment.strategy());
   }
 
   /** Nothing is kept for a site that is gone, so all its data counts as lost. */

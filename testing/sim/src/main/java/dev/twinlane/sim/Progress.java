@@ -1,10 +1,12 @@
 package dev.twinlane.sim;
 
 import dev.twinlane.exchange.ExchangeControl;
+import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.Emission;
+import dev.twinlane.sim.check.JournalCheck;
 import dev.twinlane.wire.Deployment;
 import java.util.Arrays;
 import java.util.Map;
@@ -42,6 +44,7 @@ final class Progress {
             stage.checks.orders()::unfinished,
             stage.checks.replicas()::diverged,
             this::strays,
+            this::journal,
             () -> inputs(exchange),
             () -> positions(exchange))
         .map(Supplier::get)
@@ -87,6 +90,14 @@ final class Progress {
       }
     }
     return "";
+  }
+
+  private String journal() {
+    if (stage.checks.journalHasOneCopy()) {
+      return "the exchange says that its journal has one copy";
+    }
+    FakeEndpoint<?> exchange = stage.cluster.endpoints(stage.world.node(Names.EXCHANGE)).get(0);
+    return JournalCheck.hasTwoCopies(exchange) ? "" : "the journal's two copies differ";
   }
 
   private String inputs(ExchangeControl.Status exchange) {

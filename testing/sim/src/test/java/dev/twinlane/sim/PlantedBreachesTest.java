@@ -69,6 +69,23 @@ class PlantedBreachesTest {
     assertThatThrownBy(() -> lane.readBack(script.world)).hasMessageContaining("no directory");
   }
 
+  @Test
+  void journalWhoseCopiesDifferIsCaught() {
+    script.runMs(1000);
+    FakeEndpoint<?> exchange = script.firstLane(Names.EXCHANGE);
+    exchange.archive().flipBit("exchange.mirror.0", 0, 0);
+
+    assertThatThrownBy(script::finish).hasMessageContaining("the journal's two copies differ");
+  }
+
+  @Test
+  void journalThatKeepsOneCopyIsCaught() {
+    script.node(Names.EXCHANGE).archive().setReadOnly(true);
+    script.runMs(1000);
+
+    assertThatThrownBy(script::finish).hasMessageContaining("its journal has one copy");
+  }
+
   /** The worker is said to have confirmed a halt that it never got. */
   @Test
   void harmToAnotherFileDoesNotExcuseALostHalt() {
