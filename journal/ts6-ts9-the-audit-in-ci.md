@@ -19,10 +19,26 @@ status throughout, and each answer must fit a moment within its stated age. `tes
 **Sleeps.** `DashboardTest` slept 1 s for the last reports, and now waits until no order rests, none is listed and no outbox holds one. `OperatingTest` slept 3 s
 before it cut North's power, and now waits until the audit has seen North for that long.
 
-**A late kill.** In `UnacknowledgedOrdersTest` North must die while it still sends into a cut link, which it does for about 1.2 s. The kill was due a second after the cut,
-so 0.2 s of lateness failed the test. It now follows the cut by three answered samples (`looks`), which also ensures the status that the test reads.
-That is about 0.6 s, and the orders come half as fast again, so that no fewer are lost on the way: 457 in one run, against 387. The assertions are the same. A stall of over half a second can still fail it.
-A version that also took the cut for the end of North's turn was withdrawn: it could pass with no emitting site dying.
+**A late kill.** In `UnacknowledgedOrdersTest` North must die with some orders lost on the way and others received but unanswered. A cut link gave it two deadlines:
+North stops sending into one after about 1.2 s, and the last order that got through is answered after 2 s. A kill that came half a second late missed one or the other.
+
+Now no link is cut. North's worker loses the orders of half its strategies, while the other half and its pings get through. That state lasts, so the kill has no deadline.
+It comes after six answered samples (`looks`), which also ensures the status that the test reads. The test, the load and the timeouts are unchanged.
+
+| Stopped with SIGSTOP, just after the loss begins | With the cut | Now, on 2 cores |
+|---|---|---|
+| Nothing | 457 orders lost | 478 orders lost |
+| The lab alone, for 1.1 s | Fails: North no longer emits | Passes |
+| Every process, for 1.1 s | Fails: no received order is unanswered | Passes, and also 0.8 s later |
+| The lab alone, or every process, for 3 s | Not run | Passes |
+
+Each is one run. A stall beyond the failure timeout of 1.2 s can still move the emitters before the kill, as in any cluster.
+
+| Tried | Why not |
+|---|---|
+| Take the cut for the end of North's turn | It could pass with no emitting site dying. |
+| Lose all orders, and let pings through | The second deadline stays. |
+| Delay the answers by 5 s | Every outbox filled, and on 2 cores the workers fell seconds behind. |
 
 No other test compares elapsed real time with an upper bound, but for time-outs, and none draws from an unseeded `Random`.
 The hazard tests still need a status sample, or a fill, within a second or so of their fault.

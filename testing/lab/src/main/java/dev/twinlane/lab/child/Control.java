@@ -21,13 +21,21 @@ public sealed interface Control {
           Control.class,
           1,
           List.of(
-              Ailments.class, Start.class, Troubles.class, TakeLateness.class, TakeTraffic.class));
+              Ailments.class,
+              Start.class,
+              Troubles.class,
+              TakeLateness.class,
+              TakeTraffic.class,
+              LoseOrders.class));
 
   /** Marks an event among the lines of a child's output. */
   String EVENT = "@lab ";
 
   /** A node's event: a thread is held between its lease check and its send. */
   String AT_SEND = "at-send";
+
+  /** A node's event: the first order has been lost since {@link LoseOrders}. */
+  String ORDER_LOST = "order-lost";
 
   /** A node's event: a write has failed for lack of space. */
   String DISK_FULL = "disk-full";
@@ -48,6 +56,12 @@ public sealed interface Control {
       implements Control {
     public static final Ailments NONE = new Ailments(100, 0, false, false, 0, false);
   }
+
+  /**
+   * No further order of an odd-numbered strategy reaches the exchange from this life. The others
+   * and the pings do, so some are lost and some are just received however late the node is killed.
+   */
+  record LoseOrders() implements Control {}
 
   /** Starts the shaper. Each message to the shaper is answered by one event. */
   record Start(ShaperPlan plan) implements Control {}

@@ -1,10 +1,12 @@
 package dev.twinlane.lab.child;
 
 import dev.twinlane.io.Agent;
+import dev.twinlane.wire.Submission;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.locks.LockSupport;
+import org.agrona.DirectBuffer;
 
 /** Holds a node's current {@link Control.Ailments}, and makes its threads suffer them. */
 final class Patient implements DiskHabits {
@@ -12,6 +14,8 @@ final class Patient implements DiskHabits {
   private static final long ANNOUNCE_EVERY_NS = 10_000_000;
 
   private volatile Control.Ailments ailments = (Control.Ailments) Control.next();
+  private volatile boolean losingOrders;
+  private volatile boolean lostOrder;
 
   private Patient() {}
 
@@ -22,13 +26,21 @@ final class Patient implements DiskHabits {
         new Thread(
             () -> {
               while (true) {
-                patient.ailments = (Control.Ailments) Control.next();
+                patient.obey(Control.next());
               }
             },
             "lab-control");
     listener.setDaemon(true);
     listener.start();
     return patient;
+  }
+
+  private void obey(Control control) {
+    if (control instanceof Control.LoseOrders) {
+      losingOrders = true;
+    } else {
+      ailments = (Control.Ailments) control;
+    }
   }
 
   long clockOffsetMs() {
@@ -55,6 +67,21 @@ final class Patient implements DiskHabits {
       Thread.onSpinWait();
     }
     return nextNs;
+  }
+
+  /** Returns whether an order that is being sent never arrives. */
+  boolean losesOrder(DirectBuffer buffer, int offset, int length) {
+    if (!losingOrders) {
+      return false;
+    }
+    Submission submission = new Submission();
+    submission.read(buffer, offset, length);
+    boolean loses = submission.order.strategy % 2 == 1;
+    if (loses && !lostOrder) {
+      lostOrder = true;
+      Control.event(Control.ORDER_LOST);
+    }
+    return loses;
   }
 
   /** Waits here for the lab to pause and continue the process, if it wants to. */

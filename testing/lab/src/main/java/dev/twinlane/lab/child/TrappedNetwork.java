@@ -9,7 +9,7 @@ import dev.twinlane.wire.VenueMessage;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 
-/** A network on which an emitter can be caught after its lease check and before its send. */
+/** A network on which an order can be held after its lease check, or lost. */
 record TrappedNetwork(Network real, Patient patient) implements Network {
   @Override
   public void listen(String service, Predicate<String> allowed, LinkHandler handler) {
@@ -35,7 +35,11 @@ record TrappedNetwork(Network real, Patient patient) implements Network {
 
     @Override
     public void send(DirectBuffer buffer, int offset, int length) {
-      boolean held = Codec.tag(buffer, offset) == Submission.TAG && patient.heldAtSend();
+      boolean order = Codec.tag(buffer, offset) == Submission.TAG;
+      if (order && patient.losesOrder(buffer, offset, length)) {
+        return;
+      }
+      boolean held = order && patient.heldAtSend();
       link.send(buffer, offset, length);
       if (held) {
         // The order must leave before the emitter can notice how much time has passed.

@@ -67,8 +67,7 @@ public final class Injector implements AutoCloseable {
       if (fault.action() != Action.PAUSE_AT_SEND) {
         spawn(fault, playing, () -> play(fault, number));
       } else {
-        hit(fault).stream()
-            .filter(machine -> Names.workerOf(machine.name()) > 0)
+        workers(fault)
             .forEach(w -> spawn(fault, playing, () -> pauseAtSend(fault.aimedAt(w.name()), w)));
       }
     }
@@ -110,7 +109,7 @@ public final class Injector implements AutoCloseable {
     }
     timeline.sleepUntil(fault.atNs());
     if (fault.looks() > 0) {
-      awaitLooks(fault, number);
+      loseLastOrders(fault);
     }
     boolean kills = fault.effect().kills();
     if (kills) {
@@ -139,10 +138,10 @@ public final class Injector implements AutoCloseable {
     }
   }
 
-  /** Follows the faults before it, however late they are, but not beyond the close. */
-  private void awaitLooks(PlannedFault fault, int earlier) throws InterruptedException {
-    while (happened.size() < earlier && timeline.nowNs() < scenario.durationNs()) {
-      TimeUnit.MILLISECONDS.sleep(1);
+  /** Waits until the target has been seen to send orders that never arrive, or until the close. */
+  private void loseLastOrders(PlannedFault fault) throws InterruptedException {
+    for (Machine worker : workers(fault)) {
+      worker.loseOrders(scenario.durationNs() - timeline.nowNs());
     }
     List<String> nodes = hit(fault).stream().map(Machine::name).toList();
     sightings.await(fault.looks(), nodes, timeline.nowNs(), scenario.durationNs());
@@ -246,6 +245,10 @@ public final class Injector implements AutoCloseable {
 
   private List<Machine> hit(PlannedFault fault) {
     return rig.machines().stream().filter(machine -> fault.effect().hits(machine.name())).toList();
+  }
+
+  private List<Machine> workers(PlannedFault fault) {
+    return hit(fault).stream().filter(machine -> Names.workerOf(machine.name()) > 0).toList();
   }
 
   private interface Step {

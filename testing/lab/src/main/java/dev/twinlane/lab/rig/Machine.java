@@ -27,6 +27,7 @@ public final class Machine {
   private final Consumer<String> onLost;
   private final List<Child> lives = new ArrayList<>();
   private final Semaphore heldAtSend = new Semaphore(0);
+  private final Semaphore lostOrder = new Semaphore(0);
   private State state = State.HEALTHY;
   private @Nullable Child running;
   private boolean retired;
@@ -80,6 +81,18 @@ public final class Machine {
     return heldAtSend.tryAcquire(timeoutNs, TimeUnit.NANOSECONDS);
   }
 
+  /** Has this life lose orders from now on, and waits until it has lost one. */
+  public void loseOrders(long timeoutNs) throws InterruptedException {
+    synchronized (this) {
+      if (running == null) {
+        return;
+      }
+      lostOrder.drainPermits();
+      running.send(new Control.LoseOrders());
+    }
+    var unused = lostOrder.tryAcquire(timeoutNs, TimeUnit.NANOSECONDS);
+  }
+
   /** Returns the process's number, or 0 while the node is down. */
   public synchronized long pid() {
     return running == null ? 0 : running.pid();
@@ -126,6 +139,8 @@ public final class Machine {
   private void onEvent(String event) {
     if (event.equals(Control.AT_SEND)) {
       heldAtSend.release();
+    } else if (event.equals(Control.ORDER_LOST)) {
+      lostOrder.release();
     } else if (event.equals(Control.DISK_FULL)) {
       hitFullDisk = true;
     }

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param forNs how long it lasts, or {@link Fault#NEVER}
  * @param amountNs an {@code add}, a clock jump's {@code by} or a rollback's {@code copy_at}
- * @param looks how often its target must be seen under the faults before it
+ * @param looks how often its target must be seen while its orders are lost, before it is killed
  */
 public record PlannedFault(
     long atNs,
