@@ -116,9 +116,9 @@ class ListingTest {
       assertThat(cluster.run("strategies early").out()).contains("is not at the market's price");
 
       cluster.run("subscribe late --drop S0").succeeded();
-      cluster.await("positions", "OLD PRICE: no holder gets the ticks of S0");
+      cluster.await("positions", "OLD PRICE: no holder has a current price of S0");
       assertThat(cluster.run("exposure").out())
-          .contains("INCOMPLETE: no holder gets the ticks of S0");
+          .contains("INCOMPLETE: no holder has a current price of S0");
     }
   }
 

@@ -33,8 +33,8 @@ final class Marks {
   }
 
   static String describeOld(Collection<String> symbols) {
-    return "no holder gets the ticks of "
+    return "no holder has a current price of "
         + String.join(", ", symbols)
-        + ", so the mark is from before it was dropped or its holder retired";
+        + ", so the mark is from before it was dropped, its holder retired or the feed lost ticks";
   }
 }

@@ -76,6 +76,9 @@ final class LaneEvents {
       session(session);
     } else if (entry instanceof Entry.FeedGap gap) {
       runner.cursor().causedBy(Order.Cause.COMMAND, runner.knownMarketNs());
+      if (gap.to() > gap.from()) {
+        ledger.noteFeedGap();
+      }
       runner.run(Callback.FEED_GAP, gap.to() - gap.from());
     } else if (entry instanceof Entry.LateStart start) {
       runner.waitForPrices(start.pricesByNs());

@@ -120,7 +120,17 @@ public final class Ledger {
     }
   }
 
+  /** Any price may have moved in what was lost. */
+  void noteFeedGap() {
+    for (int symbol = 0; symbol < subscription.symbolCount() && fields.followsRules(2); symbol++) {
+      prices.noteMissedTicks(symbol);
+    }
+  }
+
   void beginDay() {
+    if (fields.followsRules(2)) {
+      prices.ageQuotes();
+    }
     for (int symbol = 0; symbol < subscription.symbolCount(); symbol++) {
       positions.beginDay(symbol, prices.last(symbol));
     }

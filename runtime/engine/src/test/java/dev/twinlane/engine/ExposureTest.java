@@ -11,8 +11,11 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reduce-only, and the list of linked groups that are left uneven. */
 class ExposureTest {
@@ -111,6 +114,75 @@ class ExposureTest {
     assertThat(uneven()).hasSize(2);
     trade(Side.SELL, 0, 1);
     assertThat(uneven()).isEmpty();
+  }
+
+  /** Buys one unit against 1,000 shares, and both legs end with so much filled. */
+  private void coarsePair(long units, long shares) {
+    rig.priceSecond(100);
+    rig.tick(c -> c.order(Side.BUY, 0, 1, 100).linkedWith(Side.SELL, 1, 1000, 100).send());
+    for (Order leg : List.copyOf(rig.intents.subList(rig.intents.size() - 2, rig.intents.size()))) {
+      long filled = leg.side == Side.BUY ? units : shares;
+      rig.report(Report.Type.ACCEPTED, leg);
+      if (filled > 0) {
+        rig.fill(leg, filled, leg.quantity - filled);
+      }
+      if (filled < leg.quantity) {
+        rig.report(Report.Type.CANCELLED, leg);
+      }
+    }
+  }
+
+  @Test
+  void aLegThatIsShortByUnderHalfOfItsOneUnitIsListed() {
+    coarsePair(0, 400);
+    assertThat(uneven())
+        .containsExactly("BUY 70 filled 0 open 0 missing 1", "SELL 20 filled 400 open 0 missing 0");
+
+    trade(Side.BUY, 1, 400);
+    assertThat(uneven()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void wholeUnitsHedgeSeveralGroupsThatEachLackAPartOfOne(boolean byGroups) {
+    for (int i = 0; i < 10; i++) {
+      coarsePair(0, 400);
+    }
+    for (int bought = 0; bought < 4; bought++) {
+      assertThat(uneven()).isNotEmpty();
+      if (byGroups) {
+        coarsePair(1, 0);
+      } else {
+        trade(Side.BUY, 0, 1);
+      }
+    }
+    assertThat(uneven()).isEmpty();
+  }
+
+  /** The model is the sum of both positions, with a unit as 1,000 shares. */
+  @Test
+  void coarseGroupsAreListedJustWhileTheBookIsNotFlat() {
+    Random random = new Random(41);
+    long sum = 0;
+    for (int step = 0; step < 3000; step++) {
+      rig.log.timeNs += 10_000_000;
+      if (sum == 0 || (Math.abs(sum) < 3000 && random.nextBoolean())) {
+        long units = random.nextInt(2);
+        long shares = 100L * random.nextInt(11);
+        coarsePair(units, shares);
+        sum += 1000 * units - shares;
+      } else if (Math.abs(sum) >= 1000 && random.nextBoolean()) {
+        trade(sum > 0 ? Side.SELL : Side.BUY, 0, 1);
+        sum -= Long.signum(sum) * 1000L;
+      } else {
+        long shares = 100 * (1 + random.nextLong(Math.abs(sum) / 100));
+        trade(sum > 0 ? Side.SELL : Side.BUY, 1, shares);
+        sum -= Long.signum(sum) * shares;
+      }
+      assertThat(uneven().isEmpty())
+          .as("step %d: %d in %s", step, sum, uneven())
+          .isEqualTo(sum == 0);
+    }
   }
 
   @Test

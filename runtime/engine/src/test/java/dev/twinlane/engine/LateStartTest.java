@@ -24,9 +24,9 @@ class LateStartTest {
 
   @Test
   void itHearsNothingBeforeItsFirstFenceAndThenKnowsThePrices() {
+    rig.apply(rig.log.entry(new Entry.FeedGap(3, 4)));
     rig.priceSecond(100);
     rig.tick(context -> context.buy(0, 1, 100));
-    rig.apply(rig.log.entry(new Entry.FeedGap(3, 4)));
     rig.grant();
     rig.clock(PRICES_BY_NS - 2);
     assertThat(rig.heard).isEmpty();
@@ -40,6 +40,18 @@ class LateStartTest {
     assertThat(rig.intents)
         .singleElement()
         .matches(o -> o.cause == Order.Cause.COMMAND && o.causeTimeNs == PRICES_BY_NS - 1);
+  }
+
+  @Test
+  void pricesFromBeforeAFeedGapDoNotStartIt() {
+    rig.grant();
+    fence();
+    rig.priceSecond(100);
+    rig.tick(context -> {});
+    rig.apply(rig.log.entry(new Entry.FeedGap(3, 4)));
+    rig.clock(PRICES_BY_NS - 1);
+
+    assertThat(rig.heard).isEmpty();
   }
 
   @Test

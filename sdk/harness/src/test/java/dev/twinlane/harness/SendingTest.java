@@ -19,7 +19,7 @@ class SendingTest {
   public static class Reacting implements Strategy {
     @Override
     public void onFeedGap(Context context, long missedItems) {
-      context.sell(0, 1, Prices.of(100));
+      context.buy(0, 1, Prices.of(100));
     }
 
     @Override
@@ -35,18 +35,24 @@ class SendingTest {
     }
   }
 
+  /** A gap leaves no price, so a buy needs the widest band. */
+  private static Harness withoutABand() {
+    return Harness.of(Reacting.class).symbols("XYZ").priceBandBps(1_000_000).start();
+  }
+
   @Test
   void anOrderAtAFeedGapIsFresh() {
-    try (Harness market = Harness.of(Reacting.class).symbols("XYZ").start()) {
+    try (Harness market = withoutABand()) {
       market.trade("XYZ", 100, 1).advance(Duration.ofSeconds(1)).feedGap(5);
-      market.expectOrder("SELL 1 XYZ at 100");
+      market.expectOrder("BUY 1 XYZ at 100");
     }
   }
 
   @Test
   void anOrderThatWouldArriveAtItsLimitIsNotSent() {
-    try (Harness market = Harness.of(Reacting.class).symbols("XYZ").start()) {
+    try (Harness market = withoutABand()) {
       market.trade("XYZ", 100, 1).loseSite().feedGap(5);
+      assertThat(market.openOrderCount()).isOne();
       market.advance(Duration.ofNanos(Deployment.Limits.DEFAULTS.maxAgeNs()));
       market.failover().expectNoOrders();
     }

@@ -18,6 +18,9 @@ public final class LinkedGroups {
   /** Room for legs that have ended, beyond that for as many as can be open. */
   private static final int SPARE_LEGS = 32;
 
+  /** The fraction of a leg that rounding to whole shares may hide. */
+  private static final double ROUNDING = 0.01;
+
   private static final int GROUP = 1;
   private static final int SYMBOL = 2;
 
@@ -31,6 +34,12 @@ public final class LinkedGroups {
 
   private final SortedRows rows;
   private final ReplicaFields fields;
+
+  /**
+   * Whether a whole share has just taken a small leg past the others. It is false between two
+   * reports.
+   */
+  private boolean overshot;
 
   public LinkedGroups(Region words, ReplicaFields fields) {
     this.rows = new SortedRows(words, WIDTH);
@@ -66,6 +75,21 @@ public final class LinkedGroups {
       return;
     }
     long unused = offer(symbol, side, quantity, 0);
+    shareOvershoot();
+  }
+
+  /** One unit of a small leg can hedge several groups. So the later ones make up what it lacks. */
+  private void shareOvershoot() {
+    long done = Long.MAX_VALUE;
+    for (int row = rows.size() - 1; overshot && row >= 0; row = Math.min(row, rows.size()) - 1) {
+      long group = rows.get(row, GROUP);
+      if (group < done && hasEnded(firstOfGroup(row))) {
+        done = group;
+        net(group);
+        boolean unused = removeIfEven(rows.find(group));
+      }
+    }
+    overshot = false;
   }
 
   /** Evens groups out with some shares, all but one group, and returns how many were of use. */
@@ -74,7 +98,11 @@ public final class LinkedGroups {
     for (int row = 0; row < rows.size() && left > 0; row++) {
       if (rows.get(row, SYMBOL) == symbol && rows.get(row, GROUP) != exceptGroup) {
         int first = firstOfGroup(row);
+        double least = leastFilled(first) - ROUNDING;
+        double most = mostFilled(first) + ROUNDING;
         left -= evenOut(row, first, side, left);
+        overshot |=
+            fields.followsRules(2) && (mostFilled(first) > most || leastFilled(first) < least);
         row = removeIfEven(first) ? first - 1 : row;
       }
     }
@@ -87,8 +115,10 @@ public final class LinkedGroups {
     double least = leastFilled(first);
     for (long leg = group, end = group + endOfGroup(first) - first; leg < end; leg++) {
       int row = rows.find(leg);
-      long excess = rows.get(row, FILLED) - sharesAt(row, least);
-      long used = offer(rows.get(row, SYMBOL), side(row), excess, group);
+      long kept = sharesAt(row, least);
+      kept += fraction(row, kept) < least - ROUNDING ? 1 : 0;
+      overshot |= fraction(row, kept) > least + ROUNDING;
+      long used = offer(rows.get(row, SYMBOL), side(row), rows.get(row, FILLED) - kept, group);
       if (used > 0) {
         int moved = rows.find(leg);
         rows.set(moved, FILLED, rows.get(moved, FILLED) - used);
@@ -106,6 +136,7 @@ public final class LinkedGroups {
         net(group);
       }
       boolean unused = leaves == 0 && removeIfEven(rows.find(group));
+      shareOvershoot();
     }
   }
 
@@ -170,8 +201,13 @@ public final class LinkedGroups {
   }
 
   private long ahead(int row, int first) {
-    return rows.get(row, FILLED)
-        - sharesAt(row, fields.followsRules(2) ? leastFilled(first) : leastReach(first));
+    long filled = rows.get(row, FILLED);
+    if (!fields.followsRules(2)) {
+      return filled - sharesAt(row, leastReach(first));
+    }
+    double least = leastFilled(first);
+    return Math.max(
+        filled - sharesAt(row, least), fraction(row, filled) > least + ROUNDING ? 1 : 0);
   }
 
   private boolean removeIfEven(int first) {
@@ -200,7 +236,22 @@ public final class LinkedGroups {
 
   /** A leg that is still open misses nothing yet. */
   private long missing(int row, double most) {
-    return rows.get(row, LEAVES) > 0 ? 0 : Math.max(0, sharesAt(row, most) - rows.get(row, FILLED));
+    if (rows.get(row, LEAVES) > 0) {
+      return 0;
+    }
+    long shares = sharesAt(row, most) - rows.get(row, FILLED);
+    return shares > 0 ? shares : fields.followsRules(2) && lacksPartOfAShare(row, most) ? 1 : 0;
+  }
+
+  /** Half a share of a small leg, such as one future, can stand for many of another. */
+  private boolean lacksPartOfAShare(int row, double most) {
+    double own = fraction(row, rows.get(row, FILLED));
+    boolean found = false;
+    int first = firstOfGroup(row);
+    for (int leg = first, end = endOfGroup(first); leg < end && most > own + ROUNDING; leg++) {
+      found |= sharesAt(leg, reach(leg)) > sharesAt(leg, own);
+    }
+    return found;
   }
 
   private double mostReach(int first) {

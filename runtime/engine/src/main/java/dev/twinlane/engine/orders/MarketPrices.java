@@ -12,7 +12,8 @@ import java.util.Arrays;
  * saved, which spares a hashed write for each delivery.
  */
 public final class MarketPrices {
-  // A row starts with a price for each kind of tick. That of an empty side is 0. The last
+  // A row starts with a price for each kind of tick. That of an empty side is 0, and those of an
+  // earlier day are negated. The last
   // price follows, and is negated once ticks have been missed.
   private static final int KINDS = TickKind.values().length;
   private static final int LAST = KINDS;
@@ -49,6 +50,9 @@ public final class MarketPrices {
   /** Notes a tick, whose words are as {@link Ticks} has them. */
   public void note(int symbol, long firstWord, long secondWord) {
     long price = Ticks.size(secondWord) == 0 ? 0 : Ticks.price(firstWord);
+    for (int at = symbol * WIDTH; at < symbol * WIDTH + KINDS; at++) {
+      rows[at] = Math.max(0, rows[at]);
+    }
     rows[symbol * WIDTH + Ticks.kindOrdinal(firstWord)] = price;
     changed = true;
     if (price != 0) {
@@ -72,13 +76,13 @@ public final class MarketPrices {
   /** Returns the quote that an order on this side would meet, or else the last trade, or else 0. */
   long facing(int symbol, Side side) {
     long quote = rows[symbol * WIDTH + (side == Side.BUY ? TickKind.ASK : TickKind.BID).ordinal()];
-    return quote != 0 ? quote : rows[symbol * WIDTH + TickKind.TRADE.ordinal()];
+    return Math.abs(quote != 0 ? quote : rows[symbol * WIDTH + TickKind.TRADE.ordinal()]);
   }
 
-  /** Returns whether every symbol has had a price. */
+  /** Returns whether every symbol has a price that is not old. */
   public boolean areAllKnown() {
     for (int symbol = 0; symbol < savedLast.length(); symbol++) {
-      if (last(symbol) == 0) {
+      if (last(symbol) == 0 || isOld(symbol)) {
         return false;
       }
     }
@@ -90,6 +94,14 @@ public final class MarketPrices {
     for (int row = 0; row < rows.length; row += WIDTH) {
       Arrays.fill(rows, row, row + KINDS, 0);
     }
+  }
+
+  /** Begins a day. Each symbol keeps its quotes and its last trade only until its next tick. */
+  public void ageQuotes() {
+    for (int at = 0; at < rows.length; at++) {
+      rows[at] = at % WIDTH == LAST ? rows[at] : -Math.abs(rows[at]);
+    }
+    changed = true;
   }
 
   /** Forgets all but the last price of one symbol, and takes that for old. */

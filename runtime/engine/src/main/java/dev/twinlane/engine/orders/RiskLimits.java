@@ -102,7 +102,7 @@ final class RiskLimits {
 
   /** Returns the price that an order is judged by, or 0 if none can be trusted. */
   private long marketPrice(int symbol, Side side, long quantity, boolean atMarket, long alongside) {
-    if (!ledger.subscription.isSubscribed(symbol)) {
+    if (!ledger.subscription.isSubscribed(symbol) || ledger.prices.isOld(symbol)) {
       // Its prices are old, but a position in it must be closed somehow.
       long closable =
           ledger.fields.followsRules(2)
