@@ -190,8 +190,8 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NC31: a worker that took no snapshots got no second copy](nc31-twin-without-snapshots.md)
 - [NC32: `rebuild` stopped a strategy for as long as one worker's disk hung](nc32-rebuild-beside-a-hung-disk.md)
 - [NC33: a warning of the JVM kept a node from starting](nc33-a-jvms-warning.md)
-- [NC34: after a standstill in a split, the choice passes to the other site](nc34-choice-after-a-standstill.md)
-- [NC35: intents expire when a split's chosen site stutters](nc35-a-stutter-in-a-split.md)
+- [NC34: after a standstill in a split, the choice passed to the other site](nc34-choice-after-a-standstill.md)
+- [NC35: intents expired when a split's chosen site stuttered](nc35-a-stutter-in-a-split.md)
 - [NC36: a worker stopped on a full disk (open)](nc36-a-mark-on-a-full-disk.md)
 - [NK1, NK2: after an outage, reports overtook the backlog of ticks](nk1-reports-overtook-ticks.md)
 - [NK3: a ticker of digits bought another company's shares](nk3-digits-as-rank.md)

@@ -4,7 +4,8 @@
  * One holder renews off the log. The leader answers with a length, its term, and the next position
  * of its log. The holder's log node passes the answer on once it has applied that position in that
  * term. A length above the usual one stands behind the holder's logged limit, which a new leader
- * waits out. Renewals and answers are delayed or lost, and a deposed leader goes on answering.
+ * waits out, counting from when it got the last entry of earlier terms. At the earliest, that is when
+ * the entry was written. Renewals and answers are delayed or lost, and a deposed leader goes on answering.
  *
  * Each flag -DM_... drops one rule, and must break the check:
  *   NO_POSITION        an answer waits for its position
@@ -12,6 +13,7 @@
  *   FROM_ANSWER        a lease runs from when it was asked for
  *   NO_FLOOR           a new leader waits for leases that it knows nothing of
  *   LIMIT_IGNORED      and waits for as long as the logged limit says
+ *   FROM_EARLIER_ENTRY counting from the last entry, and from none before it
  *   LENGTH_UNLOGGED    a long lease is given only behind a limit that allows it
  *   LIMIT_FALLS_EARLY  the limit falls only to what is left of the long leases
  *   RECALL_ENDS_LEASE  a recall waits for the leases that were given before it */
@@ -31,6 +33,14 @@ mtype = { Other, Raise, Lower, Recall, Grant };
 /* The log. Positions count from 1. */
 mtype kind[ENTRIES + 1];
 byte termOf[ENTRIES + 1], last, committed;
+
+/* How long ago an entry was written, up to what a limit exceeds the usual lease by. */
+byte ageOf[ENTRIES + 1];
+#ifdef M_FROM_EARLIER_ENTRY
+#define QUIET ageOf[last - 1]
+#else
+#define QUIET ageOf[last]
+#endif
 
 /* The leader. Times count down to 0. */
 byte term = 1, limit = SHORT, leaseLeft, longLeft, recallLeft;
@@ -68,7 +78,7 @@ inline confirm(r) {
 
 /* What is uncommitted is dropped. A leader that keeps it commits it first, which is a step above. */
 inline elect() {
-  do :: last > committed -> kind[last] = 0; termOf[last] = 0; last-- :: else -> break od;
+  do :: last > committed -> kind[last] = 0; termOf[last] = 0; ageOf[last] = 0; last-- :: else -> break od;
   term++; limit = SHORT; recalled = false; granted = false;
   for (i : 1 .. last) {
     limit = (kind[i] == Raise -> LONG : (kind[i] == Lower -> SHORT : limit));
@@ -80,9 +90,9 @@ inline elect() {
 #elif defined(M_LIMIT_IGNORED)
   leaseLeft = SHORT;
 #else
-  leaseLeft = limit;
+  leaseLeft = (limit == LONG -> LONG - QUIET : SHORT);
 #endif
-  longLeft = (limit == LONG -> LONG : 0);
+  longLeft = (limit == LONG -> LONG - QUIET : 0);
   recallLeft = (recalled -> leaseLeft : 0)
 }
 
@@ -132,6 +142,7 @@ end:
        :: d_step {
             LESS(leaseLeft); LESS(longLeft); LESS(recallLeft); LESS(holderLeft);
             for (i : 0 .. 1) { age[i] = (stage[i] > 0 && age[i] < LONG -> age[i] + 1 : age[i]) };
+            for (i : 1 .. last) { ageOf[i] = (ageOf[i] < LONG - SHORT -> ageOf[i] + 1 : ageOf[i]) };
             skip }
        RENEWAL(0)
 #ifdef TWO_RENEWALS

@@ -32,6 +32,11 @@ public interface MemberRole {
     return false;
   }
 
+  /** See {@link ReplicatedLog.Owner#drawsBacklog}. */
+  default boolean drawsBacklog() {
+    return false;
+  }
+
   /** Returns up to which position the other site is declared gone, or 0. */
   default long peerGoneThrough() {
     return 0;

@@ -336,26 +336,37 @@ final class TieBreak {
 
   /** Returns 3 if a site can trade in time, 2 if only late, 1 if it only has its inputs, else 0. */
   private int fitness(Site site) {
-    for (int i = 0; i < lanes.size(); i++) {
-      Peer[] sites = lanes.get(i).peers;
-      long otherNs = sites[site.other().ordinal()].deliveryNs();
-      if (sites[site.ordinal()].deliveryNs() > 2 * otherNs + TOO_LATE_NS) {
-        return 0;
-      }
-    }
-    if (!inEveryLane(site, Flags.FIT)) {
+    if (!inEveryLane(site, Flags.FIT) || deliversTooLate(site)) {
       return 0;
     }
     return !inEveryLane(site, Flags.USEFUL) ? 1 : inEveryLane(site, Flags.PROMPT) ? 3 : 2;
   }
 
-  private boolean inEveryLane(Site site, int flag) {
+  private boolean deliversTooLate(Site site) {
+    // Only a leader draws a backlog, and its lanes share the link that this fills.
+    if (site == chosen && lanesWith(site, Flags.DRAWS_BACKLOG) > 0) {
+      return false;
+    }
     for (int i = 0; i < lanes.size(); i++) {
-      if (!lanes.get(i).peers[site.ordinal()].has(flag)) {
-        return false;
+      Peer[] sites = lanes.get(i).peers;
+      long otherNs = sites[site.other().ordinal()].deliveryNs();
+      if (sites[site.ordinal()].deliveryNs() > 2 * otherNs + TOO_LATE_NS) {
+        return true;
       }
     }
-    return true;
+    return false;
+  }
+
+  private boolean inEveryLane(Site site, int flag) {
+    return lanesWith(site, flag) == lanes.size();
+  }
+
+  private int lanesWith(Site site, int flag) {
+    int count = 0;
+    for (int i = 0; i < lanes.size(); i++) {
+      count += lanes.get(i).peers[site.ordinal()].has(flag) ? 1 : 0;
+    }
+    return count;
   }
 
   /** One write is under way at a time, and the next takes the latest choice. */

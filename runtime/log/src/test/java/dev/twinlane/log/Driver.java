@@ -18,7 +18,7 @@ final class Driver implements Agent, ReplicatedLog.Owner {
   final SharedInput input = new SharedInput();
   long position;
 
-  private final Environment environment;
+  final Environment environment;
   private final Cluster cluster;
   private final Ledger ledger;
   private final String life;

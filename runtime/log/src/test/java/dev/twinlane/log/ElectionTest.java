@@ -38,6 +38,19 @@ class ElectionTest {
     cluster.checkHistory();
   }
 
+  /** Leases of the last term may run from the moment at which its last entry was written. */
+  @Test
+  void newLeaderDatesWhatItInheritsFromWhenItGotTheLastEntry() {
+    cluster.node(NORTH).pause();
+    cluster.runMs(300);
+    cluster.node(SOUTH).crashSilently();
+    long lostNs = cluster.endpoint(NORTH, 0).agent().environment.nowNs();
+    cluster.node(NORTH).resume();
+    cluster.await(() -> cluster.leadsAll(NORTH));
+
+    assertThat(cluster.log(NORTH).inheritedNs()).as("inherited").isGreaterThanOrEqualTo(lostNs);
+  }
+
   @Test
   void leaderThatHasLatelyPausedIsWaitedForLonger() {
     cluster.runMs(6_000);

@@ -7,14 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Site;
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StutterInASplitTest {
   /** The first pause lengthens North's leases, and the second ends its choice. South is sound. */
-  @Test
-  @ExpectedToFail("NC35: the other site waits for the choice to end, and then for a long lease")
-  void noIntentExpiresWhenTheChosenSitesLogNodePausesTwice() {
+  @ParameterizedTest
+  @CsvSource({"180, 250", "100, 110", "205, 215"})
+  void noIntentExpiresWhenTheChosenSitesLogNodePausesTwice(long firstMs, long apartMs) {
     Setting setting = new Setting(1);
     setting.timeoutMs = 40;
     setting.maxAgeNs = 500 * MILLISECOND_NS;
@@ -23,8 +23,8 @@ class StutterInASplitTest {
     script.network.cut(NORTH_LOG, SOUTH_LOG);
     script.runMs(1000);
 
-    script.node(NORTH_LOG).pauseFor(180 * MILLISECOND_NS);
-    script.runMs(250);
+    script.node(NORTH_LOG).pauseFor(firstMs * MILLISECOND_NS);
+    script.runMs(apartMs);
     script.node(NORTH_LOG).pauseFor(250 * MILLISECOND_NS);
     script.runMs(1500);
 

@@ -70,6 +70,9 @@ public final class Flags {
   /** The witness has used half of its quota. */
   public static final int FILLING = 1 << 24;
 
+  /** The sender's input waits behind what a standstill left. Only the tie-break asks. */
+  public static final int DRAWS_BACKLOG = 1 << 25;
+
   private Flags() {}
 
   public static int when(boolean condition, int flag) {

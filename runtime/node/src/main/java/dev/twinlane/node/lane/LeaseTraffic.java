@@ -20,6 +20,7 @@ final class LeaseTraffic {
   final WorkerHealth seats;
   final TwinComparisons comparisons;
   final SitePace pace;
+  final CatchUp catchUp;
   final OrderFlows flows;
   private final Site here;
   private final ReplicatedLog log;
@@ -42,6 +43,7 @@ final class LeaseTraffic {
     this.seats = seats;
     comparisons = new TwinComparisons(seats, settings);
     pace = new SitePace(here, seats);
+    catchUp = new CatchUp(here, seats);
     flows = new OrderFlows(seats);
     relay = new ConfirmationRelay(workers);
   }
@@ -107,6 +109,7 @@ final class LeaseTraffic {
       judgeAtNs = nowNs + settings.renewalNs();
       ableHere = seats.ableForAll(here, state.strategies(), nowNs);
       pace.judge(state, nowNs);
+      catchUp.judge(state, nowNs);
     }
     return ableHere;
   }

@@ -16,10 +16,11 @@ import org.agrona.collections.LongArrayQueue;
  *
  * <p>A renewal is not logged. Its confirmation names the next position, and reaches the worker only
  * once that is committed in this term. Two things follow. The worker has first heard of every
- * recall and grant before that position. And no other leader had been elected when the renewal
- * came, so the next leader need only wait for one lease from the start of its own term. It learns
- * how long that can be from the holder's last {@link Entry.LeaseLimit}, so one worker's long lease
- * delays no other's takeover. testing/models/lease.pml checks this.
+ * recall and grant before that position. And the next leader's log has that position, which was
+ * written after the renewal came. So that leader need only wait for one lease from when it got the
+ * last entry of earlier terms. It learns how long that can be from the holder's last {@link
+ * Entry.LeaseLimit}, so one worker's long lease delays no other's takeover.
+ * testing/models/lease.pml checks this.
  */
 final class Leases {
   /** A longer stall of the log lengthens leases only once workers have timed a whole renewal. */
@@ -57,13 +58,18 @@ final class Leases {
   private long limitOfAllNs;
   private long periodEndNs;
 
-  /** The state must reflect the whole log. */
+  /**
+   * The state must reflect the whole log.
+   *
+   * @param inheritedNs a time by which all that earlier leaders wrote was here
+   */
   Leases(
       LaneState state,
       WorkerHealth seats,
       Appender appender,
       Settings settings,
       BiConsumer<Site, Confirmation> output,
+      long inheritedNs,
       long nowNs) {
     this.state = state;
     this.seats = seats;
@@ -74,7 +80,7 @@ final class Leases {
     inheritedEndNs = nowNs + Math.max(settings.leaseNs(), limitOfAllNs);
     for (Entry.LeaseLimit limit : state.leaseLimits.ofHolders()) {
       limitsNs.put(limit.holder(), limit.lengthNs());
-      endsNs.put(limit.holder(), nowNs + limit.lengthNs());
+      endsNs.put(limit.holder(), inheritedNs + limit.lengthNs());
     }
     periodEndNs = nowNs + PERIOD_NS;
   }

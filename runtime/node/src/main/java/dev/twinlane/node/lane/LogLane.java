@@ -431,7 +431,12 @@ public final class LogLane implements Agent {
 
     @Override
     public boolean prompt() {
-      return traffic.pace.keepsUp();
+      return traffic.pace.keepsUp() || traffic.catchUp.underWay();
+    }
+
+    @Override
+    public boolean drawsBacklog() {
+      return traffic.catchUp.unbroken();
     }
 
     @Override

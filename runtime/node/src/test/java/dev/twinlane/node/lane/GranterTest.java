@@ -348,6 +348,21 @@ class GranterTest {
   }
 
   @Test
+  void longLeaseRunsOutWhileNobodyLeads() {
+    roundTripsMs.putAll(Map.of(Site.NORTH, 400L, Site.SOUTH, 400L));
+    runMs(450);
+    long limitMs = log.state.leaseLimits.longestNs() / MS;
+    roundTripsMs.clear();
+    lagsMs.remove(Site.NORTH);
+    nowNs += 300 * MS;
+    newLeader(nowNs - 300 * MS);
+    runMs(limitMs - 301);
+    assertThat(grants()).as("grants while the lease runs").containsExactly(TO_NORTH);
+    runMs(2);
+    assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH);
+  }
+
+  @Test
   void suspendedStrategyIsGrantedToNobody() {
     log.commit(new Entry.Rebuild(0), new Entry.Release(0, log.hosted(0).right.epoch()));
     runMs(1000);
@@ -430,7 +445,19 @@ class GranterTest {
   }
 
   private void newLeader() {
-    leases = new Leases(log.state, seats, log.appender, SoloLog.SETTINGS, this::onConfirmed, nowNs);
+    newLeader(nowNs);
+  }
+
+  private void newLeader(long inheritedNs) {
+    leases =
+        new Leases(
+            log.state,
+            seats,
+            log.appender,
+            SoloLog.SETTINGS,
+            this::onConfirmed,
+            inheritedNs,
+            nowNs);
     var choice = new EmitterChoice(log.state, seats, comparisons, SoloLog.SETTINGS, nowNs);
     granter = new Granter(log.state, choice, leases, log.appender, SoloLog.SETTINGS, chronicle);
   }

@@ -151,6 +151,11 @@ final class SoloLog implements ReplicatedLog {
   }
 
   @Override
+  public long inheritedNs() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public long inheritedPosition() {
     return lastPosition();
   }
