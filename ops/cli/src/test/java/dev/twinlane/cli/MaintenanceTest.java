@@ -65,7 +65,7 @@ class MaintenanceTest {
     cluster.awaitStatus("2 of 2 known strategies trading (0 from north, 2 from south)");
 
     Outcome rebuild = cluster.run("rebuild south-trend");
-    assertThat(rebuild.err()).contains("nothing was done", "north.log/");
+    assertThat(rebuild.err()).contains("nothing was done", "until north.log/");
     assertThat(rebuild.exitCode()).isEqualTo(1);
   }
 

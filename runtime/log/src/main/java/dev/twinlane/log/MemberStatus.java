@@ -91,6 +91,10 @@ public record MemberStatus(
         member.timings.report());
   }
 
+  public boolean has(Trouble.Kind kind) {
+    return troubles.stream().anyMatch(trouble -> trouble.kind() == kind);
+  }
+
   /** Returns whether it is out of touch with another member. */
   public boolean misses(String node) {
     return troubles.contains(Trouble.outOfTouch(node));

@@ -6,7 +6,6 @@ import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
-import dev.twinlane.log.Trouble;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.Prepare.Scrutiny;
 import dev.twinlane.node.lane.command.LaneRoom;
@@ -36,9 +35,7 @@ import java.util.stream.Stream;
  * throws as the {@link Operator} does.
  */
 public final class StrategyClient {
-  private static final Duration ATTEMPT = Duration.ofSeconds(2);
-  private static final Duration WEIGHING = Duration.ofSeconds(10);
-  private static final long LEAST_HEAP_BYTES = 1 << 20;
+  static final Duration ATTEMPT = Duration.ofSeconds(2);
   private static final int POSITIONS_NAMED = 5;
   private static final String CLOSE_FIRST =
       ". Close that first, or give retire --keep-positions to leave it open for good";
@@ -226,36 +223,9 @@ public final class StrategyClient {
     return lateNs;
   }
 
-  /** Returns about how much heap it takes on a worker, or 0 if no replica can say. */
-  public long heapBytes() {
-    for (String endpoint : workersInReach()) {
-      try {
-        AdminMessage weigh = new AdminMessage.Weigh(strategy);
-        if (operator.ask(endpoint, AdminMessage.SERVICE, AdminMessage.CODEC, weigh, WEIGHING)
-            instanceof AdminMessage.Weight weight) {
-          return weight.heapBytes();
-        }
-      } catch (IOException silent) {
-        // Its twin may know. A strategy must be able to leave workers that are sick.
-      }
-    }
-    return 0;
-  }
-
-  /** Throws {@link BadInputException} unless its workers' heaps can take so much more. */
-  public void requireHeapRoom(long bytes, String what) throws IOException {
-    if (bytes < LEAST_HEAP_BYTES) {
-      return;
-    }
-    for (String endpoint : workersInReach()) {
-      try {
-        operator.insist(List.of(endpoint), new AdminMessage.CheckHeap(bytes), timeout, timeout);
-      } catch (BadInputException full) {
-        throw new BadInputException(
-            "%s would need %d MB more heap on %s, where %s"
-                .formatted(what, bytes >> 20, Names.nodeOf(endpoint), full.getMessage()));
-      }
-    }
+  /** Returns the heaps of its workers in reach. */
+  public WorkerHeaps heaps() {
+    return new WorkerHeaps(operator, workersInReach(), timeout);
   }
 
   /** Commits a deployment or a change. */
@@ -292,50 +262,10 @@ public final class StrategyClient {
     return after;
   }
 
-  /**
-   * Has both replicas rebuilt. Trading stops until they agree, so a strategy that is not suspended
-   * yet is left alone while either of them could not take part.
-   */
+  /** Has both replicas rebuilt, unless {@link RebuildGuard} objects. */
   public void rebuild() throws IOException {
-    Optional<AdminMessage.LaneStatus> view = survey.lane(lane);
-    String gone = view.map(AdminMessage.LaneStatus::goneSite).orElse("");
-    boolean suspended =
-        view.stream()
-            .flatMap(known -> known.strategies().stream())
-            .anyMatch(status -> status.strategy() == strategy && !status.suspended().isEmpty());
-    for (Site site : Site.values()) {
-      if (!suspended && !gone.equals(site.label())) {
-        requireReplica(site);
-      }
-    }
+    new RebuildGuard(operator, survey, strategy, lane, worker, timeout).check();
     commit(new Entry.Rebuild(strategy));
-  }
-
-  /** A worker whose log node is away still answers, but replays nothing. */
-  private void requireLog(Site site) throws IOException {
-    String endpoint = operator.config().topology().logNodes().endpoint(site, lane);
-    AdminMessage.LaneStatus log = survey.lanes().get(endpoint);
-    if (log == null
-        || !log.member().waiting().isEmpty()
-        || log.member().troubles().stream().anyMatch(t -> t.kind() == Trouble.Kind.DISK_STALLED)) {
-      throw new IOException(endpoint + " does not serve");
-    }
-  }
-
-  private void requireReplica(Site site) throws IOException {
-    String endpoint = Names.endpoint(Names.worker(site, worker), lane);
-    try {
-      booksAt(endpoint);
-      operator.insist(List.of(endpoint), new AdminMessage.ProbeDisk(), timeout, Duration.ZERO);
-      requireLog(site);
-    } catch (IOException e) {
-      throw new IOException(
-          "nothing was done, since a rebuild would stop trading until the replica at "
-              + site.label()
-              + " runs, and its disk answers: "
-              + e.getMessage(),
-          e);
-    }
   }
 
   /**
@@ -451,14 +381,10 @@ public final class StrategyClient {
 
   private Optional<Aged<AdminMessage.Books>> glance(String endpoint) {
     try {
-      return Optional.of(aged(booksAt(endpoint)));
+      return Optional.of(aged(describeAt(endpoint, AdminMessage.Books.class)));
     } catch (IOException silent) {
       return Optional.empty();
     }
-  }
-
-  private AdminMessage.Books booksAt(String endpoint) throws IOException {
-    return describeAt(endpoint, AdminMessage.Books.class);
   }
 
   /** A log node answers with the description, and a worker with the books. */

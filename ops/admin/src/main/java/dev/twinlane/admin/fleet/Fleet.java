@@ -33,7 +33,9 @@ public record Fleet(Roster roster, Basis seen, String who) {
     boolean unused = roster.isEmpty();
     Difference difference = Difference.of(roster, target.strategies, deployOnly);
     List<String> lines = new ArrayList<>();
-    difference.steps().forEach(step -> lines.add(step.describe(roster.symbols)));
+    difference.steps().stream()
+        .filter(Step::differsFromLog)
+        .forEach(step -> lines.add(step.describe(roster.symbols)));
     for (Health.StrategyHealth one : difference.unlisted()) {
       lines.add(
           target.prune

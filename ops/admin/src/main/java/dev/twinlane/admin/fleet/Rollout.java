@@ -103,7 +103,7 @@ final class Rollout {
     for (Step step : steps) {
       Long bytes = heapGrowth.remove(step.worker());
       if (bytes != null) {
-        roster.client(step).requireHeapRoom(bytes, "the changes");
+        roster.client(step).heaps().requireRoom(bytes, "the changes");
       }
     }
   }

@@ -77,7 +77,11 @@ record Step(
     return before != null
         && !before.inDoubt()
         && action != Entry.Change.Action.SET_POSITIONS
-        && next.isSameAs(before.deployment());
+        && !differsFromLog();
+  }
+
+  boolean differsFromLog() {
+    return before == null || !next.isSameAs(before.deployment());
   }
 
   Entry entry(String who) {

@@ -200,8 +200,7 @@ public record Health(
     }
     // The log says nothing of the witness.
     if (members.getOrDefault(Names.WITNESS, List.of()).stream()
-        .flatMap(lane -> lane.troubles().stream())
-        .anyMatch(trouble -> trouble.kind() == Trouble.Kind.IN_MAINTENANCE)) {
+        .anyMatch(lane -> lane.has(Trouble.Kind.IN_MAINTENANCE))) {
       nodes.add(Names.WITNESS);
     }
     return List.copyOf(nodes);

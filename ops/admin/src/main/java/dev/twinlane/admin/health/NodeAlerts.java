@@ -120,9 +120,7 @@ final class NodeAlerts {
 
   private void checkMember(String node, MemberStatus member) {
     // If the other two trade on, an operator's word would be a risk with nothing to gain.
-    boolean needsVouching =
-        !survey.hasLeader(member.lane())
-            && member.troubles().stream().anyMatch(t -> t.kind() == Trouble.Kind.UNVOUCHED);
+    boolean needsVouching = !survey.hasLeader(member.lane()) && member.has(Trouble.Kind.UNVOUCHED);
     if (!member.waiting().isEmpty()) {
       AlertKind kind =
           needsVouching ? AlertKind.MEMBER_NEEDS_VOUCHING : AlertKind.MEMBER_RECOVERING;

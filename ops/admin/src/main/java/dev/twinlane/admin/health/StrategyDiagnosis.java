@@ -135,7 +135,7 @@ final class StrategyDiagnosis {
     }
     MemberStatus member = log.getValue().member();
     String leader = Names.nodeOf(log.getKey()) + ", the leader of lane " + lane;
-    if (member.troubles().stream().anyMatch(one -> one.kind() == Trouble.Kind.DISK_FULL)) {
+    if (member.has(Trouble.Kind.DISK_FULL)) {
       return Health.NOT_TRADING + leader + ", has a full disk, and logs no ticks";
     } else if (!log.getValue().hasInputs()) {
       return held + leader + ", does not hear the exchange";

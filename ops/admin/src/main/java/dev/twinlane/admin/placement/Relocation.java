@@ -85,9 +85,14 @@ public record Relocation(Operator operator, Supplier<Survey> surveys, Duration t
         moves.stream().collect(Collectors.groupingBy(Planner.Move::to)).values()) {
       List<Long> weights =
           Parallel.map(
-              arriving, move -> client(survey, move.tenant(), move.tenant().worker()).heapBytes());
+              arriving,
+              move ->
+                  client(survey, move.tenant(), move.tenant().worker())
+                      .heaps()
+                      .weigh(move.tenant().number()));
       client(survey, arriving.get(0).tenant(), arriving.get(0).to())
-          .requireHeapRoom(
+          .heaps()
+          .requireRoom(
               weights.stream().mapToLong(Long::longValue).sum(),
               Alert.some(arriving.stream().map(move -> move.tenant().name()).toList(), ", "));
     }
