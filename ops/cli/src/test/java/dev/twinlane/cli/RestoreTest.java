@@ -2,7 +2,7 @@ package dev.twinlane.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.server.ClusterFiles;
+import dev.twinlane.wire.OrderIds;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster is lost, and a new one goes on from a copy of some of its directories. */
 class RestoreTest {
@@ -89,9 +88,6 @@ class RestoreTest {
         }
       }
       """;
-
-  private static final String DEPLOY_ANOTHER =
-      "deploy --class Ladder --home north --symbols S0 --name next --jar DIR/ladder.jar";
 
   @TempDir Path old;
   @TempDir Path fresh;
@@ -180,38 +176,37 @@ class RestoreTest {
   }
 
   @Test
-  void aClusterThatLostAllItsDisksStartsNoStrategyUnderItsOldId() throws Exception {
+  void aClusterThatLostAllItsDisksRepeatsNoOrderId() throws Exception {
+    String deploy =
+        "deploy --class dev.twinlane.examples.Momentum --symbols 0,1 --max-age-ms 1400"
+            + " --param orders_per_second=0:50 --name trend --home north --jar "
+            + LocalCluster.JAR;
+    String before;
     try (LocalCluster cluster = start(old)) {
-      deployLadders(cluster, 1, "none");
+      before = firstOrderId(cluster, deploy);
     }
-    try (LocalCluster cluster = start(fresh)) {
-      cluster.run(restore("north")).succeeded();
-    }
+    IoUtil.delete(old.resolve("data").toFile(), false);
+    IoUtil.delete(old.resolve("archive").toFile(), false);
 
-    assertRefusedOnEmptyDisks(fresh, restore("north"));
-    assertRefusedOnEmptyDisks(old, DEPLOY_ANOTHER);
-  }
-
-  @Test
-  @ExpectedToFail("NX3: only a deployment or a change of this release marks the directory")
-  void aClusterThatAnOlderReleaseFilledIsKnownAsUsedToo() throws Exception {
-    try (LocalCluster cluster = start(old)) {
-      deployLadders(cluster, 1, "none");
-      Files.delete(old.resolve("used-" + ClusterFiles.read(old).topology().clusterId()));
-      cluster.run("status");
-    }
-
-    assertRefusedOnEmptyDisks(old, DEPLOY_ANOTHER);
-  }
-
-  private static void assertRefusedOnEmptyDisks(Path directory, String command) throws Exception {
-    IoUtil.delete(directory.resolve("data").toFile(), false);
-    IoUtil.delete(directory.resolve("archive").toFile(), false);
-    try (LocalCluster cluster = new LocalCluster(directory)) {
+    try (LocalCluster cluster = new LocalCluster(old)) {
       cluster.startAll("node --print-command");
       cluster.awaitStatus("no strategy is deployed");
-      assertRefused(cluster.run(command), "its order IDs would be used twice");
+      String after = firstOrderId(cluster, deploy);
+
+      // Lane, number and positions all come again.
+      assertThat(OrderIds.parse(after).series()).isNotEqualTo(OrderIds.parse(before).series());
+      assertThat(cluster.run("explain " + after).succeeded()).contains("trend");
+      assertThat(cluster.run("explain " + before).err()).contains("a log that is lost");
+      cluster.await("log dump DIR/data/north.log --lane 0 --type report", after);
     }
+  }
+
+  private static String firstOrderId(LocalCluster cluster, String deploy) throws Exception {
+    cluster.run(deploy).succeeded();
+    cluster.run(deploy).succeeded();
+    cluster.run("open-market").succeeded();
+    cluster.await("export", ",accepted,");
+    return cluster.run("export").out().lines().toList().get(1).split(",", -1)[0];
   }
 
   @Test

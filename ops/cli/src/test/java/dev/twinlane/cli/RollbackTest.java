@@ -151,7 +151,9 @@ class RollbackTest {
     assertThat(blind.out()).startsWith("# INCOMPLETE: the last change of one may have failed");
     assertThat(cluster.run("set one --param lot=1").err()).contains("may have failed");
     Files.writeString(directory.resolve("blind.toml"), blind.out());
-    assertThat(cluster.run("apply DIR/blind.toml --yes").err()).contains("may have failed");
+    Outcome applied = cluster.run("apply DIR/blind.toml --yes");
+    assertThat(applied.err()).contains("may have failed");
+    assertThat(applied.out()).doesNotContain("~ one");
 
     cluster.start("node --print-command", "south.worker1");
     cluster.await("fleet", "class = \"First\"");

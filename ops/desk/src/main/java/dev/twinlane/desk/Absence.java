@@ -62,18 +62,13 @@ record Absence(List<Integer> lanes, String doubt) {
       MemberStatus own, MemberStatus survivor, Topology topology) {
     long timeoutNs = TimeUnit.MILLISECONDS.toNanos(topology.settings().failureTimeoutMs());
     return !leads(own)
-        && (has(own, Trouble.Kind.DISK_STALLED)
+        && (own.has(Trouble.Kind.DISK_STALLED)
             || own.delays().stream()
                 .anyMatch(d -> d.part() == Delay.Part.DISK && d.meanNs() > timeoutNs)
-            || (has(own, Trouble.Kind.DISK_FULL)
-                && own.lastPosition() < survivor.commitPosition()));
+            || (own.has(Trouble.Kind.DISK_FULL) && own.lastPosition() < survivor.commitPosition()));
   }
 
   private static boolean leads(MemberStatus member) {
     return member.role().equals("leader");
-  }
-
-  private static boolean has(MemberStatus member, Trouble.Kind kind) {
-    return member.troubles().stream().anyMatch(trouble -> trouble.kind() == kind);
   }
 }

@@ -11,7 +11,6 @@ import dev.twinlane.desk.http.TextTable;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.Inventory;
 import dev.twinlane.engine.orders.Valuation;
-import dev.twinlane.wire.OrderIds;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -122,8 +121,7 @@ final class BookRoutes {
     for (Inventory inventory : stock.inventories().values()) {
       for (Inventory.Open order : inventory.orders()) {
         listing.add(
-            OrderIds.text(
-                clusterId, inventory.lane(), inventory.valuation().strategy(), order.id()),
+            inventory.orderId(clusterId, order.id()),
             inventory.name(),
             symbols.name(order.symbolId()),
             order.side().name().toLowerCase(Locale.ROOT),

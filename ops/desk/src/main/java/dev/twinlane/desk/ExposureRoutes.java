@@ -13,7 +13,6 @@ import dev.twinlane.engine.orders.Inventory;
 import dev.twinlane.engine.orders.UnevenLeg;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Entry;
-import dev.twinlane.wire.OrderIds;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -145,12 +144,11 @@ public final class ExposureRoutes {
             "strategy group orderId symbol side quantity filled open missing created",
             new ArrayList<>(stock.gaps()));
     for (Inventory inventory : stock.inventories().values()) {
-      int strategy = inventory.valuation().strategy();
       for (UnevenLeg leg : inventory.uneven()) {
         listing.add(
             inventory.name(),
-            OrderIds.text(clusterId, inventory.lane(), strategy, leg.groupId()),
-            OrderIds.text(clusterId, inventory.lane(), strategy, leg.orderId()),
+            inventory.orderId(clusterId, leg.groupId()),
+            inventory.orderId(clusterId, leg.orderId()),
             symbols.name(leg.symbolId()),
             leg.side().name().toLowerCase(Locale.ROOT),
             leg.quantity(),

@@ -2,6 +2,8 @@ package dev.twinlane.io;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -24,19 +26,12 @@ public final class Codec<T> {
 
   private static final int VERSION_FOLLOWS = 0x80;
 
-  private static final ClassValue<Shape> FIRST_VERSIONS =
-      new ClassValue<>() {
-        @Override
-        protected Shape computeValue(Class<?> type) {
-          return Shape.firstVersionOf(type);
-        }
-      };
-
   private final Class<T> family;
   private final int firstTag;
   private final List<Class<? extends T>> types;
   private final List<Shape> shapes;
   private final int[] versions;
+  private final Map<List<Integer>, Shape> olderShapes = new ConcurrentHashMap<>();
 
   public Codec(Class<T> family, int firstTag, List<Class<? extends T>> types) {
     this.family = family;
@@ -85,7 +80,11 @@ public final class Codec<T> {
   /** Writes a message and returns its length. */
   public int encode(T message, MutableDirectBuffer buffer, int offset) {
     int tag = tagOf(message.getClass());
-    int version = versions[tag - firstTag];
+    int body = putHead(tag, versions[tag - firstTag], buffer, offset);
+    return shapes.get(tag - firstTag).write(message, buffer, body) - offset;
+  }
+
+  private static int putHead(int tag, int version, MutableDirectBuffer buffer, int offset) {
     int body = offset;
     if (version == 1) {
       buffer.putByte(body++, (byte) tag);
@@ -93,7 +92,7 @@ public final class Codec<T> {
       buffer.putByte(body++, (byte) (tag | VERSION_FOLLOWS));
       buffer.putByte(body++, (byte) version);
     }
-    return shapes.get(tag - firstTag).write(message, buffer, body) - offset;
+    return body;
   }
 
   public byte[] toBytes(T message) {
@@ -102,12 +101,14 @@ public final class Codec<T> {
     return Arrays.copyOf(scratch.byteArray(), length);
   }
 
-  /** Encodes a record as version 1 did. All that it has gained since must lie at its end. */
-  public byte[] toFirstVersion(T message) {
+  /** Encodes a record as an older version did. All that it has gained since must lie at its end. */
+  public byte[] toVersion(int version, T message) {
     int tag = tagOf(message.getClass());
+    Shape shape =
+        olderShapes.computeIfAbsent(
+            List.of(tag, version), first -> Shape.upToVersion(typeOf(tag), version));
     ExpandableArrayBuffer scratch = SCRATCH.get();
-    scratch.putByte(0, (byte) tag);
-    int length = FIRST_VERSIONS.get(message.getClass()).write(message, scratch, 1);
+    int length = shape.write(message, scratch, putHead(tag, version, scratch, 0));
     return Arrays.copyOf(scratch.byteArray(), length);
   }
 

@@ -245,9 +245,9 @@ final class Shape {
         });
   }
 
-  /** Returns a shape that writes a record without the components that it has gained. */
-  static Shape firstVersionOf(Class<?> type) {
-    return record(type, 1);
+  /** Returns a shape that writes a record without the components that it has gained since. */
+  static Shape upToVersion(Class<?> type, int version) {
+    return record(type, version);
   }
 
   private static Shape record(Class<?> type, int writtenVersion) {

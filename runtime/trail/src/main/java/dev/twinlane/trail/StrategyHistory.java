@@ -55,6 +55,7 @@ public final class StrategyHistory {
 
   private final NavigableMap<Long, Version> versions = new TreeMap<>();
   private final NavigableMap<Long, Grant> grants = new TreeMap<>();
+  private int drawnSeries = OrderIds.UNKNOWN_SERIES;
 
   /** Returns the strategy in whose register an entry belongs, or -1. */
   public static int strategyOf(Entry entry) {
@@ -76,7 +77,14 @@ public final class StrategyHistory {
     return entry instanceof Entry.Deploy first ? first.deployment() : null;
   }
 
+  /** Returns what its order IDs start with, which is unknown if no version is. */
+  public int series(int clusterId) {
+    return OrderIds.series(clusterId, drawnSeries);
+  }
+
   public void add(long position, long timeNs, Entry entry) {
+    Deployment made = deploymentOf(entry);
+    drawnSeries = made == null ? drawnSeries : made.series();
     Version version = Version.of(position, timeNs, entry);
     if (version != null) {
       versions.put(position, version);

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
  * @param retired whether it has ended for good, leaving only its books, which can still be
  *     corrected
  * @param instruments what each of its symbols is, or none if only their numbers are known
+ * @param series what its {@link OrderIds} start with, or 0 for the cluster's ID
  */
 public record Deployment(
     int strategy,
@@ -45,7 +46,8 @@ public record Deployment(
     Map<String, String> data,
     List<Carried> carried,
     boolean retired,
-    @Since(2) Instruments instruments) {
+    @Since(2) Instruments instruments,
+    @Since(3) int series) {
   private static final Codec<Deployment> CODEC =
       new Codec<>(Deployment.class, 1, List.of(Deployment.class));
 
@@ -97,7 +99,8 @@ public record Deployment(
         Map.of(),
         List.of(),
         false,
-        Instruments.NONE);
+        Instruments.NONE,
+        0);
   }
 
   /** Throws {@link BadInputException} unless a new strategy may have this name. */
@@ -111,9 +114,9 @@ public record Deployment(
     return CODEC.fromBytes(bytes);
   }
 
-  /** These bytes are hashed, so one that version 1 can hold stays in that version. */
+  /** These bytes are hashed, so they are in the oldest version that can hold it. */
   public byte[] toBytes() {
-    return instruments.isEmpty() ? CODEC.toFirstVersion(this) : CODEC.toBytes(this);
+    return series != 0 ? CODEC.toBytes(this) : CODEC.toVersion(instruments.isEmpty() ? 1 : 2, this);
   }
 
   /** Compares by content, which {@code equals} does not do for arrays. */
@@ -153,8 +156,9 @@ public record Deployment(
     } else if (strategy != before.strategy
         || !name.equals(before.name)
         || lane != before.lane
-        || home != before.home) {
-      problem = "its number, name, lane and home are fixed";
+        || home != before.home
+        || series != before.series) {
+      problem = "its number, name, lane, home and order IDs are fixed";
     } else if (limits.openOrders != before.limits.openOrders
         || limits.outboxIntents != before.limits.outboxIntents) {
       problem = "its room for open orders and intents is fixed";
@@ -186,6 +190,10 @@ public record Deployment(
 
   public Deployment withNumber(int other) {
     return with(draft -> draft.strategy = other);
+  }
+
+  public Deployment withSeries(int other) {
+    return with(draft -> draft.series = other);
   }
 
   /** Returns enough of its jar's hash for a person to tell versions apart. */

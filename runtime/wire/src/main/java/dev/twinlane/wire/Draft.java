@@ -26,6 +26,7 @@ public final class Draft {
   public Deployment.Limits limits;
   int strategy;
   int worker;
+  int series;
 
   private final Deployment base;
   private final Set<Integer> symbols = new LinkedHashSet<>();
@@ -44,6 +45,7 @@ public final class Draft {
     limits = base.limits();
     strategy = base.strategy();
     worker = base.worker();
+    series = base.series();
     carried = base.carried();
     retired = base.retired();
     Arrays.stream(base.symbols()).forEach(symbols::add);
@@ -114,7 +116,8 @@ public final class Draft {
         retired,
         instruments.isEmpty()
             ? Instruments.NONE
-            : Instruments.of(symbols.stream().map(this::instrument).toList()));
+            : Instruments.of(symbols.stream().map(this::instrument).toList()),
+        series);
   }
 
   private Instrument instrument(int symbol) {

@@ -1,16 +1,21 @@
 package dev.twinlane.wire;
 
 import dev.twinlane.io.BadInputException;
+import java.security.SecureRandom;
 
 /**
  * Order IDs. Within a strategy an ID is one {@code long} that grows in log order: the position of
  * the entry that caused the intent, then its ordinal within that entry.
+ *
+ * <p>The text starts with a <em>series</em>, which is drawn when the strategy is deployed. A log
+ * that is founded anew, on emptied disks, repeats lanes, numbers and positions, but not that.
  */
 public final class OrderIds {
   public static final int MAX_ORDINALS = 256;
   public static final int MAX_LANES = 62;
   public static final int MAX_STRATEGIES = 62 * 62 * 62;
   public static final int CLUSTER_IDS = 62 * 62 * 62 * 62 * 62;
+  public static final int UNKNOWN_SERIES = -1;
 
   private static final String DIGITS =
       "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
@@ -20,9 +25,9 @@ public final class OrderIds {
   private OrderIds() {}
 
   /** The parts of a client order ID. */
-  public record Parts(int clusterId, int lane, int strategy, long id) {
+  public record Parts(int series, int lane, int strategy, long id) {
     public String text() {
-      return OrderIds.text(clusterId, lane, strategy, id);
+      return OrderIds.text(series, lane, strategy, id);
     }
   }
 
@@ -39,8 +44,21 @@ public final class OrderIds {
   }
 
   /** Returns the 20-character client order ID that a venue sees. */
-  public static String text(int clusterId, int lane, int strategy, long id) {
-    return digits(clusterId, 5) + digits(lane, 1) + digits(strategy, 3) + digits(id, 11);
+  public static String text(int series, int lane, int strategy, long id) {
+    return prefix(series) + digits(lane, 1) + digits(strategy, 3) + digits(id, 11);
+  }
+
+  public static String prefix(int series) {
+    return series == UNKNOWN_SERIES ? "?????" : digits(series, 5);
+  }
+
+  public static int drawSeries() {
+    return new SecureRandom().nextInt(1, CLUSTER_IDS);
+  }
+
+  /** A strategy that has drawn none, as under earlier releases, takes the cluster's ID. */
+  public static int series(int clusterId, int drawn) {
+    return drawn == 0 ? clusterId : drawn;
   }
 
   /** Reads a client order ID, with or without space around it, or says why it is none. */

@@ -20,7 +20,7 @@ public sealed interface VenueMessage {
               LastTaken.class,
               TooLate.class));
 
-  /** The first message. With the strategy and ID of an order, it makes up the client order ID. */
+  /** The first message. Client order IDs are made of it, the last fence, and the order's ID. */
   record Login(int clusterId, int lane) implements VenueMessage {}
 
   /** What the venue tells one emitter directly. */
@@ -30,8 +30,12 @@ public sealed interface VenueMessage {
     long epoch();
   }
 
-  /** Raises a strategy's epoch. The answer is a {@code FENCED} report. */
-  record Fence(int strategy, long epoch) implements VenueMessage {}
+  /**
+   * Raises a strategy's epoch. The answer is a {@code FENCED} report.
+   *
+   * @param series the {@link Deployment#series} of the orders that follow
+   */
+  record Fence(int strategy, long epoch, int series) implements VenueMessage {}
 
   /**
    * Tells the sender of a fence that has taken effect the highest order ID taken before it, or 0.

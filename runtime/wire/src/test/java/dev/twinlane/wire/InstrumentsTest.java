@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,6 +49,18 @@ class InstrumentsTest {
     assertThat(named.with(draft -> draft.subscribe(7)).instruments().unpack())
         .extracting(Instrument::name)
         .containsExactly("A", "7");
+  }
+
+  /** Replicas hash these bytes, so those of a deployment in an older log must not change. */
+  @Test
+  void onlyADeploymentWithASeriesIsWrittenInVersion3() {
+    Deployment named =
+        of(1).with(draft -> draft.describeSymbols(symbol -> Optional.of(Instrument.named("A"))));
+    byte[] drawn = named.withSeries(77).toBytes();
+
+    assertThat(Deployment.fromBytes(drawn).series()).isEqualTo(77);
+    drawn[1] = 2;
+    assertThat(named.toBytes()).isEqualTo(Arrays.copyOf(drawn, drawn.length - Integer.BYTES));
   }
 
   @Test

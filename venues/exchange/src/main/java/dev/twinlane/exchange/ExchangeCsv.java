@@ -39,7 +39,7 @@ final class ExchangeCsv {
   private long rows;
 
   /** What a strategy's order IDs begin with. An entry that nobody asked for does not say. */
-  private record Origin(int clusterId, int lane) {}
+  private record Origin(int series, int lane) {}
 
   ExchangeCsv(List<String> strategies, List<String> symbols, long zeroNs) {
     this.strategies = strategies;
@@ -83,13 +83,13 @@ final class ExchangeCsv {
     Report report = event.report;
     Order order = report.order;
     if (report.type == Report.Type.ACCEPTED) {
-      acceptedFrom.put(order.strategy, new Origin(event.clusterId, event.lane));
+      acceptedFrom.put(order.strategy, new Origin(event.series, event.lane));
     }
     Origin origin = acceptedFrom.getOrDefault(order.strategy, new Origin(0, 0));
     printer.printRecord(
         report.timeNs - zeroNs,
         name(strategies, order.strategy),
-        OrderIds.text(origin.clusterId, origin.lane, order.strategy, order.rootId),
+        OrderIds.text(origin.series, origin.lane, order.strategy, order.rootId),
         name(symbols, order.symbol),
         report.type == Report.Type.FILL ? order.side.sign() * report.fillQuantity : 0,
         report.leavesQuantity);
@@ -107,7 +107,7 @@ final class ExchangeCsv {
         printer.print(null);
       }
     } else {
-      printer.print(OrderIds.text(event.clusterId, event.lane, order.strategy, order.id));
+      printer.print(OrderIds.text(event.series, event.lane, order.strategy, order.id));
       printer.print(OrderIds.position(order.id));
       printer.print(OrderIds.ordinal(order.id));
       printer.print(label(order.kind));

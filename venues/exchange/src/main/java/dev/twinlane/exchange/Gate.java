@@ -149,6 +149,6 @@ final class Gate {
         && earlier.report.order.id == request.report.order.id
         && earlier.report.order.strategy == request.report.order.strategy
         && earlier.lane == request.lane
-        && earlier.clusterId == request.clusterId;
+        && earlier.series == request.series;
   }
 }

@@ -18,6 +18,7 @@ import dev.twinlane.market.MarketConfig;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
+import dev.twinlane.wire.VenueMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -157,6 +158,18 @@ class MatchingTest {
         .isBetween(340L, 460L);
     assertThat(reports.stream().filter(r -> r.type == Report.Type.CANCELLED).count())
         .isBetween(300L, 420L);
+  }
+
+  @Test
+  void anOrderIdStartsWithTheSeriesThatTheFenceNamed() throws IOException {
+    north.call(peer -> peer.send(VenueMessage.CODEC.toBytes(new VenueMessage.Fence(0, 6, 61))));
+    submit(north, 6, order(OrderIds.of(12, 3), Side.SELL, 10, 99_000));
+    rig.allReports();
+
+    rig.ask(new ExchangeControl.WriteCsv(), ExchangeControl.CsvWritten.class);
+
+    assertThat(lines(ExchangeControl.CSV_FILE).get(3)).contains(",0000z1000000000000nb,");
+    assertThat(lines(ExchangeControl.BOOK_FILE).get(1)).contains(",0000z1000000000000nb,");
   }
 
   @Test

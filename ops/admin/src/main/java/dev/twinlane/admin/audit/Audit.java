@@ -79,17 +79,23 @@ public final class Audit {
   /** Throws {@link UnknownOrderException} if the record shows no sign of the order. */
   public Explanation explain(OrderIds.Parts order) throws IOException {
     List<Trail> trails = lanes.get(order.lane());
-    if (order.clusterId() != clusterId) {
-      String own = OrderIds.text(clusterId, 0, 0, 0).substring(0, 5);
-      throw new UnknownOrderException(
-          order.text(), "it is of another cluster; the IDs of this one start with " + own);
-    } else if (trails == null) {
+    if (trails == null) {
       throw new UnknownOrderException(
           order.text(),
           "it is of lane " + order.lane() + ", and only " + lanes.keySet() + " are here");
     }
+    Dossier dossier = Dossier.gather(trails, order);
+    int own = dossier.register.series(clusterId);
+    if (own != OrderIds.UNKNOWN_SERIES && own != order.series()) {
+      throw new UnknownOrderException(
+          order.text(),
+          "it is of another cluster, or of a log that is lost; here the IDs of strategy "
+              + order.strategy()
+              + " start with "
+              + OrderIds.prefix(own));
+    }
     try {
-      return new Explainer(order, Dossier.gather(trails, order), symbols).explain();
+      return new Explainer(order, dossier, symbols).explain();
     } catch (UnknownOrderException unknown) {
       Optional<String> doubt = doubts.apply(order.lane());
       if (doubt.isPresent()) {

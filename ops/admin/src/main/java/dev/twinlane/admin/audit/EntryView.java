@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -26,13 +27,13 @@ public final class EntryView {
   public static final String TICK = "tick";
   public static final String REPORT = "report";
 
-  private final int clusterId;
+  private final IntUnaryOperator seriesOf;
   private final int lane;
   private final IntFunction<String> symbols;
 
-  /** With a negative {@code clusterId}, an order's ID is given as its position and ordinal. */
-  public EntryView(int clusterId, int lane, IntFunction<String> symbols) {
-    this.clusterId = clusterId;
+  /** Where a strategy's series is unknown, an order's ID is given as its position and ordinal. */
+  public EntryView(IntUnaryOperator seriesOf, int lane, IntFunction<String> symbols) {
+    this.seriesOf = seriesOf;
     this.lane = lane;
     this.symbols = symbols;
   }
@@ -134,9 +135,10 @@ public final class EntryView {
   }
 
   private String id(int strategy, long id) {
-    return clusterId < 0
+    int series = seriesOf.applyAsInt(strategy);
+    return series == OrderIds.UNKNOWN_SERIES
         ? OrderIds.position(id) + "." + OrderIds.ordinal(id)
-        : OrderIds.text(clusterId, lane, strategy, id);
+        : OrderIds.text(series, lane, strategy, id);
   }
 
   /** Goes by the record's components, so that a new kind of entry needs nothing here. */

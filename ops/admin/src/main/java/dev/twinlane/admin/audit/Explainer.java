@@ -40,7 +40,7 @@ final class Explainer {
     this.symbols = symbols;
     position = OrderIds.position(id.id());
     register = dossier.register;
-    view = new EntryView(id.clusterId(), id.lane(), symbols);
+    view = new EntryView(strategy -> id.series(), id.lane(), symbols);
     reports = dossier.reports();
     version = dossier.settings.deployment();
   }
@@ -281,6 +281,6 @@ final class Explainer {
   }
 
   private String text(long intent) {
-    return OrderIds.text(id.clusterId(), id.lane(), id.strategy(), intent);
+    return OrderIds.text(id.series(), id.lane(), id.strategy(), intent);
   }
 }

@@ -5,6 +5,8 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.log.Batch;
 import dev.twinlane.log.store.StoredLog;
 import dev.twinlane.node.lane.feed.WitnessBatches;
+import dev.twinlane.trail.Trail;
+import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Ticks;
@@ -15,7 +17,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
@@ -58,7 +62,7 @@ public final class LogListing {
   public List<String> list(int lane, Entries entries) throws IOException {
     StoredLog log = new StoredLog(Objects.requireNonNull(directories.lanes().get(lane)), lane);
     log.refresh();
-    EntryView view = new EntryView(directories.clusterId(), lane, symbols);
+    EntryView view = new EntryView(series(lane), lane, symbols);
     WitnessBatches witnessBatches = new WitnessBatches();
     List<String> problems = new ArrayList<>();
     long[] next = {from == 0 ? log.firstPosition() : from};
@@ -88,6 +92,22 @@ public final class LogListing {
         });
     noteGap(problems, lane, next[0], Math.min(to, log.commitPosition()));
     return problems;
+  }
+
+  /** The deployments that name them may lie before the listing, or only in the trail. */
+  private IntUnaryOperator series(int lane) {
+    int clusterId = directories.clusterId();
+    if (clusterId >= 0 && tags.get(Report.TAG)) {
+      Trail trail =
+          Audit.trailIn(Objects.requireNonNull(directories.lanes().get(lane)), clusterId, lane);
+      try {
+        LaneReader reader = new LaneReader(lane, List.of(trail), Optional.empty());
+        return strategy -> reader.register(strategy).series(clusterId);
+      } catch (IOException | MalformedException damaged) {
+        // What is left of the log must still be listed.
+      }
+    }
+    return strategy -> OrderIds.UNKNOWN_SERIES;
   }
 
   /** Throws {@link MalformedException} unless a batch's records can be read and fill its range. */

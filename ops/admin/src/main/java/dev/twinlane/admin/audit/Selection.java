@@ -201,13 +201,13 @@ public final class Selection {
     StrategyHistory.Grant grant = register.grant(report.epoch);
     StrategyHistory.Version version = register.versionOf(order);
     return new @Nullable Object[] {
-      OrderIds.text(clusterId, lane.lane, order.strategy, order.id),
+      OrderIds.text(register.series(clusterId), lane.lane, order.strategy, order.id),
       register.name(order.strategy),
       lane.lane,
       OrderIds.position(order.id),
       OrderIds.ordinal(order.id),
       Spelling.word(order.kind),
-      OrderIds.text(clusterId, lane.lane, order.strategy, order.rootId),
+      OrderIds.text(register.series(clusterId), lane.lane, order.strategy, order.rootId),
       symbols.apply(order.symbol),
       Spelling.word(order.side),
       order.quantity,
@@ -229,7 +229,7 @@ public final class Selection {
       LaneReader lane, StrategyHistory register, long position, Report report) {
     Order order = report.order;
     return new @Nullable Object[] {
-      OrderIds.text(clusterId, lane.lane, order.strategy, order.rootId),
+      OrderIds.text(register.series(clusterId), lane.lane, order.strategy, order.rootId),
       register.name(order.strategy),
       lane.lane,
       position,

@@ -99,14 +99,6 @@ public final class Operator implements AutoCloseable {
     }
   }
 
-  /** Likewise, once each leader has shown by a commit that it knows all of its lane. */
-  public Survey surveyWhenProven(Duration timeout) throws IOException {
-    for (int lane = 0; lane < config().topology().lanes(); lane++) {
-      provenLeader(lane, timeout);
-    }
-    return surveyWhenLed(timeout);
-  }
-
   /** Like {@link #survey(Duration)}, with each replica's positions. */
   public Survey surveyWithPositions(Duration timeout) {
     return new Surveyor(this, true, timeout).next();

@@ -69,7 +69,7 @@ record Difference(
   }
 
   /** Refuses what is wrong in any cluster, with no wait for this one. Returns the names. */
-  static Set<String> check(List<Spec> specs, SymbolNames symbols) {
+  private static Set<String> check(List<Spec> specs, SymbolNames symbols) {
     Set<String> names = new HashSet<>();
     for (Spec spec : specs) {
       at(
@@ -96,7 +96,9 @@ record Difference(
       throw new BadInputException("it is on worker " + worker + "; twinlane move changes that");
     } else if (deployOnly) {
       Site home = spec.homeSite().orElse(running.home());
-      Deployment first = spec.start(running.strategy(), running.lane(), home, worker, symbols);
+      Deployment first =
+          spec.start(running.strategy(), running.lane(), home, worker, symbols)
+              .withSeries(running.series());
       if (running.retired()) {
         throw new BadInputException(Spec.RETIRED);
       } else if (now.changes() > 0 && !first.isSameAs(running.withWorker(worker))) {

@@ -29,8 +29,6 @@ public record Fleet(Roster roster, Basis seen, String who) {
 
   /** Compares the cluster with a target. {@code deployOnly} is as for {@link #deploy}. */
   public Plan plan(Target target, boolean deployOnly) throws IOException {
-    Difference.check(target.strategies, roster.symbols);
-    boolean unused = roster.isEmpty();
     Difference difference = Difference.of(roster, target.strategies, deployOnly);
     List<String> lines = new ArrayList<>();
     difference.steps().stream()
@@ -49,13 +47,12 @@ public record Fleet(Roster roster, Basis seen, String who) {
         difference.running(),
         lines,
         difference.steps().size() + retired,
-        roster.shown(),
-        unused);
+        roster.shown());
   }
 
   public Plan plan(Edit edit) throws IOException {
     List<Step> steps = steps(edit);
-    return Plan.of(steps, List.of(), List.of(), steps.size(), seen, false);
+    return Plan.of(steps, List.of(), List.of(), steps.size(), seen);
   }
 
   /** Starts strategies. One that runs already must be exactly as asked. */

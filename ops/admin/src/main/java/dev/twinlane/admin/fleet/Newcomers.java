@@ -6,6 +6,7 @@ import dev.twinlane.admin.placement.Planner;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.OrderIds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -58,7 +59,7 @@ final class Newcomers {
     planner.checkRoom(worker, spec.name(), bytes);
     laneSizes[lane]++;
     tenants.add(planner.newcomer(spec.name(), lane, worker, bytes));
-    return first.withWorker(worker);
+    return first.withWorker(worker).withSeries(OrderIds.drawSeries());
   }
 
   private boolean suits(int lane, Optional<Site> home) {

@@ -18,23 +18,16 @@ import java.util.TreeSet;
  * @param pending how many strategies the request would deploy, change or retire
  * @param seen each lane's position when it was made. Sent with the request, it has that refused if
  *     it would touch a strategy that was deployed or changed since
- * @param unused whether the log holds no strategy at all, not even a retired one
  */
 public record Plan(
     List<String> lines,
     List<byte[]> starts,
     Map<String, Set<Integer>> uploads,
     int pending,
-    List<Long> seen,
-    boolean unused) {
+    List<Long> seen) {
   /** {@code held} are deployments whose files their lanes have already. */
   static Plan of(
-      List<Step> steps,
-      List<Deployment> held,
-      List<String> lines,
-      int pending,
-      Basis seen,
-      boolean unused) {
+      List<Step> steps, List<Deployment> held, List<String> lines, int pending, Basis seen) {
     Map<String, Set<Integer>> uploads = new TreeMap<>();
     List<byte[]> starts = new ArrayList<>();
     for (Step step : steps) {
@@ -53,6 +46,6 @@ public record Plan(
           .forEach(hash -> uploads.getOrDefault(hash, new TreeSet<>()).remove(running.lane()));
     }
     uploads.values().removeIf(Set::isEmpty);
-    return new Plan(lines, starts, uploads, pending, seen.positions(), unused);
+    return new Plan(lines, starts, uploads, pending, seen.positions());
   }
 }

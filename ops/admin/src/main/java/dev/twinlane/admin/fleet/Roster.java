@@ -48,14 +48,6 @@ public final class Roster {
     return known();
   }
 
-  /** Returns whether there is none. A new leader shows none either, until it has committed. */
-  boolean isEmpty() throws IOException {
-    if (all().isEmpty()) {
-      survey = operator.surveyWhenProven(timeout);
-    }
-    return known().isEmpty();
-  }
-
   /** Returns how far the strategies of {@link #all} show the log. */
   Basis shown() throws IOException {
     all();

@@ -30,26 +30,12 @@ abstract class RolloutCommand extends DeskAction {
   }
 
   final Plan plan(ApiClient desk, FleetRoutes.Change change) throws IOException {
-    UseMark mark = new UseMark(cluster.directory);
-    // Read first, since a command beside this one may start the first strategy meanwhile.
-    boolean used = mark.exists();
-    Plan plan =
-        desk.read(
-            desk.ask(Route.UPLOADS + "plan?action=" + action, change, patience().plus(timeout())),
-            Plan.class);
-    if (!plan.unused()) {
-      mark.leave();
-    } else if (used) {
-      throw mark.refusal();
-    }
-    return plan;
+    return desk.read(
+        desk.ask(Route.UPLOADS + "plan?action=" + action, change, patience().plus(timeout())),
+        Plan.class);
   }
 
   final int carryOut(ApiClient desk, FleetRoutes.Change change) throws IOException {
-    int exitCode = act(desk, "/api/" + action, change, LONGEST);
-    if (exitCode == 0) {
-      new UseMark(cluster.directory).leave();
-    }
-    return exitCode;
+    return act(desk, "/api/" + action, change, LONGEST);
   }
 }

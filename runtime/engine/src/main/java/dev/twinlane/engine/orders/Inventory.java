@@ -2,6 +2,7 @@ package dev.twinlane.engine.orders;
 
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.wire.OrderIds;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,6 +16,7 @@ import java.util.List;
 public record Inventory(
     String name,
     int lane,
+    int series,
     Valuation valuation,
     long position,
     List<Marked> positions,
@@ -42,6 +44,11 @@ public record Inventory(
       long createdNs,
       boolean pending,
       boolean cancelling) {}
+
+  /** Returns one of its orders' client order ID. */
+  public String orderId(int clusterId, long id) {
+    return OrderIds.text(OrderIds.series(clusterId, series), lane, valuation.strategy(), id);
+  }
 
   /** Reads the replica, which no other thread may have. */
   public static Inventory of(Replica replica) {
@@ -73,6 +80,7 @@ public record Inventory(
     return new Inventory(
         replica.deployment().name(),
         replica.deployment().lane(),
+        replica.deployment().series(),
         Valuation.of(replica),
         replica.position(),
         positions,

@@ -65,8 +65,8 @@ public final class SimulatedVenue implements Venue, LinkHandler {
   }
 
   @Override
-  public void fence(int strategy, long epoch) {
-    VenueMessage.CODEC.send(dialer.link(), new VenueMessage.Fence(strategy, epoch));
+  public void fence(int strategy, long epoch, int series) {
+    VenueMessage.CODEC.send(dialer.link(), new VenueMessage.Fence(strategy, epoch, series));
   }
 
   @Override

@@ -30,7 +30,8 @@ public interface Venue extends Agent {
   /** Returns when the last trading day ended, on its clock, as far as is known here; or 0. */
   long dayEndedNs();
 
-  void fence(int strategy, long epoch);
+  /** The strategy's orders that follow are of the {@code series} that its deployment names. */
+  void fence(int strategy, long epoch, int series);
 
   /** Names who hears the direct answers to fences and to late orders. */
   void onAnswer(Consumer<VenueMessage.Answer> listener);

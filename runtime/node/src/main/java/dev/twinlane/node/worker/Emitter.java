@@ -120,7 +120,7 @@ final class Emitter {
         return false;
       }
       fenceSent = true;
-      means.venue.fence(replica.strategy(), epoch);
+      means.venue.fence(replica.strategy(), epoch, replica.deployment().series());
     }
     if (!live() && level && answeredId >= 0) {
       resume();

@@ -318,7 +318,8 @@ final class Replicas implements Agent {
 
   /** Both replicas report it, since the emitter may die before it reads its own cancellation. */
   private void noteCancelled(ReplicaSlot slot, Order order) {
-    String id = OrderIds.text(clusterId, seat.lane(), order.strategy, order.id);
+    int series = OrderIds.series(clusterId, slot.deployment.series());
+    String id = OrderIds.text(series, seat.lane(), order.strategy, order.id);
     boolean hedge = order.maxAgeNs == Order.NEVER_EXPIRES && order.kind != Order.Kind.CANCEL;
     String warning = hedge ? ", a must-send order or later leg: check its positions" : "";
     environment.note("cancelled unsent: order " + id + " of " + slot.deployment.name() + warning);

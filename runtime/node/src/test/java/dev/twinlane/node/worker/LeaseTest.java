@@ -149,7 +149,7 @@ class LeaseTest {
     }
 
     @Override
-    public void fence(int strategy, long epoch) {}
+    public void fence(int strategy, long epoch, int series) {}
 
     @Override
     public void onAnswer(Consumer<VenueMessage.Answer> listener) {}

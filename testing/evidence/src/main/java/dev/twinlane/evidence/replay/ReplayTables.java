@@ -99,7 +99,11 @@ public final class ReplayTables implements Closeable {
     Order order = line.order;
     intents.row(
         deployment.name(),
-        OrderIds.text(run.clusterId(), deployment.lane(), deployment.strategy(), order.id),
+        OrderIds.text(
+            OrderIds.series(run.clusterId(), deployment.series()),
+            deployment.lane(),
+            deployment.strategy(),
+            order.id),
         OrderIds.position(order.id),
         OrderIds.ordinal(order.id),
         Spelling.of(order.kind),

@@ -11,7 +11,7 @@ public final class Event {
   public static final int BYTES = 128;
 
   // The first 12 bytes belong to the journal: see Seal.
-  private static final int CLUSTER_AT = 12;
+  private static final int SERIES_AT = 12;
   private static final int KIND_AT = 16;
   private static final int ORIGIN_AT = 17;
   private static final int REPORT_AT = 18;
@@ -45,7 +45,7 @@ public final class Event {
   public Kind kind = Kind.START;
 
   // Who sent the fence or the order.
-  public int clusterId;
+  public int series;
   public int lane;
   public Site site = Site.NORTH;
 
@@ -75,7 +75,7 @@ public final class Event {
   }
 
   void write(MutableDirectBuffer buffer, int offset) {
-    buffer.putInt(offset + CLUSTER_AT, clusterId);
+    buffer.putInt(offset + SERIES_AT, series);
     buffer.putByte(offset + KIND_AT, (byte) kind.ordinal());
     buffer.putByte(offset + ORIGIN_AT, (byte) ((lane << 1) | site.ordinal()));
     report.write(buffer, offset + REPORT_AT);
@@ -87,7 +87,7 @@ public final class Event {
   }
 
   public Event read(DirectBuffer buffer, int offset) {
-    clusterId = buffer.getInt(offset + CLUSTER_AT);
+    series = buffer.getInt(offset + SERIES_AT);
     kind = KINDS[buffer.getByte(offset + KIND_AT)];
     int origin = buffer.getByte(offset + ORIGIN_AT);
     lane = origin >> 1;

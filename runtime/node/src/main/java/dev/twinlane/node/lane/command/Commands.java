@@ -88,9 +88,10 @@ public final class Commands {
         Deployment deployment = deploy.deployment();
         Deployment earlier = deployed.putIfAbsent(deployment.strategy(), deployment);
         if (earlier != null) {
-          // It may have moved since, so a repeat may name another worker.
+          // It may have moved since, so a repeat may name another worker. Each draws a series.
           require(
-              deployment.isSameAs(earlier.withWorker(deployment.worker())),
+              deployment.isSameAs(
+                  earlier.withWorker(deployment.worker()).withSeries(deployment.series())),
               earlier.name().equals(deployment.name())
                   ? earlier.name() + " is deployed already, and differs from this"
                   : "strategy number " + earlier.strategy() + " is taken by " + earlier.name());
@@ -193,6 +194,9 @@ public final class Commands {
     require(
         deployment.strategy() >= 0 && deployment.strategy() < OrderIds.MAX_STRATEGIES,
         name + " needs a number from 0 to " + (OrderIds.MAX_STRATEGIES - 1));
+    require(
+        deployment.series() >= 0 && deployment.series() < OrderIds.CLUSTER_IDS,
+        name + " has an impossible series of order IDs");
     require(
         Arrays.stream(deployment.symbols()).allMatch(s -> s >= 0 && s < Ticks.MAX_SYMBOLS),
         name + " needs symbols from 0 to " + (Ticks.MAX_SYMBOLS - 1));
