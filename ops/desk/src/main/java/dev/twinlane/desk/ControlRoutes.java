@@ -46,10 +46,7 @@ public record ControlRoutes(Desk desk) {
       desk.operator().commandAllLanes(order, sight.basis(body.seen), timeout);
       return Reply.message(undone(body.target, workers));
     }
-    Health before = desk.views().fresh().health();
-    requireTwinsAtWork(workers, before);
-    desk.operator().commandAllLanes(order, timeout);
-    withdrawIfCrossed(workers, before, user, timeout);
+    logInTurn(order, timeout);
     long startNs = System.nanoTime();
     for (String left = left(workers); !left.isEmpty(); left = left(workers)) {
       if (System.nanoTime() - startNs > timeout.toNanos()
@@ -79,34 +76,15 @@ public record ControlRoutes(Desk desk) {
                 + ".");
   }
 
-  /** Of two handovers that pass the first look together, at least one sees the other now. */
-  private void withdrawIfCrossed(Workers workers, Health before, String user, Duration timeout)
-      throws IOException {
+  /** Of two handovers that cross, lane 0's leader refuses one, before any other lane has it. */
+  private void logInTurn(Entry order, Duration timeout) throws IOException {
+    desk.operator().command(0, List.of(order), timeout);
     try {
-      requireTwinsAtWork(workers, desk.views().fresh().health());
-    } catch (BadInputException crossed) {
-      Entry undo = new Entry.Handover(workers.site(), workers.worker(), false, user);
-      desk.operator().commandAllLanes(undo, Basis.now(desk.operator()), timeout);
-      for (String stood : before.handedOver()) {
-        int worker = Names.workerOf(stood);
-        if (Names.siteOf(stood).orElseThrow() == workers.site() && workers.include(worker)) {
-          desk.operator()
-              .commandAllLanes(new Entry.Handover(workers.site(), worker, true, user), timeout);
-        }
+      for (int lane = 1; lane < desk.config().topology().lanes(); lane++) {
+        desk.operator().command(lane, List.of(order), timeout);
       }
-      throw crossed;
-    }
-  }
-
-  /** With both of a pair handed over, each emitter would go home, which undoes the first. */
-  private static void requireTwinsAtWork(Workers workers, Health health) {
-    for (String twin : health.drained()) {
-      if (Names.siteOf(twin).orElseThrow() != workers.site()
-          && workers.include(Names.workerOf(twin))) {
-        throw new BadInputException(
-            twin
-                + " is handed over or in maintenance, so the emitters have nowhere to go; undo that first");
-      }
+    } catch (BadInputException refused) {
+      throw new IOException("it is done only in some lanes: " + refused.getMessage(), refused);
     }
   }
 

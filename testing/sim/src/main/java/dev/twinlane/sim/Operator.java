@@ -136,10 +136,14 @@ final class Operator implements Agent {
     archiveSpoiled = true;
   }
 
-  /** A site may be back, and leading, by the time that it is declared gone. It then refuses. */
+  /**
+   * A site may be back, and leading, by the time that it is declared gone, and a twin may be handed
+   * over first. The leader then refuses.
+   */
   void command(int lane, Entry entry, Runnable done) {
+    String excuse = entry instanceof Entry.Handover ? "have nowhere to go" : "is not gone";
     Consumer<String> answered =
-        refusal -> expectNone(done).accept(refusal.contains("is not gone") ? "" : refusal);
+        refusal -> expectNone(done).accept(refusal.contains(excuse) ? "" : refusal);
     request(Site.NORTH, lane, order(entry), answered);
   }
 

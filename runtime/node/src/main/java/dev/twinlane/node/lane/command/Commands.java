@@ -2,6 +2,7 @@ package dev.twinlane.node.lane.command;
 
 import dev.twinlane.engine.Replica;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.lane.Appender;
@@ -134,6 +135,7 @@ public final class Commands {
       } else if (entry instanceof Entry.Handover drain) {
         checkWorker(drain.worker(), 0);
         checkOperator(drain.operator());
+        checkTwins(drain, state);
       } else if (entry instanceof Entry.TakeSnapshots snapshots) {
         checkWorker(snapshots.worker(), 0);
         checkOperator(snapshots.operator());
@@ -215,6 +217,17 @@ public final class Commands {
     checkWorker(move.worker(), 1);
     if (hosted != null && hosted.worker() != move.worker()) {
       checkOpen(move.worker(), state);
+    }
+  }
+
+  /** With both of a pair handed over, each emitter would go home, which undoes the first. */
+  private void checkTwins(Entry.Handover order, LaneState state) {
+    Site other = order.site().other();
+    for (int worker = 1; order.drained() && worker <= workers; worker++) {
+      require(
+          !((order.worker() == 0 || order.worker() == worker) && state.drained(other, worker)),
+          Names.worker(other, worker)
+              + " is handed over or in maintenance, so the emitters have nowhere to go; undo that first");
     }
   }
 
