@@ -276,12 +276,14 @@ final class Recovery {
    * @param moved whether it includes that no other machine has a copy of the disk left
    */
   String vouchRefusal(boolean moved) {
-    if (phase != Phase.CATCHING_UP) {
+    if (phase != Phase.CATCHING_UP && phase != Phase.CONFIRMING) {
       return "";
     } else if (verdict.unsound() || member.generations.superseded()) {
       return "the disk is not current: it was found old, empty or damaged, so both other members must answer";
     } else if (!answers[0].given && !answers[1].given) {
       return "no other member has answered, and one must, since it may know this disk for old";
+    } else if (phase == Phase.CONFIRMING) {
+      return "";
     } else if (behind() && !awaitsRoom()) {
       return "another member has a better log, which this one must get first";
     }

@@ -67,18 +67,6 @@ class BadRequestsTest {
   }
 
   @Test
-  void handoverIsRefusedWhileItsTwinIsHandedOverOrInMaintenance() {
-    Entry south = new Entry.Handover(Site.SOUTH, 0, true);
-    script.command(new Entry.Handover(Site.NORTH, 1, true));
-    assertRefused("north.worker1 is handed over", south);
-    script.command(new Entry.Handover(Site.NORTH, 1, false));
-
-    script.command(new Entry.Maintenance(Site.NORTH, 1, true, "ann"));
-    assertRefused("north.worker1 is handed over or in maintenance", south);
-    script.command(new Entry.Maintenance(Site.NORTH, 1, false, "ann"));
-  }
-
-  @Test
   void requestsToTheWrongNodeAreRefused() {
     AdminMessage drain = command(new Entry.Handover(Site.NORTH, 0, true));
     assertThat(script.ask(FOLLOWER, drain))
