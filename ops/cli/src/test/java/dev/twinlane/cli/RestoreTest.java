@@ -197,7 +197,7 @@ class RestoreTest {
       assertThat(OrderIds.parse(after).series()).isNotEqualTo(OrderIds.parse(before).series());
       assertThat(cluster.run("explain " + after).succeeded()).contains("trend");
       assertThat(cluster.run("explain " + before).err()).contains("a log that is lost");
-      cluster.await("log dump DIR/data/north.log --lane 0 --type report", after);
+      assertThat(Outcome.of("log dump DIR/data --lane 0 --type report", old).out()).contains(after);
     }
   }
 
