@@ -193,6 +193,10 @@ class DashboardTest extends DashboardRig {
   }
 
   private void keepsCancelledIntentsUntilTheyAreAcknowledged() {
+    // The page lists the oldest 100, and a slow failover lets more than that expire.
+    cluster.run("set * --max-age-ms 60000").succeeded();
+    cluster.run("acknowledge --all").succeeded();
+    assertThat(page.locator("#cancelled")).hasCount(0);
     cluster.run("set maker-10 --max-age-ms 1").succeeded();
     awaitText("#cancelled", "maker-10");
     cluster.run("set maker-10 --max-age-ms 60000").succeeded();
