@@ -244,6 +244,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NW6 to NW8, NK31, NK33: ways in which a command misjudged a change](nw6-misjudged-changes.md)
 - [NW9: changes and moves could overfill a worker's heap together](nw9-heap-of-changes-and-moves.md)
 - [NW10: a cancel after a failed upgrade was exported with the failed jar](nw10-cancel-under-a-failed-jar.md)
+- [AR13: a site that left its log to the other never got the causes that were found later](ar13-causes-that-come-late.md)
 - [AR14: `orders --recent` and `cancelled` missed late outcomes](ar14-recent-outcomes.md)
 - [AR15: an operator's cancels were exported with the cause `timer`](ar15-cancels-blamed-on-a-timer.md)
 - [NY2: `rebuild` suspended a strategy while a log node was down](ny2-rebuild-beside-a-dead-log-node.md)

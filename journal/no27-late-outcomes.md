@@ -25,4 +25,4 @@ A segment that expires early is now also checked against the log after the last 
 On real processes, with full archives and both workers cut from the exchange for 50 s, 57 of 60 waiting intents lacked their tick before, and none does now.
 
 **Cost.** Eight bytes a site for each entry whose intents outwait a snapshot. While segments expire, the newest log is read once more.
-A site that drops a segment because the other keeps it may do so before the causes are named. Only the other site then has those causes, and `explain` asks both.
+A site that drops a segment because the other keeps it may do so before the causes are named. It then [fetches them later](ar13-causes-that-come-late.md).

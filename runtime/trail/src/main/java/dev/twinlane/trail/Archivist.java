@@ -23,7 +23,8 @@ final class Archivist {
   private final int lane;
   private final TrailWriter current;
   private final TrailWriter mending;
-  private final TrailWriter causes;
+  private final TrailWriter allCauses;
+  private final TrailWriter causesSoFar;
   private final TrailFile volume = new TrailFile();
   private final MutableDirectBuffer single = new ExpandableArrayBuffer();
 
@@ -69,7 +70,15 @@ final class Archivist {
                 archive, new TrailFileBuilder(kind, clusterId, lane), volumeBytes, besideLog);
     current = writer.apply(TrailFileName.Kind.TRAIL);
     mending = writer.apply(TrailFileName.Kind.TRAIL);
-    causes = writer.apply(TrailFileName.Kind.CAUSES);
+    allCauses = writer.apply(TrailFileName.Kind.CAUSES);
+    causesSoFar =
+        new TrailWriter(
+            archive, TrailFileBuilder.ofProvisionalCauses(clusterId, lane), volumeBytes, besideLog);
+  }
+
+  /** Says whether a segment's volumes may take a data disk's last room, to free much more. */
+  synchronized void useLastRoom(boolean allowed) {
+    List.of(mending, allCauses, causesSoFar).forEach(writer -> writer.usesLastRoom = allowed);
   }
 
   /** Returns the last position that any volume covers. */
@@ -94,7 +103,7 @@ final class Archivist {
     if (!isSoundlyCovered(first, last)) {
       mend(batches);
     }
-    saveCauses(first, batches, finder.find(new Span(first, last)));
+    saveCauses(first, last, batches, finder);
   }
 
   /** Saves the reports and the rare entries of some batches. */
@@ -107,8 +116,15 @@ final class Archivist {
                 batch.buffer(), batch.offset(), batch.length(), batch.lastPosition()));
   }
 
-  /** Saves the entries that are {@code wanted}, which counts from the position {@code first}. */
-  synchronized void saveCauses(long first, Batches batches, BitSet wanted) throws IOException {
+  /** Saves the entries between two positions that are known to have caused an intent. */
+  void saveCauses(long first, long last, Batches batches, CauseFinder finder) throws IOException {
+    TrailWriter writer = last <= finder.completeThrough() ? allCauses : causesSoFar;
+    saveCauses(writer, first, batches, finder.find(new Span(first, last)));
+  }
+
+  /** {@code wanted} counts from the position {@code first}. */
+  private synchronized void saveCauses(
+      TrailWriter causes, long first, Batches batches, BitSet wanted) throws IOException {
     write(
         causes,
         batches,

@@ -45,6 +45,11 @@ final class CauseFinder {
     log = new StoredLog(this.disks, lane);
   }
 
+  /** Returns up to where {@link #find} misses none, if it is called after this. */
+  long completeThrough() {
+    return named.completeThrough;
+  }
+
   /** Returns the causes in a span, counted from its start. They are valid until the next call. */
   BitSet find(Span span) throws IOException {
     if (span.first() < first) {

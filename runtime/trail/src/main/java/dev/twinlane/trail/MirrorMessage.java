@@ -9,7 +9,10 @@ import java.util.List;
 sealed interface MirrorMessage {
   Codec<MirrorMessage> CODEC =
       new Codec<>(
-          MirrorMessage.class, 16, List.of(GetGaps.class, Gaps.class, Get.class, Piece.class));
+          MirrorMessage.class,
+          16,
+          List.of(
+              GetGaps.class, Gaps.class, Get.class, Piece.class, GetCauses.class, Causes.class));
 
   /** Answered by {@link Gaps}, unless the site does not know them yet. */
   record GetGaps() implements MirrorMessage {}
@@ -36,6 +39,12 @@ sealed interface MirrorMessage {
    *     the one last chosen
    */
   record Get(Kind kind, Span span, long offset) implements MirrorMessage {}
+
+  /** Asks which positions caused an intent. The sender is too full to store the log that tells. */
+  record GetCauses(Span span) implements MirrorMessage {}
+
+  /** All the causes in a span, which is the start of the one that was asked for. */
+  record Causes(Span span, List<Long> positions) implements MirrorMessage {}
 
   /** Part of a volume. The name is empty if there is none to give. */
   record Piece(String name, long totalBytes, byte[] bytes) implements MirrorMessage {

@@ -19,6 +19,7 @@ final class MirrorServer implements LinkHandler {
   private final Background background;
   private final Supplier<Optional<MirrorMessage.Gaps>> gaps;
   private boolean busy;
+  private boolean telling;
 
   /** Belongs to the background thread. */
   private Optional<Shelved> chosen = Optional.empty();
@@ -35,6 +36,8 @@ final class MirrorServer implements LinkHandler {
     MirrorMessage message = MirrorMessage.CODEC.decode(buffer, offset, length);
     if (message instanceof MirrorMessage.GetGaps) {
       gaps.get().ifPresent(known -> MirrorMessage.CODEC.send(link, known));
+    } else if (message instanceof MirrorMessage.GetCauses ask) {
+      tellCauses(link, ask);
     } else if (!(message instanceof MirrorMessage.Get get)) {
       throw new MalformedException("expected a request for the audit trail");
     } else if (busy) {
@@ -46,6 +49,19 @@ final class MirrorServer implements LinkHandler {
           piece -> {
             busy = false;
             MirrorMessage.CODEC.send(link, piece);
+          });
+    }
+  }
+
+  /** The asker repeats its question until it has an answer. */
+  private void tellCauses(Link link, MirrorMessage.GetCauses ask) {
+    if (!telling) {
+      telling = true;
+      background.submit(
+          () -> TrailMirror.attempt(() -> shelf.causes(ask.span())),
+          found -> {
+            telling = false;
+            found.ifPresent(causes -> MirrorMessage.CODEC.send(link, causes));
           });
     }
   }

@@ -1,5 +1,6 @@
 package dev.twinlane.trail;
 
+import dev.twinlane.log.store.Span;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
 import java.util.List;
@@ -18,6 +19,12 @@ final class NamedCauses {
 
   private final NavigableMap<Long, List<Long>> byPosition = new ConcurrentSkipListMap<>();
 
+  /** What the other site has told, by the last position that it spoke of. */
+  private final NavigableMap<Long, List<Long>> told = new ConcurrentSkipListMap<>();
+
+  /** Up to here every intent has an outcome or is named. Later ones may be yet to be made. */
+  volatile long completeThrough;
+
   /** Returns the causes that a record names, which most do not. */
   static List<Long> in(DirectBuffer records, int record) {
     return Records.tag(records, record) == TAG
@@ -34,7 +41,22 @@ final class NamedCauses {
     byPosition.subMap(first, last + 1).clear();
   }
 
+  /** Takes the other site's word, if that leaves no gap. Only the lane's thread may call it. */
+  void onTold(Span span, List<Long> causes) {
+    if (span.holds(completeThrough + 1)) {
+      told.put(span.last(), causes);
+      completeThrough = span.last();
+    }
+  }
+
+  /** Forgets all that only segments up to a position needed. */
+  void forgetThrough(long last) {
+    forget(1, last);
+    told.headMap(last + 1).clear();
+  }
+
   void forEach(LongConsumer taker) {
+    told.values().forEach(causes -> causes.forEach(taker::accept));
     byPosition.values().forEach(causes -> causes.forEach(taker::accept));
   }
 }

@@ -36,6 +36,7 @@ final class TrailFileBuilder {
   private final MutableDirectBuffer image = new ExpandableDirectByteBuffer();
   private final MutableDirectBuffer reports = new ExpandableDirectByteBuffer();
   private final Report report = new Report();
+  private boolean provisional;
   private long first;
   private long last;
   private int entries;
@@ -52,6 +53,13 @@ final class TrailFileBuilder {
     this.clusterId = clusterId;
     this.lane = lane;
     start(1);
+  }
+
+  /** Returns a builder of volumes that are {@linkplain TrailFileName#isProvisional provisional}. */
+  static TrailFileBuilder ofProvisionalCauses(int clusterId, int lane) {
+    TrailFileBuilder builder = new TrailFileBuilder(TrailFileName.Kind.CAUSES, clusterId, lane);
+    builder.provisional = true;
+    return builder;
   }
 
   static boolean isRoutine(int tag) {
@@ -89,7 +97,8 @@ final class TrailFileBuilder {
   }
 
   TrailFileName spine() {
-    return new TrailFileName(kind, lane, first, last, lowestIntent, lowestRoot, entries);
+    return new TrailFileName(
+        kind, lane, first, last, provisional ? 0 : lowestIntent, lowestRoot, entries);
   }
 
   /** Takes what is worth keeping of records that end at the position {@code through}. */

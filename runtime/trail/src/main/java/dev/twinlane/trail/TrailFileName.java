@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
  *
  * @param first the first position that it covers
  * @param lowestIntent the lowest position that caused an intent whose outcome it holds, or that it
- *     names as unanswered
+ *     names as unanswered. It is 0 for one that {@link #isProvisional}
  * @param lowestRoot the lowest position that caused any order that it has news of
  * @param entries how many entries it holds
  */
@@ -85,6 +85,18 @@ record TrailFileName(
             number(parts, 4),
             number(parts, 5),
             entries));
+  }
+
+  /**
+   * Returns whether it has only the causes that were known when its segment had to go. It is read
+   * like any other, but does not count as a copy.
+   */
+  boolean isProvisional() {
+    return kind == Kind.CAUSES && lowestIntent == 0;
+  }
+
+  TrailFileName asFinal() {
+    return new TrailFileName(kind, lane, first, last, first, lowestRoot, entries);
   }
 
   Span span() {

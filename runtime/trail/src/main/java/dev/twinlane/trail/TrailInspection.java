@@ -57,6 +57,9 @@ public record TrailInspection(List<Disk> disks, int lane) {
 
   private Positions covered(Kind kind) throws IOException {
     return Positions.of(
-        TrailFileName.list(disks, lane, kind).stream().map(volume -> volume.spine().span()));
+        TrailFileName.list(disks, lane, kind).stream()
+            .map(Shelved::spine)
+            .filter(spine -> !spine.isProvisional())
+            .map(TrailFileName::span));
   }
 }

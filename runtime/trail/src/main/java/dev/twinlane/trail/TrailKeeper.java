@@ -33,7 +33,7 @@ public final class TrailKeeper {
 
   private final Environment environment;
   private final Archivist archivist;
-  private final NamedCauses named = new NamedCauses();
+  final NamedCauses named = new NamedCauses();
   private final CauseFinder expiring;
   final TrailRescue rescue;
   final TrailShelf shelf;
@@ -89,6 +89,11 @@ public final class TrailKeeper {
     named.add(position, waiting.causes());
   }
 
+  /** Learns that every intent caused up to a position has an outcome, or has been named. */
+  public void onCausesKnown(long throughPosition) {
+    named.completeThrough = Math.max(named.completeThrough, throughPosition);
+  }
+
   /**
    * Catches up with what was not taken when offered, and saves. Returns when to poll again.
    *
@@ -114,15 +119,16 @@ public final class TrailKeeper {
 
   /** Saves what must outlast a segment. It blocks, so it is for a background thread. */
   public void beforeExpiry(long first, long last, Iterable<Batch> batches) throws IOException {
+    rescue.requireTold(last);
     archivist.beforeExpiry(first, last, Archivist.Batches.of(batches), expiring);
-    named.forget(1, last);
+    named.forgetThrough(last);
   }
 
   /** Like {@link #beforeExpiry}, but saves to the data disk. */
   public void beforeDrop(long first, long last, Iterable<Batch> batches, boolean archived)
       throws IOException {
     rescue.save(first, last, Archivist.Batches.of(batches), archived);
-    named.forget(1, last);
+    named.forgetThrough(last);
   }
 
   /** Returns whether more can be read at once. */

@@ -34,6 +34,7 @@ public final class TrailMirror {
 
   private final Environment environment;
   private final ReplicatedLog log;
+  private final TrailKeeper keeper;
   private final TrailRescue rescue;
   private final TrailShelf shelf;
   private final Background background;
@@ -79,6 +80,7 @@ public final class TrailMirror {
     this.log = log;
     this.lane = lane;
     this.bytesPerSecond = bytesPerSecond;
+    this.keeper = keeper;
     rescue = keeper.rescue;
     shelf = keeper.shelf;
     background = environment.bulkBackground("lane" + lane + "-mirror");
@@ -91,6 +93,16 @@ public final class TrailMirror {
   /** Returns the positions whose trail would be lost with the other site, as far as is known. */
   public List<Span> lacking() {
     return wanted(Kind.TRAIL).plus(wanted(Kind.CAUSES)).spans();
+  }
+
+  /**
+   * Learns up to where {@linkplain TrailKeeper#onCausesKnown all causes are known}.
+   *
+   * @param there the same for the other site, if this one drops log on its word, or else 0
+   */
+  public void onCausesKnown(long here, long there) {
+    keeper.onCausesKnown(here);
+    rescue.knownThere = there;
   }
 
   /** Has the volumes looked at now and read back, and perhaps the log that stands in for some. */
@@ -126,6 +138,7 @@ public final class TrailMirror {
     if (nowNs >= askAtNs) {
       askAtNs = nowNs + ASK_EVERY_NS;
       MirrorMessage.CODEC.send(dialer.link(), new MirrorMessage.GetGaps());
+      askForCauses();
       if (nowNs - heardNs > SILENCE_NS) {
         rescue.forgetPeer();
       }
@@ -141,6 +154,14 @@ public final class TrailMirror {
       get(nowNs);
     }
     return dueNs;
+  }
+
+  private void askForCauses() {
+    long known = keeper.named.completeThrough;
+    if (known < rescue.knownThere) {
+      MirrorMessage.CODEC.send(
+          dialer.link(), new MirrorMessage.GetCauses(new Span(known + 1, rescue.knownThere)));
+    }
   }
 
   private Positions gaps(Kind kind, TrailShelf.Stock held) {
@@ -173,9 +194,10 @@ public final class TrailMirror {
     Span recent = new Span(log.oldestPosition(), log.commitPosition());
     Positions logged =
         Positions.of(Stream.concat(log.spansBeforeGap().stream(), Stream.of(recent)));
+    Positions lostThere = rescue.causesLostThere;
     ReadBackPass.Step step = pass.next();
     background.submit(
-        () -> attempt(() -> new Look(shelf.readBack(step), shelf.look(logged, hasRoom))),
+        () -> attempt(() -> new Look(shelf.readBack(step), shelf.look(logged, hasRoom, lostThere))),
         look -> {
           long nowNs = environment.nowNs();
           look.ifPresentOrElse(
@@ -256,7 +278,7 @@ public final class TrailMirror {
   }
 
   /** Nothing that befalls the archive stops the node. What it then lacks shows in the status. */
-  private static <T> Optional<T> attempt(Background.Work<T> work) {
+  static <T> Optional<T> attempt(Background.Work<T> work) {
     try {
       return Optional.of(work.call());
     } catch (IOException | RuntimeException e) {
@@ -278,7 +300,10 @@ public final class TrailMirror {
         heardNs = environment.nowNs();
         rescue.archivedThere = Positions.of(told.archived().stream());
         rescue.shelvedThere = Positions.of(told.shelved().stream());
+        rescue.causesLostThere = told.of(Kind.CAUSES);
         mayLack = true;
+      } else if (message instanceof MirrorMessage.Causes told) {
+        keeper.named.onTold(told.span(), told.positions());
       } else if (message instanceof MirrorMessage.Piece piece && asked != null) {
         onPiece(asked, piece);
       } else {

@@ -1,7 +1,6 @@
 package dev.twinlane.trail;
 
 import dev.twinlane.io.Disk;
-import dev.twinlane.log.store.Span;
 import dev.twinlane.trail.TrailFileName.Kind;
 import dev.twinlane.trail.TrailFileName.Shelved;
 import java.io.IOException;
@@ -30,6 +29,12 @@ final class TrailRescue {
   /** What it has just said that its volumes cover, on either of its disks. */
   volatile Positions shelvedThere = Positions.NONE;
 
+  /** The positions whose causes it could not supply, when it last spoke. */
+  volatile Positions causesLostThere = Positions.NONE;
+
+  /** Up to where it can tell which entries caused an intent. */
+  volatile long knownThere;
+
   TrailRescue(
       Disk data, int lane, Archivist archivist, CauseFinder onDataDisk, CauseFinder onBothDisks) {
     this.data = data;
@@ -45,15 +50,24 @@ final class TrailRescue {
     shelvedThere = Positions.NONE;
   }
 
+  /** Throws if a segment would go on the other site's word before that has told its causes. */
+  void requireTold(long last) throws IOException {
+    if (onDataDisk.completeThrough() < last && last <= knownThere) {
+      throw new IOException("the other site has yet to say which of its entries caused orders");
+    }
+  }
+
   /** Throws unless what a segment holds of the trail is now safe without it. */
   synchronized void save(long first, long last, Archivist.Batches batches, boolean archived)
       throws IOException {
     CauseFinder finder = archived ? onBothDisks : onDataDisk;
     try {
+      requireTold(last);
+      archivist.useLastRoom(!Positions.of(first, last).within(causesLostThere).isEmpty());
       if (!archivedHere.covers(first, last)) {
         archivist.mend(batches);
       }
-      archivist.saveCauses(first, batches, finder.find(new Span(first, last)));
+      archivist.saveCauses(first, last, batches, finder);
     } catch (IOException e) {
       if (!archivedThere.plus(shelvedThere).covers(first, last)) {
         throw e;

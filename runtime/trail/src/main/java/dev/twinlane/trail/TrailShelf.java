@@ -25,6 +25,7 @@ final class TrailShelf {
   /** How much log is read for one volume that has to be made. A batch holds far fewer entries. */
   private static final long MADE_POSITIONS = 4 << 20;
 
+  private static final int TOLD_CAUSES = 16 << 10;
   private static final String INCOMING = "trail.incoming";
 
   private final Disk data;
@@ -125,8 +126,12 @@ final class TrailShelf {
     return unread.size();
   }
 
-  /** Reads the next volume back, and says what is here, given what the log holds. */
-  Stock look(Positions logged, boolean archiveHasRoom) throws IOException {
+  /**
+   * Reads the next volume back, and says what is here, given what the log holds.
+   *
+   * @param lostThere the positions whose causes the other site cannot supply
+   */
+  Stock look(Positions logged, boolean archiveHasRoom, Positions lostThere) throws IOException {
     waitingBytes = bytesOnDataDisk();
     List<Shelved> trail = volumes(Kind.TRAIL);
     List<Shelved> causes = volumes(Kind.CAUSES);
@@ -144,6 +149,7 @@ final class TrailShelf {
     newlyDamaged.clear();
     Positions covered = cover(trail.stream());
     tidy(all, covered, usable);
+    settle(causes, lostThere);
     return new Stock(
         covered.plus(usable),
         cover(causes.stream()).plus(usable),
@@ -152,6 +158,24 @@ final class TrailShelf {
         covered.within(cover(causes.stream())),
         all.size(),
         news);
+  }
+
+  /** A provisional volume that nothing can complete is the best there is, and so gets copied. */
+  private void settle(List<Shelved> causes, Positions lostThere) {
+    Positions complete = cover(causes.stream());
+    Positions beyondHelp = complete.plus(lostThere);
+    for (Shelved shelved : causes) {
+      TrailFileName spine = shelved.spine();
+      if (spine.isProvisional()
+          && !complete.covers(spine.first(), spine.last())
+          && beyondHelp.covers(spine.first(), spine.last())) {
+        try {
+          shelved.disk().rename(spine.name(), spine.asFinal().name());
+        } catch (IOException movedOrFailing) {
+          // The next look tries again.
+        }
+      }
+    }
   }
 
   private long bytesOnDataDisk() throws IOException {
@@ -197,8 +221,9 @@ final class TrailShelf {
       return found;
     }
     log.refresh();
-    long last =
+    long wanted =
         Math.min(span.first() + MADE_POSITIONS, Math.min(span.last(), log.commitPosition()));
+    long last = kind == Kind.TRAIL ? wanted : Math.min(wanted, finder.completeThrough());
     if (last < span.first()) {
       return Optional.empty();
     }
@@ -206,14 +231,27 @@ final class TrailShelf {
     if (kind == Kind.TRAIL) {
       archivist.mend(batches);
     } else {
-      archivist.saveCauses(span.first(), batches, finder.find(new Span(span.first(), last)));
+      archivist.saveCauses(span.first(), last, batches, finder);
     }
     found = find(kind, span.first());
-    if (found.isEmpty()) {
+    if (found.isEmpty() && last == wanted) {
       Positions missing = Positions.of(span.first(), last).minus(cover(volumes(kind).stream()));
       barren = barren.plus(Positions.of(missing.spans().stream().limit(1)));
     }
     return found;
+  }
+
+  /** Returns the causes at the start of a span, as many as make a short message. */
+  MirrorMessage.Causes causes(Span span) throws IOException {
+    long first = span.first();
+    long last = Math.min(span.last(), first + MADE_POSITIONS);
+    List<Long> causes =
+        finder.find(new Span(first, last)).stream()
+            .limit(TOLD_CAUSES)
+            .mapToObj(bit -> first + bit)
+            .toList();
+    return new MirrorMessage.Causes(
+        new Span(first, causes.size() < TOLD_CAUSES ? last : causes.get(TOLD_CAUSES - 1)), causes);
   }
 
   /** Returns part of a volume. Throws if that has since been moved or replaced. */
@@ -258,7 +296,9 @@ final class TrailShelf {
 
   private Optional<Shelved> find(Kind kind, long position) throws IOException {
     for (Shelved shelved : volumes(kind)) {
-      if (shelved.spine().span().holds(position) && isSound(shelved)) {
+      if (shelved.spine().span().holds(position)
+          && !shelved.spine().isProvisional()
+          && isSound(shelved)) {
         return Optional.of(shelved);
       }
     }
@@ -298,6 +338,7 @@ final class TrailShelf {
     return Positions.of(
         volumes
             .map(Shelved::spine)
+            .filter(spine -> !spine.isProvisional())
             .filter(spine -> damaged.isEmpty() || !damaged.contains(spine.name()))
             .map(TrailFileName::span));
   }

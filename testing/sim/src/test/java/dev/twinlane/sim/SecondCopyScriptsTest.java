@@ -268,7 +268,7 @@ class SecondCopyScriptsTest {
     return order.strategy + "/" + order.id;
   }
 
-  private static List<String> ifLost(Script script, String node) {
+  static List<String> ifLost(Script script, String node) {
     return cover(script, node).ifLost();
   }
 

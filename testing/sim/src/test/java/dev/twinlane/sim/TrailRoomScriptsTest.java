@@ -1,6 +1,7 @@
 package dev.twinlane.sim;
 
 import static dev.twinlane.fakes.World.SECOND_NS;
+import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.NORTH_WORKER;
 import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_WORKER;
@@ -113,6 +114,81 @@ class TrailRoomScriptsTest {
     assertThat(causesLostIfOrdersWait(withLittleRoom)).isEmpty();
   }
 
+  @Test
+  void siteThatLeftItsLogToTheOtherGetsTheCausesThatReplayFindsLater() throws IOException {
+    Script script = afterSouthDroppedUnreplayedLog();
+    script.awaitHealth();
+    script.runMs(5000);
+
+    assertThat(SecondCopyScriptsTest.ifLost(script, NORTH_LOG)).isEmpty();
+    assertThat(lostCauses(script, SOUTH_LOG, cancelledUnsent(script))).isEmpty();
+  }
+
+  @Test
+  void causesThatCannotBeCompletedAreCopiedAsTheyAre() throws IOException {
+    Script script = afterSouthDroppedUnreplayedLog();
+    script.node(NORTH_LOG).crash();
+    script.node(NORTH_LOG).data().wipe();
+    script.node(NORTH_LOG).archive().wipe();
+    script.runMs(10_000);
+
+    List<Order> answered =
+        script.tap.reports(Report.Type.ACCEPTED).stream().map(at -> at.report().order).toList();
+    assertThat(lostCauses(script, NORTH_LOG, answered)).isEmpty();
+  }
+
+  /** South keeps the log, until it is too full to store the entries that name the causes in it. */
+  @Test
+  void siteThatCanStoreNothingMoreIsToldWhichCausesToKeep() throws IOException {
+    Script script = withFullArchives(2, 60);
+    script.node(SOUTH_LOG).data().setCapacityBytes(2 * DISK_BYTES);
+    script.powerOff(40_000, NORTH_WORKER, SOUTH_WORKER);
+    script.runMs(40_000);
+    script.finish();
+    LOGS.forEach(log -> script.node(log).archive().setCapacityBytes(1L << 30));
+    script.runMs(5000);
+
+    List<Order> unsent = cancelledUnsent(script);
+    for (String log : LOGS) {
+      assertThat(lostCauses(script, log, unsent)).as(log).isEmpty();
+    }
+  }
+
+  /** No worker runs for 20 s, and they are about to return. South's archive was full meanwhile. */
+  private static Script afterSouthDroppedUnreplayedLog() {
+    Setting setting = Setting.northTrades(1);
+    setting.marketNs = 60 * SECOND_NS;
+    Script script = onSmallDisks(setting);
+    script.node(NORTH_LOG).data().setCapacityBytes(1L << 30);
+    SmallDisks.fill(script.node(SOUTH_LOG).archive());
+    script.powerOff(22_000, NORTH_WORKER, SOUTH_WORKER);
+    script.runMs(20_000);
+    script.node(SOUTH_LOG).archive().setCapacityBytes(1L << 30);
+    return script;
+  }
+
+  private static List<Order> cancelledUnsent(Script script) throws IOException {
+    return RecoveryScriptsTest.reports(trail(script, NORTH_LOG), Report.Type.CANCELLED_UNSENT);
+  }
+
+  private static Trail trail(Script script, String log) {
+    FakeEndpoint<?> lane = script.firstLane(log);
+    return new StoredTrail(List.of(lane.disk(), lane.archive()), 7, 0);
+  }
+
+  private static List<Long> lostCauses(Script script, String log, List<Order> orders)
+      throws IOException {
+    assertThat(orders).hasSizeGreaterThanOrEqualTo(20);
+    Trail trail = trail(script, log);
+    List<Long> lost = new ArrayList<>();
+    for (Order order : orders) {
+      if (trail.about(order.strategy, order.id).cause().isEmpty()) {
+        lost.add(order.id);
+      }
+    }
+    return lost;
+  }
+
   /** Returns those of the orders that waited longest whose causes a site cannot give. */
   private static List<Long> causesLostIfOrdersWait(Consumer<Script> meanwhile) throws IOException {
     Script script = withFullArchives(1, 30);
@@ -134,13 +210,7 @@ class TrailRoomScriptsTest {
             .toList();
     List<Long> lost = new ArrayList<>();
     for (String log : LOGS) {
-      FakeEndpoint<?> lane = script.firstLane(log);
-      Trail trail = new StoredTrail(List.of(lane.disk(), lane.archive()), 7, 0);
-      for (Order late : longest) {
-        if (trail.about(late.strategy, late.id).cause().isEmpty()) {
-          lost.add(late.id);
-        }
-      }
+      lost.addAll(lostCauses(script, log, longest));
     }
     return lost;
   }

@@ -175,6 +175,7 @@ final class ScriptedLane {
       for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
         keeper.offer(batch);
         position = batch.lastPosition();
+        keeper.onCausesKnown(position);
       }
       return Math.min(dueNs, keeper.poll(log, position, nowNs));
     }

@@ -39,9 +39,15 @@ final class LastStarts {
 
   /** Returns the lowest position that must stay here. */
   long lowest(LaneState state, long nowNs) {
-    long lowest = lowest(state, Keeper.THIS_SITE, nowNs);
-    // A full disk stores no entries, so this site would never read of the snapshots that free it.
-    return log.dataRoomBytes() > 0 ? lowest : Math.max(lowest, peerLog.neededPast(state.position));
+    return Math.max(lowest(state, Keeper.THIS_SITE, nowNs), freedByPeer(state));
+  }
+
+  /**
+   * Returns the position before which the other site's word frees the log, or 1. A full disk stores
+   * no entries, so this site would never read of the snapshots that free it.
+   */
+  long freedByPeer(LaneState state) {
+    return log.dataRoomBytes() > 0 ? 1 : peerLog.neededPast(state.position);
   }
 
   /** Returns the lowest position that must stay at one site or the other. */

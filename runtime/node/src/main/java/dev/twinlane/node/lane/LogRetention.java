@@ -202,7 +202,24 @@ final class LogRetention {
       measureAtNs = nowNs + LOOK_EVERY_NS;
       irreplaceableFrom = lastStarts.lowest(state, nowNs);
       neededAnywhere = lastStarts.lowestAnywhere(state, nowNs);
+      // Log that neither site must keep is not replayed, and so causes nothing more.
+      long known = Math.max(causesKnownThrough(state), neededAnywhere - 1);
+      mirror.onCausesKnown(known, lastStarts.freedByPeer(state) - 1);
     }
+  }
+
+  /** With each snapshot a worker names the causes of the intents before it that still wait. */
+  private static long causesKnownThrough(LaneState state) {
+    long known = state.position;
+    List<StrategyRecord> strategies = state.strategies();
+    for (int i = 0; i < strategies.size(); i++) {
+      StrategyRecord hosted = strategies.get(i);
+      if (hosted.needsLog()) {
+        long newest = Math.max(hosted.held(Site.NORTH).newer(), hosted.held(Site.SOUTH).newer());
+        known = Math.min(known, Math.max(hosted.deployedAt, newest));
+      }
+    }
+    return known;
   }
 
   private void mark(long position, long nowNs) {
