@@ -31,4 +31,9 @@ public abstract class DeskAction extends DeskCommand {
     Errand errand = Errand.of(desk, target(path, Route.OPERATOR, operator), body, patience());
     return print(desk.ask(errand.target(), errand.body(), patience));
   }
+
+  /** Returns a target that says for whom the user acts, and is answered in JSON. */
+  protected final String signed(String path) {
+    return operator.isEmpty() ? path : extend(path + "?", Route.OPERATOR, operator);
+  }
 }

@@ -9,7 +9,6 @@ import dev.twinlane.node.admin.PendingHalts;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
 import java.io.PrintStream;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -44,7 +43,7 @@ final class HaltCommands {
         "Stops a strategy's orders, or all, at every node in reach. It needs no majority.",
         "Exits with 1 if a node that it did not reach may still be trading."
       })
-  static final class Halt extends DeskCommand {
+  static final class Halt extends DeskAction {
     @Mixin Scope scope = new Scope();
 
     @Option(names = "--cancel-orders", description = "Has the exchange cancel resting orders too.")
@@ -63,7 +62,8 @@ final class HaltCommands {
           HaltRoutes.Halt.once(
               scope.strategy(), cancelOrders, PendingHalts.fitReason(reason), timeoutSeconds);
 
-      return print(HaltRoutes.reply(new HaltCall(halt, patience()).send(api), cancelOrders));
+      HaltCall call = new HaltCall(signed("/api/halt"), halt, patience());
+      return print(HaltRoutes.reply(call.send(api), cancelOrders));
     }
   }
 
@@ -79,7 +79,7 @@ final class HaltCommands {
         split = ",",
         paramLabel = "ID",
         description = "Ends only this halt, and leaves the others. status and show give the IDs.")
-    List<String> halts = new ArrayList<>();
+    @Nullable List<String> halts;
 
     Lift(PrintStream out) {
       super(out, 30);

@@ -134,6 +134,9 @@ class OvertakenCommandsTest {
     refused(
         post("/api/resume", Map.of("strategy", "b", "seen", seen, "restraints", List.of("paused"))),
         "latched off as a runaway meanwhile");
+    refused(
+        post("/api/resume", Map.of("strategy", "b", "seen", seen, "restraints", List.of())),
+        "latched off as a runaway meanwhile");
 
     cluster.await("show d", "FAULTED");
     refused(post("/api/resume", resumeD), "d was faulted meanwhile");
@@ -217,14 +220,15 @@ class OvertakenCommandsTest {
     assertThat(cluster.run("show a").out()).doesNotContain("first");
   }
 
-  private void haltsAreLiftedOneByOne() throws InterruptedException {
-    cluster.await("halt b --reason own", "The log holds");
+  private void haltsAreLiftedOneByOne() throws Exception {
+    cluster.await("halt b --reason own --operator dee", "The log holds");
     Matcher id = Pattern.compile("halt of all, ID (\\w+)").matcher(cluster.run("status").out());
     assertThat(id.find()).isTrue();
     cluster.run("lift --all --halt nonsense").refused("is not a halt's ID");
+    refused(post("/api/lift", Map.of("strategy", "*", "halts", List.of())), "names no halt");
     cluster.run("lift --all --halt 1").refused("no such halt stands");
     assertThat(cluster.run("lift --all --halt " + id.group(1)).succeeded())
-        .contains("by admin: second", "STILL HALTED, under another halt: b, by admin: own");
+        .contains("by admin: second", "STILL HALTED, under another halt: b, by dee via admin: own");
     assertThat(cluster.run("show a").out()).doesNotContain("HALTED");
     assertThat(cluster.run("show b").out()).contains("halted, paused, runaway");
   }

@@ -1,5 +1,7 @@
 package dev.twinlane.desk;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.client.Uploader;
@@ -81,7 +83,7 @@ public record FleetRoutes(Desk desk) {
    *
    * @param seen each lane's position when the user looked
    * @param restraints those that the user saw then. A resume ends no runaway or fault that is not
-   *     among them
+   *     among them. Null means those that stand now
    */
   public record Steer(
       String strategy,
@@ -89,10 +91,10 @@ public record FleetRoutes(Desk desk) {
       boolean keepPositions,
       int timeoutSeconds,
       List<Long> seen,
-      List<String> restraints) {
+      @JsonSetter(nulls = Nulls.SET, contentNulls = Nulls.FAIL) @Nullable List<String> restraints) {
     /** Makes one that acts on what stands when it arrives. */
     public Steer(String strategy, boolean cancelOrders, boolean keepPositions, int timeoutSeconds) {
-      this(strategy, cancelOrders, keepPositions, timeoutSeconds, List.of(), List.of());
+      this(strategy, cancelOrders, keepPositions, timeoutSeconds, List.of(), null);
     }
   }
 

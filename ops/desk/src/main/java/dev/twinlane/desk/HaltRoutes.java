@@ -1,6 +1,8 @@
 package dev.twinlane.desk;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.twinlane.admin.client.HaltOutcome;
 import dev.twinlane.admin.client.Lifting;
 import dev.twinlane.desk.http.Reply;
@@ -14,7 +16,9 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The actions that stop strategies and let them trade again. A strategy is a name, or * for all.
@@ -44,7 +48,11 @@ public record HaltRoutes(Desk desk) {
    * {@code seen} has each lane's position when the user looked, and a later halt is left standing.
    * With {@code halts}, only those with these IDs end.
    */
-  public record Lift(String strategy, List<Long> seen, List<String> halts, int timeoutSeconds) {}
+  public record Lift(
+      String strategy,
+      List<Long> seen,
+      @JsonSetter(nulls = Nulls.SET, contentNulls = Nulls.FAIL) @Nullable List<String> halts,
+      int timeoutSeconds) {}
 
   record Lifted(String message, @JsonUnwrapped Lifting lifting) {}
 
@@ -91,13 +99,15 @@ public record HaltRoutes(Desk desk) {
 
   private Reply lift(Lift body, String user, Sight sight) throws IOException {
     Duration timeout = Timeouts.of(body.timeoutSeconds, 30);
-    Lifting.Wish wish =
-        new Lifting.Wish(named(body.strategy), sight.basis(body.seen), body.halts, user);
+    if (body.halts != null && body.halts.isEmpty()) {
+      throw new BadInputException("halts names no halt; leave it out to end all");
+    }
+    List<String> ids = Objects.requireNonNullElse(body.halts, List.of());
+    Lifting.Wish wish = new Lifting.Wish(named(body.strategy), sight.basis(body.seen), ids, user);
     Lifting lifting =
         Lifting.run(desk.operator(), () -> desk.surveyWhenLed(timeout), wish, timeout);
     Lifted answer = new Lifted(String.join(" ", lifting.describe()), lifting);
-    return new Reply(
-        answer, lifting::describe, lifting.standing().isEmpty() || !body.halts.isEmpty());
+    return new Reply(answer, lifting::describe, lifting.standing().isEmpty() || !ids.isEmpty());
   }
 
   private static String named(String strategy) {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stops strategies and starts them again. One that cannot be dealt with does not hold up the rest.
@@ -42,15 +43,15 @@ public record Steering(Roster roster, Basis seen, String who) {
         });
   }
 
-  /** {@code shown} lists the restraints that the operator saw. Empty means those that stand now. */
-  public Outcome resume(String selection, List<String> shown) throws IOException {
+  /** {@code shown} lists the restraints that the operator saw. Null means those that stand now. */
+  public Outcome resume(String selection, @Nullable List<String> shown) throws IOException {
     return each(
         roster.select(selection),
         false,
         one -> {
           StrategyClient client = roster.client(one);
           AdminMessage.Description now =
-              client.resume(seen, shown.isEmpty() ? one.risk().restraints() : shown, who);
+              client.resume(seen, shown == null ? one.risk().restraints() : shown, who);
           return Outcome.past(
               client,
               now,

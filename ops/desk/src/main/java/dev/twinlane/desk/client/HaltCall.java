@@ -30,6 +30,7 @@ public final class HaltCall {
   private record Result(@Nullable HaltOutcome outcome, @Nullable Exception failure) {}
 
   private final BlockingQueue<Result> results = new LinkedBlockingQueue<>();
+  private final String target;
   private final HaltRoutes.Halt halt;
   private final Duration patience;
   private final List<Exception> failures = new ArrayList<>();
@@ -37,6 +38,12 @@ public final class HaltCall {
   private int awaited;
 
   public HaltCall(HaltRoutes.Halt halt, Duration patience) {
+    this("/api/halt", halt, patience);
+  }
+
+  /** {@code target} is the halt's route, with any query. */
+  public HaltCall(String target, HaltRoutes.Halt halt, Duration patience) {
+    this.target = target;
     this.halt = halt;
     this.patience = patience;
   }
@@ -88,7 +95,7 @@ public final class HaltCall {
           try {
             results.add(
                 new Result(
-                    client.read(client.ask("/api/halt", halt, patience), HaltOutcome.class), null));
+                    client.read(client.ask(target, halt, patience), HaltOutcome.class), null));
           } catch (IOException | RuntimeException e) {
             results.add(new Result(null, e));
           }
