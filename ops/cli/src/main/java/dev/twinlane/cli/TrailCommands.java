@@ -70,7 +70,7 @@ final class TrailCommands {
       check();
       boolean hasCluster = !cluster.directory.toString().isEmpty();
       if (!logs.isEmpty()) {
-        return readFiles(logs, hasCluster ? cluster.directory : null);
+        return run(open(logs, hasCluster ? cluster.directory : null));
       } else if (!hasCluster) {
         throw new BadInputException(
             "give --cluster DIR to ask a cluster, or --log DIR to read files");
@@ -78,9 +78,9 @@ final class TrailCommands {
       return super.call();
     }
 
-    int readFiles(List<Path> roots, @Nullable Path clusterDirectory) throws IOException {
+    static Audit open(List<Path> roots, @Nullable Path clusterDirectory) throws IOException {
       LogDirectories directories = new LogDirectories(roots);
-      return run(Audit.of(directories, directories.symbols(clusterDirectory)::name));
+      return Audit.of(directories, directories.symbols(clusterDirectory)::name);
     }
   }
 
@@ -118,16 +118,21 @@ final class TrailCommands {
           throw stopped;
         }
         err.println("twinlane: reading this machine's files, as " + Failures.reason(stopped));
-        int exitCode;
+        Audit files;
         try {
-          exitCode = readFiles(here, cluster.directory);
+          files = open(here, cluster.directory);
+        } catch (BadInputException noRecord) {
+          throw stopped;
+        }
+        try {
+          int exitCode = run(files);
+          return isIncomplete(stopped) ? 1 : exitCode;
         } catch (BadInputException unknown) {
           if (isIncomplete(stopped)) {
             throw stopped;
           }
           throw unknown;
         }
-        return isIncomplete(stopped) ? 1 : exitCode;
       }
     }
 
@@ -141,6 +146,11 @@ final class TrailCommands {
       try {
         return print(AuditRoutes.reply(files.explain(OrderIds.parse(id))));
       } catch (UnknownOrderException unknown) {
+        if (unknown.isBeyondRecord()) {
+          throw new IOException(
+              "INCOMPLETE: " + unknown.getMessage() + "; other or newer files may have it",
+              unknown);
+        }
         throw new BadInputException(String.valueOf(unknown.getMessage()));
       }
     }

@@ -181,11 +181,22 @@ class AuditTrailTest {
   }
 
   @Test
+  void filesDoNotDenyAnOrderBeyondTheirEnd() {
+    String later = orders.get(0).get("order_id").substring(0, 9) + "00100000000";
+    for (String source : List.of(" --log DIR/run", " --cluster DIR/run")) {
+      Outcome unknown = run("explain " + later + source);
+      assertThat(unknown.exitCode()).as("%s", unknown).isOne();
+      assertThat(unknown.err()).contains("INCOMPLETE", "record ends at");
+    }
+  }
+
+  @Test
   void mistakesAreRefusedWithTheirCause() {
     String known = orders.get(0).get("order_id");
     run("explain 12345 --log DIR/run").refused("this one has 5");
     run("explain " + known).refused("give --cluster DIR");
-    run("explain " + known.substring(0, 9) + "00100000000 --log DIR/run").refused("record ends at");
+    String foreign = (known.startsWith("0") ? "1" : "0") + known.substring(1);
+    run("explain " + foreign + " --log DIR/run").refused("of another cluster");
     run("explain " + known + " --log DIR/none").refused("is not a directory");
     run("export --log DIR/run --strategy nobody --out DIR/none.csv").refused("no strategy named");
     run("replay any --log DIR/run/data/witness/main").refused("is the witness's");

@@ -82,7 +82,8 @@ public final class Audit {
     if (trails == null) {
       throw new UnknownOrderException(
           order.text(),
-          "it is of lane " + order.lane() + ", and only " + lanes.keySet() + " are here");
+          "it is of lane " + order.lane() + ", and only " + lanes.keySet() + " are here",
+          true);
     }
     Dossier dossier = Dossier.gather(trails, order);
     int own = dossier.register.series(clusterId);

@@ -103,7 +103,8 @@ final class Explainer {
     }
     if (!why.isEmpty()) {
       List<String> parts = Stream.concat(Stream.of(why), dossier.silentSites.stream()).toList();
-      throw new UnknownOrderException(id.text(), String.join("; ", parts));
+      throw new UnknownOrderException(
+          id.text(), String.join("; ", parts), position > dossier.end());
     }
   }
 

@@ -37,6 +37,7 @@ public final class LogDirectories {
 
   private final Map<Integer, List<Disk>> lanes = new TreeMap<>();
   private final Map<Integer, Path> clusters = new TreeMap<>();
+  private final Set<Path> searched = new TreeSet<>();
   private final Set<Path> seen = new HashSet<>();
   private final Map<Path, Integer> bare = new TreeMap<>();
 
@@ -80,6 +81,33 @@ public final class LogDirectories {
           }
         });
     return empty;
+  }
+
+  /**
+   * Returns the lanes' directories that one of a log node's two lacks, while the other has them.
+   */
+  Set<Path> lostDirectories() throws IOException {
+    Map<String, List<Path>> nodes = new TreeMap<>();
+    for (Path directory : searched) {
+      NodeDirectories.nodeOf(new ReadOnlyDisk(directory))
+          .filter(Names::isLogNode)
+          .ifPresent(
+              node -> nodes.computeIfAbsent(node, first -> new ArrayList<>()).add(directory));
+    }
+    Set<Path> lost = new TreeSet<>();
+    for (List<Path> own : nodes.values()) {
+      for (Path directory : own) {
+        try (Stream<Path> listed = Files.list(directory)) {
+          listed
+              .map(Path::getFileName)
+              .filter(name -> LANE_DIRECTORY.matcher(name.toString()).matches())
+              .flatMap(name -> own.stream().map(other -> other.resolve(name)))
+              .filter(lane -> !Files.isDirectory(lane))
+              .forEach(lost::add);
+        }
+      }
+    }
+    return lost;
   }
 
   /** Returns the cluster's ID, or -1 for segments that were copied away from their node's mark. */
@@ -126,6 +154,7 @@ public final class LogDirectories {
         }
       }
     }
+    searched.add(directory);
     Matcher named = LANE_DIRECTORY.matcher(String.valueOf(directory.getFileName()));
     if (here.isEmpty() && named.matches()) {
       int lane = Integer.parseInt(named.group(1));

@@ -46,6 +46,11 @@ public record Verification(String verdict, List<Lane> lanes, List<Inspection.Fla
             (lane, at) ->
                 flaws.add(
                     Inspection.Flaw.gap(at.toString(), "it holds no record of lane " + lane)));
+    for (Path lost : directories.lostDirectories()) {
+      flaws.add(
+          Inspection.Flaw.gap(
+              lost.toString(), "it is gone, and the node's other directory has that lane"));
+    }
     return new Verification(verdictOn(flaws), lanes, flaws);
   }
 

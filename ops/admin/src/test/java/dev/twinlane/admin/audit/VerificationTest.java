@@ -3,10 +3,13 @@ package dev.twinlane.admin.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.FakeDisk;
+import dev.twinlane.host.DirectoryDisk;
 import dev.twinlane.io.DiskFile;
+import dev.twinlane.io.SmallFiles;
 import dev.twinlane.log.store.Inspection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -20,6 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Files are lost from a copy of a log node whose first segments have expired. */
 class VerificationTest extends AuditFixture {
   @TempDir Path copy;
+  @TempDir Path elsewhere;
 
   @BeforeEach
   void outliveTheFirstSegments() {
@@ -72,6 +76,24 @@ class VerificationTest extends AuditFixture {
     assertOnlyMisses("no file before it holds");
   }
 
+  @ParameterizedTest
+  @CsvSource({"data, archive", "archive, data"})
+  void aLanesLostDirectoryIsMissed(String lost, String kept) throws IOException {
+    copy(data, "data/lane0", "");
+    copy(archive, "archive/lane0", "");
+    for (String directory : List.of(lost, kept)) {
+      byte[] mark =
+          ("north.log of cluster " + ScriptedLane.CLUSTER).getBytes(StandardCharsets.UTF_8);
+      SmallFiles.write(new DirectoryDisk(copy.resolve(directory)), "owner", mark);
+    }
+    assertThat(verify("").verdict()).isEqualTo(Verification.SOUND);
+
+    Files.move(copy.resolve(lost).resolve("lane0"), elsewhere.resolve("lane0"));
+
+    assertOnlyMisses("it is gone");
+    assertThat(verify(kept).verdict()).isEqualTo(Verification.SOUND);
+  }
+
   private void assertOnlyMisses(String what) throws IOException {
     Verification found = verify("");
     assertThat(found.flaws())
@@ -92,7 +114,7 @@ class VerificationTest extends AuditFixture {
   }
 
   private void copy(FakeDisk disk, String directory, String lost) throws IOException {
-    Path target = Files.createDirectory(copy.resolve(directory));
+    Path target = Files.createDirectories(copy.resolve(directory));
     for (String name : disk.list()) {
       if (!name.matches(lost)) {
         try (DiskFile file = disk.open(name)) {
