@@ -6,8 +6,7 @@ shares naked.
 **Cause.** A leg's shortfall was rounded to whole shares, 0.4 became 0, and the group was forgotten.
 
 **Fix.** A leg misses one share if it is over 1% short and another leg is a whole share ahead. Rounding up always would keep groups such as 100
-against 137 on the list for a single share. One unit can then hedge several groups. So when a whole unit takes a leg past the others, the ended groups
-are set against each other again.
+against 137 on the list for a single share. One unit can then hedge several groups. So when a whole unit takes a leg past the others, its group is set against the others again.
 
 **Test.** `ExposureTest`: `aLegThatIsShortByUnderHalfOfItsOneUnitIsListed` and `wholeUnitsHedgeSeveralGroupsThatEachLackAPartOfOne` failed before the
 fix. The seeded model `coarseGroupsAreListedJustWhileTheBookIsNotFlat` found three ways in which the first form of the fix listed a flat book.

@@ -118,10 +118,14 @@ class ExposureTest {
 
   /** Buys one unit against 1,000 shares, and both legs end with so much filled. */
   private void coarsePair(long units, long shares) {
+    coarsePair(Side.BUY, 1, units, shares);
+  }
+
+  private void coarsePair(Side side, long size, long units, long shares) {
     rig.priceSecond(100);
-    rig.tick(c -> c.order(Side.BUY, 0, 1, 100).linkedWith(Side.SELL, 1, 1000, 100).send());
+    rig.tick(c -> c.order(side, 0, size, 100).linkedWith(side.opposite(), 1, 1000, 100).send());
     for (Order leg : List.copyOf(rig.intents.subList(rig.intents.size() - 2, rig.intents.size()))) {
-      long filled = leg.side == Side.BUY ? units : shares;
+      long filled = leg.side == side ? units : shares;
       rig.report(Report.Type.ACCEPTED, leg);
       if (filled > 0) {
         rig.fill(leg, filled, leg.quantity - filled);
@@ -159,21 +163,33 @@ class ExposureTest {
     assertThat(uneven()).isEmpty();
   }
 
-  /** The model is the sum of both positions, with a unit as 1,000 shares. */
   @Test
-  void coarseGroupsAreListedJustWhileTheBookIsNotFlat() {
+  void aSmallLegCanBeUndoneInOneFill() {
+    coarsePair(Side.BUY, 2, 2, 300);
+    trade(Side.SELL, 0, 2);
+    assertThat(uneven())
+        .containsExactly("BUY 70 filled 0 open 0 missing 1", "SELL 20 filled 300 open 0 missing 0");
+  }
+
+  /** The model is the sum of both positions, with a group's units as 1,000 shares. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 5})
+  void coarseGroupsAreListedJustWhileTheBookIsNotFlat(int size) {
     Random random = new Random(41);
+    long unit = 1000 / size;
     long sum = 0;
     for (int step = 0; step < 3000; step++) {
       rig.log.timeNs += 10_000_000;
       if (sum == 0 || (Math.abs(sum) < 3000 && random.nextBoolean())) {
-        long units = random.nextInt(2);
+        long units = random.nextInt(size + 1);
         long shares = 100L * random.nextInt(11);
-        coarsePair(units, shares);
-        sum += 1000 * units - shares;
-      } else if (Math.abs(sum) >= 1000 && random.nextBoolean()) {
-        trade(sum > 0 ? Side.SELL : Side.BUY, 0, 1);
-        sum -= Long.signum(sum) * 1000L;
+        Side side = random.nextBoolean() ? Side.BUY : Side.SELL;
+        coarsePair(side, size, units, shares);
+        sum += side.sign() * (unit * units - shares);
+      } else if (Math.abs(sum) >= unit && random.nextBoolean()) {
+        long units = 1 + random.nextLong(Math.abs(sum) / unit);
+        trade(sum > 0 ? Side.SELL : Side.BUY, 0, units);
+        sum -= Long.signum(sum) * units * unit;
       } else {
         long shares = 100 * (1 + random.nextLong(Math.abs(sum) / 100));
         trade(sum > 0 ? Side.SELL : Side.BUY, 1, shares);

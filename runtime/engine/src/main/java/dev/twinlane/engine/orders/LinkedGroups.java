@@ -7,6 +7,7 @@ import dev.twinlane.wire.Order;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import org.agrona.collections.LongArrayList;
 
 /**
  * The legs of linked orders, from when they are saved until their group has ended even: with the
@@ -35,11 +36,8 @@ public final class LinkedGroups {
   private final SortedRows rows;
   private final ReplicaFields fields;
 
-  /**
-   * Whether a whole share has just taken a small leg past the others. It is false between two
-   * reports.
-   */
-  private boolean overshot;
+  /** The groups in which a whole share has just taken a small leg past the others. */
+  private final LongArrayList overshot = new LongArrayList();
 
   public LinkedGroups(Region words, ReplicaFields fields) {
     this.rows = new SortedRows(words, WIDTH);
@@ -78,18 +76,19 @@ public final class LinkedGroups {
     shareOvershoot();
   }
 
-  /** One unit of a small leg can hedge several groups. So the later ones make up what it lacks. */
+  /**
+   * One unit of a small leg can hedge several groups. So the others make up what it leaves open.
+   */
   private void shareOvershoot() {
-    long done = Long.MAX_VALUE;
-    for (int row = rows.size() - 1; overshot && row >= 0; row = Math.min(row, rows.size()) - 1) {
-      long group = rows.get(row, GROUP);
-      if (group < done && hasEnded(firstOfGroup(row))) {
-        done = group;
+    for (int i = 0, count = overshot.size(); i < count; i++) {
+      long group = overshot.getLong(i);
+      if (rows.find(group) >= 0 && hasEnded(rows.find(group))) {
         net(group);
+        draw(group);
         boolean unused = removeIfEven(rows.find(group));
       }
     }
-    overshot = false;
+    overshot.clear();
   }
 
   /** Evens groups out with some shares, all but one group, and returns how many were of use. */
@@ -98,15 +97,45 @@ public final class LinkedGroups {
     for (int row = 0; row < rows.size() && left > 0; row++) {
       if (rows.get(row, SYMBOL) == symbol && rows.get(row, GROUP) != exceptGroup) {
         int first = firstOfGroup(row);
-        double least = leastFilled(first) - ROUNDING;
-        double most = mostFilled(first) + ROUNDING;
-        left -= evenOut(row, first, side, left);
-        overshot |=
-            fields.followsRules(2) && (mostFilled(first) > most || leastFilled(first) < least);
+        long used = evenOut(row, first, side, left);
+        if (used > 0 && fields.followsRules(2)) {
+          // Rounding may have left a part of a share, which takes a whole one.
+          used += evenOut(row, first, side, left - used);
+          noteOvershoot(row, side == side(row));
+        }
+        left -= used;
         row = removeIfEven(first) ? first - 1 : row;
       }
     }
     return shares - left;
+  }
+
+  private void noteOvershoot(int row, boolean added) {
+    double own = fraction(row, rows.get(row, FILLED));
+    int first = firstOfGroup(row);
+    if (added ? own > leastFilled(first) + ROUNDING : own < mostFilled(first) - ROUNDING) {
+      overshot.addLong(rows.get(row, GROUP));
+    }
+  }
+
+  /** Makes up an ended group's short legs from what the other groups can spare. */
+  private void draw(long group) {
+    int first = rows.find(group);
+    double most = mostFilled(first);
+    for (long leg = group, end = group + endOfGroup(first) - first; leg < end; leg++) {
+      int row = rows.find(leg);
+      long wanted = sharesAt(row, most);
+      wanted -= fraction(row, wanted) > most + ROUNDING ? 1 : 0;
+      long lacking = wanted - rows.get(row, FILLED);
+      addFilled(leg, offer(rows.get(row, SYMBOL), side(row).opposite(), lacking, group));
+    }
+  }
+
+  private void addFilled(long leg, long shares) {
+    if (shares != 0) {
+      int row = rows.find(leg);
+      rows.set(row, FILLED, rows.get(row, FILLED) + shares);
+    }
   }
 
   /** Sets what an ended group has filled in excess against the other groups. */
@@ -117,12 +146,11 @@ public final class LinkedGroups {
       int row = rows.find(leg);
       long kept = sharesAt(row, least);
       kept += fraction(row, kept) < least - ROUNDING ? 1 : 0;
-      overshot |= fraction(row, kept) > least + ROUNDING;
-      long used = offer(rows.get(row, SYMBOL), side(row), rows.get(row, FILLED) - kept, group);
-      if (used > 0) {
-        int moved = rows.find(leg);
-        rows.set(moved, FILLED, rows.get(moved, FILLED) - used);
+      if (fraction(row, kept) > least + ROUNDING) {
+        overshot.addLong(group);
       }
+      long excess = rows.get(row, FILLED) - kept;
+      addFilled(leg, -offer(rows.get(row, SYMBOL), side(row), excess, group));
     }
   }
 
@@ -206,8 +234,9 @@ public final class LinkedGroups {
       return filled - sharesAt(row, leastReach(first));
     }
     double least = leastFilled(first);
-    return Math.max(
-        filled - sharesAt(row, least), fraction(row, filled) > least + ROUNDING ? 1 : 0);
+    long shares = filled - sharesAt(row, least);
+    boolean part = fraction(row, filled) > least + ROUNDING && hasShortLeg(first, mostReach(first));
+    return shares > 0 ? shares : part ? 1 : 0;
   }
 
   private boolean removeIfEven(int first) {

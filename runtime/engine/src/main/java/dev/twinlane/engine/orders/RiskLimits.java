@@ -102,7 +102,7 @@ final class RiskLimits {
 
   /** Returns the price that an order is judged by, or 0 if none can be trusted. */
   private long marketPrice(int symbol, Side side, long quantity, boolean atMarket, long alongside) {
-    if (!ledger.subscription.isSubscribed(symbol) || ledger.prices.isOld(symbol)) {
+    if (hasOldPrice(symbol)) {
       // Its prices are old, but a position in it must be closed somehow.
       long closable =
           ledger.fields.followsRules(2)
@@ -177,7 +177,11 @@ final class RiskLimits {
   private boolean outsideBand(int symbol, Side side, long price, long last) {
     return last != 0
         && side.sign() * (price - last) * BPS > limits.guards().priceBandBps() * last
-        && ledger.subscription.isSubscribed(symbol);
+        && !hasOldPrice(symbol);
+  }
+
+  private boolean hasOldPrice(int symbol) {
+    return !ledger.subscription.isSubscribed(symbol) || ledger.prices.isOld(symbol);
   }
 
   private Denial roomInOutbox(int count, int reserve) {
