@@ -121,6 +121,18 @@ class RollbackTest {
   }
 
   @Test
+  void aRollbackThatFailedCanBeRepeatedAfterASetting() throws Exception {
+    run("set one --param lot=1");
+    run(upgrade + "First --param lot=2");
+    logUnrehearsed(Entry.Change.Action.ROLLBACK, draft -> draft.parameters.put("lot", "104"));
+    cluster.await("show one", "FAULTED");
+    assertThat(cluster.run("set one --max-notional 900000").out()).contains("has the new settings");
+    run("resume one");
+    run("rollback one");
+    assertThat(run("fleet")).contains("\"lot\" = \"1\"");
+  }
+
+  @Test
   void aResumeThatFailsLeavesNoHiddenPause() throws Exception {
     run("pause one");
     logUnrehearsed(Entry.Change.Action.RESUME);

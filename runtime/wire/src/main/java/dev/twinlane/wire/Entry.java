@@ -112,8 +112,8 @@ public sealed interface Entry {
    * @param deployment what it is to be from here on
    * @param number counts the strategy's changes from 1. The leader logs only the next, so a repeat
    *     or a change made from old knowledge has no effect
-   * @param replaced for an upgrade that follows a failed change, the code that is in force, which
-   *     only the replicas know
+   * @param replaced for an upgrade or a revision that follows a failed change, the code that is in
+   *     force, which only the replicas know
    */
   record Change(
       Action action,

@@ -88,10 +88,9 @@ record Step(
     if (before == null) {
       return new Entry.Deploy(next, who);
     }
+    boolean revises = action == Entry.Change.Action.UPGRADE || action == Entry.Change.Action.REVISE;
     Optional<Deployment.Code> replaced =
-        action == Entry.Change.Action.UPGRADE
-            ? Optional.of(before.deployment().code())
-            : Optional.empty();
+        revises && before.codeFailed() ? Optional.of(before.deployment().code()) : Optional.empty();
     return new Entry.Change(action, next, before.changes() + 1, who, replaced);
   }
 

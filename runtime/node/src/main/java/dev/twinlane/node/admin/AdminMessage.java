@@ -130,6 +130,7 @@ public sealed interface AdminMessage {
    * @param halt who halted it and why, or empty
    * @param inDoubt whether the last change may have failed. Only a replica can say, through {@link
    *     #inForce}
+   * @param codeFailed whether the code and settings in force are not those that the log names
    */
   record Description(
       Deployment deployment,
@@ -139,8 +140,22 @@ public sealed interface AdminMessage {
       boolean paused,
       String halt,
       Optional<Deployment.Code> formerCode,
-      boolean inDoubt)
+      boolean inDoubt,
+      boolean codeFailed)
       implements AdminMessage {
+    /** Makes one as the log has it. */
+    public Description(
+        Deployment deployment,
+        long changes,
+        long position,
+        String operator,
+        boolean paused,
+        String halt,
+        Optional<Deployment.Code> formerCode,
+        boolean inDoubt) {
+      this(deployment, changes, position, operator, paused, halt, formerCode, inDoubt, false);
+    }
+
     /**
      * Returns it with the deployment in force in a replica that is past it, which after a failed
      * change is an earlier one. Symbols that such a change added keep their indexes, as dropped.
@@ -151,7 +166,9 @@ public sealed interface AdminMessage {
               .faultedUnder()
               .map(running -> running.withWorker(deployment.worker()).withIndexesOf(deployment))
               .orElse(deployment);
-      return new Description(kept, changes, position, operator, paused, halt, formerCode, false);
+      boolean failed = codeFailed || !kept.code().equals(deployment.code());
+      return new Description(
+          kept, changes, position, operator, paused, halt, formerCode, false, failed);
     }
   }
 

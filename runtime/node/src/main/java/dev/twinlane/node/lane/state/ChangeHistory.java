@@ -54,8 +54,9 @@ public record ChangeHistory(
           case UPGRADE -> Optional.of(change.replaced().orElse(before.code()));
           // It may fail, and must then be repeatable. If it does not, a repeat changes nothing.
           case ROLLBACK -> formerCode;
+          // One that names the code that it replaces shows that the rollback failed.
           case REVISE ->
-              rolledBack && change.deployment().hasSameCode(before)
+              rolledBack && change.replaced().isEmpty() && change.deployment().hasSameCode(before)
                   ? Optional.empty()
                   : codeBefore(change.deployment(), before);
           default -> codeBefore(change.deployment(), before);
