@@ -10,6 +10,9 @@ import java.util.regex.Pattern;
 
 /** A deployment's named settings. A malformed value throws {@link IllegalArgumentException}. */
 public final class Parameters {
+  /** Lets a computed amount such as 0.30000000000000004 count as exact. */
+  private static final double FLOATING_POINT_NOISE = 1e-12;
+
   private static final Pattern DURATION = Pattern.compile("([0-9]+) ?(ns|us|ms|s|m|h)");
   private static final Map<String, Long> UNIT_NS =
       Map.of(
@@ -28,15 +31,25 @@ public final class Parameters {
 
   private final Map<String, String> values;
   private final Consumer<String> onRead;
+  private final Consumer<String> onRounded;
 
   public Parameters(Map<String, String> values) {
     this(values, name -> {});
   }
 
-  /** {@code onRead} hears each name that is asked for, by which the runtime finds misspelt ones. */
   public Parameters(Map<String, String> values, Consumer<String> onRead) {
+    this(values, onRead, name -> {});
+  }
+
+  /**
+   * {@code onRead} hears each name that is asked for, by which the runtime finds misspelt ones.
+   * {@code onRounded} hears each that was read as a price and is none.
+   */
+  public Parameters(
+      Map<String, String> values, Consumer<String> onRead, Consumer<String> onRounded) {
     this.values = Map.copyOf(values);
     this.onRead = onRead;
+    this.onRounded = onRounded;
   }
 
   public boolean has(String name) {
@@ -59,7 +72,12 @@ public final class Parameters {
 
   /** Reads an amount such as {@code 0.25} as a fixed-point price. See {@link Prices}. */
   public long price(String name, double otherwise) {
-    return Prices.of(decimal(name, otherwise));
+    double amount = decimal(name, otherwise);
+    long price = Prices.of(amount);
+    if (Math.abs(Prices.toDouble(price) - amount) > FLOATING_POINT_NOISE) {
+      onRounded.accept(name);
+    }
+    return price;
   }
 
   /** Reads {@code true} or {@code false}. */

@@ -24,7 +24,8 @@ public final class SubscribedSymbols implements Configuration {
   private final Long2LongHashMap symbols = new Long2LongHashMap(-1);
 
   SubscribedSymbols(Deployment deployment) {
-    parameters = new Parameters(deployment.parameters(), parameterUse::noteRead);
+    parameters =
+        new Parameters(deployment.parameters(), parameterUse::noteRead, parameterUse::noteRounded);
     symbolIds = Arrays.stream(deployment.symbols()).distinct().toArray();
     for (int symbol = 0; symbol < symbolIds.length; symbol++) {
       symbols.put(symbolIds[symbol], symbol);

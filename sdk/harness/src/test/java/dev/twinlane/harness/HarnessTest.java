@@ -13,6 +13,7 @@ import dev.twinlane.api.Side;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Tick;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -136,6 +137,27 @@ class HarnessTest {
     }
     assertThatThrownBy(() -> late.parameter("lots", 2).parameter("mots.A", 2).start())
         .hasMessageEndingWith("has no parameter lots, mots.A");
+  }
+
+  /** Reads a price. */
+  public static final class Dipper implements Strategy {
+    @Override
+    public void declare(Setup setup) {
+      setup.parameters().price("dip", 0.00004);
+    }
+  }
+
+  @Test
+  void aPriceThatWouldBeRoundedIsRefused() {
+    Harness.Builder dipper = Harness.of(Dipper.class).symbols("A");
+    dipper.start().close();
+    for (String exact : List.of("0.0001", "-187.2501", "0.30000000000000004")) {
+      dipper.parameter("dip", exact).start().close();
+    }
+    for (String inexact : List.of("0.00004", "1.23456", "1e300")) {
+      assertThatThrownBy(() -> dipper.parameter("dip", inexact).start())
+          .hasMessageEndingWith("parameter dip must be a price, with at most 4 decimals");
+    }
   }
 
   @Test
