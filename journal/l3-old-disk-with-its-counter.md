@@ -46,5 +46,25 @@ for the second machine, the vouch was refused, `--moved` was taken, and a pause 
 
 **Cost.** One more small file a lane. A new host name, machine ID or scratch path counts as a move.
 
-**Left.** A machine that is restored from an image of its memory, taken before a reboot and a vouch, looks like one that never left
+## A vouch for a member that had only crashed
+
+A member whose counter fitted its disk took a vouch before any peer had answered. With a disk that was left behind, that lost no entry in the test below. The first peer to be heard named the later
+generation, and the process stopped. The vouch gained nothing either, since a member that hears nobody is in no majority.
+
+It is now refused, as for any other member that no peer has answered. `diskLeftBehindCannotBeVouchedForBeforeAPeerHasAnswered` fails without that. It was not run on real processes.
+
+## What is left, and why
+
+A machine that is restored from an image of its memory, taken before a reboot and a vouch, looks like one that never left
 (`machineRestoredWithItsMemoryToBeforeAVouchLosesNoCommit`, expected to fail). So does one for which `--moved` was untrue.
+
+Take two histories that begin with both sites' log nodes crashing, and end with both restarting while the witness is silent. In one, nothing happens between. In the other, South is rebooted, vouched for,
+commits with the witness, and is put back from the image. North was down throughout, and the image undoes all that South could have noted, so both hold the same bytes in either history.
+They must serve in the first, and so they serve in the second. Each way out needs a third party, or gives up the first history:
+
+| Way | Price |
+|---|---|
+| Wait for the witness | Two crashes beside a silent witness stop trading until an operator vouches, who may know no more than the nodes. |
+| Wait only after a long absence | The same for any long outage, and it rests on wall clocks, which may jump and which an image can set back. |
+| Ask the exchange | It knows only of entries that led to a fence or an order. The lane already halts when a report shows such a loss. |
+| Refuse every vouch while a peer is down | That is all that a vouch is for. |

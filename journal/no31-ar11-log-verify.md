@@ -8,6 +8,6 @@ whose files were sound (AR11).
 **Fix.** Given an archive, both kinds of volume must cover all that lies before the log. Given a data directory, the log must reach the trail's end. A gap is `MISSING`, and the verdict is `incomplete` if nothing is damaged.
 The exit code stays 1, since the files do not show why positions are missing.
 
-**Test.** `VerificationTest`, which was not run on the old code. The tester's script failed before, and now passes on real processes.
+**Test.** `VerificationTest`. Its three cases of lost files fail without the two new checks, and `aGapBetweenSoundSegmentsIsNotCalledDamage` if a gap counts as damage. The tester's script failed before, and now passes on real processes.
 
 **Cost.** A node that was killed while its disk lagged behind the other two has a trail that is longer than its log. That counts as missing until it has caught up.

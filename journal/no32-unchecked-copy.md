@@ -9,6 +9,6 @@ Found by the tester of the operator's tools, with snapshots that were taken whil
 Two leads of the same tester are closed with it. A snapshot with a damaged header was skipped in silence; it is now named, and a strategy with no other is refused.
 Only the first copy of a data set was tried; now each is.
 
-**Test.** `RestoreTest.aCopyWithNoCheckedSnapshotSaysSo`, and for the leads `strategyGoesOnWithItsStateAndTheVenuesPositions`.
+**Test.** `RestoreTest.aCopyWithNoCheckedSnapshotSaysSo`, which fails if it speaks only when the copy has a checked one. For the leads, `strategyGoesOnWithItsStateAndTheVenuesPositions`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@ Found by the tester of the operator's tools. The witness was between two restart
 
 **Fix.** `begin` and `end` insist until the witness has confirmed its mark, and otherwise fail and say so.
 
-**Test.** `AbsentWitnessTest`.
+**Test.** `AbsentWitnessTest`. If a silent witness is passed over again, it fails on "witness is safe to stop".
 
 **Cost.** A witness that stays down cannot be put in maintenance. While it is down, no other member of its lanes can either.

@@ -5,8 +5,10 @@ went on.
 
 **Cause.** Each looked at the twins before either was logged.
 
-**Fix.** A handover looks again once it is logged. If its twin is handed over too, it undoes itself and is refused. A worker of its site that was handed over before stays so (NZ2, which the tester of this fix found by reading; no test covers it).
+**Fix.** A lane's leader takes one command at a time, and refuses a handover whose twin is handed over or in maintenance. The desk asks lane 0 first, so no other lane logs the loser.
 
-**Test.** `MaintenanceTest.ofTwoCrossedHandoversOnlyOneThatSucceedsStands`, on real processes. Before the fix, both stood.
+**Withdrawn.** At first the desk logged the handover, looked again, and undid it. Both could be refused, one that was cut short stood, and the undoing ended older handovers too (NZ2).
 
-**Cost.** Both may be refused. One that is cut short between its two steps stands, and its command exits with 1.
+**Test.** `CrossedHandoversTest` fails without the leader's check. `MaintenanceTest.ofTwoCrossedHandoversOnlyOneThatSucceedsStands` runs the race on real processes.
+
+**Cost.** The lanes are asked in turn, so one that cannot commit keeps the handover from those after it. The command failed then before, too.

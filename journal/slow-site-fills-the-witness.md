@@ -10,5 +10,13 @@ fell 10 to 26 s behind, and every intent expired.
 **Test.** `LastingFaultsTest.siteWhoseDiskIsTooSlowForTheWitnessCanBeDeclaredGone` and `AbsenceTest.nodeWhoseDiskTakesLongerThanTheFailureTimeoutIsGone` fail without it. Both seeds hold.
 It was not run on real processes.
 
-**Left.** Until the operator acts, commits wait for that disk (`slowDiskBesideAFullWitnessDelaysNoCommit`, expected to fail). Two disks cannot hold an entry any sooner,
-and only an operator may settle for one.
+**Left.** Until the operator acts, commits wait for that disk (`slowDiskBesideAFullWitnessDelaysNoCommit`, expected to fail). That is the remainder of P9, and no rule of the nodes can end it.
+An entry is committed when two of the three disks hold it. With the witness full, the second is the slow one. To commit sooner, one of these would have to give:
+
+| Way | Price |
+|---|---|
+| Commit on the quick disk alone, or have the witness drop what only that disk holds | Losing that one disk loses confirmed entries. `site-gone` does this, on an operator's word. |
+| Let the witness pass its quota | The quota is the room that it was given. A larger one puts this off, and ends it if the slow disk is only late and keeps up. |
+| Log less | The entries are the ticks that the strategies have subscribed to. Without them replicas decide on wrong prices. |
+
+Lost time is allowed where lost data is not, so the wait stays.
