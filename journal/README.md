@@ -172,7 +172,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [L8: `vouch` took a disk that was known to be bad](l8-vouch-for-a-bad-disk.md)
 - [LD1: after the close, books that lacked their last reports passed for whole](ld1-close-without-reports.md)
 - [LD2: `replay` failed when a running node moved a segment](ld2-replay-of-a-live-log.md)
-- [LD3: a cluster that lost all its disks sent its order IDs again](ld3-empty-disks-reuse-ids.md)
+- [LD3, NX3: a cluster that lost all its disks sent its order IDs again](ld3-empty-disks-reuse-ids.md)
 - [LD4: a strategy with a hidden counter does not load after the upgrade (open)](ld4-hidden-state-at-the-upgrade.md)
 - [NA1: an export passed for whole while its lane was late](na1-export-behind-the-exchange.md)
 - [NA2: six more market files gave false fills](na2-more-market-layouts.md)

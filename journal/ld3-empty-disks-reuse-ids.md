@@ -13,7 +13,7 @@ filled, and with one emptied lane. The API and a first `deploy` whose answer was
 snapshots and the trail all hold it, and each fence names it to the venue. Strategies of earlier releases have none, and keep their IDs and the bytes that replicas hash.
 
 **Test.** `RestoreTest.aClusterThatLostAllItsDisksRepeatsNoOrderId` fails without the draw, and `MatchingTest.anOrderIdStartsWithTheSeriesThatTheFenceNamed` if the exchange ignores it.
-On real processes no ID was repeated, in one run each: by `restore` or `deploy` on emptied disks, after one lane was emptied, with a new exchange or the old one, or on the emptied disks of an upgraded cluster.
+On real processes no ID was repeated, in one run each: by `restore` or `deploy` on emptied disks, or after one lane was emptied, with a new exchange or the old one.
 
 | Not taken | Why |
 |---|---|

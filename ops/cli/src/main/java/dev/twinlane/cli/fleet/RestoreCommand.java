@@ -58,7 +58,7 @@ public final class RestoreCommand extends RolloutCommand {
   private static final int REQUEST_BYTES = 4 << 20;
 
   private static final String SAME_CLUSTER =
-      "the copy is of this very cluster, whose order IDs would be used twice; move its directory"
+      "the copy is of this very cluster, whose old nodes could still join; move its directory"
           + " away, and let twinlane cluster configure make a new one";
 
   @Option(
