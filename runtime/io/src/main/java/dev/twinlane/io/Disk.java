@@ -51,6 +51,15 @@ public interface Disk {
   /** Measures the file system, which other directories may share. */
   Space space() throws IOException;
 
+  /** Returns whether a call failed for lack of room, and not because the disk is faulty. */
+  default boolean lackedRoom(IOException failure) throws IOException {
+    // Java gives only the system's text, which may be in another language.
+    String text = String.valueOf(failure.getMessage());
+    return text.contains("No space left on device")
+        || text.contains("Disk quota exceeded")
+        || (!text.contains("Input/output error") && space().freeBytes() == 0);
+  }
+
   /** The size of a file system, and how much of it this process could still fill. */
   record Space(long totalBytes, long freeBytes) {}
 

@@ -16,11 +16,8 @@ public final class NoRoom {
       action.run();
       return "";
     } catch (IOException e) {
-      // Java gives only the system's text, which may be in another language.
       String text = String.valueOf(e.getMessage());
-      if (text.contains("No space left on device")
-          || text.contains("Disk quota exceeded")
-          || (!text.contains("Input/output error") && disk.space().freeBytes() == 0)) {
+      if (disk.lackedRoom(e)) {
         return text;
       }
       throw e;

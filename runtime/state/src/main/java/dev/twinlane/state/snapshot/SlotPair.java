@@ -41,14 +41,17 @@ final class SlotPair {
     return position;
   }
 
-  /** Marks the snapshots up to {@code position} as trusted. */
-  void trust(long position, Proof proof) throws IOException {
+  /** Marks the snapshots up to {@code position} as trusted. Returns false if one found no room. */
+  boolean trust(long position, Proof proof) throws IOException {
+    boolean all = true;
     for (SnapshotSlot slot : slots) {
       long held = slot.heldPosition();
       if (held != 0 && held <= position && !slot.has(proof)) {
         slot.mark(proof);
+        all &= slot.has(proof);
       }
     }
+    return all;
   }
 
   void doubt() {

@@ -33,6 +33,9 @@ final class SnapshotAccount {
   /** Jobs of {@link Trust} that have not ended. */
   int trustJobs;
 
+  /** When to try again a mark of trust that found no room, or 0. */
+  long markAtNs;
+
   /** How often in a row a pass has run out of room for saved lines. */
   int overflows;
 

@@ -148,18 +148,31 @@ final class SnapshotSlot {
     try (DiskFile file = open()) {
       file.sync();
       writeHeader(file, finished);
+      file.sync();
     }
     store.disk().sync();
     know(finished, pages, true);
     writesSinceCheck++;
   }
 
-  /** Rewrites the header in place. It is one sector, so a power loss leaves the old or the new. */
+  /**
+   * Rewrites the header in place. It is one sector, so a power loss leaves the old or the new. A
+   * disk that copies on write may have no room for that, and the old mark then stays.
+   */
   void mark(Proof proof) throws IOException {
     Header marked = Objects.requireNonNull(header).with(proof);
     if (hasItsHeader()) {
       try (DiskFile file = open()) {
-        writeHeader(file, marked);
+        try {
+          writeHeader(file, marked);
+        } catch (IOException e) {
+          if (store.disk().lackedRoom(e)) {
+            return;
+          }
+          throw e;
+        }
+        // If this fails, the worker stops: a read could show a mark that the disk lacks.
+        file.sync();
       }
     } else {
       doubt(); // A new header would make a lost file look whole.
@@ -171,7 +184,6 @@ final class SnapshotSlot {
     ByteBuffer block = chunk().blankBlock();
     written.encode(block);
     file.write(0, block);
-    file.sync();
   }
 
   private void know(@Nullable Header newHeader, @Nullable PageHashes newPages, boolean sound) {

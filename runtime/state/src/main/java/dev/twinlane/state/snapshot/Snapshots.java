@@ -310,7 +310,7 @@ public final class Snapshots implements Agent {
       long startNs = context.nowNs();
       long wakeNs = Math.min(fetcher.poll(nowNs), server.poll(nowNs));
       for (SnapshotAccount account : accounts.values()) {
-        Trust.mark(context, account);
+        wakeNs = Math.min(wakeNs, Trust.mark(context, account, nowNs));
       }
       wakeNs = Math.min(wakeNs, schedule.poll(nowNs));
       context.worked(startNs);

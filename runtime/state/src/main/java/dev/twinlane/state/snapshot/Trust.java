@@ -9,6 +9,8 @@ import java.io.IOException;
  * is one that it wrote or was restored from, so what vouches for the source vouches for those.
  */
 final class Trust {
+  private static final long RETRY_NS = 1_000_000_000L;
+
   private Trust() {}
 
   /** Deletes the snapshots short of a proof that a newly tracked source does not descend from. */
@@ -18,12 +20,18 @@ final class Trust {
     context.submit(new Adoption(context, account, source.position(), memory.hash(), kept));
   }
 
-  /** Marks the snapshots that the source has been found right at or past. */
-  static void mark(SnapshotContext context, SnapshotAccount account) {
+  /**
+   * Marks the snapshots that the source has been found right at or past. Returns when to try again.
+   */
+  static long mark(SnapshotContext context, SnapshotAccount account, long nowNs) {
     if (account.isActive() && account.gainsTrust()) {
+      if (nowNs < account.markAtNs) {
+        return account.markAtNs;
+      }
       account.trustJobs++;
       context.submit(new Marking(context, account));
     }
+    return Long.MAX_VALUE;
   }
 
   /** It is a plain class, as linking a lambda would stall the agent. */
@@ -33,6 +41,7 @@ final class Trust {
     private final long position;
     private final long provenPosition;
     private Held marked = Held.UNKNOWN;
+    private boolean hadRoom;
 
     Marking(SnapshotContext context, SnapshotAccount account) {
       this.context = context;
@@ -44,8 +53,7 @@ final class Trust {
     @Override
     public void run() throws IOException {
       SlotPair shelf = context.store.shelf(account.strategy);
-      shelf.trust(provenPosition, Proof.TWINS);
-      shelf.trust(position, Proof.ALONE);
+      hadRoom = shelf.trust(provenPosition, Proof.TWINS) && shelf.trust(position, Proof.ALONE);
       marked = shelf.held();
     }
 
@@ -53,6 +61,7 @@ final class Trust {
     public void done() {
       account.trustJobs--;
       account.held = account.held.withMarksOf(marked);
+      account.markAtNs = hadRoom ? 0 : context.nowNs() + RETRY_NS;
     }
   }
 

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SnapshotsTest {
   private static final long BYTES = (3 << 20) + 1000;
@@ -68,7 +67,6 @@ final class SnapshotsTest {
   }
 
   @Test
-  @ExpectedToFail("NC36: a mark of trust is written in place, and its failure stops the worker")
   void fullDiskThatCopiesOnWriteDelaysAMarkOfTrustButStopsNoWorker() {
     FakeEndpoint<Owner> north = twins.startWith(NORTH, 20_000);
     north.node().data().setCopyOnWrite(true);
