@@ -1,32 +1,66 @@
 package dev.twinlane.node;
 
-/** Keeps what strategies hold in their fields from taking the heap that all of them run in. */
+import java.util.function.LongSupplier;
+
+/**
+ * Keeps what strategies hold in their fields from taking the heap that all of them run in. Only a
+ * collection tells garbage from the rest, and it stops every strategy. So a refusal stands for the
+ * other steps of its command, and for a worker's own retries. All else is measured anew.
+ */
 final class HeapRoom {
-  /** A collection stops every strategy, so a heap that was too full is believed for this long. */
-  private static final long BELIEVED_NS = 60_000_000_000L;
+  static final HeapRoom OF_THIS_JVM = ofJvm(Runtime.getRuntime());
 
-  private static long liveBytes;
-  private static long measuredNs;
+  private static final long LONGEST_REFUSAL_NS = 60_000_000_000L;
 
-  private HeapRoom() {}
+  /** The steps of one command follow each other more closely than this. */
+  private static final long NEXT_COMMAND_NS = 500_000_000L;
 
-  static synchronized void require(int percent, long nowNs) {
-    Runtime jvm = Runtime.getRuntime();
-    long mostBytes = jvm.maxMemory() / 100 * percent;
-    if (jvm.totalMemory() - jvm.freeMemory() <= mostBytes) {
+  private final long maxBytes;
+  private final LongSupplier usedBytes;
+  private final Runnable collect;
+  private final LongSupplier clockNs;
+
+  /** The limit that the last measure passed, or -1. */
+  private int refusedPercent = -1;
+
+  private long liveBytes;
+  private long measuredNs;
+  private long refusedNs;
+
+  HeapRoom(long maxBytes, LongSupplier usedBytes, Runnable collect, LongSupplier clockNs) {
+    this.maxBytes = maxBytes;
+    this.usedBytes = usedBytes;
+    this.collect = collect;
+    this.clockNs = clockNs;
+  }
+
+  private static HeapRoom ofJvm(Runtime jvm) {
+    return new HeapRoom(
+        jvm.maxMemory(), () -> jvm.totalMemory() - jvm.freeMemory(), System::gc, System::nanoTime);
+  }
+
+  /** See {@link WorkerHooks#requireHeapBelow}. */
+  synchronized void require(int percent, boolean retried) {
+    long mostBytes = maxBytes / 100 * percent;
+    if (usedBytes.getAsLong() <= mostBytes) {
       return;
     }
-    if (liveBytes <= mostBytes || nowNs - measuredNs > BELIEVED_NS) {
-      // Only a collection tells garbage from the rest, and with the heap this full one is near
-      // anyway.
-      System.gc();
-      liveBytes = jvm.totalMemory() - jvm.freeMemory();
+    long nowNs = clockNs.getAsLong();
+    boolean stands =
+        percent == refusedPercent
+            && nowNs - measuredNs <= LONGEST_REFUSAL_NS
+            && (retried || nowNs - refusedNs <= NEXT_COMMAND_NS);
+    if (!stands) {
+      collect.run();
+      liveBytes = usedBytes.getAsLong();
       measuredNs = nowNs;
+      refusedPercent = liveBytes > mostBytes ? percent : -1;
     }
     if (liveBytes > mostBytes) {
+      refusedNs = clockNs.getAsLong();
       throw new OutOfMemoryError(
           "strategies' code and fields take %d of the worker's %d MB of heap"
-              .formatted(liveBytes >> 20, jvm.maxMemory() >> 20));
+              .formatted(liveBytes >> 20, maxBytes >> 20));
     }
   }
 }

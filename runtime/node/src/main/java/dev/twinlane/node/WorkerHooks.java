@@ -40,9 +40,11 @@ public interface WorkerHooks {
   /**
    * Throws {@link OutOfMemoryError} if more than a share of the heap is taken for good. Called on a
    * background thread.
+   *
+   * @param retried whether the worker will ask again and again until there is room
    */
-  default void requireHeapBelow(int percent) {
-    HeapRoom.require(percent, System.nanoTime());
+  default void requireHeapBelow(int percent, boolean retried) {
+    HeapRoom.OF_THIS_JVM.require(percent, retried);
   }
 
   /** Returns the processor time that the calling thread has used. */

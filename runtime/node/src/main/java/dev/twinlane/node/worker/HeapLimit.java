@@ -25,7 +25,7 @@ enum HeapLimit {
   /** Throws {@link OutOfMemoryError} if the heap is fuller while it holds {@code code}. */
   void require(WorkerHooks hooks, Strategy code) {
     try {
-      hooks.requireHeapBelow(percent);
+      hooks.requireHeapBelow(percent, this == LOAD);
     } finally {
       Reference.reachabilityFence(code);
     }
@@ -39,6 +39,6 @@ enum HeapLimit {
       throw new OutOfMemoryError(
           "the worker has " + (Runtime.getRuntime().maxMemory() >> 20) + " MB of heap");
     }
-    hooks.requireHeapBelow((int) (percent - more));
+    hooks.requireHeapBelow((int) (percent - more), false);
   }
 }

@@ -381,7 +381,7 @@ final class Surroundings {
     public void warm(Deployment deployment, Artifacts materials) {}
 
     @Override
-    public void requireHeapBelow(int percent) {
+    public void requireHeapBelow(int percent, boolean retried) {
       if (heapPercent > percent) {
         throw new OutOfMemoryError("the heap is full");
       }

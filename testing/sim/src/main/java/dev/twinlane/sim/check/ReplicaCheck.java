@@ -169,7 +169,7 @@ public final class ReplicaCheck {
       }
 
       @Override
-      public void requireHeapBelow(int percent) {}
+      public void requireHeapBelow(int percent, boolean retried) {}
 
       @Override
       public long cpuNs() {
