@@ -1,6 +1,7 @@
 package dev.twinlane.node.worker;
 
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's hashes at its latest checkpoints. An agreed checkpoint speaks for a replica only if
@@ -13,10 +14,15 @@ final class RecentHashes {
 
   private final ArrayDeque<Seen> seen = new ArrayDeque<>(2);
 
+  /** The last that differed. It outlasts its replica. */
+  private @Nullable Seen wrong;
+
   /** How the replica's hash at a checkpoint compares with another. */
   enum Match {
     SAME,
     DIFFERENT,
+    /** The replica before it had the very same hash there, so one more rebuild cannot help. */
+    DIFFERENT_AGAIN,
     UNKNOWN
   }
 
@@ -34,8 +40,11 @@ final class RecentHashes {
     Match match = Match.UNKNOWN;
     while (!seen.isEmpty() && seen.element().checkpoint <= checkpoint) {
       Seen oldest = seen.remove();
-      if (oldest.checkpoint == checkpoint) {
-        match = oldest.hash == hash ? Match.SAME : Match.DIFFERENT;
+      if (oldest.checkpoint == checkpoint && oldest.hash == hash) {
+        match = Match.SAME;
+      } else if (oldest.checkpoint == checkpoint) {
+        match = oldest.equals(wrong) ? Match.DIFFERENT_AGAIN : Match.DIFFERENT;
+        wrong = oldest;
       }
     }
     return match;

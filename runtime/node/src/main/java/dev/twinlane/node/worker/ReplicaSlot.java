@@ -77,6 +77,11 @@ final class ReplicaSlot {
   /** Where the replica was first seen to be contradicted by a report, or 0. */
   private long contradictedAt;
 
+  /**
+   * The agreed checkpoint whose hash no rebuild comes to, or 0. It then waits to be vouched for.
+   */
+  long strayedAt;
+
   /** Up to where the replica is known to be right. */
   long vouchedThrough;
 
@@ -227,7 +232,7 @@ final class ReplicaSlot {
 
   boolean ready() {
     return serving()
-        && contradictedAt <= vouchedThrough
+        && Math.max(contradictedAt, strayedAt) <= vouchedThrough
         && !condemned
         && role() != Control.Role.NONE;
   }
@@ -340,6 +345,7 @@ final class ReplicaSlot {
     replica = null;
     condemned = false;
     contradictedAt = 0;
+    strayedAt = 0;
     vouchedThrough = 0;
     cost = new CostMeter();
     tracked = null;

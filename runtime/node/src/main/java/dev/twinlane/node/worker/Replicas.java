@@ -189,7 +189,14 @@ final class Replicas implements Agent {
       slot.vouchedThrough = standing.agreed();
       snapshots.trust(
           slot.strategy(), standing.agreed(), alone == seat.site() ? Proof.ALONE : Proof.TWINS);
-    } else if (match == RecentHashes.Match.DIFFERENT
+    } else if (match == RecentHashes.Match.DIFFERENT_AGAIN
+        && alone == null
+        && standing.part().speaksForSite()) {
+      // Its books are still needed, and only its hashes can tell the log that the code is at fault.
+      slot.strayedAt = standing.agreed();
+      environment.alarm(slot.deployment.name() + " replays otherwise than it ran: check its jar");
+      wake(slot);
+    } else if (match != RecentHashes.Match.UNKNOWN
         && (alone == null || !standing.part().speaksForSite())) {
       condemn(slot, "its hash is not the agreed one at position " + standing.agreed());
     }

@@ -1,0 +1,78 @@
+package dev.twinlane.cli;
+
+import dev.twinlane.admin.client.Operator;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A strategy that keeps state where no snapshot sees it cannot repeat its past after a restart. */
+@Timeout(300)
+class HiddenCounterTest {
+  /** The check admits it. A replica that starts from a snapshot counts from 0 again. */
+  private static final String CODE =
+      """
+      import dev.twinlane.api.*;
+      public class Hidden implements Strategy {
+        final long[][] all = {{0}, {0}};
+        Cell seen;
+        public void declare(Setup setup) { seen = setup.cell("seen"); }
+        public void onQuote(Context context, Tick quote) {
+          long[][] copy = all.clone();
+          copy[0] = copy[0].clone();
+          seen.set(++copy[1][0]);
+          if (seen.get() > 5 && context.position(0) + context.openOrderCount() == 0) { context.marketOrder(Side.BUY, 0, 7).send(); }
+        }
+        public static class Mended implements Strategy {
+          public void declare(Setup setup) { setup.cell("seen"); }
+        }
+      }
+      """;
+
+  private static final List<String> WORKERS = List.of("north.worker1", "south.worker1");
+
+  @TempDir Path directory;
+
+  @Test
+  void itsBooksStayInReachWhenBothWorkersRestart() throws Exception {
+    try (LocalCluster cluster = new LocalCluster(directory)) {
+      cluster.startOnDemoMarket();
+      String jar = cluster.jar("hidden", "Hidden", CODE);
+      cluster.run("deploy --name one --class Hidden --home north --symbols 0" + jar).succeeded();
+      cluster.run("open-market").succeeded();
+      cluster.await("positions", " 7 ");
+      for (String site : List.of("north", "south")) {
+        cluster.run("snapshot " + site).succeeded();
+        awaitAgreedCheckpoints(4);
+      }
+
+      WORKERS.forEach(cluster::stop);
+      for (String worker : WORKERS) {
+        cluster.start("node --print-command", worker);
+      }
+      cluster.await("positions", " 7 ");
+      cluster.run("upgrade one --class Hidden$Mended" + jar).succeeded();
+      cluster.run("retire one --keep-positions").succeeded();
+    }
+  }
+
+  /** The hashes of later checkpoints make a snapshot trusted. */
+  private void awaitAgreedCheckpoints(int count) throws IOException, InterruptedException {
+    Set<Long> agreed = new HashSet<>();
+    try (Operator operator = new Operator(directory)) {
+      while (agreed.size() <= count) {
+        operator.surveyWhenLed(Duration.ofSeconds(60)).lanes().values().stream()
+            .flatMap(lane -> lane.strategies().stream())
+            .map(status -> status.twins().agreedPosition())
+            .min(Long::compare)
+            .ifPresent(agreed::add);
+        Thread.sleep(100);
+      }
+    }
+  }
+}
