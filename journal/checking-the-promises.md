@@ -34,8 +34,8 @@ The sixth run's breaches:
 
 | Promise | What happened | Verdict |
 |---|---|---|
-| B11, P5, S8 | After a full witness had stalled a split, the sites traded one after the other. | [NC34](nc34-choice-after-a-standstill.md), open |
-| P9 | A chosen site's log node kept stalling in a split, and 191 intents expired. | [NC35](nc35-a-stutter-in-a-split.md), open |
+| B11, P5, S8 | After a full witness had stalled a split, the sites traded one after the other. | [NC34](nc34-choice-after-a-standstill.md), fixed since |
+| P9 | A chosen site's log node kept stalling in a split, and 191 intents expired. | [NC35](nc35-a-stutter-in-a-split.md), fixed since |
 | S10, S13 | A worker stopped on a full disk. | [NC36](nc36-a-mark-on-a-full-disk.md), open |
 | C10 | A site that was handed over sent orders while its twins were paused. | NC20, open |
 | T9 | `log verify` exited with 1 for the gap of a site that had been declared gone. | The answer is right. The checker allows that gap, but knew it only by the old word `DAMAGED`. |

@@ -18,4 +18,6 @@ A lone replica that falls behind on a quick link gets 1.6 s, in which its load i
 **Test.** `SplitWithSickWorkerTest`. With the first fix alone, these failed: the slow worker with four lanes, the strategy that is overloaded at one site, and the one that turns overloaded in the split with four lanes.
 On real processes, with two strategies in two lanes, the chosen site's worker was slowed 40 times in a split. From 4 s later, 4 orders went out in 13 s before the fix, and 1,045 of about 1,300 after it. That is one run each, on a busy machine.
 
+The tester's own script was run again on later code, on a busy machine. One site was chosen for the whole split of 70 s, and the sound probes' longest silence was 0.23 s. The overloaded strategy had not caught up when the lab stopped waiting, so the lab failed the run.
+
 **Cost.** One byte in a renewal. A slow worker with one strategy in a lane loses the choice up to 1.6 s later than one with several.

@@ -25,7 +25,23 @@ In a run of `headroom.toml` with the fix above, the lanes were handed over 35 ti
 
 **Test.** `PeakScriptsTest.laneThatIsKeptInAnOverloadIsStillKeptAfterAFalseFailover`: four terms before, and two after.
 
-**Left (EM24).** After those 8 s the lane tries the other site again, and comes back. That costs two handovers and moves no emitter. Never trying would make PR8 last for ever. `PeakScriptsTest` has this as expected to fail.
+**Left (EM24).** After those 8 s the lane tries the other site again, and comes back. That costs two handovers and moves no emitter. `PeakScriptsTest` has this as expected to fail.
+
+**Tried, and withdrawn.** The lane was kept, also from going home, for as long as its leader stayed late. The marked test then passed. But a site that stayed late by itself after the overload kept the lane too, and
+`laneThatIsKeptLeavesASiteThatStaysLateAfterTheOverload` failed on all three seeds. Until the other site has been tried, both sites measure the same in the two tests. So any longer wait between trials lengthens PR8 by as much.
+
+## EM25: a stalled worker loses its emitters to a twin that is later still
+
+Open. A holder that has been silent for 200 ms is replaced by any twin, unless it was far behind itself. In the simulator, with an age limit of 500 ms, a stall of 400 ms moved four rights there and back.
+109 intents expired if the twin's link was 2 s late, since the holder then waited out the twin's long lease, and 7 if the twin lacked a core. The holder would have sent them all.
+
+**Tried, and withdrawn.** While the twin's orders would all expire, the holder was waited for up to the age limit. No right moved then, and nothing expired. But a holder that had died was replaced up to 300 ms later,
+which `GranterTest.twinThatIsFarBehindReplacesASilentHolderOnlyAfterAWhile` refuses, and an overloaded twin's first order came after 14.6 s instead of 13.6 s.
+
+That rule would not end all storms of moves. Two level workers that stalled in turn, 30 times for 60 to 300 ms, made 112 to 120 moves of four rights with it and without it, and nothing expired.
+Each of those moves gives the right to the replica that can send sooner. Which kind the moves of `headroom.toml` are was not measured.
+
+**Test.** `OverloadScriptsTest` has the stall of 400 ms as expected to fail.
 
 ## Emitters went home to a worker that kept stalling
 

@@ -12,6 +12,12 @@ the patience before any choice, or until either site hears the other. The usual 
 **What failed.** Helping the site that is heard first. That could be the one with the shorter log, which `ElectionTest` caught.
 
 **Test.** `WitnessReturnsTest`. Five of seeds 1 to 24 failed so before the fix, with unlike sites. Seeds 1 to 72 hold with it, with sites alike. It was not run on real processes.
-On later code the test [passes without the fix too](changed-tests.md#the-last-fixes), for a reason that was not found.
+
+On later code that test passes without `Comeback` too. Links that are dialled anew come back one lane at a time, and the first lane of the later site settles the provisional choice for the earlier one, which is then kept.
+`Comeback` decides only if all of the later site's lanes are heard in one round, while the earlier leads only some. `ElectionTest.witnessThatReturnsIntoASplitStaysWithTheSiteThatItHelpedFirst` has links that outlive an absence of 0.7 s.
+Three of its five cases fail without `Comeback`, which is the mutant `NO_COMEBACK`. No case was found in which it matters more than 3 s into a split.
+
+**Left.** After an absence of under 1 s, early in a split, both sites still lead. If their links return within a round trip of each other, the witness can take the batches that waited on both before it counts either site as in touch.
+Both then trade for a moment. That was seen 0.8 s into a simulated split, within the 3 s that P5 allows.
 
 **Cost.** A lane that only the other site can lead waits that long: 175 ms at the default timeout. Links that come back further apart are a choice that passes on, and the former site then stops within its lease.

@@ -51,6 +51,28 @@ class ElectionTest {
     assertThat(cluster.log(NORTH).inheritedNs()).as("inherited").isGreaterThanOrEqualTo(lostNs);
   }
 
+  /** South may be trading by the time that North, which would win a tie, is heard. */
+  @ParameterizedTest
+  @ValueSource(longs = {2, 4, 6, 10, 20})
+  void witnessThatReturnsIntoASplitStaysWithTheSiteThatItHelpedFirst(long apartMs) {
+    // With no jitter, the witness hears all of a site's lanes in one round.
+    cluster.network.delay(Cluster.SOUTH, Cluster.WITNESS, 5 * MILLISECOND_NS, 0);
+    cluster.network.delay(Cluster.NORTH, Cluster.WITNESS, 5 * MILLISECOND_NS, 0);
+    cluster.network.cut(Cluster.NORTH, Cluster.SOUTH);
+    cluster.runMs(80);
+    cluster.network.isolate(Cluster.WITNESS);
+    cluster.runMs(700);
+    long committed = cluster.log(SOUTH).commitPosition();
+
+    cluster.network.heal(Cluster.SOUTH, Cluster.WITNESS);
+    cluster.runMs(apartMs);
+    cluster.network.heal(Cluster.NORTH, Cluster.WITNESS);
+    cluster.runMs(1000);
+
+    assertThat(cluster.leadsAll(SOUTH)).as("South leads all").isTrue();
+    assertThat(cluster.log(SOUTH).commitPosition()).isGreaterThan(committed);
+  }
+
   @Test
   void leaderThatHasLatelyPausedIsWaitedForLonger() {
     cluster.runMs(6_000);

@@ -68,6 +68,15 @@ class PeakScriptsTest {
     assertThat(term(script)).isEqualTo(term);
   }
 
+  /** Until the lane has been tried at South, both sites measure what they do in the test above. */
+  @Seeds
+  void laneThatIsKeptLeavesASiteThatStaysLateAfterTheOverload(long seed) {
+    Script script = overloaded(seed);
+    assertThat(script.lane(NORTH_LOG).member().role()).isEqualTo("leader");
+    script.runMs(8000);
+    assertThat(script.lane(SOUTH_LOG).member().role()).isEqualTo("leader");
+  }
+
   /** Returns a cluster whose lane has bounced, and is now kept away from its preferred site. */
   private static Script overloaded(long seed) {
     Setting setting = Setting.northTrades(seed);
