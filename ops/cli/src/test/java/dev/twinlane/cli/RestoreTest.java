@@ -188,25 +188,28 @@ class RestoreTest {
     IoUtil.delete(old.resolve("data").toFile(), false);
     IoUtil.delete(old.resolve("archive").toFile(), false);
 
+    String after;
     try (LocalCluster cluster = new LocalCluster(old)) {
       cluster.startAll("node --print-command");
       cluster.awaitStatus("no strategy is deployed");
-      String after = firstOrderId(cluster, deploy);
+      after = firstOrderId(cluster, deploy);
 
-      // Lane, number and positions all come again.
-      assertThat(OrderIds.parse(after).series()).isNotEqualTo(OrderIds.parse(before).series());
+      // Lane, number and positions all come again, so only the series can part two IDs.
+      String lost = OrderIds.prefix(OrderIds.parse(before).series());
+      assertThat(after).doesNotStartWith(lost);
       assertThat(cluster.run("explain " + after).succeeded()).contains("trend");
-      assertThat(cluster.run("explain " + before).err()).contains("a log that is lost");
-      assertThat(Outcome.of("log dump DIR/data --lane 0 --type report", old).out()).contains(after);
+      assertThat(cluster.run("explain " + lost + after.substring(lost.length())).err())
+          .contains("a log that is lost");
     }
+    assertThat(Outcome.of("log dump DIR/data --lane 0 --type report", old).out()).contains(after);
   }
 
   private static String firstOrderId(LocalCluster cluster, String deploy) throws Exception {
     cluster.run(deploy).succeeded();
     cluster.run(deploy).succeeded();
     cluster.run("open-market").succeeded();
-    cluster.await("export", ",accepted,");
-    return cluster.run("export").out().lines().toList().get(1).split(",", -1)[0];
+    cluster.await("export --partial", ",accepted,");
+    return cluster.run("export --partial").out().lines().toList().get(1).split(",", -1)[0];
   }
 
   @Test
