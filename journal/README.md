@@ -133,6 +133,9 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [AR8: a second `rollback` undid a later setting](ar8-second-rollback.md)
 - [AR10: a site that caught up filled its disk for good](ar10-no-room-for-the-summary-again.md)
 - [AR12: `maintenance` was refused for an hour after an archive had been full](ar12-maintenance-after-a-full-archive.md)
+- [AR13: a site that left its log to the other never got the causes that were found later](ar13-causes-that-come-late.md)
+- [AR14: `orders --recent` and `cancelled` missed late outcomes](ar14-recent-outcomes.md)
+- [AR15: an operator's cancels were exported with the cause `timer`](ar15-cancels-blamed-on-a-timer.md)
 - [COPY: a change that copied a large state let intents expire](copy-stopped-both-twins.md)
 - [D8: a witness that was vouched for while behind elected a site that lacked commits](d8-vouch-while-behind.md)
 - [DB1: one halt hid another](db1-one-halt-hid-another.md)
@@ -210,6 +213,10 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NK25: the limit on the heap held the wrong things](nk25-heap-and-room.md)
 - [NK30: a command that was done exited with 2](nk30-an-action-sent-twice.md)
 - [NK32: with no locale, a parameter was stored garbled](nk32-arguments-with-no-locale.md)
+- [NK40: prices from before a feed gap passed for the market's](nk40-prices-across-a-feed-gap.md)
+- [NK41: `unhedged` hid a naked leg when the other leg was a few units](nk41-a-part-of-one-unit.md)
+- [NK42: limits went by yesterday's quote after today's trades](nk42-yesterdays-quotes.md)
+- [NK43: an empty list of halts ended every halt](nk43-empty-lists.md)
 - [NO1: a strategy stayed paused while the status said that it trades](no1-hidden-pause.md)
 - [NO2: `rollback` went back two upgrades](no2-rollback-too-far.md)
 - [NO3: `rollback` started code that had failed and never ran](no3-failed-code-in-force.md)
@@ -234,7 +241,10 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NO32: `restore` took state that no twin had checked, and did not say so](no32-unchecked-copy.md)
 - [NO33: `maintenance begin witness` said "safe to stop" and began nothing](no33-maintenance-of-an-absent-witness.md)
 - [NO34: both sites were handed over at once](no34-two-handovers-at-once.md)
+- [NO40, NO41: files that lacked a part were taken as whole](no40-no41-files-that-lack-a-part.md)
+- [NO42: a setting after a failed rollback lost the way back](no42-rollback-after-a-setting.md)
 - [A log that filled its disk left no room for its summary](no-room-for-the-summary.md)
+- [vg xmlns="http://www.w3.org/2000/svg" class="plot" role="img" aria-label="north-dies: tick to order, for each 100 ms" width="900" height="380" viewBox="0 0 900 380"><style>.plot { font: 12px system-ui, "Segoe UI", Helvetica, Arial, sans-serif; color: #1f2328 }](north-dies.svg)
 - [NR2: zeros and long gaps in a market file gave false ticks](nr2-zeros-in-market-files.md)
 - [NT1: a table that is only read was copied for each strategy](nt1-tables-copied.md)
 - [NT2: one overloaded strategy moved the choice in a split](nt2-overloaded-strategy-in-a-split.md)
@@ -244,10 +254,8 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NW6 to NW8, NK31, NK33: ways in which a command misjudged a change](nw6-misjudged-changes.md)
 - [NW9: changes and moves could overfill a worker's heap together](nw9-heap-of-changes-and-moves.md)
 - [NW10: a cancel after a failed upgrade was exported with the failed jar](nw10-cancel-under-a-failed-jar.md)
-- [AR13: a site that left its log to the other never got the causes that were found later](ar13-causes-that-come-late.md)
-- [AR14: `orders --recent` and `cancelled` missed late outcomes](ar14-recent-outcomes.md)
-- [AR15: an operator's cancels were exported with the cause `timer`](ar15-cancels-blamed-on-a-timer.md)
 - [NY2: `rebuild` suspended a strategy while a log node was down](ny2-rebuild-beside-a-dead-log-node.md)
+- [NY10 to NY12: what the first fixes of NK40 and NK41 missed](ny10-ny12-first-forms-of-nk40-and-nk41.md)
 - [NZ3: an ordinary power faulted a strategy](nz3-a-rounded-power.md)
 - [NZ4: a move to an empty worker was refused (open)](nz4-an-old-measure-of-the-heap.md)
 - [OP1, PR4: a lagging replica's books passed for the present](op1-pr4-old-books.md)
@@ -265,6 +273,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [OP15: exposure used a frozen price](op15-frozen-mark.md)
 - [OP16: a full witness blamed a missing site](op16-full-witness.md)
 - [OP16: `restore` refused a retired strategy's positions](op16-restore-of-retired.md)
+- [vg xmlns="http://www.w3.org/2000/svg" class="plot" role="img" aria-label="Latency by percentile, one line a run" width="900" height="480" viewBox="0 0 900 480"><style>.plot { font: 12px system-ui, "Segoe UI", Helvetica, Arial, sans-serif; color: #1f2328 }](open-percentiles.svg)
 - [`operated-9017`: an order arrived 115 ms after a link healed](operated-9017.md)
 - [Under overload, lanes and emitters went back and forth](overload-passed-lanes-back-and-forth.md)
 - [PR1: a lifting ended a halt that came after it](pr1-lifting-ended-a-later-halt.md)
@@ -274,6 +283,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [PR8: a lane that had bounced stayed at a late site](pr8-bounced-lane.md)
 - [PR9: one long lease delayed every takeover](pr9-long-lease-limit.md)
 - [Restore: a second `onOpen`, and a position that could not be closed](restore-within-the-day.md)
+- [A price parameter was rounded in silence](rounded-price-parameters.md)
 - [S11: the audit trail filled the data disks](s11-packed-trail.md)
 - [SE1: both sites traded when the witness came back into a split](se1-witness-returns-into-a-split.md)
 - [SE2: an unreadable block on a full disk was never repaired](se2-unreadable-block-on-a-full-disk.md)
@@ -282,7 +292,11 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [SE5: the choice passed to a site that could never lead](se5-stale-tail-hid-a-gap.md)
 - [SE6: a chosen site that kept lapsing stopped all trading](se6-a-chosen-site-that-keeps-lapsing.md)
 - [SE7: a witness that started on a disk of no size stopped](se7-a-witness-on-a-disk-of-no-size.md)
+- [SE8: one halt stood under two IDs](se8-one-halt-with-two-ids.md)
+- [SE9: a candidate that always gave way](se9-a-candidate-that-always-gave-way.md)
+- [SE10: the log of a suspended strategy was left to one site](se10-log-left-to-one-site.md)
 - [Seeds 200001 to 240047](seeds-from-200001.md)
+- [Seeds 700001 to 722339](seeds-from-700001.md)
 - [A slow log disk, and a witness that lost touch](slow-disk-and-lost-touch.md)
 - [A slow disk filled the witness, and `site-gone` did not last](slow-site-fills-the-witness.md)
 - [`snapshot` failed with both log nodes down](snapshot-without-the-log.md)
@@ -314,6 +328,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [TS5: P9 was excused too easily](ts5-excuses-of-p9.md)
 - [TS6, TS7, TS9: what CI's audit missed, and what failed by chance](ts6-ts9-the-audit-in-ci.md)
 - [TS8: tests excused lost halts and hid alerts](ts8-excused-halts.md)
+- [The tests on 2 cores](two-cores.md)
 - [Why uneven loads let intents expire with no fault](uneven-loads.md)
 - [Runs that were not explained](unexplained-runs.md)
 - [W37: the check missed state that was changed by a roundabout way](w37-hidden-state.md)

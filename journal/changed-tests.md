@@ -322,7 +322,7 @@ The copies are compared byte by byte, and `PlantedBreachesTest` plants a breach.
 
 That test's cut has since given way to [a loss that sets the kill no deadline](ts6-ts9-the-audit-in-ci.md). Half the strategies lose their last orders, not all, and as many are lost in all.
 
-**Open.** `HELP_BOTH_ON_RETURN` drops the witness's whole provisional choice. With only `Comeback` switched off, `WitnessReturnsTest` still passes, as did over 400 other runs of a witness's return. So no test shows that SE1's fix is needed.
+`HELP_BOTH_ON_RETURN` drops the witness's whole provisional choice. The mutant `NO_COMEBACK` switches off [SE1's fix](se1-witness-returns-into-a-split.md) alone, and `ElectionTest` catches it.
 
 ## The audit's check of the status
 

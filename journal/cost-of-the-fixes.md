@@ -1,10 +1,10 @@
 # What the fixes since 0.2.0 cost
 
-Three runs of each commit in turn, with every node on one virtual machine of 32 cores that ran nothing else. The host withheld CPU time from four of the runs, so only large differences would show.
+Three runs of each commit in turn, with every node on one virtual machine of 32 cores that ran nothing else.
 
 ## `scenarios/open.toml`
 
-Every run passed the checker. The later commit is "Record the rerun of NC33".
+Every run passed the checker. The later commit is "Record the rerun of NC33". The host withheld CPU time from four of the runs, so only large differences would show.
 
 | | Release 0.2.0 | With the fixes |
 |---|---|---|
@@ -16,6 +16,19 @@ Every run passed the checker. The later commit is "Record the rerun of NC33".
 | CPU seconds that the host withheld | 1,266, 201, 63 | 399, 1, 1 |
 
 One run on a shared machine made 502 changes of emitter, from two stalls whose cause [was not found](em20-em22-full-collections.md).
+
+## `scenarios/site-loss.toml`
+
+Every run passed the checker, with 200 changes of emitter. The later commit is "Keep a replica that comes to the same wrong hash twice". The host withheld 2 to 9 s of CPU time from each run.
+
+| | Release 0.2.0 | With the fixes |
+|---|---|---|
+| Wait at the failover, ms | 65.4, 77.4, 68.1 | 67.9, 78.5, 68.8 |
+| Tick to order, p50, ms | 13.4, 13.1, 13.3 | 13.1, 13.3, 13.2 |
+| p99 | 19.8, 19.2, 19.2 | 19.0, 19.7, 19.2 |
+| CPU seconds | 3,315, 2,983, 2,870 | 3,500, 3,195, 3,327 |
+
+The median run takes 12% more CPU time.
 
 ## `scenarios/headroom.toml`
 
