@@ -196,6 +196,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NC34: after a standstill in a split, the choice passed to the other site](nc34-choice-after-a-standstill.md)
 - [NC35: intents expired when a split's chosen site stuttered](nc35-a-stutter-in-a-split.md)
 - [NC36: a worker stopped on a full disk (open)](nc36-a-mark-on-a-full-disk.md)
+- [NC50: with late reports, a new emitter was shown as not trading](nc50-waiting-while-reports-are-late.md)
 - [NK1, NK2: after an outage, reports overtook the backlog of ticks](nk1-reports-overtook-ticks.md)
 - [NK3: a ticker of digits bought another company's shares](nk3-digits-as-rank.md)
 - [NK4: two routes answered 200 and did nothing](nk4-routes-that-did-nothing.md)

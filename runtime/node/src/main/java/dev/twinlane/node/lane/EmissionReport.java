@@ -66,7 +66,7 @@ record EmissionReport(LaneState state, WorkerHealth seats, long nowNs) {
       symptom = "it awaits a grant";
     } else if (!seat.latest().leased) {
       symptom = name + " has no lease";
-    } else if (!right.fenced()) {
+    } else if (!seat.fenced(hosted)) {
       symptom = name + " awaits the answer to its fence";
     } else if (seat.tooLateFor(hosted)) {
       symptom = "its orders would be " + ms(delayNs) + " old, and expire";

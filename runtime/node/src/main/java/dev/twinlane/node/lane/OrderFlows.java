@@ -58,7 +58,7 @@ final class OrderFlows {
     GrantState right = hosted.right;
     WorkerHealth.Seat seat = seats.at(right.site(), hosted.worker());
     if (right.holder() != seat.holder()
-        || !right.fenced()
+        || !seat.fenced(hosted)
         || !seat.latest().leased
         || !seat.latest().ready(hosted.strategy())
         || seat.tooLateFor(hosted)) {

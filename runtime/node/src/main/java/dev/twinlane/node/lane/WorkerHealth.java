@@ -125,6 +125,11 @@ final class WorkerHealth {
       }
     }
 
+    /** Returns whether the holder has the answer to its fence, from the log or the exchange. */
+    boolean fenced(StrategyRecord hosted) {
+      return hosted.right.fenced() || latest.early(hosted.strategy(), hosted.right.epoch());
+    }
+
     Renewal latest() {
       return latest;
     }

@@ -15,8 +15,8 @@ import org.agrona.collections.Long2LongHashMap;
 public final class Renewal {
   public static final int TAG = 5;
 
-  private static final int HEADER_BYTES = 68;
-  private static final int SLOWER_BYTES = 2 * Long.BYTES;
+  private static final int HEADER_BYTES = 72;
+  private static final int PAIR_BYTES = 2 * Long.BYTES;
 
   /** Far beyond any measurement, and low enough that sums of them cannot overflow. */
   private static final long LONGEST_NS = 1L << 50;
@@ -66,11 +66,13 @@ public final class Renewal {
   private long[] ready = new long[1];
   private int words;
   private final Long2LongHashMap slower = new Long2LongHashMap(-1);
+  private final Long2LongHashMap early = new Long2LongHashMap(-1);
 
   public void clearStrategies() {
     Arrays.fill(ready, 0, words, 0);
     words = 0;
     slower.clear();
+    early.clear();
   }
 
   /** Adds a strategy that the worker could emit for, after {@link #delayNs} is set. */
@@ -80,6 +82,15 @@ public final class Renewal {
     if (ownDelayNs != delayNs) {
       slower.put(strategy, ownDelayNs);
     }
+  }
+
+  /** Adds a strategy that it emits for, though it has not read that epoch's fence in the log. */
+  public void addEarly(int strategy, long epoch) {
+    early.put(strategy, epoch);
+  }
+
+  public boolean early(int strategy, long epoch) {
+    return early.get(strategy) == epoch;
   }
 
   public boolean ready(int strategy) {
@@ -133,11 +144,17 @@ public final class Renewal {
     buffer.putLong(51, delayNs);
     buffer.putLong(59, reachedNs);
     buffer.putByte(67, (byte) overload.ordinal());
+    buffer.putInt(68, early.size());
     int at = HEADER_BYTES;
     for (int i = 0; i < words; i++, at += Long.BYTES) {
       buffer.putLong(at, ready[i]);
     }
-    for (var each = slower.entrySet().iterator(); each.hasNext(); at += SLOWER_BYTES) {
+    return write(slower, buffer, write(early, buffer, at));
+  }
+
+  private static int write(Long2LongHashMap pairs, MutableDirectBuffer buffer, int from) {
+    int at = from;
+    for (var each = pairs.entrySet().iterator(); each.hasNext(); at += PAIR_BYTES) {
       each.next();
       buffer.putLong(at, each.getLongKey());
       buffer.putLong(at + Long.BYTES, each.getLongValue());
@@ -149,9 +166,14 @@ public final class Renewal {
     MalformedException.check(length >= HEADER_BYTES, "a renewal is too short");
     int siteCode = Codec.tag(buffer, offset + 1);
     int count = buffer.getInt(offset + 7);
-    long slowerBytes = length - HEADER_BYTES - (long) count * Long.BYTES;
+    int earlyCount = buffer.getInt(offset + 68);
+    long pairBytes = length - HEADER_BYTES - (long) count * Long.BYTES;
     MalformedException.check(
-        siteCode <= 1 && count >= 0 && slowerBytes >= 0 && slowerBytes % SLOWER_BYTES == 0,
+        siteCode <= 1
+            && count >= 0
+            && earlyCount >= 0
+            && pairBytes >= (long) earlyCount * PAIR_BYTES
+            && pairBytes % PAIR_BYTES == 0,
         "a renewal has the wrong length or site");
     site = siteCode == Site.NORTH.ordinal() ? Site.NORTH : Site.SOUTH;
     leased = buffer.getByte(offset + 2) != 0;
@@ -172,8 +194,9 @@ public final class Renewal {
     for (int i = 0; i < count; i++, at += Long.BYTES) {
       ready[i] = buffer.getLong(at);
     }
-    for (; at < offset + length; at += SLOWER_BYTES) {
-      slower.put(bounded(buffer.getLong(at)), bounded(buffer.getLong(at + Long.BYTES)));
+    for (int i = 0; at < offset + length; i++, at += PAIR_BYTES) {
+      Long2LongHashMap pairs = i < earlyCount ? early : slower;
+      pairs.put(bounded(buffer.getLong(at)), bounded(buffer.getLong(at + Long.BYTES)));
     }
   }
 

@@ -30,6 +30,11 @@ final class EmissionRight {
     return emitter != null && emitter.live();
   }
 
+  /** See {@link Emitter#earlyEpoch}. */
+  long earlyEpoch() {
+    return emitter == null ? 0 : emitter.earlyEpoch();
+  }
+
   /** Starts or stops emitting as the standing demands, then emits. See {@link Emitter#emit}. */
   boolean emit() {
     Control.Standing standing = slot.standing;

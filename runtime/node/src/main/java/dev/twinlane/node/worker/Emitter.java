@@ -89,6 +89,11 @@ final class Emitter {
     return replica.epoch() == epoch && (resumed || replica.fencedEpoch() == epoch);
   }
 
+  /** Returns its epoch while it is live on the venue's word alone, and otherwise 0. */
+  long earlyEpoch() {
+    return resumed ? epoch : 0;
+  }
+
   /** Notes the venue's word for the next {@link #emit}, since the replica may be busy now. */
   void onAnswer(VenueMessage.Answer answer) {
     if (answer.epoch() != epoch) {

@@ -68,6 +68,10 @@ final class Renewer {
         long delayNs = slot.delayMeter().read(arrivalNs, clockGapNs, nowNs);
         renewal.addReady(
             slot.strategy(), delayNs - leastNs <= ALIKE_NS + leastNs / 4 ? leastNs : delayNs);
+        long earlyEpoch = slot.right.earlyEpoch();
+        if (earlyEpoch != 0) {
+          renewal.addEarly(slot.strategy(), earlyEpoch);
+        }
       }
     }
   }

@@ -20,12 +20,17 @@ class RenewalTest {
     Renewal sent = new Renewal();
     sent.delayNs = 1;
     delaysNs.forEach(sent::addReady);
+    sent.addEarly(3, 7);
     ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
     int length = sent.write(frame);
     Renewal read = new Renewal();
     read.addReady(STRATEGIES + 1, 9);
+    read.addEarly(4, 7);
     read.read(frame, 0, length);
 
+    assertThat(read.early(3, 7)).isTrue();
+    assertThat(read.early(3, 8)).isFalse();
+    assertThat(read.early(4, 7)).isFalse();
     for (int strategy = 0; strategy <= STRATEGIES + 1; strategy++) {
       assertThat(read.ready(strategy)).isEqualTo(delaysNs.containsKey(strategy));
       assertThat(read.delayNs(strategy)).isEqualTo(delaysNs.getOrDefault(strategy, 1L));
