@@ -17,6 +17,6 @@ Log that neither site must keep counts as complete, as nothing replays it.
 Writing no file would be simpler, but would leave the causes of answered orders on one disk. Keeping the log would pause the ticks.
 
 **Test.** `TrailRoomScriptsTest.siteThatLeftItsLogToTheOtherGetsTheCausesThatReplayFindsLater` fails without the fix. `causesThatCannotBeCompletedAreCopiedAsTheyAre` fails if a provisional file never becomes final.
-`siteThatCanStoreNothingMoreIsToldWhichCausesToKeep` has the second story.
+`siteThatCanStoreNothingMoreIsToldWhichCausesToKeep` has the second story, and fails if the site is not told.
 
 **Cost.** Until the whole file has come, `FileMissing` stands and `log verify` says `MISSING` for that site. The provisional file stays beside it. Two more messages in wire version 3.

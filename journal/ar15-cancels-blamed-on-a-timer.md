@@ -6,6 +6,6 @@ A tester's lead. The cancels of `pause --cancel-orders` had the cause `timer`, t
 
 **Fix.** From version 2 of the rules these have the cause `command`. The manual now says what each cause means.
 
-**Test.** `RollbackTest.aCancelAfterAFailedUpgradeIsExportedWithTheJarInForce` checks the cause.
+**Test.** `RollbackTest.aCancelAfterAFailedUpgradeIsExportedWithTheJarInForce` checks the cause, and fails without the fix.
 
 **Cost.** None.

@@ -6,7 +6,7 @@ Found by the tester of the core. North's log node and the witness both stopped w
 
 **Fix.** Any failure only gives up the sync counter, so the next start hears both others. A member that recovers after its scratch space was cleared keeps no counter either; that has no test.
 
-**Test.** `BadDiskTest.memberWhoseScratchSpaceFailsOutlivesAPeersRecoveryAndGivesUpItsCounter`.
+**Test.** `BadDiskTest.memberWhoseScratchSpaceFailsOutlivesAPeersRecoveryAndGivesUpItsCounter` fails without the fix.
 
 **Rerun.** The tester's script exits with 0 on real processes, in one run.
 

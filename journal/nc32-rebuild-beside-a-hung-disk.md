@@ -6,7 +6,7 @@ Found by the tester of the core.
 
 **Fix.** Each worker must first answer `ProbeDisk`, which it does when a small write has ended, well or not. Otherwise nothing is done.
 
-**Test.** `ProbeDiskTest` covers the worker's side. The command's refusal has no JUnit test.
+**Test.** `ProbeDiskTest` covers the worker's side, and `RebuildGuardTest` the command's refusal. Each fails with its side of the fix taken out.
 
 **Rerun.** The tester's script exits with 0 on real processes, in one run.
 

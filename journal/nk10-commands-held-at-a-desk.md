@@ -19,7 +19,7 @@ The cost: in the 2 s after a pause, a fresh request undoes nothing that was logg
 
 The first form of this took the basis after the sync, and ignored waits of under 2 s. A tester showed (NR1) that a pause of 1.5 s, or syncs of 0.7 s, then ended a later halt.
 That script failed in four of its eight cases before the change, and in none after it. `HeldRequestsTest` stops a real desk with a lifting in its socket, and halts
-between a lifting's arrival and its start. The wait for memory has no test.
+between a lifting's arrival and its start. Its pause of 0.5 s fails with the old limit. `RouterTest` fails if the basis is taken after the record. The wait for memory has no test.
 
 Another tester showed (NX1) that this missed a late answer of the log, and that `/api/now` had no such guard. It now has, from 2.5 s on, and `HeldRequestsTest` covers that. The late answer has no JUnit test.
 A lower limit would refuse a command that follows another whenever a desk is briefly busy, or a lane is silent.
