@@ -12,11 +12,7 @@
 |---|---|---|
 | 710816 | [SE9](se9-a-candidate-that-always-gave-way.md) | Fixed |
 | 712569 | [SE10](se10-log-left-to-one-site.md) | Open, with a marked test |
-| 719263 | SE11, below | Open, with no test |
-
-**SE11.** North was down, and South's archive was read-only. South ran short of room and dropped a segment, which it may do only if North has it. North was then declared gone, came back, and began again from South's summary.
-At the end no directory had that segment. Trading went on, and no other check broke. Most likely North discarded its own live log and did not archive it; that is read from the trace alone.
-The check of history does not count a site that is declared gone under a lasting fault as lost, and was left so.
+| 719263 | [SE11](se11-log-discarded-on-starting-again.md) | Fixed |
 
 ## Slow parts
 

@@ -97,11 +97,14 @@ public final class Archive {
     long last = segments.lastOf(0);
     Segment segment = segments.removeOldest();
     store.forgetThrough(last, segments.get(0).previousTerm);
-    ArchiveKeeper taker = keeper;
-    if (taker == null) {
+    if (keeper == null) {
       discard(segment);
-      return;
+    } else {
+      handOver(segment, last, keeper);
     }
+  }
+
+  private void handOver(Segment segment, long last, ArchiveKeeper taker) {
     ArchivedSegment archived = ArchivedSegment.of(store.prefix, segment.first, last);
     taker.expect(archived);
     long nowNs = environment.nowNs();
@@ -185,8 +188,13 @@ public final class Archive {
     return Optional.of(batches);
   }
 
+  /** Deletes a segment that is no longer in the log, unless some of it has yet to be archived. */
   void discard(Segment segment) {
-    whenUnused(() -> delete(segment.name));
+    if (keeper != null && segment.keptThrough > keeper.takenThrough()) {
+      handOver(segment, segment.keptThrough, keeper);
+    } else {
+      whenUnused(() -> delete(segment.name));
+    }
   }
 
   /** Deletes a file of the data disk. */

@@ -139,6 +139,11 @@ final class ArchiveKeeper {
     waitingBytes += item.bytes();
   }
 
+  /** Returns the last position that is known to have left the log, or 0. */
+  long takenThrough() {
+    return unbrokenThrough;
+  }
+
   long oldestPosition() {
     long first = store.first();
     if (!listed) {

@@ -23,6 +23,9 @@ public final class Segment {
   final boolean base;
   long bytes;
 
+  /** Once the log has started again without it, the last position in it to archive, or 0. */
+  long keptThrough;
+
   /** Changes whenever offsets into the file lose their meaning. */
   int arrangement;
 

@@ -6,30 +6,53 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The segments that make up one lane's log, oldest first. Each ends where the next begins. */
 public final class Segments {
   private final String prefix;
   private final List<Segment> live = new ArrayList<>();
   private final List<Segment> overridden = new ArrayList<>();
+  private final List<Former> formerLogs = new ArrayList<>();
   private long lastSerial;
   private long sealedBytes;
+
+  /** A log that was found on the disk, though it had started again after {@code base}. */
+  record Former(Segments segments, long base) {}
 
   /** Reads the names in a directory that start with {@code prefix}. */
   Segments(Disk disk, String prefix) throws IOException {
     this.prefix = prefix;
     List<Segment> all =
-        disk.list().stream()
-            .filter(name -> prefix.isEmpty() || name.startsWith(prefix + "-"))
-            .flatMap(name -> Segment.parse(name).stream())
-            .sorted(Comparator.comparingLong(segment -> segment.serial))
-            .toList();
+        inOrder(
+            disk.list().stream()
+                .filter(name -> prefix.isEmpty() || name.startsWith(prefix + "-"))
+                .flatMap(name -> Segment.parse(name).stream()));
     for (Segment segment : all) {
       try (DiskFile file = disk.open(segment.name)) {
         segment.bytes = file.size();
       }
+      if (segment.base && !live.isEmpty()) {
+        formerLogs.add(new Former(new Segments(prefix, live), segment.first - 1));
+      }
       overrideFrom(segment.base ? 0 : segment.first);
       add(segment);
+    }
+  }
+
+  private Segments(String prefix, List<Segment> segments) {
+    this.prefix = prefix;
+    segments.forEach(this::add);
+  }
+
+  List<Former> formerLogs() {
+    return formerLogs;
+  }
+
+  /** Marks what is committed, so that it is archived once a base segment has overridden it. */
+  void keepThrough(long position) {
+    for (int i = 0; i <= indexOf(position); i++) {
+      live.get(i).keptThrough = Math.min(lastOf(i), position);
     }
   }
 
@@ -78,9 +101,12 @@ public final class Segments {
     }
   }
 
-  /** Returns what was set aside. It may be deleted once the newest segment exists durably. */
+  /**
+   * Returns what was set aside, which may go once the newest segment exists durably. The oldest
+   * comes first, since later ones show how much of it is committed.
+   */
   List<Segment> takeOverridden() {
-    List<Segment> taken = List.copyOf(overridden);
+    List<Segment> taken = overridden.isEmpty() ? List.of() : inOrder(overridden.stream());
     overridden.clear();
     return taken;
   }
@@ -97,6 +123,10 @@ public final class Segments {
     segment.bytes += more;
     int index = live.indexOf(segment);
     sealedBytes += index >= 0 && index < live.size() - 1 ? more : 0;
+  }
+
+  private static List<Segment> inOrder(Stream<Segment> segments) {
+    return segments.sorted(Comparator.comparingLong(segment -> segment.serial)).toList();
   }
 
   private void add(Segment segment) {
