@@ -14,5 +14,16 @@ All of it starts at version 2 of the rules.
 
 **Cost.** `equals` and `compareTo` look the meter up. A search for a prime of 1,024 bits passes the default budget.
 
-**Open.** Long texts inside lists, arrays and records are charged as one element each. Functions that the JDK composes call each other with no count and no limit on depth, since no instruction of the strategy lies between them.
-`longTextsInAListAreChargedForToo` and `aChainOfTheJdksOwnFunctionsEndsAlikeWhateverStackIsLeft` are expected to fail.
+## Texts inside other values, and chains of functions
+
+Long texts inside lists, arrays and records were charged as one element each. Functions that the JDK composes, and references such as `f::apply`, called each other with no count and no limit on depth.
+A long chain could overflow the stack at one site only.
+
+**Fix.** A comparison is charged for the long texts in its lists, optionals, arrays, records and keys, and each level of a nested list counts as a nested call. `ChargedReferences` puts a counting method
+behind each reference to an interface's method, and turns each function that the JDK composes into such a reference. A comparator gets a `ChargedComparator` instead: review showed that
+a plain reference would break `nullsFirst(a).thenComparing(b)` for two nulls, in old logs too. Logs under version 1 of the rules are charged for none of it.
+
+**Test.** `longTextsInAListAreChargedForToo` and `aChainOfTheJdksOwnFunctionsEndsAlikeWhateverStackIsLeft` were marked as failing before. `anyChainThroughTheJdkIsHeldToTheDepth` and
+`longTextsAreChargedForWhereverTheyLie` cover the other ways, and `composedFunctionsAnswerAsTheJdksDo` guards the results.
+
+**Cost.** A chain of over 200 composed functions faults. A record's `equals` is charged for all its lists and long texts, even if an earlier component differs.

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runaway code faults its own strategy. */
 class BudgetsTest extends CompiledStrategies {
@@ -193,7 +192,6 @@ class BudgetsTest extends CompiledStrategies {
   }
 
   @Test
-  @ExpectedToFail("NW4: calls that the JDK makes of itself are neither counted nor held to a depth")
   void aChainOfTheJdksOwnFunctionsEndsAlikeWhateverStackIsLeft() throws Exception {
     List<String> faults =
         faultsOnTwoStacks(
@@ -204,8 +202,93 @@ class BudgetsTest extends CompiledStrategies {
     assertThat(faults).containsOnly(faults.get(0));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          LongUnaryOperator f = x -> x; | f = f::applyAsLong; | f.applyAsLong(1);
+          Own f = () -> {}; | f = f::go; | f.go();
+          Predicate<Long> f = x -> true; | f = f.negate(); | f.test(1L);
+          Predicate<Long> f = x -> true; UnaryOperator<Predicate<Long>> not = Predicate::not; | f = not.apply(f); | f.test(1L);
+          LongConsumer f = x -> {}; | f = f.andThen(x -> {}); | f.accept(1);
+          Comparator<Long> f = Long::compare; | f = f.thenComparingLong(x -> x); | f.compare(1L, 1L);
+          Comparator<Long> f = Long::compare; | f = Comparator.nullsFirst(f); | f.reversed().compare(1L, 1L);
+          Object a = 1, b = 1; | a = List.of(a); b = List.of(b); | a.equals(b);
+          Object a = 1, b = 1; | a = Optional.of(a); b = Optional.of(b); | Objects.equals(a, b);
+          Object[] a = {}, b = {}; | a = new Object[] {a}; b = new Object[] {b}; | Arrays.deepEquals(a, b);
+          """)
+  void anyChainThroughTheJdkIsHeldToTheDepth(String start, String link, String use)
+      throws Exception {
+    String work = "%s for (int i = 0; i < 2_000; i++) { %s } %s".formatted(start, link, use);
+    assertThat(faultsOnTwoStacks(code("interface Own { void go(); }", inFull(work))))
+        .containsOnly("onTick at position 3 took more than 200 nested calls");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "new Note(text).equals(new Note(same));",
+        "Optional.of(text).equals(Optional.of(same));",
+        "List.of(text).contains(same);",
+        "List.of(text).containsAll(List.of(same));",
+        "Arrays.asList(text, same).sort(null);",
+        "Arrays.equals(new String[] {text}, new String[] {same});",
+        "Arrays.sort(new String[] {text, same}, 0, 2);",
+        "Arrays.binarySearch(new String[] {text}, same);",
+        "Arrays.deepEquals(new String[][] {{text}}, new String[][] {{same}});",
+        "Predicate.isEqual(text).test(same);",
+        "Comparator.comparing(Note::text).compare(new Note(text), new Note(same));"
+      })
+  void longTextsAreChargedForWhereverTheyLie(String call) throws IOException {
+    String bug = "for (int i = 0; i < 1000; i++) " + inFull(call);
+    StrategyCode code = code(LONG_TEXTS + "record Note(String text) {}", bug);
+    assertThat(afterOneTick(code.admit("Mine"), 2).fault()).contains("too many steps");
+    assertThat(afterOneTick(code.create("Mine"), 1).fault()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void composedFunctionsAnswerAsTheJdksDo(int rules) throws IOException {
+    String members =
+        """
+        record Note(String text, long size) {}
+        static class Backwards implements Comparator<Long> {
+          public int compare(Long a, Long b) { return a.compareTo(b); }
+          public Comparator<Long> reversed() { return this; }
+        }
+        final Comparator<Note> order = Comparator.comparingLong(Note::size).reversed()
+            .thenComparing(Note::text, Comparator.nullsFirst(Comparator.naturalOrder()));
+        """;
+    String work =
+        """
+        Note[] notes = new Note[2000];
+        for (int i = 0; i < notes.length; i++) notes[i] = new Note(i == 7 ? null : "n" + i, i % 8);
+        Arrays.sort(notes, order);
+        Function<Long, Long> twice = x -> 2 * x;
+        Predicate<Object> none = Predicate.isEqual(null);
+        Backwards own = (Backwards) new Backwards().reversed();
+        Comparator<String> texts = Comparator.nullsLast(Comparator.<String>naturalOrder());
+        if (texts.reversed().thenComparingInt(String::length).compare(null, null) != 0
+            || !Comparator.naturalOrder().equals(Comparator.reverseOrder().reversed())
+            || !notes[0].equals(new Note(null, 7)) || twice.andThen(twice).compose(twice).apply(1L) != 8
+            || none.negate().or(none.and(none)).test(null) == Predicate.isEqual("a").test("b")
+            || BinaryOperator.maxBy(own).apply(1L, 2L) != 2
+            || !List.of(List.of("a")).contains(List.of("a"))) {
+          throw new IllegalStateException();
+        }
+        """;
+    StrategyCode code = code(inFull(members), inFull(work));
+    assertThat(afterOneTick(code.admit("Mine"), rules).fault()).isEmpty();
+  }
+
+  /** Spells out the packages of the JDK's names, since the code has no imports. */
+  private static String inFull(String code) {
+    return code.replaceAll("\\b(List|Optional|Objects|Arrays|Comparator)\\b", "java.util.$1")
+        .replaceAll("\\b\\w*(Operator|Predicate|Consumer|Function)\\b", "java.util.function.$0");
+  }
+
   @Test
-  @ExpectedToFail("NW4: a list or a record is charged by its elements, and not by their lengths")
   void longTextsInAListAreChargedForToo() throws IOException {
     String bug =
         "for (int i = 0; i < 1000; i++) java.util.List.of(text).equals(java.util.List.of(same));";

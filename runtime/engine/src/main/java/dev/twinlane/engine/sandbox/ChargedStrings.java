@@ -3,7 +3,9 @@ package dev.twinlane.engine.sandbox;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands in for the methods of {@link String} whose work only shows as they run, or whose result
@@ -151,6 +153,15 @@ public final class ChargedStrings {
       Meter.afford(length);
     }
     return String.join(gap, texts);
+  }
+
+  /** Stands in for {@link Predicate#isEqual}, whose result may compare texts. */
+  public static Predicate<Object> isEqual(@Nullable Object wanted) {
+    return other -> {
+      WorkPrices.compare(wanted, other);
+      WorkPrices.equate(wanted, other);
+      return wanted == null ? other == null : wanted.equals(other);
+    };
   }
 
   private static int passedTo(int found, String text, int from) {

@@ -1,15 +1,21 @@
 package dev.twinlane.engine.sandbox;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
 /** Writes the charge for a call of the JDK or the API whose time grows with its arguments. */
 final class LibraryWork {
+  private static final Type FUNCTION = Type.getType(Function.class);
   private static final String STRING = "java/lang/String\\.";
+  private static final String LIST = "java/util/(List|Collection)\\.";
+  private static final String COMPARES_ARRAYS = "java/util/Arrays\\.(equals|mismatch|compare|sort)";
+  private static final String OBJECTS = "\\(\\[L[^;]+;";
   private static final String BIG = "java/math/Big\\w+\\.";
 
   /** These may pass over each of their arguments. Here and below, the descriptor follows. */
@@ -33,7 +39,12 @@ final class LibraryWork {
       Pattern.compile(
           STRING
               + "(indexOf\\(II\\)I|(indexOf|lastIndexOf)\\(Ljava/lang/String;I?\\)I|replace\\(L.*"
-              + "|(contains|matches|split|replaceAll|replaceFirst|repeat|indent|join)\\(.*)");
+              + "|(contains|matches|split|replaceAll|replaceFirst|repeat|indent|join)\\(.*)"
+              + "|java/util/function/Predicate\\.isEqual.*");
+
+  /** These compare the keys that a function gives. */
+  private static final Pattern KEYED =
+      Pattern.compile("java/util/Comparator\\.(thenC|c)omparing\\(Ljava/util/function/Function;.*");
 
   private static final Pattern GROWS =
       Pattern.compile(
@@ -62,6 +73,20 @@ final class LibraryWork {
               0,
               1),
           new Price("java/util/Comparator\\.compare\\(.*", "compare", 1, 2),
+          new Price(
+              "java/(lang/Object|util/(Objects|List|Collection|Optional))\\.equals.*",
+              "equate",
+              0,
+              1),
+          new Price("java/util/(Objects|Arrays)\\.deepEquals.*", "deepContents", 0),
+          new Price("java/util/Objects\\.compare.*", "compare", 0, 1),
+          new Price(LIST + "(contains|indexOf|lastIndexOf)\\(.*", "search", 0, 1),
+          new Price(LIST + "containsAll.*", "searchAll", 0, 1),
+          new Price(LIST + "sort.*", "contents", 0),
+          new Price("java/util/Arrays\\.binarySearch" + OBJECTS + "L.*", "contents", 1),
+          new Price("java/util/Arrays\\.binarySearch" + OBJECTS + "II.*", "contents", 3),
+          new Price(COMPARES_ARRAYS + OBJECTS + "(?!II).*", "elements", 0),
+          new Price(COMPARES_ARRAYS + OBJECTS + "II.*", "elements", 0, 1, 2),
           new Price(BIG + "<init>\\((Ljava/lang/String;|\\[C).*", "parse", 1),
           new Price(BIG + "pow\\(I\\).*", "raise", 0, 1),
           new Price(BIG + "pow\\(IL.*", "raiseRounded", 0, 1, 2),
@@ -75,6 +100,7 @@ final class LibraryWork {
     return is(call, STOOD_IN_FOR)
         || is(call, PASSES)
         || is(call, RANGED)
+        || is(call, KEYED)
         || PRICES.stream().anyMatch(price -> is(call, price.calls));
   }
 
@@ -106,6 +132,19 @@ final class LibraryWork {
     code.visitMethodInsn(opcode, call.owner(), call.name(), call.descriptor(), isInterface);
   }
 
+  /** Writes the charge for a record's {@code equals}, whose bootstrap is given its getters. */
+  static void chargeComponents(MethodVisitor code, Object[] bootstrapArguments) {
+    for (Object argument : bootstrapArguments) {
+      if (argument instanceof Handle field
+          && field.getTag() == Opcodes.H_GETFIELD
+          && field.getDesc().startsWith("L")) {
+        code.visitVarInsn(Opcodes.ALOAD, 0);
+        code.visitFieldInsn(Opcodes.GETFIELD, field.getOwner(), field.getName(), field.getDesc());
+        invoke(code, WorkPrices.class, "contents", "(Ljava/lang/Object;)V");
+      }
+    }
+  }
+
   /** Leaves the stack as it was. */
   private static void charge(
       MethodVisitor code, int opcode, Program.Member call, ToIntFunction<Type> newSlot) {
@@ -134,6 +173,9 @@ final class LibraryWork {
         .forEach(price -> price(code, price.method, price.places, types, slots));
     for (int i = 0; i < slots.length; i++) {
       code.visitVarInsn(types.get(i).getOpcode(Opcodes.ILOAD), slots[i]);
+      if (types.get(i).equals(FUNCTION) && is(call, KEYED)) {
+        invoke(code, WorkPrices.class, "keys", Type.getMethodDescriptor(FUNCTION, FUNCTION));
+      }
     }
     if (call.name().equals("isProbablePrime")) {
       invoke(code, WorkPrices.class, "certainty", "(I)I");
@@ -158,7 +200,7 @@ final class LibraryWork {
     }
   }
 
-  private static void invoke(MethodVisitor code, Class<?> owner, String name, String descriptor) {
+  static void invoke(MethodVisitor code, Class<?> owner, String name, String descriptor) {
     code.visitMethodInsn(
         Opcodes.INVOKESTATIC, Type.getInternalName(owner), name, descriptor, false);
   }

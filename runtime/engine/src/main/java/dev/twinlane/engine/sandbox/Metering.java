@@ -27,6 +27,7 @@ final class Metering extends LocalVariablesSorter {
 
   private static final String STRING = "java/lang/String";
 
+  private final ChargedReferences references;
   private final boolean holdsMeter;
   private final boolean costsAStep;
   private final Set<Label> passed = new HashSet<>();
@@ -36,15 +37,21 @@ final class Metering extends LocalVariablesSorter {
   private int depthSlot;
   private String allocates = "allocate";
 
-  private Metering(MethodNode method, boolean costsAStep, boolean calledBack, MethodVisitor next) {
+  private Metering(
+      MethodNode method,
+      boolean costsAStep,
+      boolean calledBack,
+      ChargedReferences references,
+      MethodVisitor next) {
     super(Opcodes.ASM9, method.access, method.desc, next);
+    this.references = references;
     this.costsAStep = costsAStep;
     holdsMeter = costsAStep || calledBack;
   }
 
   /** For the method that {@link ChargedReferences} writes in place of a reference. */
-  static Metering ofReference(MethodNode method, MethodVisitor next) {
-    Metering metering = new Metering(method, false, false, next);
+  static Metering ofReference(MethodNode method, ChargedReferences references, MethodVisitor next) {
+    Metering metering = new Metering(method, false, true, references, next);
     metering.allocates = "allocateByReference";
     return metering;
   }
@@ -82,6 +89,7 @@ final class Metering extends LocalVariablesSorter {
                     || !method.tryCatchBlocks.isEmpty()
                     || program.mayRecurse(type, method),
                 program.isLambdaBody(method) || family.overridesLibrary(type.name, method),
+                references,
                 super.visitMethod(access, name, descriptor, signature, exceptions));
           }
         });
@@ -214,12 +222,9 @@ final class Metering extends LocalVariablesSorter {
       }
       default -> {}
     }
-    LibraryWork.call(
-        mv,
-        opcode,
-        new Program.Member(owner, name, descriptor),
-        isInterface,
-        this::newLocalMapping);
+    Program.Member call = new Program.Member(owner, name, descriptor);
+    LibraryWork.call(mv, opcode, call, isInterface, this::newLocalMapping);
+    references.chargeResult(mv, call);
     if (makesString(owner, descriptor)) {
       chargeString();
     }
@@ -228,6 +233,9 @@ final class Metering extends LocalVariablesSorter {
   @Override
   public void visitInvokeDynamicInsn(
       String name, String descriptor, Handle maker, Object... arguments) {
+    if (maker.getOwner().endsWith("/ObjectMethods") && name.equals("equals")) {
+      LibraryWork.chargeComponents(mv, arguments);
+    }
     super.visitInvokeDynamicInsn(name, descriptor, maker, arguments);
     if (maker.getOwner().endsWith("/StringConcatFactory")) {
       chargeString();

@@ -5,7 +5,11 @@ import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +22,9 @@ public final class WorkPrices {
   /** At this certainty, no two machines will ever disagree about a prime. */
   private static final int CERTAIN = 100;
 
+  /** Comparing a text of this length costs no more than reaching it. */
+  private static final int SHORT_TEXT = 64;
+
   private WorkPrices() {}
 
   public static void passOver(@Nullable Object argument) {
@@ -27,8 +34,7 @@ public final class WorkPrices {
       multiply(bits(argument), 1);
     } else if (argument instanceof LongMap map) {
       Meter.pass(map.slots());
-    } else if (argument instanceof List<?> list
-        && !(list.getClass().getClassLoader() instanceof JarLoader)) {
+    } else if (argument instanceof List<?> list && isOfTheJdk(list)) {
       Meter.pass(list.size());
     } else {
       Meter.pass(length(argument));
@@ -42,6 +48,108 @@ public final class WorkPrices {
     } else if (!(one instanceof LongMap)) {
       passOver(one);
     }
+  }
+
+  /** Adds to {@link #compare} what lies inside a list or an optional. */
+  public static void equate(@Nullable Object one, @Nullable Object other) {
+    if (one instanceof List ? other instanceof List : one instanceof Optional) {
+      contents(one);
+    }
+  }
+
+  /** Only a value with contents makes a search look into the elements. */
+  public static void search(@Nullable Object list, @Nullable Object wanted) {
+    if (isLongText(wanted) || wanted instanceof List || wanted instanceof Optional) {
+      contents(list);
+    }
+  }
+
+  public static void searchAll(@Nullable Object list, @Nullable Object wanted) {
+    if (wanted instanceof List<?> all && isOfTheJdk(all)) {
+      for (Object one : all) {
+        passOver(list);
+        search(list, one);
+      }
+    }
+  }
+
+  /** Charges for the long texts in a value, through the JDK's lists and optionals. */
+  public static void contents(@Nullable Object value) {
+    enter(value, false);
+  }
+
+  /** Likewise, and through arrays. */
+  public static void deepContents(@Nullable Object value) {
+    enter(value, true);
+  }
+
+  public static void elements(@Nullable Object array) {
+    elements(array, 0, length(array));
+  }
+
+  public static void elements(@Nullable Object array, int from, int to) {
+    if (array instanceof Object[] all) {
+      for (int i = Math.max(0, from); i < Math.min(to, all.length); i++) {
+        contents(all[i]);
+      }
+    }
+  }
+
+  /** The JDK recurses as this does, so each level counts as a nested call. */
+  private static void enter(@Nullable Object value, boolean deep) {
+    List<?> parts = List.of();
+    if (value instanceof List<?> list && isOfTheJdk(list)) {
+      parts = list;
+    } else if (value instanceof Optional<?> optional && optional.isPresent()) {
+      parts = List.of(optional.get());
+    } else if (deep && value instanceof Object[] array) {
+      parts = Arrays.asList(array);
+    } else if (deep || isLongText(value)) {
+      Meter.pass(length(value));
+    }
+    if (!parts.isEmpty() && Meter.current().countsWork()) {
+      Meter meter = Meter.current();
+      int depth = meter.enterFromLibrary();
+      Meter.pass(parts.size());
+      for (Object part : parts) {
+        enter(part, deep);
+      }
+      meter.unwindTo(depth);
+    }
+  }
+
+  /** Returns a function that charges for each key that it gives, since that will be compared. */
+  public static @Nullable Function<Object, Object> keys(@Nullable Function<Object, Object> of) {
+    return of == null
+        ? null
+        : value -> {
+          Object key = of.apply(value);
+          contents(key);
+          return key;
+        };
+  }
+
+  /** Returns the {@code charged} form of a function, unless the strategy's own code made it. */
+  public static @Nullable Object composed(@Nullable Object plain, Object charged) {
+    if (plain == null || !isOfTheJdk(plain)) {
+      return plain;
+    }
+    Meter.allocateByReference(0);
+    return charged;
+  }
+
+  /** Like {@link #composed}, for a comparator. */
+  public static @Nullable Comparator<Object> ordered(@Nullable Comparator<Object> plain) {
+    Meter.allocateByReference(0);
+    return plain == null ? null : ChargedComparator.of(plain, 1);
+  }
+
+  private static boolean isLongText(@Nullable Object value) {
+    return value instanceof String text && text.length() > SHORT_TEXT;
+  }
+
+  static boolean isOfTheJdk(Object value) {
+    return !(value.getClass().getClassLoader() instanceof JarLoader);
   }
 
   public static void span(int characters) {
