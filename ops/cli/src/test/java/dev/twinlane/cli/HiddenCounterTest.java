@@ -1,5 +1,7 @@
 package dev.twinlane.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.twinlane.admin.client.Operator;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,7 +27,7 @@ class HiddenCounterTest {
         public void onQuote(Context context, Tick quote) {
           long[][] copy = all.clone();
           copy[0] = copy[0].clone();
-          seen.set(++copy[1][0]);
+          seen.set(++copy[all.length - 1][0]);
           if (seen.get() > 5 && context.position(0) + context.openOrderCount() == 0) { context.marketOrder(Side.BUY, 0, 7).send(); }
         }
         public static class Mended implements Strategy {
@@ -56,7 +58,10 @@ class HiddenCounterTest {
         cluster.start("node --print-command", worker);
       }
       cluster.await("positions", " 7 ");
-      cluster.run("upgrade one --class Hidden$Mended" + jar).succeeded();
+      Outcome upgrade = cluster.run("upgrade one --class Hidden$Mended" + jar);
+      assertThat(upgrade.out()).contains("one runs the new code");
+      // The log may or may not have found by now that the replicas differ.
+      assertThat(upgrade.exitCode()).isEqualTo(upgrade.out().contains("It is suspended") ? 1 : 0);
       cluster.run("retire one --keep-positions").succeeded();
     }
   }

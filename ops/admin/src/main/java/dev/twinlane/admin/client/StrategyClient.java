@@ -308,10 +308,10 @@ public final class StrategyClient {
   }
 
   /**
-   * Ends a strategy for good, and returns its last books. Unless {@code keepPositions}, one that
-   * holds shares is refused, since nothing could close them afterwards.
+   * Ends a strategy for good, and returns what the log then says. Unless {@code keepPositions}, one
+   * that holds shares is refused, since nothing could close them afterwards.
    */
-  public AdminMessage.Books retire(Basis seen, String who, boolean keepPositions)
+  public AdminMessage.Description retire(Basis seen, String who, boolean keepPositions)
       throws IOException {
     AdminMessage.Description now = describeLatest();
     if (!now.deployment().retired()) {
@@ -322,13 +322,18 @@ public final class StrategyClient {
               ? change(now, Entry.Change.Action.REVISE, retired, who)
               : changeFurther(stopFlat(now, who), Entry.Change.Action.REVISE, retired, who);
     }
+    return now;
+  }
+
+  /** Returns the books of a retired strategy, once its orders are closed. */
+  public AdminMessage.Books lastBooks(AdminMessage.Description retired) throws IOException {
     if (workersInReach().isEmpty()) {
       throw new IOException(
-          now.deployment().name()
+          retired.deployment().name()
               + " is retired, but its orders stay open until one of its workers runs; if none will,"
               + " cancel them at the venue");
     }
-    return await(now, books -> books.openOrders() == 0);
+    return await(retired, books -> books.openOrders() == 0);
   }
 
   /** Throws {@link BadInputException} if it holds shares. Returns the strategy as it found it. */

@@ -65,7 +65,7 @@ public record Fleet(Roster roster, Basis seen, String who) {
     List<Health.StrategyHealth> leaving = target.prune ? difference.unlisted() : List.of();
     requireSeen(difference.steps());
     roster.describe(leaving).forEach(seen::requireSeen);
-    Parallel.map(leaving, one -> roster.client(one).requireFlat());
+    Parallel.map(leaving, roster::requireFlat);
     Outcome rolled = roll(difference, dataBytes);
     return Outcome.join(
         List.of(rolled, new Steering(roster, seen, who).retireEach(leaving, false, true)));
@@ -88,8 +88,7 @@ public record Fleet(Roster roster, Basis seen, String who) {
     outcomes.addAll(
         Parallel.map(
             byIdle.getOrDefault(true, List.of()),
-            step ->
-                Outcome.past(roster.client(step), Objects.requireNonNull(step.before()), idle)));
+            step -> roster.past(step, Objects.requireNonNull(step.before()), idle)));
     return Outcome.join(outcomes);
   }
 

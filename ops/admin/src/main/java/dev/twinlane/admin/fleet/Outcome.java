@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * What a request did, in words.
  *
- * @param good false if a strategy is faulted afterwards, or was not dealt with
+ * @param good false if a strategy is faulted or suspended afterwards, or was not dealt with
  */
 public record Outcome(List<String> lines, boolean good) {
   static Outcome of(String line) {
@@ -42,6 +42,12 @@ public record Outcome(List<String> lines, boolean good) {
                 line,
                 "It is faulted: " + problem + ". Upgrade it, or resume it to try its code again."),
             false);
+  }
+
+  /** Adds that the strategy is suspended, unless the reason is empty. */
+  Outcome suspendedFor(String reason) {
+    String line = "It is suspended, and sends nothing: " + reason + ".";
+    return reason.isEmpty() ? this : join(List.of(this, new Outcome(List.of(line), false)));
   }
 
   Outcome lacking(List<String> gaps) {

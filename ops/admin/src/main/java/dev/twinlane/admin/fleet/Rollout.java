@@ -246,6 +246,6 @@ final class Rollout {
 
   private Outcome changed(Step step, String done) throws IOException {
     StrategyClient client = roster.client(step);
-    return Outcome.past(client, client.describeAfter(Objects.requireNonNull(step.before())), done);
+    return roster.past(step, client.describeAfter(Objects.requireNonNull(step.before())), done);
   }
 }

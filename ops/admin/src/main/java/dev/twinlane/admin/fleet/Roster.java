@@ -29,6 +29,7 @@ public final class Roster {
   final Operator operator;
   final SymbolNames symbols;
   final Duration timeout;
+  final Suspensions suspensions;
   private final Map<Integer, String> leaders = new HashMap<>();
   private final Set<String> gaps = new TreeSet<>();
   private Survey survey;
@@ -38,12 +39,14 @@ public final class Roster {
     this.survey = survey;
     this.symbols = symbols;
     this.timeout = timeout;
+    suspensions = new Suspensions(operator, survey, timeout);
   }
 
   /** Returns the strategies of all lanes, once each has a leader. A part could mislead. */
   List<Health.StrategyHealth> all() throws IOException {
     if (!survey.isLed(operator.config().topology().lanes())) {
       survey = operator.surveyWhenLed(timeout);
+      suspensions.note(survey);
     }
     return known();
   }
@@ -133,6 +136,23 @@ public final class Roster {
     return describe(all().stream().filter(Roster::isLive).toList(), false).stream()
         .map(now -> Spec.of(now.deployment(), symbols))
         .toList();
+  }
+
+  /** Waits for a replica to get past a step, and says how the strategy then stands. */
+  Outcome past(Step step, AdminMessage.Description after, String done) throws IOException {
+    return Outcome.past(client(step), after, done)
+        .suspendedFor(suspensions.reason(step.next().strategy()));
+  }
+
+  /** Throws {@link BadInputException} unless it is known to hold no shares. */
+  AdminMessage.Description requireFlat(Health.StrategyHealth one) throws IOException {
+    String suspended = suspensions.reason(one.number());
+    if (!suspended.isEmpty()) {
+      throw new BadInputException(
+          "%s is suspended (%s), so its books may be wrong. Give retire --keep-positions"
+              .formatted(one.name(), suspended));
+    }
+    return client(one).requireFlat();
   }
 
   StrategyClient client(Health.StrategyHealth one) {

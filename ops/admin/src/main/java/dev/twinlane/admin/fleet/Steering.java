@@ -11,6 +11,7 @@ import dev.twinlane.wire.Entry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param who the name that the log records
  */
 public record Steering(Roster roster, Basis seen, String who) {
+  private static final long RETRY_NS = 1_000_000_000L;
+
   public Outcome pause(String selection, boolean cancelOrders) throws IOException {
     return each(
         roster.select(selection),
@@ -34,9 +37,14 @@ public record Steering(Roster roster, Basis seen, String who) {
           }
           List<String> lines = new ArrayList<>(List.of(one.name() + " is paused."));
           if (cancelOrders) {
-            client.await(
-                client.changeFurther(now, Entry.Change.Action.CANCEL_ORDERS, now.deployment(), who),
-                books -> books.openOrders() == 0);
+            now =
+                client.changeFurther(now, Entry.Change.Action.CANCEL_ORDERS, now.deployment(), who);
+            String suspended = roster.suspensions.reason(one.number());
+            if (!suspended.isEmpty()) {
+              lines.add("Its orders may be open still. Give halt --cancel-orders.");
+              return new Outcome(lines, false).suspendedFor(suspended);
+            }
+            client.await(now, books -> books.openOrders() == 0);
             lines.add("It has no open orders.");
           }
           return new Outcome(lines, true);
@@ -52,18 +60,18 @@ public record Steering(Roster roster, Basis seen, String who) {
           StrategyClient client = roster.client(one);
           AdminMessage.Description now =
               client.resume(seen, shown == null ? one.risk().restraints() : shown, who);
-          return Outcome.past(
-              client,
-              now,
-              now.halt().isEmpty() ? "is running" : "waits only for its halt to be lifted,");
+          String suspended = roster.suspensions.reason(one.number());
+          String runs =
+              now.halt().isEmpty() ? "is running" : "waits only for its halt to be lifted,";
+          return Outcome.past(client, now, suspended.isEmpty() ? runs : "is not paused")
+              .suspendedFor(suspended);
         });
   }
 
   public Outcome retire(String selection, boolean keepPositions) throws IOException {
     List<Health.StrategyHealth> chosen = roster.select(selection);
     if (!keepPositions) {
-      Parallel.map(
-          chosen.stream().filter(Roster::isLive).toList(), one -> roster.client(one).requireFlat());
+      Parallel.map(chosen.stream().filter(Roster::isLive).toList(), roster::requireFlat);
     }
     return retireEach(chosen, keepPositions, false);
   }
@@ -73,11 +81,37 @@ public record Steering(Roster roster, Basis seen, String who) {
     return each(
         chosen,
         begun,
-        one ->
-            Outcome.of(one.name() + " is retired, and has no open orders.")
-                .followedBy(
-                    roster.client(one).retire(seen, who, keepPositions).holdings(),
-                    roster.symbols));
+        one -> {
+          StrategyClient client = roster.client(one);
+          AdminMessage.Description retired = client.retire(seen, who, keepPositions);
+          return roster.suspensions.reason(one.number()).isEmpty()
+              ? Outcome.of(one.name() + " is retired, and has no open orders.")
+                  .followedBy(client.lastBooks(retired).holdings(), roster.symbols)
+              : cancelByHalt(one.name());
+        });
+  }
+
+  /** A suspended strategy has no emitter to send its cancels, and a halt needs none. */
+  private Outcome cancelByHalt(String name) throws IOException {
+    long endNs = System.nanoTime() + roster.timeout.toNanos();
+    boolean asked = haltAndCancel(name);
+    // A halt does not wait for a slow worker's answer.
+    while (!asked && System.nanoTime() - endNs < 0 && !Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(RETRY_NS);
+      asked = haltAndCancel(name);
+    }
+    String orders =
+        asked
+            ? "it is halted too, and the exchange was asked to cancel its orders."
+            : "its orders may be open still. Cancel them at the venue.";
+    return new Outcome(List.of(name + " is retired. It was suspended, so " + orders), asked);
+  }
+
+  private boolean haltAndCancel(String name) throws IOException {
+    return roster
+        .operator
+        .halt(name, true, who, "retired while suspended", roster.timeout)
+        .cancelAsked();
   }
 
   /**
