@@ -16,3 +16,12 @@ and `aTreeOfManyClassesIsFollowedWithinBounds`. The cases of K4, NK12 and NK13 s
 **Cost.** Some jars that passed are refused when they are deployed again. Left open: a table that holds a field's array beside new ones. The first
 form of the fix refused any change that might be to such an array, and a tester showed (NW1) that this refuses sound code, such as `steps[0] = PRIOR` before
 a loop that fills the other rows. Which row is meant depends on values that the check cannot know. That tester's script now exits with 0.
+
+## Rows at constant indexes
+
+The check now keeps a table's rows apart where the index is a constant, so `long[][] both = {seen, new long[1]}; both[0][0]++` is refused. A store at any other index, a sort or a copy
+may put a row anywhere. `stateThatIsChangedThroughAPartlyDeepCopyIsNotAdmitted` was marked as failing before, and `aNewRowBesideAFieldsMayBeChanged` guards sound code.
+
+**Open.** A computed index, or any other choice between a field's array and a new one. `stateThatIsChangedAtAComputedIndexIsNotAdmitted` is expected to fail, and `HiddenCounterTest` uses this way in.
+Only a test at run time could tell. It was not built: it would fault running strategies that use such an array as harmless scratch space, and looking up an array's identity at each store keeps
+the JVM from removing short-lived arrays.

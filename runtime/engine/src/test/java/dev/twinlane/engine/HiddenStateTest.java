@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No state lies outside the snapshot, or is shared between strategies. */
@@ -158,14 +159,49 @@ class HiddenStateTest extends CompiledStrategies {
     assertThatThrownBy(() -> hiding.admit("Mine")).hasMessageContaining("keep what changes");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "long[][] copy = all.clone(); copy[0] = copy[0].clone(); copy[1][0]++;",
+        "long[][] both = {all[0], new long[1]}; both[0][0]++;",
+        "long[][] rows = new long[9][]; int last = 8; rows[0] = new long[1]; rows[last] = all[0];"
+            + " java.util.Arrays.fill(rows[last], 1);",
+        "Object[] both = {new long[1], all}; ((long[][]) both[1])[0] = null;"
+      })
+  void stateThatIsChangedThroughAPartlyDeepCopyIsNotAdmitted(String change) throws IOException {
+    StrategyCode code = code("final long[][] all = {{0}, {0}};", change);
+    assertThatThrownBy(() -> code.admit("Mine")).hasMessageContaining("keep what changes in state");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "both[1][0]++;",
+        "add(both, 1);",
+        "int i = 0; i++; both[i][0]++;",
+        "for (int i = 0; i < 1; i++) both[i] = both[i].clone(); both[0][0]++;",
+        "java.util.Arrays.sort(both, (a, b) -> a.length - b.length); both[0][0]++;",
+        "java.util.Arrays.asList(both).sort((a, b) -> a.length - b.length); both[0][0]++;",
+        "java.util.Arrays.asList(both).set(0, both[1]); both[0][0]++;",
+        "System.arraycopy(both, 1, both, 0, 1); both[0][0]++;",
+        "java.util.Arrays.copyOfRange(both, 1, 2)[0][0]++;"
+      })
+  void aNewRowBesideAFieldsMayBeChanged(String change) throws IOException {
+    StrategyCode code =
+        code(
+            "final long[] prior = {0, 0};"
+                + " static void add(long[][] rows, int i) { if (i < 0) { i = 0; } rows[i][0]++; }",
+            "long[][] both = {prior, new long[1]}; " + change);
+    assertThat(code.admit("Mine")).isNotNull();
+  }
+
   @Test
-  @ExpectedToFail(
-      "W37: the check cannot tell which row is changed in a table that also holds new ones")
-  void stateThatIsChangedThroughAPartlyDeepCopyIsNotAdmitted() throws IOException {
+  @ExpectedToFail("W37: the check cannot tell which row a computed index means")
+  void stateThatIsChangedAtAComputedIndexIsNotAdmitted() throws IOException {
     StrategyCode code =
         code(
             "final long[][] all = {{0}, {0}};",
-            "long[][] copy = all.clone(); copy[0] = copy[0].clone(); copy[1][0]++;");
+            "long[][] copy = all.clone(); copy[0] = copy[0].clone(); copy[all.length - 1][0]++;");
     assertThatThrownBy(() -> code.admit("Mine")).hasMessageContaining("keep what changes in state");
   }
 

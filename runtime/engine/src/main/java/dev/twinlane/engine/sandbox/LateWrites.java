@@ -1,5 +1,6 @@
 package dev.twinlane.engine.sandbox;
 
+import static dev.twinlane.engine.sandbox.ObjectFlow.ANYWHERE;
 import static dev.twinlane.engine.sandbox.ObjectFlow.ELEMENTS;
 
 import dev.twinlane.api.Strategy;
@@ -23,6 +24,7 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
@@ -36,8 +38,8 @@ import org.objectweb.asm.tree.analysis.SourceValue;
  * the strategy's constructor or {@code declare}. No snapshot holds such a change. It follows each
  * object through fields, arrays, lambdas, exceptions and the JDK.
  *
- * <p>An array's elements are not told apart. A change that may also be to a newer object passes, or
- * a deep copy of a table would be refused.
+ * <p>An array's elements are told apart only by constant indexes. A change that may also be to a
+ * newer object passes, or a deep copy of a table would be refused.
  */
 final class LateWrites {
   /** How a method is found: by the class that the call names, or by the receiver's. */
@@ -57,6 +59,9 @@ final class LateWrites {
 
   /** Stands for whatever is thrown. */
   private static final AbstractInsnNode THROWN = new InsnNode(Opcodes.ATHROW);
+
+  /** Stands for a number that a method is given. */
+  private static final AbstractInsnNode GIVEN = new InsnNode(Opcodes.NOP);
 
   /** The JDK calls these on any object that it is given. */
   private static final Set<String> CALLED_UNASKED = Set.of("toString", "equals", "compareTo");
@@ -166,7 +171,9 @@ final class LateWrites {
     Variable result = flow.variable(method, site.path(), instruction);
     if (opcode >= Opcodes.IASTORE && opcode <= Opcodes.SASTORE) {
       change(site, taken.get(0));
-      taken.get(0).store(ELEMENTS, taken.get(2));
+      if (opcode == Opcodes.AASTORE) {
+        taken.get(0).storeElement(place(Operands.top(before, 2).get(0)), taken.get(2));
+      }
     } else if (instruction instanceof FieldInsnNode field) {
       String name = field.name + field.desc;
       switch (opcode) {
@@ -198,14 +205,25 @@ final class LateWrites {
         case Opcodes.NEWARRAY, Opcodes.ANEWARRAY -> result.add(new Made(site, ELEMENTS));
         case Opcodes.MULTIANEWARRAY -> {
           result.add(new Made(site, ELEMENTS));
-          result.store(ELEMENTS, only(new Made(site, ELEMENTS + ELEMENTS)));
+          result.storeElement(ANYWHERE, only(new Made(site, ELEMENTS + ELEMENTS)));
         }
-        case Opcodes.AALOAD -> taken.get(0).load(ELEMENTS, result);
+        case Opcodes.AALOAD ->
+            taken.get(0).loadElement(place(Operands.top(before, 1).get(0)), result);
         case Opcodes.ARETURN -> taken.get(0).passTo(flow.variable(method, site.path()));
         case Opcodes.ATHROW -> taken.get(0).passTo(flow.variable(THROWN, site.path().inSetUp()));
         default -> {}
       }
     }
+  }
+
+  /** Names the element that an index means. */
+  private static String place(SourceValue index) {
+    AbstractInsnNode source = index.insns.size() == 1 ? index.insns.iterator().next() : GIVEN;
+    int opcode = source.getOpcode();
+    if (opcode >= Opcodes.ICONST_0 && opcode <= Opcodes.ICONST_5) {
+      return "[" + (opcode - Opcodes.ICONST_0) + "]";
+    }
+    return source instanceof IntInsnNode constant ? "[" + constant.operand + "]" : ANYWHERE;
   }
 
   /** Returns the operands of an instruction that can move an object. */
@@ -340,6 +358,13 @@ final class LateWrites {
   }
 
   private static final class Catching extends Operands {
+    /** With no source, an argument that is sometimes set to a constant would pass for that. */
+    @Override
+    public SourceValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
+      SourceValue value = super.newParameterValue(isInstanceMethod, local, type);
+      return value.insns.isEmpty() ? new SourceValue(value.size, GIVEN) : value;
+    }
+
     @Override
     public SourceValue newExceptionValue(
         TryCatchBlockNode block, Frame<SourceValue> handler, Type type) {

@@ -1,5 +1,6 @@
 package dev.twinlane.engine.sandbox;
 
+import static dev.twinlane.engine.sandbox.ObjectFlow.ANYWHERE;
 import static dev.twinlane.engine.sandbox.ObjectFlow.ELEMENTS;
 
 import dev.twinlane.engine.sandbox.ObjectFlow.Made;
@@ -78,8 +79,10 @@ final class LibraryFlow {
     }
     for (Variable changed : JdkWriters.changed(called, given)) {
       code.change(site, changed);
-      if (!called.name().equals("sort")) {
-        changed.store(ELEMENTS, elements);
+      if (called.name().equals("sort")) {
+        changed.forEach(table -> flow.addElements(table, ANYWHERE, flow.variable(table, ELEMENTS)));
+      } else {
+        changed.storeElement(ANYWHERE, elements);
       }
       if (called.name().equals("toArray")) {
         changed.passTo(result);
@@ -96,7 +99,7 @@ final class LibraryFlow {
     } else if (makesObject && !HOLDS_NOTHING.matcher(type.getInternalName()).matches()) {
       Made made = new Made(site, type.getInternalName());
       result.add(made);
-      out.passTo(flow.variable(made, ELEMENTS));
+      flow.addElements(made, ANYWHERE, out);
       if (composes) {
         functions.passTo(flow.variable(made, FUNCTIONS));
       }

@@ -17,6 +17,9 @@ final class ObjectFlow {
   /** An array's, a list's or an optional's elements, as if they were one field. */
   static final String ELEMENTS = "[]";
 
+  /** Those of the {@link #ELEMENTS} that may be at any index. */
+  static final String ANYWHERE = "[?]";
+
   /**
    * How code came to run. Runs that differ in this are kept apart, so that a helper may fill a
    * table during set-up and a local array later.
@@ -74,6 +77,20 @@ final class ObjectFlow {
     void store(String field, Variable from) {
       forEach(object -> from.passTo(variable(object, field)));
     }
+
+    /** {@code place} names one index, or is {@link #ANYWHERE}. */
+    void storeElement(String place, Variable from) {
+      forEach(object -> addElements(object, place, from));
+    }
+
+    void loadElement(String place, Variable into) {
+      if (place.equals(ANYWHERE)) {
+        load(ELEMENTS, into);
+      } else {
+        load(place, into);
+        load(ANYWHERE, into);
+      }
+    }
   }
 
   private final Map<List<Object>, Variable> variables = new HashMap<>();
@@ -84,6 +101,11 @@ final class ObjectFlow {
   /** Returns the same variable for equal names. */
   Variable variable(Object... name) {
     return variables.computeIfAbsent(List.of(name), first -> new Variable());
+  }
+
+  void addElements(Made holder, String place, Variable from) {
+    from.passTo(variable(holder, ELEMENTS));
+    from.passTo(variable(holder, place));
   }
 
   /** Returns true only the first time that it is given a name. */
