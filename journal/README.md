@@ -197,6 +197,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NC35: intents expired when a split's chosen site stuttered](nc35-a-stutter-in-a-split.md)
 - [NC36: a worker stopped on a full disk (open)](nc36-a-mark-on-a-full-disk.md)
 - [NC50: with late reports, a new emitter was shown as not trading](nc50-waiting-while-reports-are-late.md)
+- [NC51: after a split had healed, one sick part stopped all trading](nc51-a-healed-split-shut-out-the-sound-site.md)
 - [NK1, NK2: after an outage, reports overtook the backlog of ticks](nk1-reports-overtook-ticks.md)
 - [NK3: a ticker of digits bought another company's shares](nk3-digits-as-rank.md)
 - [NK4: two routes answered 200 and did nothing](nk4-routes-that-did-nothing.md)
@@ -218,6 +219,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NK41: `unhedged` hid a naked leg when the other leg was a few units](nk41-a-part-of-one-unit.md)
 - [NK42: limits went by yesterday's quote after today's trades](nk42-yesterdays-quotes.md)
 - [NK43: an empty list of halts ended every halt](nk43-empty-lists.md)
+- [NK50: one silent worker made the books seconds old, unsaid](nk50-books-behind-a-silent-worker.md)
 - [NO1: a strategy stayed paused while the status said that it trades](no1-hidden-pause.md)
 - [NO2: `rollback` went back two upgrades](no2-rollback-too-far.md)
 - [NO3: `rollback` started code that had failed and never ran](no3-failed-code-in-force.md)

@@ -40,7 +40,8 @@ final class Stocktaking {
       long stateAgeMs,
       List<String> gaps) {}
 
-  private record Taken(View view, Map<Integer, Aged<Inventory>> inventories, Marks marks) {}
+  private record Taken(
+      View view, Map<Integer, Aged<Inventory>> inventories, Marks marks, long atNs) {}
 
   private final Desk desk;
   private @Nullable Taken last;
@@ -104,8 +105,8 @@ final class Stocktaking {
       gaps.add(
           "the replicas differ, and these may be the wrong one's: " + StatusText.names(disputed));
     }
-    return new Stock(
-        chosen, inventories, taken.marks, oldestNs / 1_000_000, taken.view.ageMs(), gaps);
+    long ageMs = (oldestNs + System.nanoTime() - taken.atNs) / 1_000_000;
+    return new Stock(chosen, inventories, taken.marks, ageMs, taken.view.ageMs(), gaps);
   }
 
   private static List<String> behind(List<Aged<Inventory>> all, Settings settings) {
@@ -124,7 +125,7 @@ final class Stocktaking {
       Settings settings = desk.config().topology().settings();
       List<Inventory> current =
           all.values().stream().filter(one -> !one.isOld(settings)).map(Aged::value).toList();
-      last = new Taken(view, all, new Marks(current));
+      last = new Taken(view, all, new Marks(current), System.nanoTime());
     }
     return last;
   }

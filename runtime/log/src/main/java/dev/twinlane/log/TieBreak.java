@@ -77,6 +77,9 @@ final class TieBreak {
   /** How long a link that has split before must hold before the choice ends. */
   private long backOffNs;
 
+  /** The last time at which the other site could trade no better than the chosen one. */
+  private long matchedNs;
+
   private long healedNs = Long.MIN_VALUE / 2;
 
   TieBreak(Environment environment, long timeoutNs, List<Member> lanes) throws IOException {
@@ -150,6 +153,13 @@ final class TieBreak {
     }
     if (lanesLed(current) == lanes.size()) {
       lapsedNs = 0;
+    }
+    if (reason != Reason.HEALED
+        || !able(current.other())
+        || fitness(current.other()) <= fitness(current)) {
+      matchedNs = nowNs;
+    } else if (nowNs - matchedNs >= UNFIT_TIMEOUTS * timeoutNs) {
+      backOffNs = 0; // It must not shut out the only site that can trade.
     }
     if (reason == Reason.NONE || nowNs - settledNs < patienceNs(reason, current)) {
       return;

@@ -235,6 +235,25 @@ class SplitScriptsTest {
     assertThat(script.count("order sent in a lasting split")).isPositive();
   }
 
+  /** A link that has split before must hold for 4 s before the witness helps both sites again. */
+  @Seeds
+  void siteThatWasChosenForAHealedSplitIsLeftOnceItCannotTrade(long seed) {
+    Script script = script(seed);
+    Site chosen = Site.NORTH;
+    for (int split = 0; split < 2; split++) {
+      script.runMs(2000);
+      script.network.cut(NORTH_LOG, SOUTH_LOG);
+      script.runMs(3000);
+      chosen = script.lane(NORTH_LOG).member().role().equals("leader") ? Site.NORTH : Site.SOUTH;
+      script.network.heal(NORTH_LOG, SOUTH_LOG);
+    }
+    script.runMs(800);
+    script.network.cut(chosen == Site.NORTH ? NORTH_LOG : SOUTH_LOG, Names.EXCHANGE);
+    script.runMs(2000);
+
+    assertThat(tradersSince(script, script.nowNs() - SECOND_NS)).isNotEmpty();
+  }
+
   private static Script script(long seed) {
     Setting setting = new Setting(seed);
     setting.marketNs = 40 * SECOND_NS;

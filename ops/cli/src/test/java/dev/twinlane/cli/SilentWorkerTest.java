@@ -1,0 +1,71 @@
+package dev.twinlane.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.admin.client.Aged;
+import dev.twinlane.admin.client.Appraisal;
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.engine.orders.Inventory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real processes: workers fall silent after the survey by which the books are gathered. */
+@Timeout(400)
+class SilentWorkerTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+  private static final String CODE =
+      """
+      import dev.twinlane.api.*;
+      public class Idle implements Strategy {
+        public void declare(Setup setup) {}
+      }
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void theTwinIsAskedAndAWaitCountsTowardsTheOthersAge() throws Exception {
+    try (LocalCluster cluster = new LocalCluster(directory)) {
+      String toml =
+          LocalCluster.toml(directory) + "market = '" + Outcome.ROOT + "/scenarios/demo.toml'";
+      cluster.configure(toml.replace("workers = [", "workers = [\"127.0.0.1\", ")).succeeded();
+      cluster.startAll("node --print-command");
+      cluster.awaitStatus("no strategy is deployed");
+      String deploy =
+          "deploy --class Idle --home north --symbols 0" + cluster.jar("idle", "Idle", CODE);
+      cluster.run(deploy + " --name one --worker 1").succeeded();
+      cluster.run(deploy + " --name two --worker 2").succeeded();
+      cluster.awaitStatus("2 with a ready standby");
+      try (Operator operator = new Operator(directory)) {
+        Survey survey = operator.survey(PATIENCE);
+
+        for (String worker : List.of("south.worker1", "north.worker1")) {
+          cluster.signal(worker, "STOP");
+          assertThat(books(operator, survey))
+              .extracting(one -> one.value().name())
+              .containsExactlyInAnyOrder("one", "two");
+          cluster.signal(worker, "CONT");
+        }
+
+        cluster.signal("south.worker1", "STOP");
+        cluster.signal("north.worker1", "STOP");
+        assertThat(books(operator, survey))
+            .singleElement()
+            .matches(two -> two.isOld(operator.config().topology().settings()));
+      } finally {
+        cluster.signal("south.worker1", "CONT");
+        cluster.signal("north.worker1", "CONT");
+      }
+    }
+  }
+
+  private static Collection<Aged<Inventory>> books(Operator operator, Survey survey) {
+    return Appraisal.inventories(operator, survey, PATIENCE).values();
+  }
+}
