@@ -192,11 +192,13 @@ class DashboardTest extends DashboardRig {
     awaitText("#other-desk", "Open south.desk");
   }
 
-  private void keepsCancelledIntentsUntilTheyAreAcknowledged() {
+  private void keepsCancelledIntentsUntilTheyAreAcknowledged() throws InterruptedException {
     // The page lists the oldest 100, and a slow failover lets more than that expire.
     cluster.run("set * --max-age-ms 60000").succeeded();
-    cluster.run("acknowledge --all").succeeded();
-    assertThat(page.locator("#cancelled")).hasCount(0);
+    do { // An intent from before the setting may still expire after an acknowledgement.
+      cluster.run("acknowledge --all").succeeded();
+      Thread.sleep(300);
+    } while (page.locator("#cancelled").count() > 0);
     cluster.run("set maker-10 --max-age-ms 1").succeeded();
     awaitText("#cancelled", "maker-10");
     cluster.run("set maker-10 --max-age-ms 60000").succeeded();

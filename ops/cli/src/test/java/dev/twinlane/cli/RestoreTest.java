@@ -2,6 +2,8 @@ package dev.twinlane.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.wire.OrderIds;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,6 +11,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
@@ -185,13 +189,10 @@ class RestoreTest {
     try (LocalCluster cluster = start(old)) {
       before = firstOrderId(cluster, deploy);
     }
-    IoUtil.delete(old.resolve("data").toFile(), false);
-    IoUtil.delete(old.resolve("archive").toFile(), false);
 
     String after;
     try (LocalCluster cluster = new LocalCluster(old)) {
-      cluster.startAll("node --print-command");
-      cluster.awaitStatus("no strategy is deployed");
+      startOnEmptyDisks(cluster, old);
       after = firstOrderId(cluster, deploy);
 
       // Lane, number and positions all come again, so only the series can part two IDs.
@@ -202,6 +203,44 @@ class RestoreTest {
           .contains("a log that is lost");
     }
     assertThat(Outcome.of("log dump DIR/data --lane 0 --type report", old).out()).contains(after);
+  }
+
+  @Test
+  void eachRestoreOfOneCopyStartsOtherOrderIds() throws Exception {
+    List<Integer> series = new ArrayList<>();
+    try (LocalCluster cluster = start(old)) {
+      deployLadders(cluster, 1, "none");
+      series.add(laddersSeries(old));
+    }
+    try (LocalCluster cluster = start(fresh)) {
+      cluster.run(restore("north")).succeeded();
+      series.add(laddersSeries(fresh));
+    }
+    try (LocalCluster cluster = new LocalCluster(fresh)) {
+      startOnEmptyDisks(cluster, fresh);
+      cluster.run(restore("north")).succeeded();
+      series.add(laddersSeries(fresh));
+    }
+
+    // An earlier release's strategies have 0, so theirs do not come again either.
+    assertThat(series).doesNotHaveDuplicates().doesNotContain(0);
+  }
+
+  private static int laddersSeries(Path directory) throws IOException {
+    Duration patience = Duration.ofSeconds(60);
+    try (Operator operator = new Operator(directory)) {
+      return StrategyClient.named(operator, operator.surveyWhenLed(patience), "ladder0", patience)
+          .describeLatest()
+          .deployment()
+          .series();
+    }
+  }
+
+  private static void startOnEmptyDisks(LocalCluster cluster, Path directory) throws Exception {
+    IoUtil.delete(directory.resolve("data").toFile(), false);
+    IoUtil.delete(directory.resolve("archive").toFile(), false);
+    cluster.startAll("node --print-command");
+    cluster.awaitStatus("no strategy is deployed");
   }
 
   private static String firstOrderId(LocalCluster cluster, String deploy) throws Exception {

@@ -51,7 +51,7 @@ class RollbackTest {
     cluster.startOnDemoMarket();
     String jar = cluster.jar("versions", "First", VERSIONS);
     upgrade = "upgrade one" + jar + " --class ";
-    run("deploy --name one --class First --home north --symbols 0" + jar);
+    run("deploy --name one --class First --home north --symbols 0 --max-age-ms 60000" + jar);
     run("open-market");
     cluster.awaitStatus("1 of 1");
   }
@@ -215,8 +215,11 @@ class RollbackTest {
         .doesNotContain("Failing");
 
     run("resume one");
-    cluster.await("show one", " 1 open");
+    cluster.await("export orders", ",6," + inForce);
     run("pause one --cancel-orders");
+    while (lastCancel().equals(cancel)) {
+      Thread.sleep(100);
+    }
     assertThat(lastCancel()).contains(",6," + inForce);
   }
 
