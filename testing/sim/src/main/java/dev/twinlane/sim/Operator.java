@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class Operator implements Agent {
   private static final long RETRY_NS = 20 * World.MILLISECOND_NS;
 
+  final Handovers handovers = new Handovers();
   private final World world;
   private final Environment environment;
   private final Map<String, AdminLine<AdminMessage>> statusLines = new LinkedHashMap<>();
@@ -136,14 +137,17 @@ final class Operator implements Agent {
     archiveSpoiled = true;
   }
 
-  /**
-   * A site may be back, and leading, by the time that it is declared gone, and a twin may be handed
-   * over first. The leader then refuses.
-   */
+  /** A site may be back, and leading, by the time that it is declared gone. It then refuses. */
   void command(int lane, Entry entry, Runnable done) {
-    String excuse = entry instanceof Entry.Handover ? "have nowhere to go" : "is not gone";
+    int undoneBefore = handovers.undone();
     Consumer<String> answered =
-        refusal -> expectNone(done).accept(refusal.contains(excuse) ? "" : refusal);
+        refusal -> {
+          boolean excused =
+              entry instanceof Entry.Handover order
+                  ? refusal.contains("have nowhere to go") && handovers.crosses(order, undoneBefore)
+                  : refusal.contains("is not gone");
+          expectNone(done).accept(excused ? "" : refusal);
+        };
     request(Site.NORTH, lane, order(entry), answered);
   }
 

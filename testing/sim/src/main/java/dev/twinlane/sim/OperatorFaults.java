@@ -41,9 +41,12 @@ final class OperatorFaults {
   private boolean drain(FakeNode node, long durationNs) {
     Site site = stage.siteNear(node);
     int worker = Names.workerOf(node.name());
-    Runnable lift = () -> command(new Entry.Handover(site, worker, false), () -> {});
-    command(
-        new Entry.Handover(site, worker, true), () -> stage.mendAfter(durationNs, "drain", lift));
+    Entry.Handover order = new Entry.Handover(site, worker, true);
+    Handovers handovers = stage.operator.handovers;
+    handovers.onOrdered(order);
+    Runnable lift =
+        () -> command(new Entry.Handover(site, worker, false), () -> handovers.onUndone(order));
+    command(order, () -> stage.mendAfter(durationNs, "drain", lift));
     return true;
   }
 
