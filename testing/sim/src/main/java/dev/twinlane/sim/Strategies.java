@@ -11,11 +11,13 @@ import dev.twinlane.io.Site;
 import dev.twinlane.sim.check.ReplicaCheck;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Guards;
+import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Topology;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
@@ -55,27 +57,35 @@ public final class Strategies {
     int symbol = dice.between(0, marketSymbols - 2);
     long modelBytes = dice.anyScale(64, dice.oneIn(10) ? 400 << 10 : 16 << 10);
     return new Deployment(
-        strategy,
-        kind + "-" + strategy,
-        lane,
-        dice.oneIn(4) ? leader : leader.other(),
-        dice.between(1, topology.workersPerSite()),
-        StrategyCode.hash(jar()),
-        kind,
-        new TreeMap<>(
-            Map.of(
-                "orders_per_second", "0:" + dice.anyScale(10, 100),
-                "model_bytes", Long.toString(modelBytes),
-                "seed", Integer.toString(dice.between(0, 1000)))),
-        new int[] {symbol, dice.between(symbol + 1, marketSymbols - 1)},
-        modelBytes + SPARE_BYTES,
-        new Deployment.Limits(
-                dice.anyScale(20, 1000) * World.MILLISECOND_NS,
-                Deployment.Limits.DEFAULTS.maxOrderQuantity(),
-                Deployment.Limits.DEFAULTS.maxPosition(),
-                32,
-                (int) dice.anyScale(8, 128))
-            .with(dice.oneIn(4) ? tight(dice) : ANY_PRICE));
+            strategy,
+            kind + "-" + strategy,
+            lane,
+            dice.oneIn(4) ? leader : leader.other(),
+            dice.between(1, topology.workersPerSite()),
+            StrategyCode.hash(jar()),
+            kind,
+            new TreeMap<>(
+                Map.of(
+                    "orders_per_second", "0:" + dice.anyScale(10, 100),
+                    "model_bytes", Long.toString(modelBytes),
+                    "seed", Integer.toString(dice.between(0, 1000)))),
+            new int[] {symbol, dice.between(symbol + 1, marketSymbols - 1)},
+            modelBytes + SPARE_BYTES,
+            new Deployment.Limits(
+                    dice.anyScale(20, 1000) * World.MILLISECOND_NS,
+                    Deployment.Limits.DEFAULTS.maxOrderQuantity(),
+                    Deployment.Limits.DEFAULTS.maxPosition(),
+                    32,
+                    (int) dice.anyScale(8, 128))
+                .with(dice.oneIn(4) ? tight(dice) : ANY_PRICE))
+        .withSeries(series(topology, strategy));
+  }
+
+  /** Follows from the cluster's ID. One in four has none, as if an earlier release deployed it. */
+  private static int series(Topology topology, int strategy) {
+    Dice own =
+        new Dice(new SplittableRandom((long) topology.clusterId() << Integer.SIZE | strategy));
+    return own.oneIn(4) ? 0 : own.between(1, OrderIds.CLUSTER_IDS - 1);
   }
 
   /** Limits that deny much, so that replicas which disagreed on a last price would diverge. */

@@ -5,6 +5,7 @@ import dev.twinlane.admin.toml.Section;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.OrderIds;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
@@ -60,10 +62,12 @@ public record Workload(Scenario scenario, List<Deployment> deployments, Map<Stri
             scenario.cluster().lanes());
     IntFunction<Optional<Instrument>> directory =
         symbol -> Optional.of(scenario.venue().market().instrument(scenario.symbols().get(symbol)));
+    SplittableRandom series = new SplittableRandom(scenario.seed());
     List<Deployment> deployments =
         IntStream.range(0, drafts.size())
             .mapToObj(i -> deployment(scenario, i, drafts.get(i), seats.get(i), random.nextInt()))
             .map(bare -> bare.with(draft -> draft.describeSymbols(directory)))
+            .map(named -> named.withSeries(series.nextInt(1, OrderIds.CLUSTER_IDS)))
             .toList();
     return new Workload(scenario, deployments, jars);
   }

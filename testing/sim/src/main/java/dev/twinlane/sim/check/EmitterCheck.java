@@ -72,6 +72,10 @@ public final class EmitterCheck {
       exchangeClock.offsetNs = echo.timeNs() - world.nowNs();
       clocks.put(route.to(), exchangeClock);
     } else if (tag == fenceTag) {
+      var fence = (VenueMessage.Fence) VenueMessage.CODEC.decode(buffer, offset, length);
+      if (fence.series() != plan.deployments().get(fence.strategy()).series()) {
+        throw violation(route.from(), "names another series than its deployment's in", fence);
+      }
       events.reach(Events.Moment.FENCE, route.from(), route.to());
     } else if (tag == Submission.TAG) {
       submission.read(buffer, offset, length);
