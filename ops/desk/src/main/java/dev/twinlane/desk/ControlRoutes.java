@@ -46,6 +46,7 @@ public record ControlRoutes(Desk desk) {
       desk.operator().commandAllLanes(order, sight.basis(body.seen), timeout);
       return Reply.message(undone(body.target, workers));
     }
+    requireTwinsAtWork(workers);
     logInTurn(order, timeout);
     long startNs = System.nanoTime();
     for (String left = left(workers); !left.isEmpty(); left = left(workers)) {
@@ -74,6 +75,18 @@ public record ControlRoutes(Desk desk) {
             : " STILL IN MAINTENANCE, which keeps them away until it is ended: "
                 + String.join(", ", away)
                 + ".");
+  }
+
+  /** Each leader checks this too, but only a log node's own lanes know of its maintenance. */
+  private void requireTwinsAtWork(Workers workers) {
+    for (String twin : desk.views().fresh().health().drained()) {
+      if (Names.siteOf(twin).orElseThrow() != workers.site()
+          && workers.include(Names.workerOf(twin))) {
+        throw new BadInputException(
+            twin
+                + " is handed over or in maintenance, so the emitters have nowhere to go; undo that first");
+      }
+    }
   }
 
   /** Of two handovers that cross, lane 0's leader refuses one, before any other lane has it. */
