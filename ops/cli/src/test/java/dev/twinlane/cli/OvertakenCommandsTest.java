@@ -9,6 +9,7 @@ import dev.twinlane.admin.fleet.Plan;
 import dev.twinlane.cli.fleet.SteerCommands;
 import dev.twinlane.desk.Desk;
 import dev.twinlane.desk.FleetRoutes;
+import dev.twinlane.desk.HaltRoutes;
 import dev.twinlane.desk.client.ApiClient;
 import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.http.Deadline;
@@ -226,6 +227,11 @@ class OvertakenCommandsTest {
     assertThat(id.find()).isTrue();
     cluster.run("lift --all --halt nonsense").refused("is not a halt's ID");
     refused(post("/api/lift", Map.of("strategy", "*", "halts", List.of())), "names no halt");
+    refused(
+        post(
+            "/api/lift", new HaltRoutes.Lift("*", Basis.now(desk.operator()).positions(), null, 0)),
+        "halts is null");
+    cluster.run("lift --all --halt=").refused("halt");
     cluster.run("lift --all --halt 1").refused("no such halt stands");
     assertThat(cluster.run("lift --all --halt " + id.group(1)).succeeded())
         .contains("by admin: second", "STILL HALTED, under another halt: b, by dee via admin: own");

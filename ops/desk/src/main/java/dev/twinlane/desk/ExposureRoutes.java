@@ -1,5 +1,6 @@
 package dev.twinlane.desk;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.SymbolNames;
@@ -31,7 +32,11 @@ public final class ExposureRoutes {
    * the user looked. A {@code timeoutSeconds} of 0 means 30.
    */
   public record ReduceOnly(
-      String strategy, boolean on, boolean cancelOrders, List<Long> seen, int timeoutSeconds) {}
+      String strategy,
+      @JsonProperty(required = true) boolean on,
+      boolean cancelOrders,
+      List<Long> seen,
+      int timeoutSeconds) {}
 
   /** One strategy's position in a symbol. */
   private record Share(long quantity, long mark) {}
@@ -46,7 +51,7 @@ public final class ExposureRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.based("/api/reduce-only", ReduceOnly.class, this::reduceOnly),
+        Route.restraining("/api/reduce-only", ReduceOnly.class, ReduceOnly::on, this::reduceOnly),
         Route.report("/api/exposure", this::exposure, "strategy", "fresh"),
         Route.report("/api/unhedged", this::unhedged, "strategy", "fresh"));
   }

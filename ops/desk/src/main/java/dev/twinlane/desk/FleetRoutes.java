@@ -151,9 +151,10 @@ public record FleetRoutes(Desk desk) {
   }
 
   private Route steer(String action, Work<Steering, Steer> work) {
-    return Route.based(
+    return Route.restraining(
         "/api/" + action,
         Steer.class,
+        any -> action.equals("pause"),
         (body, user, sight) -> {
           Basis seen = sight.basis(body.seen);
           return reply(work.run(new Steering(roster(body.timeoutSeconds), seen, user), body));

@@ -73,7 +73,9 @@ public record HaltRoutes(Desk desk) {
 
   List<Route> routes() {
     return List.of(
-        Route.action("/api/halt", Halt.class, this::halt).asUrgent(),
+        Route.restraining(
+                "/api/halt", Halt.class, any -> true, (body, user, sight) -> halt(body, user))
+            .asUrgent(),
         Route.based("/api/lift", Lift.class, this::lift));
   }
 

@@ -34,6 +34,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class AccessTest {
@@ -154,6 +156,36 @@ class AccessTest {
     assertThat(send(request(ann, "GET", "/api/me", "").header(Headers.CLUSTER, "-1")).statusCode())
         .isEqualTo(421);
     assertThat(actions()).map(ActionLog.Action::outcome).containsOnly("refused");
+  }
+
+  /** The cluster is not there, so a request that the desk takes ends in a 503. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          lift | {"strategy": "*", "halts": null} | 400 | halts is null
+          lift | {"strategy": "*", "seen": null} | 400 | seen is null
+          lift | {"strategy": "*", "seen": []} | 400 | seen is empty
+          lift?startBy= | {"strategy": "*"} | 400 | as /api/now gave it
+          lift?startBy=null | {"strategy": "*"} | 400 | as /api/now gave it
+          resume | {"strategy": "a", "restraints": null} | 400 | restraints is null
+          reduce-only | {"strategy": "*", "on": null} | 400 | on is null
+          reduce-only | {"strategy": "*"} | 400 | the key on is missing
+          acknowledge | {"strategy": "*", "seen": null} | 400 | seen is null
+          handover | {"target": "north", "undo": null} | 400 | undo is null
+          rebalance | {"dryRun": null} | 400 | dryRun is null
+          set | {"edit": {"strategy": "a", "limits": null}} | 400 | limits is null
+          apply | {"target": {"strategies": null, "prune": true}} | 400 | strategies is null
+          apply | {"target": {"strategies": [{"dropped": null}]}} | 400 | dropped is null
+          set | {"target": null, "edit": {"strategy": "a", "positions": null}} | 503 | lane
+          halt?startBy= | {"strategy": "*", "reason": null, "cancelOrders": null} | 503 | north.log
+          pause | {"strategy": "a", "seen": [], "cancelOrders": null} | 503 | lane
+          reduce-only | {"strategy": "*", "on": true, "seen": null} | 503 | not confirmed
+          """)
+  void aBlankValueUndoesNoRestraintAndHoldsNoneUp(
+      String action, String body, int status, String cause) throws Exception {
+    assertRefused("/api/" + action, "{\"timeoutSeconds\": 1, " + body.substring(1), status, cause);
   }
 
   @Test

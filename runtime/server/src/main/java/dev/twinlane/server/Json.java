@@ -146,7 +146,7 @@ public final class Json {
       return "a value here is null or impossible";
     }
     String message = e.getOriginalMessage().replaceAll("\\p{Cntrl}+", " ");
-    if (message.startsWith("Missing creator property")) {
+    if (message.matches("Missing (required )?creator property.*")) {
       return "the key " + key + " is missing";
     }
     return e instanceof JsonMappingException && !key.isEmpty() ? key + ": " + message : message;

@@ -1,5 +1,6 @@
 package dev.twinlane.desk.client;
 
+import dev.twinlane.desk.http.Blanks;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.Json;
@@ -25,7 +26,10 @@ public interface ApiClient extends Closeable {
    * body is a record, or the bytes of an upload.
    */
   default Response ask(String target, @Nullable Object body, Duration timeout) throws IOException {
-    byte[] bytes = body == null ? null : body instanceof byte[] raw ? raw : Json.compact(body);
+    byte[] bytes =
+        body == null
+            ? null
+            : body instanceof byte[] raw ? raw : Json.compact(Blanks.leaveOut(body));
     Response response = send(target, bytes, timeout);
     if (response.status() == 200) {
       return response;

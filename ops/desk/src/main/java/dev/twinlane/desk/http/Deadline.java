@@ -32,7 +32,18 @@ public final class Deadline {
         throw new IOException("not done, since it was held up for longer than its timeout");
       }
     } catch (NumberFormatException e) {
-      throw new BadInputException(KEY + " must be as /api/now gave it");
+      throw malformed();
     }
+  }
+
+  /** Throws unless some desk can have given it out. */
+  static void requireForm(String deadline) {
+    if (!deadline.matches("[-0-9a-f]{36}_-?\\d+")) {
+      throw malformed();
+    }
+  }
+
+  private static BadInputException malformed() {
+    return new BadInputException(KEY + " must be as /api/now gave it");
   }
 }

@@ -1,11 +1,13 @@
 package dev.twinlane.desk.http;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.server.Json;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -84,16 +86,27 @@ public record Route(
 
   /** Makes an action that must undo nothing which its sender had not seen. */
   public static <T> Route based(String path, Class<T> body, BasedAction<T> action) {
+    return restraining(path, body, given -> false, action);
+  }
+
+  /** Likewise, but a request that {@code onlyRestrains} is not refused for its {@link Blanks}. */
+  public static <T> Route restraining(
+      String path, Class<T> body, Predicate<T> onlyRestrains, BasedAction<T> action) {
     return new Route(
         POST,
         path,
         List.of(Reply.FORMAT, OPERATOR, Deadline.KEY),
         Kind.ACTION,
         MAX_JSON_BYTES,
-        request ->
-            action
-                .run(Json.parse(request.body(), body), request.author(), request.sight())
-                .as(Reply.Format.of(request)));
+        request -> {
+          T given = Json.parse(request.body(), body);
+          if (!onlyRestrains.test(given)) {
+            Blanks.refuse(Json.parse(request.body(), JsonNode.class));
+            Optional.ofNullable(request.values().get(Deadline.KEY))
+                .ifPresent(Deadline::requireForm);
+          }
+          return action.run(given, request.author(), request.sight()).as(Reply.Format.of(request));
+        });
   }
 
   /** Makes a route under {@link #UPLOADS}, for operators, whose body is raw bytes. */
