@@ -58,6 +58,25 @@ class RetentionScriptsTest {
     script.finish();
   }
 
+  /** North goes on alone, so its newer snapshots are not trusted, and it restarts from those. */
+  @Seeds
+  void workersThatRestartDisownNoTrustedSnapshotBeforeTheyHaveReadIt(long seed) {
+    Setting setting = setting(seed);
+    setting.archiveRetentionMs = 500;
+    setting.snapshotBytesPerSecond = 1 << 20;
+    Script script = onSmallDisks(setting);
+    script.runMs(6000);
+    script.powerOff(4000, SOUTH_WORKER);
+    script.runMs(3000);
+    script.powerOff(500, NORTH_WORKER);
+
+    for (long endNs = script.nowNs() + 5 * SECOND_NS; script.nowNs() < endNs; ) {
+      assertThat(alerts(script, AlertKind.LOG_HELD))
+          .noneMatch(alert -> alert.text().contains("no time is left"));
+    }
+    script.finish();
+  }
+
   @Seeds
   void suspendedStrategyFillsNoDiskAndIsRebuiltWithoutItsDeadWorker(long seed) {
     Script script = onSmallDisks(setting(seed));

@@ -64,7 +64,8 @@ final class SnapshotAccount {
 
   /** Returns whether the listener has yet to hear of {@link #held}, and assumes that it will. */
   boolean takeNewsOfHeld() {
-    boolean known = held.newer() != 0 || !held.needsCheck();
+    // After a restart from an untrusted snapshot, the slot that is still unread may be trusted.
+    boolean known = held.trusted() != 0 || !held.needsCheck();
     if (source == null || !restores.isEmpty() || trustJobs > 0 || !known || isHeard()) {
       return false;
     }
