@@ -14,5 +14,5 @@ group uneven. The band spares every symbol whose price is old.
 `BooksAfterChangesTest.afterAFeedGapOnlyAClosingOrderGoesByTheOldPrice` closes outside the old band. NY11 is a matter of speed, so only the tester's
 script shows it.
 
-**Cost.** None beyond that of the first fixes. Where a unit is no whole number of shares, as with 3 against 1,000, rounding can leave a flat book
-listed.
+**Cost.** None beyond that of the first fixes. Where a unit is no whole number of shares, as with 3 against 1,000, rounding could leave a flat book
+listed, until [NY13](ny13-rounding-that-adds-up.md).

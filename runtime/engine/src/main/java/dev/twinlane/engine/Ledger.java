@@ -49,9 +49,10 @@ public final class Ledger {
     int symbols = deployment.symbols().length;
     Region positionsTail = takeFromTail(Positions.tailWords(symbols));
     Region quotes = takeFromTail(MarketPrices.tailWords(symbols));
-    groups = new LinkedGroups(takeFromTail(LinkedGroups.words(limits.openOrders())), fields);
+    Region legs = takeFromTail(LinkedGroups.words(limits.openOrders()));
     ExactBooks exact = new ExactBooks(takeFromTail(ExactBooks.words(symbols)));
     positions = new Positions(take(Positions.words(symbols)), positionsTail, exact, fields);
+    groups = new LinkedGroups(legs, positions, symbols, fields);
     prices = new MarketPrices(take(symbols), quotes, positions, fields);
     intents =
         new Intents(take(Intents.words(limits.outboxIntents())), deployment.strategy(), fields);

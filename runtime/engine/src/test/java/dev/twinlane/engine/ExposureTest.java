@@ -6,20 +6,37 @@ import dev.twinlane.api.Context;
 import dev.twinlane.api.Denial;
 import dev.twinlane.api.Receipt;
 import dev.twinlane.api.Side;
+import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.orders.Inventory;
+import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Guards;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reduce-only, and the list of linked groups that are left uneven. */
 class ExposureTest {
-  private final Rig rig = new Rig();
+  private static final int THIRD_ID = 33;
+
+  private final Rig rig =
+      new Rig(
+          Deployment.Limits.DEFAULTS,
+          Guards.DEFAULTS.withBand(Guards.MOST_BPS),
+          new int[] {Rig.SYMBOL_IDS[0], Rig.SYMBOL_IDS[1], THIRD_ID});
+
+  @BeforeEach
+  void priceThird() {
+    rig.apply(rig.log.tick(TickKind.TRADE, THIRD_ID, 100, 300));
+  }
 
   private Denial denial(Function<Context, Receipt> request) {
     return rig.ask(context -> request.apply(context).denial());
@@ -122,8 +139,12 @@ class ExposureTest {
   }
 
   private void coarsePair(Side side, long size, long units, long shares) {
+    endedPair(side, size, 1000, units, shares);
+  }
+
+  private void endedPair(Side side, long size, long against, long units, long shares) {
     rig.priceSecond(100);
-    rig.tick(c -> c.order(side, 0, size, 100).linkedWith(side.opposite(), 1, 1000, 100).send());
+    rig.tick(c -> c.order(side, 0, size, 100).linkedWith(side.opposite(), 1, against, 100).send());
     for (Order leg : List.copyOf(rig.intents.subList(rig.intents.size() - 2, rig.intents.size()))) {
       long filled = leg.side == side ? units : shares;
       rig.report(Report.Type.ACCEPTED, leg);
@@ -199,6 +220,90 @@ class ExposureTest {
           .as("step %d: %d in %s", step, sum, uneven())
           .isEqualTo(sum == 0);
     }
+  }
+
+  /**
+   * The model is both positions. A book is flat if no whole share would bring it nearer the ratio.
+   * One that is not must be listed, unless the steps since it was flat can have rounded all of it
+   * away.
+   */
+  @ParameterizedTest
+  @CsvSource({"3,1000", "10,15", "7,1000", "2,3", "100,137", "15,10", "1,1000", "1,1"})
+  void groupsOfAnyRatioAreListedJustWhileTheBookIsNotFlat(long size, long against) {
+    Random random = new Random(41);
+    long small = Math.min(size, against);
+    long large = Math.max(size, against);
+    int fine = size > against ? 0 : 1;
+    long[] held = new long[2];
+    double hidden = 0;
+    for (int step = 0; step < 3000; step++) {
+      rig.log.timeNs += 10_000_000;
+      long ahead = Math.round(held[fine] + (double) (held[1 - fine] * large) / (double) small);
+      if (ahead == 0 || random.nextInt(3) > 0) {
+        long units = random.nextLong(size + 1);
+        long near = Math.min(against, units * against / size + random.nextInt(3));
+        long shares = random.nextBoolean() ? near : random.nextLong(against + 1);
+        Side side = held[0] + random.nextLong(-size, size + 1) > 0 ? Side.SELL : Side.BUY;
+        endedPair(side, size, against, units, shares);
+        held[0] += side.sign() * units;
+        held[1] -= side.sign() * shares;
+      } else {
+        long wholeUnits = Math.abs(ahead) * small / large;
+        int symbol = wholeUnits > 0 && random.nextBoolean() ? 1 - fine : fine;
+        long all = symbol == fine ? Math.abs(ahead) : wholeUnits;
+        long quantity = random.nextBoolean() ? all : 1 + random.nextLong(all);
+        trade(ahead > 0 ? Side.SELL : Side.BUY, symbol, quantity);
+        held[symbol] -= Long.signum(ahead) * quantity;
+      }
+
+      double off = (double) Math.abs(held[0] * against + held[1] * size) / (double) small;
+      hidden = off <= 0.5 ? 0 : hidden + (large == 1 ? 0 : 1.5 + 0.01 * (double) large);
+      if (off <= 0.5 || off > hidden) {
+        assertThat(uneven().isEmpty())
+            .as("step %d: %d and %d in %s", step, held[0], held[1], uneven())
+            .isEqualTo(off <= 0.5);
+      }
+    }
+  }
+
+  @Test
+  void anOpenGroupsFillsDoNotPassForAHedge() {
+    brokenPair();
+    List<Order> legs = pair();
+    legs.forEach(leg -> rig.report(Report.Type.ACCEPTED, leg));
+    rig.fill(legs.get(1), 50, 0);
+    endedPair(Side.BUY, 100, 50, 0, 0);
+    rig.fill(legs.get(0), 100, 0);
+    assertThat(uneven()).contains("SELL 20 filled 0 open 0 missing 50");
+  }
+
+  @Test
+  void sharesThatHedgeAnotherSymbolCoverNoNakedLeg() {
+    rig.tick(c -> c.order(Side.BUY, 2, 100, 100).linkedWith(Side.SELL, 0, 1, 100).send());
+    for (Order leg : List.copyOf(rig.intents.subList(rig.intents.size() - 2, rig.intents.size()))) {
+      rig.report(Report.Type.ACCEPTED, leg);
+      rig.fill(leg, leg.quantity, 0);
+    }
+    endedPair(Side.BUY, 1, 1, 1, 0);
+    assertThat(uneven()).contains("SELL 20 filled 0 open 0 missing 1");
+  }
+
+  @Test
+  void whatRoundingLeavesIsNotListedBesideAnotherPosition() {
+    trade(Side.BUY, 2, 100);
+    endedPair(Side.BUY, 10, 15, 1, 2);
+    endedPair(Side.BUY, 10, 15, 1, 1);
+    assertThat(uneven()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("NY13: beside another position, summed rounding looks like a naked leg")
+  void roundingThatAddsUpIsNotListedBesideAnotherPosition() {
+    trade(Side.BUY, 2, 100);
+    endedPair(Side.BUY, 10, 15, 1, 2);
+    endedPair(Side.BUY, 10, 15, 1, 2);
+    endedPair(Side.BUY, 10, 15, 2, 2);
+    assertThat(uneven()).isEmpty();
   }
 
   @Test

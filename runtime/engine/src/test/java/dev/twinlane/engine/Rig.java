@@ -51,9 +51,14 @@ final class Rig implements Replayer.Listener {
   }
 
   Rig(Deployment.Limits limits, Guards guards) {
+    this(limits, guards, SYMBOL_IDS);
+  }
+
+  /** The symbols must begin with {@link #SYMBOL_IDS}. */
+  Rig(Deployment.Limits limits, Guards guards, int[] symbolIds) {
     replica =
         Replica.start(
-            TestLog.deployment(STRATEGY, limits.with(guards), SYMBOL_IDS), 0, new Scripted());
+            TestLog.deployment(STRATEGY, limits.with(guards), symbolIds), 0, new Scripted());
     replayer = new Replayer(List.of(replica), this);
     log.position = 0;
     apply(log.entry(new Entry.Rules(Entry.Rules.LATEST, 0)));

@@ -13,7 +13,8 @@ import org.agrona.collections.LongArrayList;
  * The legs of linked orders, from when they are saved until their group has ended even: with the
  * same fraction of each leg filled. Later fills of other orders even a group out, the oldest first,
  * either by making up a leg that fell short or by undoing one that went ahead. So does what another
- * group has filled in excess when it ends.
+ * group has filled in excess when it ends. Each of these steps rounds to whole shares, so the
+ * positions have the last word on whether a book is flat.
  */
 public final class LinkedGroups {
   /** Room for legs that have ended, beyond that for as many as can be open. */
@@ -34,13 +35,17 @@ public final class LinkedGroups {
   private static final int WIDTH = 7;
 
   private final SortedRows rows;
+  private final Positions positions;
+  private final int symbols;
   private final ReplicaFields fields;
 
   /** The groups in which a whole share has just taken a small leg past the others. */
   private final LongArrayList overshot = new LongArrayList();
 
-  public LinkedGroups(Region words, ReplicaFields fields) {
+  public LinkedGroups(Region words, Positions positions, int symbols, ReplicaFields fields) {
     this.rows = new SortedRows(words, WIDTH);
+    this.positions = positions;
+    this.symbols = symbols;
     this.fields = fields;
   }
 
@@ -74,6 +79,101 @@ public final class LinkedGroups {
     }
     long unused = offer(symbol, side, quantity, 0);
     shareOvershoot();
+    dropFlat();
+  }
+
+  /**
+   * Drops the ended groups whose symbols are held in their ratio. If the strategy holds another
+   * symbol too, a naked leg may only seem to be covered by shares that hedge that one. Then a group
+   * must also be no more uneven than rounding leaves one.
+   */
+  private void dropFlat() {
+    int heldSymbols = -1;
+    for (int first = 0; first < rows.size() && fields.followsRules(2); ) {
+      boolean flat = hasEnded(first) && isHeldInRatio(first);
+      if (flat && !isWithinRounding(first)) {
+        heldSymbols = heldSymbols < 0 ? countHeldSymbols() : heldSymbols;
+        flat = heldSymbols == countHeldLegs(first);
+      }
+      if (!flat) {
+        first = endOfGroup(first);
+      } else if (hasFillsOfAnOpenGroup(first)) {
+        return; // That group's end brings the next look.
+      } else {
+        remove(first);
+      }
+    }
+  }
+
+  /** Returns whether each leg's position is within half a share of what the smallest asks for. */
+  private boolean isHeldInRatio(int first) {
+    int end = endOfGroup(first);
+    int smallest = first;
+    for (int row = first; row < end; row++) {
+      smallest = quantity(row) < quantity(smallest) ? row : smallest;
+    }
+    for (int row = first; row < end; row++) {
+      double due =
+          (double) held(smallest)
+              * (double) rows.get(row, SHARES)
+              / (double) rows.get(smallest, SHARES);
+      // Legs in one symbol have no position each.
+      if (Math.abs((double) held(row) - due) > 0.5 || legIn(first, rows.get(row, SYMBOL)) != row) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isWithinRounding(int first) {
+    double most = mostFilled(first);
+    boolean underAShare = true;
+    for (int row = first, end = endOfGroup(first); row < end; row++) {
+      underAShare &= (most - leastFilled(first)) * (double) quantity(row) < 1 - ROUNDING;
+    }
+    return underAShare || most - leastFilled(first) <= ROUNDING;
+  }
+
+  /** Such fills are in the positions, and their own hedge may yet come. */
+  private boolean hasFillsOfAnOpenGroup(int first) {
+    for (int row = 0; row < rows.size(); row++) {
+      if (rows.get(row, FILLED) != 0
+          && legIn(first, rows.get(row, SYMBOL)) >= 0
+          && !hasEnded(firstOfGroup(row))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns a group's first leg in a symbol, or -1. */
+  private int legIn(int first, long symbol) {
+    for (int row = first, end = endOfGroup(first); row < end; row++) {
+      if (rows.get(row, SYMBOL) == symbol) {
+        return row;
+      }
+    }
+    return -1;
+  }
+
+  private int countHeldSymbols() {
+    int count = 0;
+    for (int symbol = 0; symbol < symbols; symbol++) {
+      count += positions.held(symbol) == 0 ? 0 : 1;
+    }
+    return count;
+  }
+
+  private int countHeldLegs(int first) {
+    int count = 0;
+    for (int row = first, end = endOfGroup(first); row < end; row++) {
+      count += held(row) == 0 ? 0 : 1;
+    }
+    return count;
+  }
+
+  private long held(int row) {
+    return positions.held((int) rows.get(row, SYMBOL));
   }
 
   /**
@@ -160,11 +260,15 @@ public final class LinkedGroups {
     if (row >= 0) {
       rows.set(row, LEAVES, leaves);
       long group = rows.get(row, GROUP);
-      if (leaves == 0 && fields.followsRules(2) && hasEnded(firstOfGroup(row))) {
+      boolean ended = leaves == 0 && fields.followsRules(2) && hasEnded(firstOfGroup(row));
+      if (ended) {
         net(group);
       }
       boolean unused = leaves == 0 && removeIfEven(rows.find(group));
       shareOvershoot();
+      if (ended) {
+        dropFlat();
+      }
     }
   }
 
