@@ -8,11 +8,13 @@ import dev.twinlane.api.Receipt;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.orders.Inventory;
+import dev.twinlane.engine.orders.UnevenLeg;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Guards;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
@@ -47,15 +49,17 @@ class ExposureTest {
   }
 
   private void trade(Side side, int symbol, long quantity) {
-    rig.tick(context -> context.order(side, symbol, quantity, 100).send());
-    rig.report(Report.Type.ACCEPTED, rig.last());
-    rig.fill(rig.last(), quantity, 0);
+    rig.fill(rest(side, symbol, quantity), quantity, 0);
   }
 
   /** Buys 100 of the first symbol against 50 of the second, and returns the two legs. */
   private List<Order> pair() {
     rig.priceSecond(100);
     rig.tick(c -> c.order(Side.BUY, 0, 100, 100).linkedWith(Side.SELL, 1, 50, 100).send());
+    return lastPair();
+  }
+
+  private List<Order> lastPair() {
     return List.copyOf(rig.intents.subList(rig.intents.size() - 2, rig.intents.size()));
   }
 
@@ -145,7 +149,7 @@ class ExposureTest {
   private void endedPair(Side side, long size, long against, long units, long shares) {
     rig.priceSecond(100);
     rig.tick(c -> c.order(side, 0, size, 100).linkedWith(side.opposite(), 1, against, 100).send());
-    for (Order leg : List.copyOf(rig.intents.subList(rig.intents.size() - 2, rig.intents.size()))) {
+    for (Order leg : lastPair()) {
       long filled = leg.side == side ? units : shares;
       rig.report(Report.Type.ACCEPTED, leg);
       if (filled > 0) {
@@ -280,7 +284,7 @@ class ExposureTest {
   @Test
   void sharesThatHedgeAnotherSymbolCoverNoNakedLeg() {
     rig.tick(c -> c.order(Side.BUY, 2, 100, 100).linkedWith(Side.SELL, 0, 1, 100).send());
-    for (Order leg : List.copyOf(rig.intents.subList(rig.intents.size() - 2, rig.intents.size()))) {
+    for (Order leg : lastPair()) {
       rig.report(Report.Type.ACCEPTED, leg);
       rig.fill(leg, leg.quantity, 0);
     }
@@ -304,6 +308,103 @@ class ExposureTest {
     endedPair(Side.BUY, 10, 15, 1, 2);
     endedPair(Side.BUY, 10, 15, 2, 2);
     assertThat(uneven()).isEmpty();
+  }
+
+  private Order rest(Side side, int symbol, long quantity) {
+    rig.tick(context -> context.order(side, symbol, quantity, 100).send());
+    rig.report(Report.Type.ACCEPTED, rig.last());
+    return rig.last();
+  }
+
+  @Test
+  void aHedgeThatFillsAfterItsGroupWasOffsetIsListed() {
+    endedPair(Side.BUY, 10, 10, 10, 0);
+    Order hedge = rest(Side.SELL, 1, 10);
+    endedPair(Side.SELL, 10, 10, 10, 0);
+    assertThat(uneven()).isEmpty();
+
+    rig.fill(hedge, 10, 0);
+    assertThat(uneven())
+        .containsExactly("BUY 70 filled 0 open 0 missing 10", "SELL 20 filled 10 open 0 missing 0");
+    endedPair(Side.BUY, 10, 10, 10, 0);
+    assertThat(uneven()).isEmpty();
+  }
+
+  @Test
+  void anOrderIsAHedgeOnlyAsFarAsTheGroupsHadUseForItWhenItWasSaved() {
+    rig.priceSecond(100);
+    Order outright = rest(Side.SELL, 1, 70);
+    endedPair(Side.BUY, 10, 10, 10, 0);
+    Order larger = rest(Side.SELL, 1, 500);
+    rig.fill(larger, 500, 0);
+    rig.fill(outright, 70, 0);
+    assertThat(uneven()).isEmpty();
+  }
+
+  /**
+   * The model is the sum of both positions. Legs and hedges rest, and fill or end in any order.
+   * Some hedges allow for those that are working. The third position keeps a flat book from putting
+   * a wrong list right.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void theListAddsUpToTheBookWhenHedgesFillLate(int secondSymbol) {
+    Random random = new Random(51);
+    trade(Side.BUY, 2, 100);
+    rig.priceSecond(100);
+    List<Order> resting = new ArrayList<>();
+    long sum = 0;
+    for (int round = 0; round < 1500; round++) {
+      List<Order> hedges = new ArrayList<>();
+      for (int step = 0; step < 12 || !resting.isEmpty(); step++) {
+        rig.log.timeNs += 10_000_000;
+        int choice = step < 12 ? random.nextInt(5) : 2 + random.nextInt(3);
+        Side side = random.nextBoolean() ? Side.BUY : Side.SELL;
+        long size = 1L + random.nextInt(20);
+        long due = sum + (random.nextBoolean() ? 0 : working(hedges));
+        if (choice == 0) {
+          rig.tick(
+              c ->
+                  c.order(side, 0, size, 100)
+                      .linkedWith(side.opposite(), secondSymbol, size, 100)
+                      .send());
+          lastPair().forEach(leg -> rig.report(Report.Type.ACCEPTED, leg));
+          resting.addAll(lastPair());
+        } else if (choice == 1 && due != 0) {
+          int symbol = random.nextInt(secondSymbol + 1);
+          hedges.add(
+              rest(due > 0 ? Side.SELL : Side.BUY, symbol, 1 + random.nextLong(Math.abs(due))));
+          resting.add(rig.last());
+        } else if (!resting.isEmpty()) {
+          Order order = resting.remove(random.nextInt(resting.size()));
+          long filled = choice == 2 ? 0 : 1 + random.nextLong(order.quantity);
+          sum += order.side.sign() * filled;
+          if (filled == 0) {
+            rig.report(Report.Type.CANCELLED, order);
+            order.quantity = 0;
+          } else {
+            rig.fill(order, filled, order.quantity - filled);
+            order.quantity -= filled;
+            if (order.quantity > 0) {
+              resting.add(order);
+            }
+          }
+        }
+      }
+      List<UnevenLeg> listed = Inventory.of(rig.replica).uneven();
+      assertThat(listed.stream().mapToLong(leg -> leg.side().sign() * leg.missing()).sum())
+          .as("round %d: %s", round, uneven())
+          .isEqualTo(-sum);
+      assertThat(listed.stream().mapToLong(UnevenLeg::missing).sum())
+          .as("round %d: %s", round, uneven())
+          .isEqualTo(Math.abs(sum));
+      assertThat(listed).allMatch(leg -> leg.filled() >= 0);
+    }
+    assertThat(Inventory.of(rig.replica).groupsForgotten()).isZero();
+  }
+
+  private static long working(List<Order> orders) {
+    return orders.stream().mapToLong(order -> order.side.sign() * order.quantity).sum();
   }
 
   @Test

@@ -1,5 +1,15 @@
 package dev.twinlane.engine.orders;
 
+import static dev.twinlane.engine.orders.LinkedLegs.CARRIER;
+import static dev.twinlane.engine.orders.LinkedLegs.CREATED_NS;
+import static dev.twinlane.engine.orders.LinkedLegs.FILLED;
+import static dev.twinlane.engine.orders.LinkedLegs.GROUP;
+import static dev.twinlane.engine.orders.LinkedLegs.LEAVES;
+import static dev.twinlane.engine.orders.LinkedLegs.ROUNDING;
+import static dev.twinlane.engine.orders.LinkedLegs.SHARES;
+import static dev.twinlane.engine.orders.LinkedLegs.SYMBOL;
+import static dev.twinlane.engine.orders.LinkedLegs.WIDTH;
+
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.Region;
 import dev.twinlane.engine.ReplicaFields;
@@ -13,39 +23,26 @@ import org.agrona.collections.LongArrayList;
  * The legs of linked orders, from when they are saved until their group has ended even: with the
  * same fraction of each leg filled. Later fills of other orders even a group out, the oldest first,
  * either by making up a leg that fell short or by undoing one that went ahead. So does what another
- * group has filled in excess when it ends. Each of these steps rounds to whole shares, so the
- * positions have the last word on whether a book is flat.
+ * group has filled in excess when it ends.
+ *
+ * <p>An order that the groups have use for when it is saved is a hedge, and counts even if they
+ * have none left when it fills. One of them stays until then, to carry that surplus. An order that
+ * would offset a working hedge is one too.
  */
 public final class LinkedGroups {
   /** Room for legs that have ended, beyond that for as many as can be open. */
   private static final int SPARE_LEGS = 32;
 
-  /** The fraction of a leg that rounding to whole shares may hide. */
-  private static final double ROUNDING = 0.01;
-
-  private static final int GROUP = 1;
-  private static final int SYMBOL = 2;
-
-  /** Negative for a sale. */
-  private static final int SHARES = 3;
-
-  private static final int FILLED = 4;
-  private static final int LEAVES = 5;
-  private static final int CREATED_NS = 6;
-  private static final int WIDTH = 7;
-
-  private final SortedRows rows;
-  private final Positions positions;
-  private final int symbols;
+  private final LinkedLegs rows;
+  private final FlatBooks flatBooks;
   private final ReplicaFields fields;
 
   /** The groups in which a whole share has just taken a small leg past the others. */
   private final LongArrayList overshot = new LongArrayList();
 
   public LinkedGroups(Region words, Positions positions, int symbols, ReplicaFields fields) {
-    this.rows = new SortedRows(words, WIDTH);
-    this.positions = positions;
-    this.symbols = symbols;
+    this.rows = new LinkedLegs(words);
+    this.flatBooks = new FlatBooks(rows, positions, symbols);
     this.fields = fields;
   }
 
@@ -58,7 +55,7 @@ public final class LinkedGroups {
       return;
     }
     if (rows.isFull()) {
-      remove(0);
+      rows.removeGroup(0);
       fields.set(ReplicaFields.Field.GROUPS_FORGOTTEN, forgotten() + 1);
     }
     int row = rows.append(leg.id);
@@ -70,110 +67,87 @@ public final class LinkedGroups {
     rows.set(row, CREATED_NS, nowNs);
   }
 
-  /** Notes a fill of any order. {@link #onLeaves} follows. */
-  void onFill(long orderId, int symbol, Side side, long quantity) {
-    int own = rows.find(orderId);
-    if (own >= 0) {
-      rows.set(own, FILLED, rows.get(own, FILLED) + quantity);
-      return;
+  /** Notes an order that is linked to none, and follows it if it is a hedge. */
+  void addSingle(Order order, int symbol) {
+    long useful = 0;
+    long carrier = 0;
+    for (int row = 0; row < rows.size() && fields.followsRules(2); row++) {
+      int leg = rows.isHedge(row) ? carrierLegIn(row, symbol) : row;
+      if (leg >= 0 && rows.get(leg, SYMBOL) == symbol) {
+        long use =
+            leg == row
+                ? useFor(row, rows.firstOfGroup(row), order.side)
+                : useAfter(row, leg, order.side);
+        useful += use;
+        carrier = use > 0 ? rows.get(leg, SortedRows.ID) : carrier;
+      }
     }
-    long unused = offer(symbol, side, quantity, 0);
-    shareOvershoot();
-    dropFlat();
+    if (useful > 0) {
+      add(order, order.id, symbol, 0);
+      rows.set(rows.size() - 1, LEAVES, Math.min(useful, order.quantity));
+      rows.set(rows.size() - 1, CARRIER, carrier);
+    }
+  }
+
+  private int carrierLegIn(int hedge, int symbol) {
+    int carrier = rows.find(rows.get(hedge, CARRIER));
+    return carrier < 0 ? -1 : rows.legIn(rows.firstOfGroup(carrier), symbol);
   }
 
   /**
-   * Drops the ended groups whose symbols are held in their ratio. If the strategy holds another
-   * symbol too, a naked leg may only seem to be covered by shares that hedge that one. Then a group
-   * must also be no more uneven than rounding leaves one.
+   * Returns how many shares a leg of a hedge's carrier would need if all that hedge were surplus.
    */
-  private void dropFlat() {
-    int heldSymbols = -1;
-    for (int first = 0; first < rows.size() && fields.followsRules(2); ) {
-      boolean flat = hasEnded(first) && isHeldInRatio(first);
-      if (flat && !isWithinRounding(first)) {
-        heldSymbols = heldSymbols < 0 ? countHeldSymbols() : heldSymbols;
-        flat = heldSymbols == countHeldLegs(first);
-      }
-      if (!flat) {
-        first = endOfGroup(first);
-      } else if (hasFillsOfAnOpenGroup(first)) {
-        return; // That group's end brings the next look.
-      } else {
-        remove(first);
-      }
+  private long useAfter(int hedge, int leg, Side side) {
+    int carrier = rows.find(rows.get(hedge, CARRIER));
+    boolean alike = (rows.side(hedge) == rows.side(carrier)) == (side == rows.side(leg));
+    double surplus = rows.fraction(carrier, rows.get(hedge, LEAVES));
+    return alike == (leg != carrier) ? Math.max(1, rows.sharesAt(leg, surplus)) : 0;
+  }
+
+  /** Notes a fill of any order. {@link #onLeaves} follows. */
+  void onFill(long orderId, int symbol, Side side, long quantity) {
+    int own = rows.find(orderId);
+    if (own >= 0 && !rows.isHedge(own)) {
+      rows.set(own, FILLED, rows.get(own, FILLED) + quantity);
+      return;
+    }
+    long used = offer(symbol, side, quantity, 0);
+    if (own >= 0) {
+      onHedgeFill(rows.find(orderId), quantity, used);
+    }
+    shareOvershoot();
+    if (fields.followsRules(2)) {
+      flatBooks.clear();
     }
   }
 
-  /** Returns whether each leg's position is within half a share of what the smallest asks for. */
-  private boolean isHeldInRatio(int first) {
-    int end = endOfGroup(first);
-    int smallest = first;
-    for (int row = first; row < end; row++) {
-      smallest = quantity(row) < quantity(smallest) ? row : smallest;
+  private void onHedgeFill(int hedge, long quantity, long used) {
+    long counted = Math.min(quantity, rows.get(hedge, LEAVES));
+    int carrier = rows.find(rows.get(hedge, CARRIER));
+    if (counted > used && carrier >= 0) {
+      carry(carrier, rows.side(hedge), counted - used);
     }
-    for (int row = first; row < end; row++) {
-      double due =
-          (double) held(smallest)
-              * (double) rows.get(row, SHARES)
-              / (double) rows.get(smallest, SHARES);
-      // Legs in one symbol have no position each.
-      if (Math.abs((double) held(row) - due) > 0.5 || legIn(first, rows.get(row, SYMBOL)) != row) {
-        return false;
-      }
+    rows.set(hedge, LEAVES, rows.get(hedge, LEAVES) - counted);
+    if (rows.get(hedge, LEAVES) == 0) {
+      endHedge(hedge);
     }
-    return true;
   }
 
-  private boolean isWithinRounding(int first) {
-    double most = mostFilled(first);
-    boolean underAShare = true;
-    for (int row = first, end = endOfGroup(first); row < end; row++) {
-      underAShare &= (most - leastFilled(first)) * (double) quantity(row) < 1 - ROUNDING;
+  /** Where that undoes more than a leg has, whole groups are added, which are even. */
+  private void carry(int leg, Side side, long shares) {
+    long filled = rows.get(leg, FILLED) + (side == rows.side(leg) ? shares : -shares);
+    rows.set(leg, FILLED, filled);
+    long groups = -Math.floorDiv(filled, rows.quantity(leg));
+    int first = rows.firstOfGroup(leg);
+    for (int row = first, end = rows.endOfGroup(first); row < end && groups > 0; row++) {
+      rows.set(row, FILLED, rows.get(row, FILLED) + groups * rows.quantity(row));
     }
-    return underAShare || most - leastFilled(first) <= ROUNDING;
   }
 
-  /** Such fills are in the positions, and their own hedge may yet come. */
-  private boolean hasFillsOfAnOpenGroup(int first) {
-    for (int row = 0; row < rows.size(); row++) {
-      if (rows.get(row, FILLED) != 0
-          && legIn(first, rows.get(row, SYMBOL)) >= 0
-          && !hasEnded(firstOfGroup(row))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Returns a group's first leg in a symbol, or -1. */
-  private int legIn(int first, long symbol) {
-    for (int row = first, end = endOfGroup(first); row < end; row++) {
-      if (rows.get(row, SYMBOL) == symbol) {
-        return row;
-      }
-    }
-    return -1;
-  }
-
-  private int countHeldSymbols() {
-    int count = 0;
-    for (int symbol = 0; symbol < symbols; symbol++) {
-      count += positions.held(symbol) == 0 ? 0 : 1;
-    }
-    return count;
-  }
-
-  private int countHeldLegs(int first) {
-    int count = 0;
-    for (int row = first, end = endOfGroup(first); row < end; row++) {
-      count += held(row) == 0 ? 0 : 1;
-    }
-    return count;
-  }
-
-  private long held(int row) {
-    return positions.held((int) rows.get(row, SYMBOL));
+  private void endHedge(int hedge) {
+    int carrier = rows.find(rows.get(hedge, CARRIER));
+    rows.remove(hedge);
+    boolean unused = carrier >= 0 && removeIfEven(rows.firstOfGroup(carrier));
   }
 
   /**
@@ -182,7 +156,7 @@ public final class LinkedGroups {
   private void shareOvershoot() {
     for (int i = 0, count = overshot.size(); i < count; i++) {
       long group = overshot.getLong(i);
-      if (rows.find(group) >= 0 && hasEnded(rows.find(group))) {
+      if (rows.find(group) >= 0 && rows.hasEnded(rows.find(group))) {
         net(group);
         draw(group);
         boolean unused = removeIfEven(rows.find(group));
@@ -196,12 +170,12 @@ public final class LinkedGroups {
     long left = shares;
     for (int row = 0; row < rows.size() && left > 0; row++) {
       if (rows.get(row, SYMBOL) == symbol && rows.get(row, GROUP) != exceptGroup) {
-        int first = firstOfGroup(row);
+        int first = rows.firstOfGroup(row);
         long used = evenOut(row, first, side, left);
         if (used > 0 && fields.followsRules(2)) {
           // Rounding may have left a part of a share, which takes a whole one.
           used += evenOut(row, first, side, left - used);
-          noteOvershoot(row, side == side(row));
+          noteOvershoot(row, side == rows.side(row));
         }
         left -= used;
         row = removeIfEven(first) ? first - 1 : row;
@@ -211,9 +185,11 @@ public final class LinkedGroups {
   }
 
   private void noteOvershoot(int row, boolean added) {
-    double own = fraction(row, rows.get(row, FILLED));
-    int first = firstOfGroup(row);
-    if (added ? own > leastFilled(first) + ROUNDING : own < mostFilled(first) - ROUNDING) {
+    double own = rows.fraction(row, rows.get(row, FILLED));
+    int first = rows.firstOfGroup(row);
+    if (added
+        ? own > rows.leastFilled(first) + ROUNDING
+        : own < rows.mostFilled(first) - ROUNDING) {
       overshot.addLong(rows.get(row, GROUP));
     }
   }
@@ -221,13 +197,13 @@ public final class LinkedGroups {
   /** Makes up an ended group's short legs from what the other groups can spare. */
   private void draw(long group) {
     int first = rows.find(group);
-    double most = mostFilled(first);
-    for (long leg = group, end = group + endOfGroup(first) - first; leg < end; leg++) {
+    double most = rows.mostFilled(first);
+    for (long leg = group, end = group + rows.endOfGroup(first) - first; leg < end; leg++) {
       int row = rows.find(leg);
-      long wanted = sharesAt(row, most);
-      wanted -= fraction(row, wanted) > most + ROUNDING ? 1 : 0;
+      long wanted = rows.sharesAt(row, most);
+      wanted -= rows.fraction(row, wanted) > most + ROUNDING ? 1 : 0;
       long lacking = wanted - rows.get(row, FILLED);
-      addFilled(leg, offer(rows.get(row, SYMBOL), side(row).opposite(), lacking, group));
+      addFilled(leg, offer(rows.get(row, SYMBOL), rows.side(row).opposite(), lacking, group));
     }
   }
 
@@ -241,33 +217,38 @@ public final class LinkedGroups {
   /** Sets what an ended group has filled in excess against the other groups. */
   private void net(long group) {
     int first = rows.find(group);
-    double least = leastFilled(first);
-    for (long leg = group, end = group + endOfGroup(first) - first; leg < end; leg++) {
+    double least = rows.leastFilled(first);
+    for (long leg = group, end = group + rows.endOfGroup(first) - first; leg < end; leg++) {
       int row = rows.find(leg);
-      long kept = sharesAt(row, least);
-      kept += fraction(row, kept) < least - ROUNDING ? 1 : 0;
-      if (fraction(row, kept) > least + ROUNDING) {
+      long kept = rows.sharesAt(row, least);
+      kept += rows.fraction(row, kept) < least - ROUNDING ? 1 : 0;
+      if (rows.fraction(row, kept) > least + ROUNDING) {
         overshot.addLong(group);
       }
       long excess = rows.get(row, FILLED) - kept;
-      addFilled(leg, -offer(rows.get(row, SYMBOL), side(row), excess, group));
+      addFilled(leg, -offer(rows.get(row, SYMBOL), rows.side(row), excess, group));
     }
   }
 
   /** Notes how much of any order is still open. */
   void onLeaves(long orderId, long leaves) {
     int row = rows.find(orderId);
-    if (row >= 0) {
+    if (row >= 0 && rows.isHedge(row)) {
+      if (leaves == 0) {
+        endHedge(row);
+      }
+    } else if (row >= 0) {
       rows.set(row, LEAVES, leaves);
       long group = rows.get(row, GROUP);
-      boolean ended = leaves == 0 && fields.followsRules(2) && hasEnded(firstOfGroup(row));
+      boolean ended =
+          leaves == 0 && fields.followsRules(2) && rows.hasEnded(rows.firstOfGroup(row));
       if (ended) {
         net(group);
       }
       boolean unused = leaves == 0 && removeIfEven(rows.find(group));
       shareOvershoot();
       if (ended) {
-        dropFlat();
+        flatBooks.clear();
       }
     }
   }
@@ -275,10 +256,10 @@ public final class LinkedGroups {
   /** Drops the groups that have nothing open, since an operator has said what is held. */
   public void forgetEnded() {
     for (int first = 0; first < rows.size(); ) {
-      if (hasEnded(first)) {
-        remove(first);
+      if (rows.hasEnded(first)) {
+        rows.removeGroup(first);
       } else {
-        first = endOfGroup(first);
+        first = rows.endOfGroup(first);
       }
     }
     fields.set(ReplicaFields.Field.GROUPS_FORGOTTEN, 0);
@@ -292,17 +273,17 @@ public final class LinkedGroups {
   /** Returns all legs of the groups in which one has ended short, the oldest first. */
   List<UnevenLeg> uneven(IntUnaryOperator symbolIds) {
     List<UnevenLeg> legs = new ArrayList<>();
-    for (int first = 0; first < rows.size(); first = endOfGroup(first)) {
+    for (int first = 0; first < rows.size(); first = rows.endOfGroup(first)) {
       double most = mostReach(first);
       if (hasShortLeg(first, most)) {
-        for (int row = first, end = endOfGroup(first); row < end; row++) {
+        for (int row = first, end = rows.endOfGroup(first); row < end; row++) {
           legs.add(
               new UnevenLeg(
                   rows.get(row, GROUP),
                   rows.get(row, SortedRows.ID),
                   symbolIds.applyAsInt((int) rows.get(row, SYMBOL)),
-                  side(row),
-                  quantity(row),
+                  rows.side(row),
+                  rows.quantity(row),
                   rows.get(row, FILLED),
                   rows.get(row, LEAVES),
                   missing(row, most),
@@ -315,12 +296,15 @@ public final class LinkedGroups {
 
   /** Returns how many of {@code shares} the leg has use for. */
   private long evenOut(int row, int first, Side side, long shares) {
-    boolean adds = side == side(row);
-    long used = Math.max(0, Math.min(shares, adds ? behind(row, first) : ahead(row, first)));
+    long used = Math.max(0, Math.min(shares, useFor(row, first, side)));
     if (used > 0) {
-      rows.set(row, FILLED, rows.get(row, FILLED) + (adds ? used : -used));
+      rows.set(row, FILLED, rows.get(row, FILLED) + (side == rows.side(row) ? used : -used));
     }
     return used;
+  }
+
+  private long useFor(int row, int first, Side side) {
+    return Math.max(0, side == rows.side(row) ? behind(row, first) : ahead(row, first));
   }
 
   /**
@@ -328,40 +312,34 @@ public final class LinkedGroups {
    */
   private long behind(int row, int first) {
     return fields.followsRules(2) && rows.get(row, LEAVES) > 0
-        ? sharesAt(row, mostFilled(first)) - rows.get(row, FILLED)
+        ? rows.sharesAt(row, rows.mostFilled(first)) - rows.get(row, FILLED)
         : missing(row, mostReach(first));
   }
 
   private long ahead(int row, int first) {
     long filled = rows.get(row, FILLED);
     if (!fields.followsRules(2)) {
-      return filled - sharesAt(row, leastReach(first));
+      return filled - rows.sharesAt(row, leastReach(first));
     }
-    double least = leastFilled(first);
-    long shares = filled - sharesAt(row, least);
-    boolean part = fraction(row, filled) > least + ROUNDING && hasShortLeg(first, mostReach(first));
+    double least = rows.leastFilled(first);
+    long shares = filled - rows.sharesAt(row, least);
+    boolean part =
+        rows.fraction(row, filled) > least + ROUNDING && hasShortLeg(first, mostReach(first));
     return shares > 0 ? shares : part ? 1 : 0;
   }
 
   private boolean removeIfEven(int first) {
-    boolean even = hasEnded(first) && !hasShortLeg(first, mostReach(first));
+    boolean even =
+        rows.hasEnded(first) && !hasShortLeg(first, mostReach(first)) && !rows.isCarrier(first);
     if (even) {
-      remove(first);
+      rows.removeGroup(first);
     }
     return even;
   }
 
-  private boolean hasEnded(int first) {
-    boolean ended = true;
-    for (int row = first, end = endOfGroup(first); row < end; row++) {
-      ended &= rows.get(row, LEAVES) == 0;
-    }
-    return ended;
-  }
-
   private boolean hasShortLeg(int first, double most) {
     boolean found = false;
-    for (int row = first, end = endOfGroup(first); row < end; row++) {
+    for (int row = first, end = rows.endOfGroup(first); row < end; row++) {
       found |= missing(row, most) > 0;
     }
     return found;
@@ -372,24 +350,24 @@ public final class LinkedGroups {
     if (rows.get(row, LEAVES) > 0) {
       return 0;
     }
-    long shares = sharesAt(row, most) - rows.get(row, FILLED);
+    long shares = rows.sharesAt(row, most) - rows.get(row, FILLED);
     return shares > 0 ? shares : fields.followsRules(2) && lacksPartOfAShare(row, most) ? 1 : 0;
   }
 
   /** Half a share of a small leg, such as one future, can stand for many of another. */
   private boolean lacksPartOfAShare(int row, double most) {
-    double own = fraction(row, rows.get(row, FILLED));
+    double own = rows.fraction(row, rows.get(row, FILLED));
     boolean found = false;
-    int first = firstOfGroup(row);
-    for (int leg = first, end = endOfGroup(first); leg < end && most > own + ROUNDING; leg++) {
-      found |= sharesAt(leg, reach(leg)) > sharesAt(leg, own);
+    int first = rows.firstOfGroup(row);
+    for (int leg = first, end = rows.endOfGroup(first); leg < end && most > own + ROUNDING; leg++) {
+      found |= rows.sharesAt(leg, reach(leg)) > rows.sharesAt(leg, own);
     }
     return found;
   }
 
   private double mostReach(int first) {
     double most = 0;
-    for (int row = first, end = endOfGroup(first); row < end; row++) {
+    for (int row = first, end = rows.endOfGroup(first); row < end; row++) {
       most = Math.max(most, reach(row));
     }
     return most;
@@ -397,24 +375,8 @@ public final class LinkedGroups {
 
   private double leastReach(int first) {
     double least = 1;
-    for (int row = first, end = endOfGroup(first); row < end; row++) {
+    for (int row = first, end = rows.endOfGroup(first); row < end; row++) {
       least = Math.min(least, reach(row));
-    }
-    return least;
-  }
-
-  private double mostFilled(int first) {
-    double most = 0;
-    for (int row = first, end = endOfGroup(first); row < end; row++) {
-      most = Math.max(most, fraction(row, rows.get(row, FILLED)));
-    }
-    return most;
-  }
-
-  private double leastFilled(int first) {
-    double least = Double.MAX_VALUE;
-    for (int row = first, end = endOfGroup(first); row < end; row++) {
-      least = Math.min(least, fraction(row, rows.get(row, FILLED)));
     }
     return least;
   }
@@ -424,42 +386,8 @@ public final class LinkedGroups {
    * up then filled too.
    */
   private double reach(int row) {
-    double whole = fields.followsRules(2) ? Math.max(1, fraction(row, rows.get(row, FILLED))) : 1;
-    return Math.min(whole, fraction(row, rows.get(row, FILLED) + rows.get(row, LEAVES)));
-  }
-
-  private double fraction(int row, long shares) {
-    return (double) shares / (double) quantity(row);
-  }
-
-  private long sharesAt(int row, double fraction) {
-    return Math.round(fraction * (double) quantity(row));
-  }
-
-  private long quantity(int row) {
-    return Math.abs(rows.get(row, SHARES));
-  }
-
-  private Side side(int row) {
-    return rows.get(row, SHARES) > 0 ? Side.BUY : Side.SELL;
-  }
-
-  /** A group's legs have consecutive IDs, and leave the table together. */
-  private int firstOfGroup(int row) {
-    return row - (int) (rows.get(row, SortedRows.ID) - rows.get(row, GROUP));
-  }
-
-  private int endOfGroup(int first) {
-    int end = first + 1;
-    while (end < rows.size() && rows.get(end, GROUP) == rows.get(first, GROUP)) {
-      end++;
-    }
-    return end;
-  }
-
-  private void remove(int first) {
-    for (int left = endOfGroup(first) - first; left > 0; left--) {
-      rows.remove(first);
-    }
+    double whole =
+        fields.followsRules(2) ? Math.max(1, rows.fraction(row, rows.get(row, FILLED))) : 1;
+    return Math.min(whole, rows.fraction(row, rows.get(row, FILLED) + rows.get(row, LEAVES)));
   }
 }

@@ -131,6 +131,8 @@ public final class OrderDesk implements Ticket, Receipt {
       ledger.orders.add(intent, leg.symbol, tag, runner.timeNs());
       if (legCount > 1) {
         ledger.groups.add(intent, firstId, leg.symbol, runner.timeNs());
+      } else {
+        ledger.groups.addSingle(intent, leg.symbol);
       }
     }
     discardTicket();

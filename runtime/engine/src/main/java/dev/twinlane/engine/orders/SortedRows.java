@@ -6,7 +6,7 @@ import dev.twinlane.engine.Region;
  * A bounded list of rows, sorted by the ID in their first field. IDs arrive in order and mostly
  * leave in order, so it is a ring that closes a gap by moving the shorter side.
  */
-final class SortedRows {
+class SortedRows {
   static final int ID = 0;
 
   private static final int HEAD = 0;
