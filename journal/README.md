@@ -136,6 +136,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [AR13: a site that left its log to the other never got the causes that were found later](ar13-causes-that-come-late.md)
 - [AR14: `orders --recent` and `cancelled` missed late outcomes](ar14-recent-outcomes.md)
 - [AR15: an operator's cancels were exported with the cause `timer`](ar15-cancels-blamed-on-a-timer.md)
+- [AR16: a site that starts while the witness is down does not know its size (open)](ar16-a-witness-not-yet-heard.md)
 - [COPY: a change that copied a large state let intents expire](copy-stopped-both-twins.md)
 - [D8: a witness that was vouched for while behind elected a site that lacked commits](d8-vouch-while-behind.md)
 - [DB1: one halt hid another](db1-one-halt-hid-another.md)
@@ -176,7 +177,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [LD1: after the close, books that lacked their last reports passed for whole](ld1-close-without-reports.md)
 - [LD2: `replay` failed when a running node moved a segment](ld2-replay-of-a-live-log.md)
 - [LD3, NX3: a cluster that lost all its disks sent its order IDs again](ld3-empty-disks-reuse-ids.md)
-- [LD4: a strategy with a hidden counter does not load after the upgrade (open)](ld4-hidden-state-at-the-upgrade.md)
+- [LD4: a strategy with a hidden counter did not load after a restart](ld4-hidden-state-at-the-upgrade.md)
 - [NA1: an export passed for whole while its lane was late](na1-export-behind-the-exchange.md)
 - [NA2: six more market files gave false fills](na2-more-market-layouts.md)
 - [NA3: `strategies` gave a profit at a frozen price, unmarked](na3-frozen-profit.md)
@@ -195,7 +196,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NC33: a warning of the JVM kept a node from starting](nc33-a-jvms-warning.md)
 - [NC34: after a standstill in a split, the choice passed to the other site](nc34-choice-after-a-standstill.md)
 - [NC35: intents expired when a split's chosen site stuttered](nc35-a-stutter-in-a-split.md)
-- [NC36: a worker stopped on a full disk (open)](nc36-a-mark-on-a-full-disk.md)
+- [NC36: a worker stopped on a full disk](nc36-a-mark-on-a-full-disk.md)
 - [NC50: with late reports, a new emitter was shown as not trading](nc50-waiting-while-reports-are-late.md)
 - [NC51: after a split had healed, one sick part stopped all trading](nc51-a-healed-split-shut-out-the-sound-site.md)
 - [NK1, NK2: after an outage, reports overtook the backlog of ticks](nk1-reports-overtook-ticks.md)
@@ -260,7 +261,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NY2: `rebuild` suspended a strategy while a log node was down](ny2-rebuild-beside-a-dead-log-node.md)
 - [NY10 to NY12: what the first fixes of NK40 and NK41 missed](ny10-ny12-first-forms-of-nk40-and-nk41.md)
 - [NZ3: an ordinary power faulted a strategy](nz3-a-rounded-power.md)
-- [NZ4: a move to an empty worker was refused (open)](nz4-an-old-measure-of-the-heap.md)
+- [NZ4: a move to an empty worker was refused](nz4-an-old-measure-of-the-heap.md)
 - [OP1, PR4: a lagging replica's books passed for the present](op1-pr4-old-books.md)
 - [OP2, K7: `unhedged` missed a naked leg, and listed flat books](op2-k7-unhedged.md)
 - [OP3: "yes" to `apply` did more than it had shown](op3-apply-did-more-than-shown.md)
@@ -298,6 +299,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [SE8: one halt stood under two IDs](se8-one-halt-with-two-ids.md)
 - [SE9: a candidate that always gave way](se9-a-candidate-that-always-gave-way.md)
 - [SE10: the log of a suspended strategy was left to one site](se10-log-left-to-one-site.md)
+- [SE11: a site that started again deleted the only copy of some history](se11-log-discarded-on-starting-again.md)
 - [Seeds 200001 to 240047](seeds-from-200001.md)
 - [Seeds 700001 to 722339](seeds-from-700001.md)
 - [A slow log disk, and a witness that lost touch](slow-disk-and-lost-touch.md)
@@ -323,6 +325,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [ST11: an emptied archive went unnoticed](st11-lost-jar.md)
 - [ST12: a flipped bit in a data set suspended its readers](st12-flipped-data-set.md)
 - [ST13: a data set that did not fit blocked all later ones](st13-data-set-blocks-others.md)
+- [Commands took a suspended strategy for a running one](suspended-but-said-to-run.md)
 - [T2: a desk showed strategies as waiting while they traded](t2-waiting-while-trading.md)
 - [T3, NX4: the status believed a log node that was cut off](t3-a-cut-off-log-nodes-view.md)
 - [TS1: scripts held only on their own seeds](ts1-scripts-on-other-seeds.md)

@@ -6,6 +6,6 @@ Found by the tester of the core. While the exchange's reports were 700 ms late o
 
 **Fix.** A renewal names each strategy that its worker emits for on that answer alone, with the epoch. The status takes either word.
 
-**Test.** `LateReportsViewTest`, which failed on all three seeds before.
+**Test.** `LateReportsViewTest`, which failed on all three seeds before. The tester's script now passes.
 
 **Cost.** A renewal is 4 bytes longer, and 16 more for each such strategy. That is part of wire version 3.

@@ -6,6 +6,6 @@ Found by the tester of the clients. A worker was paused just after a desk's surv
 
 **Fix.** A worker that takes over 300 ms has its twin asked too, and the desk waits only for workers that could still add something. Each answer ages until the gathering ends, and `ageMs` until the desk replies.
 
-**Test.** `SilentWorkerTest`, on real processes.
+**Test.** `SilentWorkerTest`, on real processes. The tester's script now passes.
 
 **Cost.** A slow worker's twin is asked more often.

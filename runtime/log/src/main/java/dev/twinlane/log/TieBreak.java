@@ -158,7 +158,7 @@ final class TieBreak {
         || !able(current.other())
         || fitness(current.other()) <= fitness(current)) {
       matchedNs = nowNs;
-    } else if (nowNs - matchedNs >= UNFIT_TIMEOUTS * timeoutNs) {
+    } else if (fitness(current) == 0 || nowNs - matchedNs >= UNFIT_TIMEOUTS * timeoutNs) {
       backOffNs = 0; // It must not shut out the only site that can trade.
     }
     if (reason == Reason.NONE || nowNs - settledNs < patienceNs(reason, current)) {
