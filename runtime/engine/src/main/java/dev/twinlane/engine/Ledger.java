@@ -150,15 +150,22 @@ public final class Ledger {
     }
     Map<Integer, Deployment.Carried> byId =
         typed.stream().collect(Collectors.toMap(Deployment.Carried::symbol, held -> held));
+    long[] added = new long[subscription.symbolCount()];
     for (int symbol = 0; symbol < subscription.symbolCount(); symbol++) {
       int id = subscription.symbolId(symbol);
       Deployment.Carried held = byId.getOrDefault(id, new Deployment.Carried(id, 0, 0));
       if (!open) {
         positions.foldFills(symbol, prices.last(symbol));
       }
+      long before = positions.held(symbol);
       positions.setStartOfDay(symbol, held.quantity(), held.price());
+      added[symbol] = positions.held(symbol) - before;
     }
-    groups.forgetEnded();
+    if (open && fields.followsRules(2)) {
+      groups.onCorrection(added);
+    } else {
+      groups.forgetEnded();
+    }
   }
 
   /** Books start-of-day positions as trades, which is how version 0 of the rules changes them. */

@@ -13,13 +13,14 @@ record FlatBooks(LinkedLegs rows, Positions positions, int symbols) {
   /**
    * Clears the ended groups whose symbols are held in their ratio. If the strategy holds another
    * symbol too, a naked leg may only seem to be covered by shares that hedge that one. Then a group
-   * must also be no more uneven than rounding leaves one.
+   * must also be no more uneven than rounding leaves one, unless an operator has {@code stated}
+   * what is held.
    */
-  void clear() {
+  void clear(boolean stated) {
     int heldSymbols = -1;
     for (int first = 0; first < rows.size(); ) {
       boolean flat = rows.hasEnded(first) && isHeldInRatio(first);
-      if (flat && !isWithinRounding(first)) {
+      if (flat && !stated && !isWithinRounding(first)) {
         heldSymbols = heldSymbols < 0 ? countHeldSymbols() : heldSymbols;
         flat = heldSymbols == countHeldLegs(first);
       }

@@ -16,6 +16,8 @@ import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.wire.Order;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import org.agrona.collections.LongArrayList;
 
@@ -117,7 +119,7 @@ public final class LinkedGroups {
     }
     shareOvershoot();
     if (fields.followsRules(2)) {
-      flatBooks.clear();
+      flatBooks.clear(false);
     }
   }
 
@@ -248,9 +250,31 @@ public final class LinkedGroups {
       boolean unused = leaves == 0 && removeIfEven(rows.find(group));
       shareOvershoot();
       if (ended) {
-        flatBooks.clear();
+        flatBooks.clear(false);
       }
     }
+  }
+
+  /**
+   * Notes the shares that an operator has added to each symbol while today's fills stay. They even
+   * groups out as fills do, unless another leg's position has changed too and may be their hedge.
+   */
+  public void onCorrection(long[] added) {
+    Map<Integer, Boolean> alone = new TreeMap<>();
+    for (int row = 0; row < rows.size(); row++) {
+      int symbol = (int) rows.get(row, SYMBOL);
+      for (int leg = rows.firstOfGroup(row), end = rows.endOfGroup(leg); leg < end; leg++) {
+        int other = (int) rows.get(leg, SYMBOL);
+        alone.merge(symbol, other == symbol || added[other] == 0, Boolean::logicalAnd);
+      }
+    }
+    alone.forEach(
+        (symbol, counts) -> {
+          long shares = counts ? added[symbol] : 0;
+          long unused = offer(symbol, shares > 0 ? Side.BUY : Side.SELL, Math.abs(shares), 0);
+          shareOvershoot();
+        });
+    flatBooks.clear(true);
   }
 
   /** Drops the groups that have nothing open, since an operator has said what is held. */
