@@ -100,22 +100,24 @@ public final class Harness implements AutoCloseable {
   }
 
   /**
-   * Moves time on and fires the timers that come due, each at the next multiple of 5 ms. The
-   * exchange cancels what is left of market and immediate-or-cancel orders, and of those sent since
-   * the close.
+   * Moves time on and fires the timers that come due, each at the next multiple of 5 ms. Whenever
+   * time moves, the exchange cancels what is left of market and immediate-or-cancel orders, and of
+   * those sent since the close.
    */
   public Harness advance(Duration duration) {
     if (duration.isNegative()) {
       throw new IllegalArgumentException("time cannot go back");
     }
     long endNs = Math.addExact(nowNs, duration.toNanos());
-    exchange.cancelAll(resting -> resting.order.immediate || !open);
-    settle();
-    while (nowNs < endNs) {
-      nowNs = Math.min(endNs, lane.nextTimerNs(endNs));
-      lane.advanceTo(nowNs);
+    do {
+      exchange.cancelAll(resting -> resting.order.immediate || !open);
       settle();
-    }
+      if (nowNs < endNs) {
+        nowNs = Math.min(endNs, lane.nextTimerNs(endNs));
+        lane.advanceTo(nowNs);
+        settle();
+      }
+    } while (nowNs < endNs);
     return this;
   }
 

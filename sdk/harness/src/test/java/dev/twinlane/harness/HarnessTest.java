@@ -8,6 +8,7 @@ import dev.twinlane.api.Context;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.LongArray;
 import dev.twinlane.api.OrderEvent;
+import dev.twinlane.api.Prices;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.Strategy;
@@ -112,6 +113,33 @@ class HarnessTest {
     }
     assertThatThrownBy(() -> Harness.of(ByName.class).symbols("A").start())
         .hasMessageContaining("no symbol named B");
+  }
+
+  /** Sends an immediate order every 100 ms. */
+  public static final class Prober implements Strategy {
+    @Override
+    public void onOpen(Context context) {
+      context.setTimer(0, context.timeNs() + 100_000_000);
+    }
+
+    @Override
+    public void onTimer(Context context, int timer) {
+      context.order(Side.BUY, 0, 100, Prices.of(10)).immediateOrCancel().send();
+      onOpen(context);
+    }
+  }
+
+  @Test
+  void theImmediateOrdersOfTimersEndWithinOneAdvance() {
+    try (Harness probed = Harness.of(Prober.class).symbols("A").maxPosition(100).start()) {
+      probed.ask("A", 10.1, 1).advance(Duration.ofMillis(1050));
+      assertThat(probed.takeOrders()).hasSize(10);
+      assertThat(probed.openOrderCount()).isZero();
+
+      // Time has not moved since this one was sent.
+      probed.fill(probed.advance(Duration.ofMillis(50)).expectOrder("BUY 100 A at 10 IOC"));
+      assertThat(probed.position("A")).isEqualTo(100);
+    }
   }
 
   /** Reads its parameters late, one of them under a name that it puts together. */
