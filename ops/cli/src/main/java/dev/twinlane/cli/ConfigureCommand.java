@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -100,10 +101,11 @@ final class ConfigureCommand implements Callable<Integer> {
     return first + (endpoints.size() == 1 ? "" : "-" + (first.port() + endpoints.size() - 1));
   }
 
-  private static JsonNode readMarket(Path file, boolean closes, Settings settings) {
+  private static JsonNode readMarket(
+      Path file, boolean closes, Settings settings, @Nullable JsonNode earlier) {
     return ServiceLoader.load(ClusterToml.Markets.class)
         .findFirst()
         .orElseThrow(() -> new BadInputException("nothing on this class path reads a market"))
-        .load(file.normalize(), closes, settings);
+        .load(file.normalize(), closes, settings, earlier);
   }
 }

@@ -89,7 +89,7 @@ final class TestDesk implements AutoCloseable {
         .apply(
             Files.writeString(file, toml),
             List.of(renewed),
-            (market, closes, settings) -> {
+            (market, closes, settings, earlier) -> {
               throw new AssertionError("there is no market");
             });
   }

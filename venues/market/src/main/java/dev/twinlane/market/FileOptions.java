@@ -4,6 +4,7 @@ import dev.twinlane.io.BadInputException;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Settles what a market data file leaves open. An empty text or a scale of 0 means that the file
@@ -16,6 +17,9 @@ import java.util.Map;
  * @param priceScale multiplies a CSV file's prices, which are then rounded to four decimals
  * @param sizeScale multiplies sizes, which are then rounded up to whole numbers
  * @param symbols the only ones to keep, or none for all
+ * @param literal whether a CSV file is read as release 0.2.0 read it: each price is a trade, each
+ *     zero is news, and a symbol has no suffix. A cluster that was made with that reading must keep
+ *     it, since its journal and log know ticks and symbols only by number
  */
 public record FileOptions(
     Map<String, String> columns,
@@ -24,7 +28,8 @@ public record FileOptions(
     String decimalMark,
     double priceScale,
     double sizeScale,
-    List<String> symbols) {
+    List<String> symbols,
+    boolean literal) {
   public static final List<String> TIME_FORMATS =
       List.of("s", "ms", "us", "ns", "excel", "hms", "ymdhms", "dmy", "mdy");
   public static final FileOptions NONE = new FileOptions(Map.of(), "", "", "", 0, 0, List.of());
@@ -43,6 +48,24 @@ public record FileOptions(
     require(
         priceScale >= 0 && sizeScale >= 0 && Double.isFinite(priceScale + sizeScale),
         "a scale must be above 0");
+  }
+
+  public FileOptions(
+      Map<String, String> columns,
+      String timeFormat,
+      String timeZone,
+      String decimalMark,
+      double priceScale,
+      double sizeScale,
+      List<String> symbols) {
+    this(columns, timeFormat, timeZone, decimalMark, priceScale, sizeScale, symbols, false);
+  }
+
+  /** Returns the roles that a CSV file's columns can have. */
+  List<Column> roles() {
+    return Stream.of(Column.values())
+        .filter(column -> !literal || (column != Column.SUFFIX && column != Column.TOTAL))
+        .toList();
   }
 
   /** Spells an option for a message, both as the command and as a scenario take it. */

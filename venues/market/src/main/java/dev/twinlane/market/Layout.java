@@ -47,7 +47,7 @@ final class Layout {
         IntStream.range(0, width)
             .mapToObj(i -> Arrays.stream(places).anyMatch(p -> p == i) ? "" : headings.get(i))
             .toList();
-    for (Column column : Column.values()) {
+    for (Column column : options.roles()) {
       if (!chosen.containsKey(column)) {
         places[column.ordinal()] = found(column, free);
       }
@@ -62,7 +62,7 @@ final class Layout {
   /** Returns how many columns a row would name, if it were the header. */
   static long recognized(List<String> cells, FileOptions options) {
     Map<Column, String> chosen = chosen(options);
-    return Arrays.stream(Column.values())
+    return options.roles().stream()
         .filter(
             column ->
                 !column.candidates(cells).isEmpty()

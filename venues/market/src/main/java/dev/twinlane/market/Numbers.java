@@ -14,13 +14,16 @@ final class Numbers {
   /** Its mark could stand before thousands or before decimals. */
   private static final Pattern DOUBTFUL = Pattern.compile("\\p{Sc}?\\h?[1-9]\\d{0,2}[.,]\\d{3}");
 
+  private static final Pattern PLAIN_ZERO = Pattern.compile("[0.,]*");
   private static final Pattern WITH_POINT = spelling('.', ',');
   private static final Pattern WITH_COMMA = spelling(',', '.');
 
   private final char mark;
+  private final boolean literal;
 
   /** Takes the mark from the options, or else from the first of some rows that shows it. */
   Numbers(FileOptions options, char separator, Layout layout, List<List<String>> rows) {
+    literal = options.literal();
     List<Integer> places =
         Stream.of(
                 Column.BID,
@@ -106,7 +109,7 @@ final class Numbers {
 
   /** Returns whether a cell is empty or spells 0. */
   boolean isNothing(String text) {
-    return text.isEmpty() || guess(text) == 0;
+    return literal ? PLAIN_ZERO.matcher(text).matches() : text.isEmpty() || guess(text) == 0;
   }
 
   /** Returns whether a product is whole, but for the error of binary fractions. */

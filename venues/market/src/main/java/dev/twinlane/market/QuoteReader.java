@@ -28,6 +28,20 @@ final class QuoteReader implements TextFile.Table {
   /** A trade's side is the buyer's or the seller's, so these mark a level of a book. */
   private static final Set<String> BOOK_SIDES = Set.of("a", "ask", "asks", "offer", "bid", "bids");
 
+  /** The kinds of row that quote one side. */
+  private static final Map<String, TickKind> SIDES =
+      Map.of(
+          "bid",
+          TickKind.BID,
+          "best_bid",
+          TickKind.BID,
+          "ask",
+          TickKind.ASK,
+          "best_ask",
+          TickKind.ASK,
+          "offer",
+          TickKind.ASK);
+
   /** What a row's {@code price} is, by the word in its {@code kind} column. */
   private enum Meaning {
     BID,
@@ -44,6 +58,7 @@ final class QuoteReader implements TextFile.Table {
   private final Trades trades;
   private final int[] contractTerms;
   private final boolean oneSideARow;
+  private final boolean literal;
   private final TickSink sink;
   private final Consumer<String> notes;
   private final Map<String, Top> tops = new HashMap<>();
@@ -72,10 +87,11 @@ final class QuoteReader implements TextFile.Table {
     prices = new PriceScale(options.priceScale());
     List<List<String>> priced =
         firstRows.stream().filter(row -> isPriced(row, Column.PRICE)).toList();
-    apart = priced.stream().noneMatch(this::isQuoted);
+    literal = options.literal();
+    apart = !literal && priced.stream().noneMatch(this::isQuoted);
     boolean shownApart = apart && !priced.isEmpty() && firstRows.stream().anyMatch(this::isQuoted);
-    trades = new Trades(layout, numbers, firstRows, shownApart, notes);
-    contractTerms = layout.contractTerms();
+    trades = new Trades(layout, numbers, firstRows, shownApart, literal, notes);
+    contractTerms = literal ? new int[0] : layout.contractTerms();
     oneSideARow = hasOneSideARow(firstRows);
     if (oneSideARow) {
       notes.accept("The rows give one side each, so zeros for the other side are no news.");
@@ -158,6 +174,9 @@ final class QuoteReader implements TextFile.Table {
         checkUnsized(row, Column.PRICE, Column.SIZE);
       }
       trades.pass(row, top.last);
+      if (!quoted && !literal) {
+        readWithdrawal(row);
+      }
     }
     readQuotes(row);
   }
@@ -298,6 +317,16 @@ final class QuoteReader implements TextFile.Table {
     }
   }
 
+  /** A bid or ask of size 0 needs no price to empty its side. */
+  private void readWithdrawal(Row row) {
+    if (isFilled(row, Column.KIND) && isFilled(row, Column.SIZE)) {
+      TickKind side = SIDES.get(word(row, layout.of(Column.KIND)));
+      if (side != null && size(row, Column.SIZE) == 0) {
+        top.book.set(timeNs, side, 0, 0);
+      }
+    }
+  }
+
   private Meaning meaning(Row row) {
     int cell = layout.of(Column.KIND);
     String kind = word(row, cell);
@@ -308,9 +337,10 @@ final class QuoteReader implements TextFile.Table {
       }
       return Meaning.NOTHING;
     }
+    if (SIDES.containsKey(kind)) {
+      return SIDES.get(kind) == TickKind.BID ? Meaning.BID : Meaning.ASK;
+    }
     return switch (kind) {
-      case "bid", "best_bid" -> Meaning.BID;
-      case "ask", "best_ask", "offer" -> Meaning.ASK;
       case "t", "trade", "last", "buy", "sell" -> Meaning.TRADE;
       case "q", "quote" -> Meaning.NOTHING;
       default ->

@@ -48,14 +48,16 @@ final class Trades {
       Numbers numbers,
       List<List<String>> firstRows,
       boolean apart,
+      boolean literal,
       Consumer<String> notes) {
     this.layout = layout;
     this.numbers = numbers;
     this.notes = notes;
-    boolean snapshots = layout.hasQuotes() && !layout.has(Column.KIND);
+    boolean snapshots = !literal && layout.hasQuotes() && !layout.has(Column.KIND);
     boolean last = Column.plain(layout.heading(Column.PRICE)).startsWith("last");
     inDoubt =
-        layout.has(Column.PRICE)
+        !literal
+            && layout.has(Column.PRICE)
             && !layout.isGiven(Column.SIZE)
             && !layout.has(Column.TOTAL)
             && VOLUME.contains(Column.plain(layout.heading(Column.SIZE)));

@@ -12,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files that parse cleanly, but whose cells mean something other than they seem to. */
@@ -304,6 +305,37 @@ class VendorLayoutsTest {
     String rows = "time,symbol,right,price,size\n9:30,Z,P,4,1\n9:30,Z,C,2,1";
 
     assertThatThrownBy(() -> ticks(rows)).hasMessageContaining("two instruments");
+  }
+
+  @Test
+  void aSideOfSizeZeroIsEmptyThoughItsRowHasNoPrice() throws IOException {
+    String rows =
+        "time,type,price,size\n9:30,bid,2,1\n9:30,offer,3,1\n9:30,bid,%1$s,0\n9:30,offer,%1$s,0";
+
+    assertThat(ticks(rows.formatted(""))).hasSize(4).isEqualTo(ticks(rows.formatted("0")));
+    assertThat(ticks("time,type,price,size\n9:30,bid,2,1\n9:30,bid,,\n9:30,trade,,0\n9:30,x,,0"))
+        .hasSize(1);
+  }
+
+  /** The counts are those of release 0.2.0, with which journals were written. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          5 | time,bid,ask,last,size/9:30,2,3,9,1/9:30,2,3,9,1/9:30,2,3,9,1
+          4 | time,bid,ask,last,volume/9:30,2,3,9,100/9:30,2,3,9,101
+          2 | time,price,size,cum_volume/9:30,3,5,900/9:30,3,5,900
+          1 | time,sym_root,sym_suffix,bid,ask/9:30,Z,A,2,/9:30,Z,B,2,
+          2 | time,symbol,right,price,size/9:30,Z,P,4,1/9:30,Z,C,2,1
+          5 | time,bid,ask,price,size/9:30,2,3,,/9:30,0,0,9,1
+          1 | time,type,price,size/9:30,bid,2,1/9:30,bid,,0
+          5 | time,bid,ask/9:30,2,$0/9:30,$0,3/9:30,2,$0
+          """)
+  void theLiteralReadingNeverChanges(int count, String rows) throws IOException {
+    FileOptions literal = new FileOptions(Map.of(), "", "", "", 0, 0, List.of(), true);
+
+    assertThat(read(rows.replace('/', '\n'), literal).tickCount()).isEqualTo(count);
   }
 
   private List<String> trades(String rows) throws IOException {

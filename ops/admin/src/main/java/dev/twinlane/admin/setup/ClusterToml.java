@@ -35,7 +35,8 @@ public final class ClusterToml {
 
   /** Makes the settings of a cluster's own venue from the file that {@code market} names. */
   public interface Markets {
-    JsonNode load(Path file, boolean closes, Settings settings);
+    /** {@code earlier} is what the venue has had so far, or null if it is new. */
+    JsonNode load(Path file, boolean closes, Settings settings, @Nullable JsonNode earlier);
   }
 
   final Section top;
@@ -47,7 +48,7 @@ public final class ClusterToml {
   private final ClusterConfig config;
 
   /** Reads the file, or throws {@link BadInputException} with the line and the cause. */
-  public ClusterToml(Path file, int clusterId, Markets markets) {
+  public ClusterToml(Path file, int clusterId, Markets markets, @Nullable JsonNode earlierVenue) {
     top = Section.read(file, "cluster");
     top.allow(
         "data",
@@ -91,7 +92,8 @@ public final class ClusterToml {
       desks.put(Names.desk(site), desk(site, data));
     }
     config =
-        new ClusterConfig(ClusterConfig.VERSION, topology, nodes, endpoints, exchange(markets))
+        new ClusterConfig(
+                ClusterConfig.VERSION, topology, nodes, endpoints, exchange(markets, earlierVenue))
             .withDesks(desks);
   }
 
@@ -229,7 +231,7 @@ public final class ClusterToml {
     return basePort + 2 + row * topology.lanes() + Names.laneOf(endpoint);
   }
 
-  private @Nullable JsonNode exchange(Markets markets) {
+  private @Nullable JsonNode exchange(Markets markets, @Nullable JsonNode earlier) {
     Section table = top.table("exchange");
     // It gives a trial an end after which its record can be judged. It is off so that a cluster
     // trades on. Turn it on for `lab audit`, as in journal/power-loss.md. No gain was measured.
@@ -239,7 +241,7 @@ public final class ClusterToml {
       return null;
     }
     Path scenario = table.path("market");
-    return table.at("market", () -> markets.load(scenario, closes, topology.settings()));
+    return table.at("market", () -> markets.load(scenario, closes, topology.settings(), earlier));
   }
 
   private static String host(Section table, String key, String host) {

@@ -63,7 +63,8 @@ public final class Setup {
             ? ClusterFiles.read(directory)
             : null;
     int clusterId = before == null ? ClusterFiles.newClusterId() : before.topology().clusterId();
-    ClusterToml toml = new ClusterToml(file, clusterId, markets);
+    ClusterToml toml =
+        new ClusterToml(file, clusterId, markets, before == null ? null : before.exchange());
     renewed.stream().filter(name -> !Names.mayOperate(name)).forEach(toml.config()::node);
     if (before == null) {
       if (Files.exists(directory.resolve(NODES))) {

@@ -47,7 +47,7 @@ class SetupTest {
       listen = "0.0.0.0"
       """;
   private static final ClusterToml.Markets MARKETS =
-      (file, closes, settings) ->
+      (file, closes, settings, earlier) ->
           Json.tree(
               ExchangeConfig.of(
                   1,
@@ -255,7 +255,7 @@ class SetupTest {
   }
 
   private ClusterConfig read(String text) throws IOException {
-    return new ClusterToml(save(text), 1, MARKETS).config();
+    return new ClusterToml(save(text), 1, MARKETS, null).config();
   }
 
   private Setup.Result apply(String text, String... renewed) throws IOException {

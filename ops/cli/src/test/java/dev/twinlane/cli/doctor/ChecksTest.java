@@ -125,6 +125,8 @@ class ChecksTest {
         """
             .formatted(directory);
     Path file = Files.writeString(directory.resolve("cluster.toml"), toml);
-    return new Setup(directory).apply(file, List.of(), (market, closes, settings) -> null).config();
+    return new Setup(directory)
+        .apply(file, List.of(), (market, closes, settings, earlier) -> null)
+        .config();
   }
 }

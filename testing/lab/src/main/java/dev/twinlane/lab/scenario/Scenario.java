@@ -159,7 +159,7 @@ public record Scenario(
 
   /** Reads and checks a file and all that it names, or throws {@link BadInputException}. */
   public static Scenario load(Path file) {
-    return ScenarioReader.read(file);
+    return ScenarioReader.read(file, false);
   }
 
   /** Like {@link #load}, for text that stands in for the content of {@code file}. */

@@ -6,11 +6,17 @@ import dev.twinlane.exchange.hosted.SimulatedExchange;
 import dev.twinlane.wire.Settings;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Lets a {@code cluster.toml} name a scenario, whose market the simulated exchange then plays. */
 public final class ScenarioMarkets implements ClusterToml.Markets {
   @Override
-  public JsonNode load(Path file, boolean closes, Settings settings) {
-    return SimulatedExchange.settings(Scenario.load(file).exchange(closes, settings, List.of()));
+  public JsonNode load(Path file, boolean closes, Settings settings, @Nullable JsonNode earlier) {
+    // A cluster reads its market's file as it always has.
+    boolean literal =
+        earlier != null
+            && new SimulatedExchange.Provider().read(earlier).config().market().options().literal();
+    return SimulatedExchange.settings(
+        ScenarioReader.read(file, literal).exchange(closes, settings, List.of()));
   }
 }

@@ -35,15 +35,16 @@ final class ScenarioReader {
 
   private ScenarioReader() {}
 
-  static Scenario read(Path file) {
-    return read(Section.read(file, "scenario"), file);
+  /** For {@code literal}, see {@link FileOptions}. */
+  static Scenario read(Path file, boolean literal) {
+    return read(Section.read(file, "scenario"), file, literal);
   }
 
   static Scenario parse(String text, Path file) {
-    return read(Section.parse(text, file, "scenario"), file);
+    return read(Section.parse(text, file, "scenario"), file, false);
   }
 
-  private static Scenario read(Section top, Path file) {
+  private static Scenario read(Section top, Path file, boolean literal) {
     top.allow(
         "name,seed,duration,days,night,measure,cluster,links,market,exchange,strategies,faults"
             .split(","));
@@ -56,7 +57,7 @@ final class ScenarioReader {
     Scenario.Cluster cluster = cluster(top.table("cluster"), links);
 
     Section market = top.table("market");
-    MarketConfig unlisted = market.has("file") ? recorded(market) : generated(market);
+    MarketConfig unlisted = market.has("file") ? recorded(market, literal) : generated(market);
     List<Instrument> listings =
         market.tables("listings").stream().map(ScenarioReader::listing).toList();
     MarketConfig config = market.at("listings", () -> unlisted.withListings(listings));
@@ -166,7 +167,7 @@ final class ScenarioReader {
         links.flag("spin", Scenario.CORES_TO_SPARE));
   }
 
-  private static MarketConfig recorded(Section market) {
+  private static MarketConfig recorded(Section market, boolean literal) {
     market.allow(
         "file,speed,orders_per_second,columns,time_format,time_zone,decimal_mark,price_scale,size_scale,only,listings"
             .split(","));
@@ -186,7 +187,9 @@ final class ScenarioReader {
         market.number("speed", 0.001, 1e9, 1),
         market.at(
             "columns",
-            () -> new FileOptions(columns, timeFormat, zone, mark, priceScale, sizeScale, only)));
+            () ->
+                new FileOptions(
+                    columns, timeFormat, zone, mark, priceScale, sizeScale, only, literal)));
   }
 
   private static MarketConfig generated(Section market) {

@@ -41,15 +41,17 @@ public record SimulatedExchange(ExchangeConfig config, @Nullable PinnedFile pinn
     @Override
     public SimulatedExchange read(JsonNode settings) {
       JsonNode stored = settings.deepCopy();
-      // The first release wrote neither of these.
+      JsonNode pinned = stored instanceof ObjectNode all ? all.remove(PINNED) : null;
+      // Earlier releases wrote none of these, and pinned no file.
       if (stored.path("market") instanceof ObjectNode market) {
         market.putIfAbsent("listings", market.arrayNode());
         if (market.path("options") instanceof ObjectNode options) {
           options.putIfAbsent("timeZone", options.textNode(""));
+          options.putIfAbsent(
+              "literal", options.booleanNode(pinned == null && market.hasNonNull("file")));
         }
       }
       String place = ClusterFiles.CONFIG_FILE + ", exchange";
-      JsonNode pinned = stored instanceof ObjectNode all ? all.remove(PINNED) : null;
       return new SimulatedExchange(
           Json.read(stored, place, ExchangeConfig.class),
           pinned == null ? null : Json.read(pinned, place, PinnedFile.class));
