@@ -11,7 +11,7 @@
 | Seed | Cause | State |
 |---|---|---|
 | 710816 | [SE9](se9-a-candidate-that-always-gave-way.md) | Fixed |
-| 712569 | [SE10](se10-log-left-to-one-site.md) | Open, with a marked test |
+| 712569 | [SE10](se10-log-left-to-one-site.md) | Fixed |
 | 719263 | [SE11](se11-log-discarded-on-starting-again.md) | Fixed |
 
 ## Slow parts

@@ -49,7 +49,8 @@ public sealed interface Entry {
               EndHalts.class,
               Maintenance.class,
               LoneStateCopied.class,
-              Unanswered.class));
+              Unanswered.class,
+              Recheck.class));
 
   /** Moves log time on and fires timers. It also records where both inputs continue. */
   record Clock(long timeNs, long nextFeedSequence, long nextReportSequence) implements Entry {}
@@ -318,6 +319,14 @@ public sealed interface Entry {
 
   /** An operator suspends a strategy until both replicas are rebuilt and agree. */
   record Rebuild(int strategy) implements Entry {}
+
+  /**
+   * Replicas that differed when rebuilt are rebuilt again, since a site cannot keep their log. The
+   * strategy stays suspended even if they agree.
+   *
+   * @param rebuild the position of the rebuild that failed. After a later one this has no effect
+   */
+  record Recheck(int strategy, long rebuild) implements Entry {}
 
   /** An operator has a worker start its snapshots now. Worker 0 means all at the site. */
   record TakeSnapshots(Site site, int worker, String operator) implements Entry {

@@ -8,31 +8,64 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.wire.Entry;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A strategy whose replicas differ waits for a rebuild, and one log node loses its disks. */
 class LogLeftToOneSiteTest {
+  /** Nearly all that a small disk takes before it is low. */
+  private static final long KEPT_BYTES = SmallDisks.DISK_BYTES * 13 / 16;
+
   @Test
   void otherSitesLogRebuildsIt() {
     rebuildAfterNorthsLoss(false);
   }
 
   @Test
-  @ExpectedToFail("SE10: a site with no room leaves the log of a suspended strategy to the other")
   void otherSitesLogRebuildsItThoughItsArchiveIsFull() {
     rebuildAfterNorthsLoss(true);
   }
 
-  private static void rebuildAfterNorthsLoss(boolean fullArchive) {
+  @Test
+  void logStaysWhileATwinIsAwayAndTheDataDiskHasRoom() {
+    Script script = waitingForAnOperator(true, 25);
+    script.powerOff(5000, SOUTH_WORKER);
+    script.runUntil(() -> script.node(SOUTH_LOG).data().usedBytes() > KEPT_BYTES);
+
+    rebuildAfterNorthsLoss(script);
+  }
+
+  @Test
+  void recheckThatFailsIsNotRepeatedAndFillsNoDisk() {
+    Script script = waitingForAnOperator(true, 45);
+    script.runUntil(() -> script.count("entry Recheck") > 0);
+    spoilSouth(script);
+    long rechecks = script.count("entry Recheck");
+
+    onlyTheOthersTrade(script);
+    assertThat(script.count("entry Recheck")).isEqualTo(rechecks);
+    assertThat(script.node(SOUTH_LOG).alarms()).noneMatch(a -> a.contains("stores nothing more"));
+    script.command(new Entry.Rebuild(0));
+    script.finish();
+  }
+
+  private static Script waitingForAnOperator(boolean fullArchive, int marketSeconds) {
     Setting setting = Setting.northTrades(1);
-    setting.marketNs = 45 * SECOND_NS;
+    setting.marketNs = marketSeconds * SECOND_NS;
     Script script = new Script(setting);
     spoilDuringARebuild(script);
     script.node(SOUTH_LOG).data().setCapacityBytes(SmallDisks.DISK_BYTES);
     if (fullArchive) {
       SmallDisks.fill(script.node(SOUTH_LOG).archive());
     }
-    script.runMs(20_000);
+    return script;
+  }
+
+  private static void rebuildAfterNorthsLoss(boolean fullArchive) {
+    Script script = waitingForAnOperator(fullArchive, 45);
+    onlyTheOthersTrade(script);
+    rebuildAfterNorthsLoss(script);
+  }
+
+  private static void rebuildAfterNorthsLoss(Script script) {
     script.node(SOUTH_LOG).archive().setCapacityBytes(1L << 30);
 
     script.powerOff(100, NORTH_LOG);
@@ -44,11 +77,22 @@ class LogLeftToOneSiteTest {
     script.finish();
   }
 
+  private static void onlyTheOthersTrade(Script script) {
+    long fromNs = script.nowNs();
+    script.runMs(20_000);
+    assertThat(script.tap.sentSince(fromNs)).noneMatch(seen -> seen.order().strategy == 0);
+    assertThat(script.tap.sentSince(script.nowNs() - SECOND_NS)).isNotEmpty();
+  }
+
   /** It goes wrong at the first checkpoint after the rebuild, so it waits for an operator. */
   private static void spoilDuringARebuild(Script script) {
     long compared = script.count("hashes compared");
     script.runUntil(() -> script.count("hashes compared") > compared);
     script.command(new Entry.Rebuild(0));
+    spoilSouth(script);
+  }
+
+  private static void spoilSouth(Script script) {
     script.runMs(100);
     script.stage.checks.replicas().plant(script.firstLane(SOUTH_WORKER).name(), 0, () -> {});
     script.runMs(1000);

@@ -89,10 +89,11 @@ final class LastStarts {
    *
    * <p>Twins that are being compared soon have a newer start, so that of the nearest stays here.
    * Any other may not be renewed for days, and its log is left to the other site if that has room.
+   * But only the log can settle a difference, so that stays for as long as the data disk has room.
    */
   private long of(LaneState state, StrategyRecord hosted, Keeper keeper, long nowNs) {
     Site near = state.gone != here && runs(hosted, here, nowNs) ? here : here.other();
-    boolean sound = runs(hosted, near, nowNs) && hosted.agreement.suspended().isEmpty();
+    boolean sound = runs(hosted, near, nowNs) && hosted.agreement.settled();
     if (!hosted.needsLog() || (hosted.current().retired() && !sound)) {
       return NONE;
     }
@@ -114,7 +115,7 @@ final class LastStarts {
     } else if (sound && runs(hosted, near.other(), nowNs)) {
       nearest = nearStart != NONE ? nearStart : farStart;
     }
-    if (alone) {
+    if (alone && !(hosted.agreement.differs() && log.dataRoomBytes() > 0)) {
       nearStart = peerLog.takesOver(nearStart) ? NONE : nearStart;
       farStart = peerLog.takesOver(farStart) ? NONE : farStart;
     }

@@ -75,6 +75,7 @@ public final class LogLane implements Agent {
   private final Events events = new Events();
   private final Fitness fitness;
   private final LogRetention retention;
+  private final Rechecks rechecks;
   private final Trimmer trimmer;
   private final OpeningPreparation opening;
   private final CommandNotes notes;
@@ -126,6 +127,7 @@ public final class LogLane implements Agent {
     retention =
         new LogRetention(
             environment, topology, site, lane, log, peerLog, seats, artifacts, mirror, inputs);
+    rechecks = new Rechecks(retention, peerLog);
     trimmer = new Trimmer(environment, log, retention);
     opening = new OpeningPreparation(log);
     controls = new WorkerControls(site, log, peerLog, retention, this::onWorkerFrame);
@@ -188,6 +190,7 @@ public final class LogLane implements Agent {
     if (fitness.caughtUp()) {
       sweeper.poll(state, jars, data, nowNs);
       retention.poll(state, events, nowNs);
+      rechecks.poll(state, events, nowNs);
       opening.poll(state, nowNs);
     }
     if (log.lastPosition() != lastPosition) {

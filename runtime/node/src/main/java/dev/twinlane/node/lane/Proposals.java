@@ -32,7 +32,9 @@ final class Proposals {
         entry instanceof Entry.Release
             || entry instanceof Entry.Halt
             || entry instanceof Entry.LoneStateCopied
-            || ((entry instanceof Entry.TrustAlone || entry instanceof Entry.Abandon)
+            || ((entry instanceof Entry.TrustAlone
+                    || entry instanceof Entry.Abandon
+                    || entry instanceof Entry.Recheck)
                 && worker == 0)
             || (entry instanceof Entry.Hashes hashes && hashes.site() == site)
             || (entry instanceof Entry.SnapshotsHeld held && isOwn(held, site, worker))

@@ -68,6 +68,21 @@ class AgreementTest {
   }
 
   @Test
+  void aRecheckResumesNoTradingAndUndoesNoLaterRebuild() {
+    Agreement rebuilt = Agreement.NONE.rebuilding(100, "differed");
+    Agreement failed = publish(publish(rebuilt, Site.NORTH, 110, 1), Site.SOUTH, 110, 2);
+
+    Agreement agreeing = failed.rechecking(200, 100);
+    for (long checkpoint : new long[] {210, 220}) {
+      agreeing = publish(publish(agreeing, Site.NORTH, checkpoint, 3), Site.SOUTH, checkpoint, 3);
+      assertThat(agreeing.agreed()).isEqualTo(checkpoint);
+      assertThat(agreeing.suspended()).contains("agree again");
+    }
+    assertThat(failed.rechecking(200, 50)).isEqualTo(failed);
+    assertThat(rebuilt.rechecking(200, 100)).isEqualTo(rebuilt);
+  }
+
+  @Test
   void theSurvivorOfASiteThatIsGoneAgreesAlone() {
     var published = new Agreement.Published(Site.SOUTH, 10, 7);
 

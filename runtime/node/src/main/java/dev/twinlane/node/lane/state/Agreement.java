@@ -28,6 +28,10 @@ public record Agreement(
   private static final int MAX_WAITING = 8;
   private static final String HOPELESS =
       "its replicas differ even when rebuilt: it is not deterministic";
+  private static final String RECHECKING =
+      HOPELESS + ". They are rebuilt once more, since a site cannot keep their log";
+  private static final String RECHECKED =
+      "it seemed not deterministic. Its replicas agree again, and `rebuild` lets it trade";
   private static final String ABANDONED = "it was retired, and the log to rebuild it is gone";
 
   /** One replica's hash at one checkpoint. */
@@ -44,7 +48,21 @@ public record Agreement(
 
   /** Returns whether a rebuild has failed to make the replicas agree, or none is possible. */
   boolean hopeless() {
-    return suspended.equals(HOPELESS) || isAbandoned();
+    return differedWhenRebuilt() || isAbandoned();
+  }
+
+  public boolean differedWhenRebuilt() {
+    return suspended.equals(HOPELESS);
+  }
+
+  /** Returns whether nothing speaks against the replicas, though trading may await an operator. */
+  public boolean settled() {
+    return suspended.isEmpty() || suspended.equals(RECHECKED);
+  }
+
+  /** Rebuilds again, if the rebuild at {@code failed} is the last, and they still differ. */
+  public Agreement rechecking(long position, long failed) {
+    return differedWhenRebuilt() && rebuild == failed ? rebuilding(position, RECHECKING) : this;
   }
 
   public boolean isAbandoned() {
@@ -100,12 +118,17 @@ public record Agreement(
           checkpoint,
           published.hash(),
           rebuild,
-          checkpoint > rebuild ? "" : suspended,
+          checkpoint > rebuild ? suspensionOnceAgreed() : suspended,
           rest,
           twin == null ? Optional.of(published.site()) : Optional.empty());
     }
     return suspended.isEmpty()
         ? rebuilding(position, "its replicas differed at position " + checkpoint)
         : new Agreement(agreed, agreedHash, rebuild, HOPELESS, rest, alone);
+  }
+
+  /** No operator asked for a recheck, so none expects the strategy to trade after it. */
+  private String suspensionOnceAgreed() {
+    return suspended.equals(RECHECKING) || suspended.equals(RECHECKED) ? RECHECKED : "";
   }
 }

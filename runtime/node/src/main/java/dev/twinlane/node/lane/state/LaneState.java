@@ -347,6 +347,10 @@ public final class LaneState {
       change(
           order.strategy(),
           hosted -> agree(hosted, hosted.agreement.rebuilding(position, "an operator asked")));
+    } else if (entry instanceof Entry.Recheck order) {
+      change(
+          order.strategy(),
+          hosted -> agree(hosted, hosted.agreement.rechecking(position, order.rebuild())));
     } else if (entry instanceof Entry.Hashes hashes) {
       for (Entry.Hash hash : hashes.hashes()) {
         compare(find(hash.strategy()), hashes, hash);

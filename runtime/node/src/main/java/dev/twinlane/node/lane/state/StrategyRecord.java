@@ -266,7 +266,7 @@ public final class StrategyRecord {
   /** Returns whether a rebuild or a snapshot waits for the replicas to agree. */
   public boolean awaitsAgreement() {
     return !agreement.hopeless()
-        && (!agreement.suspended().isEmpty()
+        && (!agreement.settled()
             || held.stream().anyMatch(snapshots -> snapshots.newer() > agreement.agreed()));
   }
 
