@@ -11,6 +11,8 @@ A start that finds the old log still there reads from its batches how much is co
 **Test.** `StartingAgainTest`: the story, a power loss at each of the next 40 disk calls, and an archive that fails. These 42 cases fail without the fix. Seed 719263 failed just before it, and holds with it.
 My first version of the test passed without the fix, since the returning site trimmed its old log before the summary came.
 
+**Rerun.** In one lab run North was killed for 24 s and declared gone. It began again from the summary, its last live segment was then in its archive, and `log verify` found no damage. South's drop was not staged there.
+
 **Cost.** The old log takes room on the data disk until the archive has it. It is not repaired first, as a peer that sends a summary has no copy to give.
 
 **What remains.** A site does not know its last few batches as committed, unless the summary is of their term, and deletes them. They are lost from the history if the other site dropped a segment that ends among them. The audit trail has their orders.
