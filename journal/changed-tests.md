@@ -329,3 +329,28 @@ That test's cut has since given way to [a loss that sets the kill no deadline](t
 It took any stop of under 0.6 s for steady trading. So it would have failed a desk that rightly showed a halt which was lifted at once, or that answered twice from one look. No run of CI is known to have failed for that;
 [T3](t3-a-cut-off-log-nodes-view.md) was the product's fault. It now excuses `halted` or `paused` only for a confirmed command of those seconds, and a halt only once the lane had committed it.
 Two answers count as one look only if their ages, strategies and members agree. A second model read the change, and asked for those last two limits. `test_books` plants a breach of each.
+
+## The last fixes
+
+A model that wrote none of these changes read each against its earlier form.
+
+| Change | Old test wrong? | New one as strict? |
+|---|---|---|
+| `RestoreTest` expects new order IDs after emptied disks, not a refusal | Yes. The refusal only stood in for the promise. | No: a restore, and a cluster of an earlier release, were no longer tested. Now two restores of one copy must each draw their own series, and never an earlier release's. |
+| The simulator's operator excuses a refused handover | Yes. The leader now refuses one that crosses another. | No: the leader's word was enough, also in scripts and for an undoing. Now a fault must have ordered the twin's handover, and not yet undone it. |
+| `StandstillInASplitTest` has real backlogs for NC34's marked case | Yes. A constant delay of 1 s looks like the lasting one, which must lose the choice sooner. | Stricter for backlogs: it also counts choices and expiries. The constant delay of 1 s is no longer tested. The lasting one is unchanged. |
+| `unacknowledged-orders.toml` loses half the strategies' orders, with no cut | Yes. A late kill missed the hazard. | Yes. No assertion changed, and the test still proves the hazard from the evidence. |
+| `DashboardTest` acknowledges earlier cancellations first | Yes. The page lists only the oldest 100. | Yes. It now repeats that until the page is empty, since an older intent can still expire. |
+| `BooksAfterChangesTest` asks through an empty feed gap | Yes. A real gap now outdates the prices that it asks about. | Yes. Real gaps have their own test. |
+| `LateStartTest` has its feed gap before the prices | Yes, likewise. | Yes. The old order is now a test of its own. |
+| The harness's `SendingTest` buys without a band | Yes, likewise. | Stricter: it also shows that the order which expires was saved. |
+| `AuditTrailTest` expects `INCOMPLETE` for an order beyond the files' end | Yes. Files cannot deny a later order. | Yes. It has both sources, and another cluster's ID is still refused. |
+| `ListingTest`, `OvertakenCommandsTest`, `MaintenanceTest` | No. A message or an operator's name changed. | Yes, or stricter. |
+| `BadDiskTest`, `RollbackTest`, `StutterInASplitTest`, `SnapshotsTest`, `GranterTest` | No | Yes. They gained cases or lost a mark. |
+| The mutant `LEASE_LIMIT_IGNORED` | No. Its line changed. | Yes. It is still caught. |
+| `HiddenCounterTest` allows a suspension after its upgrade | Yes. The log may have found the difference by then. | Yes. The exit code must fit the answer. |
+
+`RollbackTest` could fail if the order that it cancels expired first. Its strategy now has an age limit of 60 s, and it waits for the export's rows.
+
+The simulator and the lab drew no series of order IDs, so all their strategies had the form of an earlier release. Each now draws them apart from its other draws, and the simulator checks
+that a fence names its strategy's. Longer entries can change a seed's course. Seeds 1 to 2,000 and three operated runs of the audit held.

@@ -19,3 +19,5 @@ The first form of this showed a strategy as trading between two emitters, which 
 **Test.** `DelayedOrStoppedTest`. Its two tests of delays failed before on all three seeds, and its two of stops hold before and after. `AccessTest.theStatusSaysHowOldItIs`.
 
 **Cost.** A stop shows up to 250 ms later. A desk that sees a delay looks again after that long, so the latest alert comes no later than before.
+
+**NX11.** A later tester saw `waiting` during planned moves of 20 to 70 ms. That is true, since no order goes out between two emitters. The manual named only the 250 ms, and now names both.
