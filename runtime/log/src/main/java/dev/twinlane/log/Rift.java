@@ -12,6 +12,9 @@ final class Rift {
   /** A site that has been silent for this long holds no lease. */
   private static final long GONE_NS = 3_000_000_000L;
 
+  /** P5's 3 s, less the longest that a worker goes on sending under its last lease. */
+  private static final long SUSPECTED_WITHIN_NS = 1_650_000_000L;
+
   private static final long NEVER_NS = Long.MIN_VALUE / 2;
 
   /** In rising order. */
@@ -30,6 +33,9 @@ final class Rift {
   private final long timeoutNs;
   private final long patienceNs;
 
+  /** The patience with sites that have only just lost each other. A long timeout leaves little. */
+  private final long suspicionNs;
+
   /** By site, when it was last alive and in touch while the two were apart. */
   private final long[] seenNs = {NEVER_NS, NEVER_NS};
 
@@ -44,6 +50,8 @@ final class Rift {
     this.lanes = lanes;
     this.timeoutNs = lanes.get(0).limits.timeoutNs;
     this.patienceNs = patienceNs;
+    long leftNs = SUSPECTED_WITHIN_NS - timeoutNs - lanes.get(0).limits.heartbeatNs;
+    suspicionNs = Math.max(1, Math.min(patienceNs, leftNs));
     watchedNs = lanes.get(0).nowNs;
     trustFromNs = watchedNs;
   }
@@ -77,7 +85,7 @@ final class Rift {
     if (bothNs - bothSeenNs >= patienceNs) {
       return Stage.PROVEN;
     }
-    return bothNs - joinedNs >= patienceNs ? Stage.SUSPECTED : Stage.NONE;
+    return bothNs - joinedNs >= suspicionNs ? Stage.SUSPECTED : Stage.NONE;
   }
 
   /** Makes both sites show anew that they are here. */

@@ -254,6 +254,21 @@ class SplitScriptsTest {
     assertThat(tradersSince(script, script.nowNs() - SECOND_NS)).isNotEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1100", "2, 1250", "3, 1400", "4, 1500", "5, 1500"})
+  void onlyOneSiteTradesAfterThreeSecondsWithALongTimeout(long seed, long timeoutMs) {
+    Setting setting = new Setting(seed);
+    setting.marketNs = 40 * SECOND_NS;
+    setting.timeoutMs = timeoutMs;
+    Script script = new Script(setting);
+    script.runMs(3000);
+    script.network.cut(NORTH_LOG, SOUTH_LOG);
+    long cutNs = script.nowNs();
+    script.runMs(8000);
+
+    assertThat(tradersSince(script, cutNs + 3 * SECOND_NS)).hasSize(1);
+  }
+
   private static Script script(long seed) {
     Setting setting = new Setting(seed);
     setting.marketNs = 40 * SECOND_NS;
