@@ -178,6 +178,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [LD2: `replay` failed when a running node moved a segment](ld2-replay-of-a-live-log.md)
 - [LD3, NX3: a cluster that lost all its disks sent its order IDs again](ld3-empty-disks-reuse-ids.md)
 - [LD4: a strategy with a hidden counter did not load after a restart](ld4-hidden-state-at-the-upgrade.md)
+- [LH1: `LogHeld` said "no time is left" after a restart](lh1-no-time-is-left-after-a-restart.md)
 - [NA1: an export passed for whole while its lane was late](na1-export-behind-the-exchange.md)
 - [NA2: six more market files gave false fills](na2-more-market-layouts.md)
 - [NA3: `strategies` gave a profit at a frozen price, unmarked](na3-frozen-profit.md)
@@ -220,7 +221,11 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NK41: `unhedged` hid a naked leg when the other leg was a few units](nk41-a-part-of-one-unit.md)
 - [NK42: limits went by yesterday's quote after today's trades](nk42-yesterdays-quotes.md)
 - [NK43: an empty list of halts ended every halt](nk43-empty-lists.md)
+- [NK44: `"halts": null` ended every halt](nk44-blank-values.md)
 - [NK50: one silent worker made the books seconds old, unsaid](nk50-books-behind-a-silent-worker.md)
+- [NK51: `unhedged` dropped a hedge that filled late](nk51-a-hedge-that-fills-late.md)
+- [NK52: a withdrawn bid was skipped](nk52-a-withdrawn-bid.md)
+- [NK53: immediate orders never ended within one `advance`](nk53-immediate-orders-of-timers.md)
 - [NO1: a strategy stayed paused while the status said that it trades](no1-hidden-pause.md)
 - [NO2: `rollback` went back two upgrades](no2-rollback-too-far.md)
 - [NO3: `rollback` started code that had failed and never ran](no3-failed-code-in-force.md)
@@ -247,6 +252,9 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NO34: both sites were handed over at once](no34-two-handovers-at-once.md)
 - [NO40, NO41: files that lacked a part were taken as whole](no40-no41-files-that-lack-a-part.md)
 - [NO42: a setting after a failed rollback lost the way back](no42-rollback-after-a-setting.md)
+- [NO50: `explain` named a halt that had ended](no50-a-halt-that-had-ended.md)
+- [NO51: after the upgrade the exchange never started on its market file](no51-a-market-file-after-the-upgrade.md)
+- [NO52: the steps of the upgrade left strategies suspended](no52-steps-of-the-upgrade.md)
 - [A log that filled its disk left no room for its summary](no-room-for-the-summary.md)
 - [vg xmlns="http://www.w3.org/2000/svg" class="plot" role="img" aria-label="north-dies: tick to order, for each 100 ms" width="900" height="380" viewBox="0 0 900 380"><style>.plot { font: 12px system-ui, "Segoe UI", Helvetica, Arial, sans-serif; color: #1f2328 }](north-dies.svg)
 - [NR2: zeros and long gaps in a market file gave false ticks](nr2-zeros-in-market-files.md)
@@ -258,8 +266,12 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NW6 to NW8, NK31, NK33: ways in which a command misjudged a change](nw6-misjudged-changes.md)
 - [NW9: changes and moves could overfill a worker's heap together](nw9-heap-of-changes-and-moves.md)
 - [NW10: a cancel after a failed upgrade was exported with the failed jar](nw10-cancel-under-a-failed-jar.md)
+- [NX10: a refused handover stood in some lanes](nx10-a-refused-handover-in-some-lanes.md)
 - [NY2: `rebuild` suspended a strategy while a log node was down](ny2-rebuild-beside-a-dead-log-node.md)
 - [NY10 to NY12: what the first fixes of NK40 and NK41 missed](ny10-ny12-first-forms-of-nk40-and-nk41.md)
+- [NY13: rounding added up, and `unhedged` listed a flat book](ny13-rounding-that-adds-up.md)
+- [NY14: `set-positions` hid a naked leg](ny14-set-positions-hid-a-naked-leg.md)
+- [NY20: a strategy that compared comparators with `==` traded the other way](ny20-comparators-lost-their-identity.md)
 - [NZ3: an ordinary power faulted a strategy](nz3-a-rounded-power.md)
 - [NZ4: a move to an empty worker was refused](nz4-an-old-measure-of-the-heap.md)
 - [OP1, PR4: a lagging replica's books passed for the present](op1-pr4-old-books.md)
@@ -300,6 +312,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [SE9: a candidate that always gave way](se9-a-candidate-that-always-gave-way.md)
 - [SE10: the log of a suspended strategy was left to one site](se10-log-left-to-one-site.md)
 - [SE11: a site that started again deleted the only copy of some history](se11-log-discarded-on-starting-again.md)
+- [SE12: with a long failure timeout, both sites traded for over 3 s of a split](se12-a-split-with-a-long-timeout.md)
 - [Seeds 200001 to 240047](seeds-from-200001.md)
 - [Seeds 700001 to 722339](seeds-from-700001.md)
 - [A slow log disk, and a witness that lost touch](slow-disk-and-lost-touch.md)

@@ -253,6 +253,7 @@ class BudgetsTest extends CompiledStrategies {
     String members =
         """
         record Note(String text, long size) {}
+        static Function<Long, Long> compose(Function<Long, Long> only) { return only; }
         static class Backwards implements Comparator<Long> {
           public int compare(Long a, Long b) { return a.compareTo(b); }
           public Comparator<Long> reversed() { return this; }
@@ -271,6 +272,9 @@ class BudgetsTest extends CompiledStrategies {
         Comparator<String> texts = Comparator.nullsLast(Comparator.<String>naturalOrder());
         if (texts.reversed().thenComparingInt(String::length).compare(null, null) != 0
             || !Comparator.naturalOrder().equals(Comparator.reverseOrder().reversed())
+            || Comparator.<Long>naturalOrder() != Comparator.<Long>reverseOrder().reversed()
+            || order.reversed().reversed() != order
+            || !(compose(UnaryOperator.<Long>identity()) instanceof UnaryOperator<?>)
             || !notes[0].equals(new Note(null, 7)) || twice.andThen(twice).compose(twice).apply(1L) != 8
             || none.negate().or(none.and(none)).test(null) == Predicate.isEqual("a").test("b")
             || BinaryOperator.maxBy(own).apply(1L, 2L) != 2

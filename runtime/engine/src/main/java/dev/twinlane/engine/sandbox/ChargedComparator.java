@@ -1,6 +1,7 @@
 package dev.twinlane.engine.sandbox;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -9,21 +10,45 @@ import org.jspecify.annotations.Nullable;
  * be reversed or extended, as one that allows nulls has, so that is left to them.
  */
 final class ChargedComparator implements Comparator<Object> {
+  /** The JDK has one of each, so a strategy may compare them with {@code ==}. */
+  private static final List<ChargedComparator> CONSTANTS =
+      List.of(
+          constant(Comparator.<String>naturalOrder()), constant(Comparator.<String>reverseOrder()));
+
   private final Comparator<Object> plain;
+
+  /** What this was derived from, which reversing it twice gives back. */
+  private final @Nullable ChargedComparator origin;
 
   /** How many calls deep the JDK's own code may go in it. */
   private final int links;
 
-  private ChargedComparator(Comparator<Object> plain, int links) {
+  private ChargedComparator(
+      Comparator<Object> plain, @Nullable ChargedComparator origin, int links) {
     this.plain = plain;
+    this.origin = origin;
     this.links = links;
   }
 
+  @SuppressWarnings("unchecked")
+  private static ChargedComparator constant(Comparator<?> plain) {
+    return new ChargedComparator((Comparator<Object>) plain, null, 1);
+  }
+
   /** Leaves alone one that counts its depth already. */
-  static Comparator<Object> of(Comparator<Object> order, int links) {
+  @SuppressWarnings("ReferenceEquality")
+  static Comparator<Object> of(Comparator<Object> order, @Nullable ChargedComparator origin) {
+    for (int i = 0; i < CONSTANTS.size(); i++) {
+      if (CONSTANTS.get(i).plain == order) {
+        return CONSTANTS.get(i);
+      }
+    }
+    if (origin != null && origin.origin != null && origin.origin.plain == order) {
+      return origin.origin;
+    }
     return order instanceof ChargedComparator || !WorkPrices.isOfTheJdk(order)
         ? order
-        : new ChargedComparator(order, links);
+        : new ChargedComparator(order, origin, origin == null ? 1 : origin.links + 1);
   }
 
   @Override
@@ -54,7 +79,7 @@ final class ChargedComparator implements Comparator<Object> {
   private Comparator<Object> derived(Supplier<Comparator<Object>> make) {
     Meter meter = Meter.current();
     int depth = meter.enterFromLibrary();
-    Comparator<Object> made = of(make.get(), links + 1);
+    Comparator<Object> made = of(make.get(), this);
     meter.unwindTo(depth);
     return made;
   }

@@ -129,9 +129,12 @@ public final class WorkPrices {
         };
   }
 
-  /** Returns the {@code charged} form of a function, unless the strategy's own code made it. */
+  /**
+   * Returns the {@code charged} form of a function, unless the strategy's own code made it, or it
+   * holds no other to call.
+   */
   public static @Nullable Object composed(@Nullable Object plain, Object charged) {
-    if (plain == null || !isOfTheJdk(plain)) {
+    if (plain == null || !isOfTheJdk(plain) || plain.getClass().getDeclaredFields().length == 0) {
       return plain;
     }
     Meter.allocateByReference(0);
@@ -141,7 +144,7 @@ public final class WorkPrices {
   /** Like {@link #composed}, for a comparator. */
   public static @Nullable Comparator<Object> ordered(@Nullable Comparator<Object> plain) {
     Meter.allocateByReference(0);
-    return plain == null ? null : ChargedComparator.of(plain, 1);
+    return plain == null ? null : ChargedComparator.of(plain, null);
   }
 
   private static boolean isLongText(@Nullable Object value) {
