@@ -15,6 +15,7 @@ import dev.twinlane.lab.remote.Meters;
 import dev.twinlane.lab.rig.Workspace;
 import dev.twinlane.lab.scenario.Scenario;
 import dev.twinlane.lab.scenario.Workload;
+import dev.twinlane.market.Reading;
 import dev.twinlane.server.HostedVenue;
 import dev.twinlane.wire.Sequences;
 import java.io.IOException;
@@ -49,15 +50,17 @@ public final class Audit {
   /** Throws {@link BadInputException} unless the cluster plays the scenario's market. */
   public Audit(Path scenarioFile, Operator operator, PrintStream out) {
     this.operator = operator;
-    scenario =
-        Scenario.load(scenarioFile.toAbsolutePath().normalize()).on(operator.config().topology());
-    workload = Workload.of(scenario);
-    outside = new OutsideFaults(scenario);
-    console = new Console(out);
     ExchangeConfig exchange =
         HostedVenue.of(operator.config()).orElse(null) instanceof SimulatedExchange simulated
             ? simulated.config()
             : null;
+    Reading reading = exchange == null ? Reading.LATEST : exchange.market().options().reading();
+    scenario =
+        Scenario.load(scenarioFile.toAbsolutePath().normalize(), reading)
+            .on(operator.config().topology());
+    workload = Workload.of(scenario);
+    outside = new OutsideFaults(scenario);
+    console = new Console(out);
     if (exchange == null
         || exchange.durationNs() == ExchangeConfig.ENDLESS
         || exchange.days() == Sequences.MAX_DAYS) {

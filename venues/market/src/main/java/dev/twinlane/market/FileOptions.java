@@ -17,9 +17,7 @@ import java.util.stream.Stream;
  * @param priceScale multiplies a CSV file's prices, which are then rounded to four decimals
  * @param sizeScale multiplies sizes, which are then rounded up to whole numbers
  * @param symbols the only ones to keep, or none for all
- * @param literal whether a CSV file is read as release 0.2.0 read it: each price is a trade, each
- *     zero is news, and a symbol has no suffix. A cluster that was made with that reading must keep
- *     it, since its journal and log know ticks and symbols only by number
+ * @param reading the latest, but in a cluster that an earlier release made
  */
 public record FileOptions(
     Map<String, String> columns,
@@ -29,7 +27,7 @@ public record FileOptions(
     double priceScale,
     double sizeScale,
     List<String> symbols,
-    boolean literal) {
+    Reading reading) {
   public static final List<String> TIME_FORMATS =
       List.of("s", "ms", "us", "ns", "excel", "hms", "ymdhms", "dmy", "mdy");
   public static final FileOptions NONE = new FileOptions(Map.of(), "", "", "", 0, 0, List.of());
@@ -58,13 +56,25 @@ public record FileOptions(
       double priceScale,
       double sizeScale,
       List<String> symbols) {
-    this(columns, timeFormat, timeZone, decimalMark, priceScale, sizeScale, symbols, false);
+    this(
+        columns, timeFormat, timeZone, decimalMark, priceScale, sizeScale, symbols, Reading.LATEST);
+  }
+
+  /** Returns whether a file is read as by release 0.2.0 or earlier. */
+  boolean literal() {
+    return reading == Reading.FIRST || reading == Reading.SECOND;
+  }
+
+  /** Returns whether a file is read as by release 0.1.0. */
+  boolean firstReading() {
+    return reading == Reading.FIRST;
   }
 
   /** Returns the roles that a CSV file's columns can have. */
   List<Column> roles() {
     return Stream.of(Column.values())
-        .filter(column -> !literal || (column != Column.SUFFIX && column != Column.TOTAL))
+        .filter(column -> !literal() || (column != Column.SUFFIX && column != Column.TOTAL))
+        .filter(column -> !firstReading() || column != Column.SIDE)
         .toList();
   }
 

@@ -18,6 +18,7 @@ final class ItchReader {
   private static final int[] LENGTHS = IntStream.range(0, 256).map(ItchReader::lengthOf).toArray();
 
   private final Books books;
+  private final boolean skipsHalts;
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
   private final Long2ObjectHashMap<Books.Book> bySymbol = new Long2ObjectHashMap<>();
   private int filled;
@@ -26,8 +27,9 @@ final class ItchReader {
   /** Where the message in hand starts. */
   private int message;
 
-  ItchReader(Books books) {
+  ItchReader(Books books, FileOptions options) {
     this.books = books;
+    skipsHalts = options.firstReading();
   }
 
   /** Reads to the end, or throws {@link MalformedException} naming the byte offset. */
@@ -67,7 +69,7 @@ final class ItchReader {
   private void onMessage(int length) {
     char type = (char) (buffer.get(message) & 0xff);
     int expected = LENGTHS[type];
-    if (expected == 0) {
+    if (expected == 0 || (skipsHalts && (type == 'H' || type == 'h'))) {
       MalformedException.check(type > ' ' && type <= '~', "the type is not a letter");
       return;
     }

@@ -37,7 +37,10 @@ final class Layout {
    */
   Layout(List<String> headings, FileOptions options) {
     width = headings.size();
-    action = headings.stream().map(Column::plain).toList().indexOf("action");
+    action =
+        options.firstReading()
+            ? ABSENT
+            : headings.stream().map(Column::plain).toList().indexOf("action");
     Map<Column, String> chosen = chosen(options);
     this.headings = List.copyOf(headings);
     given = chosen.keySet();
@@ -56,7 +59,7 @@ final class Layout {
       places[Column.TIME.ordinal()] = of(Column.DATE);
       places[Column.DATE.ordinal()] = ABSENT;
     }
-    checkComplete(headings, chosen);
+    checkComplete(headings, chosen, !options.firstReading() && !hasQuotes());
   }
 
   /** Returns how many columns a row would name, if it were the header. */
@@ -171,12 +174,13 @@ final class Layout {
     return first;
   }
 
-  private void checkComplete(List<String> headings, Map<Column, String> chosen) {
+  private void checkComplete(
+      List<String> headings, Map<Column, String> chosen, boolean mayBeDepth) {
     MalformedException.check(
         headings.stream()
             .map(Column::plain)
             .noneMatch(
-                h -> h.equals("issnapshot") || (!hasQuotes() && OF_DEPTH.matcher(h).matches())),
+                h -> h.equals("issnapshot") || (mayBeDepth && OF_DEPTH.matcher(h).matches())),
         BOOK_CHANGES);
     require(Column.TIME, true);
     require(Column.SYMBOL, has(Column.SUFFIX));

@@ -45,14 +45,16 @@ final class LobsterReader implements TextFile.Table {
   private final Books books;
   private final Books.Book book;
   private final @Nullable LobsterQuotes quotes;
+  private final boolean firstReading;
   private long messages;
   private long vanishedLevels;
 
-  LobsterReader(Books books, String fileName, @Nullable LobsterQuotes quotes) {
+  LobsterReader(Books books, String fileName, @Nullable LobsterQuotes quotes, FileOptions options) {
     this.books = books;
     this.quotes = quotes;
+    firstReading = options.firstReading();
     book = books.book(TextFile.symbolOf(fileName));
-    if (quotes == null && SHALLOW_NAME.matcher(fileName).matches()) {
+    if (quotes == null && !firstReading && SHALLOW_NAME.matcher(fileName).matches()) {
       throw tooShallow("its name gives it fewer than 10 levels");
     }
   }
@@ -73,7 +75,7 @@ final class LobsterReader implements TextFile.Table {
     books.advanceTo(timeNs);
     messages++;
     int type = (int) whole(row, 1, "event type", ADD, HALT);
-    if (type == HALT) {
+    if (type == HALT && !firstReading) {
       // The price is -1 at the halt, 0 when quoting resumes, and 1 when trading does.
       boolean halted = whole(row, 4, "price of a halt", -1, 1) != 1;
       book.top().setHalted(timeNs, TopOfBook.Halt.REGULATORY, halted);
@@ -89,8 +91,8 @@ final class LobsterReader implements TextFile.Table {
   public void finish(Consumer<String> notes) {
     if (quotes != null) {
       quotes.checkEnded();
-    } else if (vanishedLevels
-        > TOLERATED_VANISHED_LEVELS + messages / MESSAGES_PER_VANISHED_LEVEL) {
+    } else if (!firstReading
+        && vanishedLevels > TOLERATED_VANISHED_LEVELS + messages / MESSAGES_PER_VANISHED_LEVEL) {
       throw tooShallow(vanishedLevels + " of its best levels were deleted out of sight");
     } else {
       notes.accept(

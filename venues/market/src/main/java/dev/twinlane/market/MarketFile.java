@@ -66,11 +66,11 @@ public final class MarketFile {
     try (InputStream in = open(file)) {
       // Every ITCH message is shorter than 256 bytes, so its length starts with a zero.
       if (peek(in) == 0) {
-        new ItchReader(books).read(in);
+        new ItchReader(books, options).read(in);
         return;
       }
       TextFile table = new TextFile(text(in), options);
-      Path orderBook = orderBookBeside(file, name);
+      Path orderBook = options.firstReading() ? null : orderBookBeside(file, name);
       if (orderBook == null) {
         table.read(name, null, books, notes);
         return;

@@ -19,6 +19,9 @@ final class PriceScale {
   private final double given;
   private final double factor;
 
+  /** The least that a price may be rounded to. */
+  private final long least;
+
   /** The factor times the least power of ten that makes every price whole. */
   private double exact;
 
@@ -26,9 +29,9 @@ final class PriceScale {
   private double worstRounding;
   private @Nullable String refusal;
 
-  /** Takes a factor, or 0 if none was given. */
-  PriceScale(double given) {
-    this.given = given;
+  PriceScale(FileOptions options) {
+    given = options.priceScale();
+    least = options.firstReading() ? 0 : 1;
     factor = given == 0 ? 1 : given;
     exact = factor;
   }
@@ -51,11 +54,11 @@ final class PriceScale {
       exact *= 10;
     }
     worstRounding = Math.max(worstRounding, Math.abs((double) rounded - price) / price);
-    if (refusal == null && (given == 0 || rounded == 0)) {
+    if (refusal == null && (given == 0 || rounded < least)) {
       String cause = given == 0 ? "prices have 4 decimals" : "that scale rounds it to 0";
       refusal = "line " + row.line() + ": " + row.refusal(cell, what, cause).getMessage();
     }
-    return Math.max(1, rounded);
+    return Math.max(least, rounded);
   }
 
   /** Refuses the file or says what the scale did to it, once every price is seen. */

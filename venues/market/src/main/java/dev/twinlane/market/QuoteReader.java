@@ -59,6 +59,7 @@ final class QuoteReader implements TextFile.Table {
   private final int[] contractTerms;
   private final boolean oneSideARow;
   private final boolean literal;
+  private final boolean firstReading;
   private final TickSink sink;
   private final Consumer<String> notes;
   private final Map<String, Top> tops = new HashMap<>();
@@ -84,15 +85,16 @@ final class QuoteReader implements TextFile.Table {
     this.notes = notes;
     neededWidth = layout.neededWidth();
     times = new Times(layout, options);
-    prices = new PriceScale(options.priceScale());
+    prices = new PriceScale(options);
     List<List<String>> priced =
         firstRows.stream().filter(row -> isPriced(row, Column.PRICE)).toList();
     literal = options.literal();
+    firstReading = options.firstReading();
     apart = !literal && priced.stream().noneMatch(this::isQuoted);
     boolean shownApart = apart && !priced.isEmpty() && firstRows.stream().anyMatch(this::isQuoted);
     trades = new Trades(layout, numbers, firstRows, shownApart, literal, notes);
     contractTerms = literal ? new int[0] : layout.contractTerms();
-    oneSideARow = hasOneSideARow(firstRows);
+    oneSideARow = !firstReading && hasOneSideARow(firstRows);
     if (oneSideARow) {
       notes.accept("The rows give one side each, so zeros for the other side are no news.");
     }
@@ -151,7 +153,7 @@ final class QuoteReader implements TextFile.Table {
               + FileOptions.advice("time-zone", "America/New_York")
               + " or the like; if the rows are out of order, sort them by time");
     }
-    if (hasQuoted && rowNs - timeNs > LAPSE_NS) {
+    if (hasQuoted && rowNs - timeNs > LAPSE_NS && !firstReading) {
       lapse();
     }
     timeNs = rowNs;
@@ -212,7 +214,8 @@ final class QuoteReader implements TextFile.Table {
     double bidSize = quoteSize(row, Column.BID, Column.BID_SIZE);
     double askSize = quoteSize(row, Column.ASK, Column.ASK_SIZE);
     long bid = bidSize > 0 ? price(row, Column.BID) : 0;
-    long ask = askSize > 0 ? price(row, Column.ASK) : 0;
+    // The ask's price says which side goes first.
+    long ask = askSize > 0 || (firstReading && askSize == 0) ? price(row, Column.ASK) : 0;
     boolean hasBid = bidSize != NO_NEWS && !(oneSideARow && bid == 0 && ask > 0);
     boolean hasAsk = askSize != NO_NEWS && !(oneSideARow && ask == 0 && bid > 0);
     if (oneSideARow && hasBid && hasAsk && bid == 0 && ask == 0) {
@@ -236,7 +239,7 @@ final class QuoteReader implements TextFile.Table {
       return size(row, size);
     }
     checkUnsized(row, price, size);
-    return layout.has(price) && isFilled(row, size) ? 0 : NO_NEWS;
+    return layout.has(price) && isFilled(row, size) && !firstReading ? 0 : NO_NEWS;
   }
 
   private boolean isPriced(Row row, Column column) {

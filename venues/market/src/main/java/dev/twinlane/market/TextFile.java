@@ -81,7 +81,7 @@ final class TextFile {
     int skipped = first.index + (header.isPresent() ? 1 : 0);
     Table reader;
     if (options.columns().isEmpty() && LobsterReader.begins(first.cells)) {
-      reader = new LobsterReader(books, fileName, quotes);
+      reader = new LobsterReader(books, fileName, quotes, options);
     } else if (header.isEmpty()
         && options.columns().isEmpty()
         && fileName.contains("_orderbook_")) {

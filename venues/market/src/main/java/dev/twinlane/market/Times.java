@@ -23,6 +23,10 @@ final class Times {
   private final int dateCell;
   private final String format;
   private final boolean excel;
+
+  /** Whether plain digits may spell a time of day. */
+  private final boolean mayBeClock;
+
   private final Dates dates;
 
   // What a count counts, as given or as the first row shows.
@@ -49,6 +53,7 @@ final class Times {
     timeCell = layout.of(Column.TIME);
     dateCell = layout.of(Column.DATE);
     excel = format.equals("excel");
+    mayBeClock = !excel && !options.firstReading();
     unitNs = excel ? DAY_NS : UNITS.contains(format) ? UNITS_NS[UNITS.indexOf(format)] : 0;
     dates = new Dates(options);
   }
@@ -71,7 +76,7 @@ final class Times {
       // No count has 9 or 15 digits that also spell a time of day.
       int digits = end - start;
       boolean plain = unitNs == 0 && (digits == 9 || digits == 15) && isClock(chars, start, end);
-      clocked |= plain;
+      clocked |= plain && mayBeClock;
       return clocked || format.equals("hms") ? packed(row, start, start) : counted(row);
     }
     boolean compact =
@@ -176,7 +181,7 @@ final class Times {
     if (timeNs < earliestNs || timeNs > LAST_SECOND * SECOND_NS) {
       throw row.refusal(timeCell, "time", "in the file's unit that is out of range");
     }
-    boolean odd = !excel && timeNs >= DAY_NS && timeNs < FIRST_SECOND * SECOND_NS;
+    boolean odd = mayBeClock && timeNs >= DAY_NS && timeNs < FIRST_SECOND * SECOND_NS;
     if (odd && clockNs(chars, start, end, true) >= 0) {
       throw row.refusal(
           timeCell,

@@ -66,7 +66,7 @@ class ReaderPropertiesTest {
 
   private static List<String> readItch(byte[] bytes) throws IOException {
     List<String> ticks = new ArrayList<>();
-    new ItchReader(collecting(ticks)).read(new ByteArrayInputStream(bytes));
+    new ItchReader(collecting(ticks), FileOptions.NONE).read(new ByteArrayInputStream(bytes));
     return ticks;
   }
 

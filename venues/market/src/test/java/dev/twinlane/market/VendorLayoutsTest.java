@@ -333,7 +333,7 @@ class VendorLayoutsTest {
           5 | time,bid,ask/9:30,2,$0/9:30,$0,3/9:30,2,$0
           """)
   void theLiteralReadingNeverChanges(int count, String rows) throws IOException {
-    FileOptions literal = new FileOptions(Map.of(), "", "", "", 0, 0, List.of(), true);
+    FileOptions literal = new FileOptions(Map.of(), "", "", "", 0, 0, List.of(), Reading.SECOND);
 
     assertThat(read(rows.replace('/', '\n'), literal).tickCount()).isEqualTo(count);
   }

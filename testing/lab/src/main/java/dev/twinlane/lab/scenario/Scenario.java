@@ -4,6 +4,7 @@ import dev.twinlane.admin.toml.ClusterTable;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.market.MarketConfig;
+import dev.twinlane.market.Reading;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
@@ -159,7 +160,12 @@ public record Scenario(
 
   /** Reads and checks a file and all that it names, or throws {@link BadInputException}. */
   public static Scenario load(Path file) {
-    return ScenarioReader.read(file, false);
+    return load(file, Reading.LATEST);
+  }
+
+  /** Like {@link #load(Path)}, for a cluster that has its own reading of market files. */
+  public static Scenario load(Path file, Reading reading) {
+    return ScenarioReader.read(file, reading);
   }
 
   /** Like {@link #load}, for text that stands in for the content of {@code file}. */

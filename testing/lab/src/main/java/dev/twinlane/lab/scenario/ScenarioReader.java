@@ -9,6 +9,7 @@ import dev.twinlane.api.Prices;
 import dev.twinlane.market.FileOptions;
 import dev.twinlane.market.Market;
 import dev.twinlane.market.MarketConfig;
+import dev.twinlane.market.Reading;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
@@ -35,16 +36,15 @@ final class ScenarioReader {
 
   private ScenarioReader() {}
 
-  /** For {@code literal}, see {@link FileOptions}. */
-  static Scenario read(Path file, boolean literal) {
-    return read(Section.read(file, "scenario"), file, literal);
+  static Scenario read(Path file, Reading reading) {
+    return read(Section.read(file, "scenario"), file, reading);
   }
 
   static Scenario parse(String text, Path file) {
-    return read(Section.parse(text, file, "scenario"), file, false);
+    return read(Section.parse(text, file, "scenario"), file, Reading.LATEST);
   }
 
-  private static Scenario read(Section top, Path file, boolean literal) {
+  private static Scenario read(Section top, Path file, Reading reading) {
     top.allow(
         "name,seed,duration,days,night,measure,cluster,links,market,exchange,strategies,faults"
             .split(","));
@@ -57,7 +57,7 @@ final class ScenarioReader {
     Scenario.Cluster cluster = cluster(top.table("cluster"), links);
 
     Section market = top.table("market");
-    MarketConfig unlisted = market.has("file") ? recorded(market, literal) : generated(market);
+    MarketConfig unlisted = market.has("file") ? recorded(market, reading) : generated(market);
     List<Instrument> listings =
         market.tables("listings").stream().map(ScenarioReader::listing).toList();
     MarketConfig config = market.at("listings", () -> unlisted.withListings(listings));
@@ -167,7 +167,7 @@ final class ScenarioReader {
         links.flag("spin", Scenario.CORES_TO_SPARE));
   }
 
-  private static MarketConfig recorded(Section market, boolean literal) {
+  private static MarketConfig recorded(Section market, Reading reading) {
     market.allow(
         "file,speed,orders_per_second,columns,time_format,time_zone,decimal_mark,price_scale,size_scale,only,listings"
             .split(","));
@@ -189,7 +189,7 @@ final class ScenarioReader {
             "columns",
             () ->
                 new FileOptions(
-                    columns, timeFormat, zone, mark, priceScale, sizeScale, only, literal)));
+                    columns, timeFormat, zone, mark, priceScale, sizeScale, only, reading)));
   }
 
   private static MarketConfig generated(Section market) {

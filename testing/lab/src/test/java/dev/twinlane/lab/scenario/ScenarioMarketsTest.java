@@ -1,10 +1,13 @@
 package dev.twinlane.lab.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.setup.Setup;
 import dev.twinlane.exchange.hosted.SimulatedExchange;
+import dev.twinlane.lab.Audit;
 import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.server.HostedVenue;
 import dev.twinlane.server.Json;
@@ -63,7 +66,7 @@ class ScenarioMarketsTest {
 
   @Test
   void anUpgradedClusterKeepsItsTicksAndTheNumbersOfItsSymbols() throws IOException {
-    storeAsAnEarlierRelease();
+    storeWithout(cluster(), "reading");
 
     assertPlays(9, "A", "B");
     for (int run = 0; run < 2; run++) {
@@ -74,7 +77,7 @@ class ScenarioMarketsTest {
 
   @Test
   void anUpgradedClusterKeepsAFileThatANewOneWouldRefuse() throws IOException {
-    storeAsAnEarlierRelease();
+    storeWithout(cluster(), "reading");
     Files.writeString(directory.resolve("ticks.csv"), ROWS.replace("01,A,P", "01,A,C"));
 
     configure();
@@ -82,11 +85,50 @@ class ScenarioMarketsTest {
     assertPlays(9, "A", "B");
   }
 
-  private void storeAsAnEarlierRelease() throws IOException {
-    ObjectNode all = (ObjectNode) Json.tree(ClusterFiles.read(cluster()));
+  @Test
+  void aClusterOfTheFirstReleaseKeepsItsReadingToo() throws IOException {
+    storeWithout(cluster(), "reading", "timeZone");
+    Files.writeString(
+        directory.resolve("ticks.csv"),
+        """
+        time,symbol,bid,ask
+        9:30:00,A,1,0
+        9:30:00,A,0,2
+        9:30:01,A,1,0
+        9:30:02,B,1,0
+        9:30:03,B,2,0
+        9:30:04,B,3,0
+        """);
+
+    assertPlays(8, "A", "B");
+    for (int run = 0; run < 2; run++) {
+      configure();
+      assertPlays(8, "A", "B");
+    }
+  }
+
+  @Test
+  void anUpgradedClusterCanBeAuditedOnItsScenario() throws IOException {
+    Files.writeString(
+        directory.resolve("cluster.toml"),
+        Files.readString(directory.resolve("cluster.toml"))
+            .replace("market = ", "closes = true, market = "));
+    Path audited = directory.resolve("audited");
+    new Setup(audited).apply(directory.resolve("cluster.toml"), List.of(), new ScenarioMarkets());
+    storeWithout(audited, "reading");
+
+    try (Operator operator = new Operator(audited)) {
+      assertThatNoException()
+          .isThrownBy(() -> new Audit(directory.resolve("market.toml"), operator, System.out));
+    }
+  }
+
+  /** Stores the settings as a release did that pinned no file and lacked these options. */
+  private static void storeWithout(Path cluster, String... options) throws IOException {
+    ObjectNode all = (ObjectNode) Json.tree(ClusterFiles.read(cluster));
     all.withObject("/exchange").remove("pinnedFile");
-    all.withObject("/exchange/market/options").remove("literal");
-    Files.writeString(cluster().resolve(ClusterFiles.CONFIG_FILE), Json.write(all));
+    all.withObject("/exchange/market/options").remove(List.of(options));
+    Files.writeString(cluster.resolve(ClusterFiles.CONFIG_FILE), Json.write(all));
   }
 
   private void assertPlays(long ticks, String... symbols) {

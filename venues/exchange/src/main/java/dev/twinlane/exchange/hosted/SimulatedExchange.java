@@ -12,6 +12,7 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Names;
 import dev.twinlane.market.Market;
 import dev.twinlane.market.MarketConfig;
+import dev.twinlane.market.Reading;
 import dev.twinlane.market.RecordedMarket;
 import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.server.HostedVenue;
@@ -46,9 +47,12 @@ public record SimulatedExchange(ExchangeConfig config, @Nullable PinnedFile pinn
       if (stored.path("market") instanceof ObjectNode market) {
         market.putIfAbsent("listings", market.arrayNode());
         if (market.path("options") instanceof ObjectNode options) {
+          Reading reading = Reading.LATEST;
+          if (pinned == null && market.hasNonNull("file")) {
+            reading = options.has("timeZone") ? Reading.SECOND : Reading.FIRST;
+          }
+          options.putIfAbsent("reading", Json.tree(reading));
           options.putIfAbsent("timeZone", options.textNode(""));
-          options.putIfAbsent(
-              "literal", options.booleanNode(pinned == null && market.hasNonNull("file")));
         }
       }
       String place = ClusterFiles.CONFIG_FILE + ", exchange";
