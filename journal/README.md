@@ -178,6 +178,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [LD2: `replay` failed when a running node moved a segment](ld2-replay-of-a-live-log.md)
 - [LD3, NX3: a cluster that lost all its disks sent its order IDs again](ld3-empty-disks-reuse-ids.md)
 - [LD4: a strategy with a hidden counter did not load after a restart](ld4-hidden-state-at-the-upgrade.md)
+- [LD10 to LD14, NY21, NK54: wrong answers that are open](ld10-ld14-wrong-answers.md)
 - [LH1: `LogHeld` said "no time is left" after a restart](lh1-no-time-is-left-after-a-restart.md)
 - [NA1: an export passed for whole while its lane was late](na1-export-behind-the-exchange.md)
 - [NA2: six more market files gave false fills](na2-more-market-layouts.md)
@@ -255,6 +256,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [NO50: `explain` named a halt that had ended](no50-a-halt-that-had-ended.md)
 - [NO51: after the upgrade the exchange never started on its market file](no51-a-market-file-after-the-upgrade.md)
 - [NO52: the steps of the upgrade left strategies suspended](no52-steps-of-the-upgrade.md)
+- [NO54: a 0.1.0 cluster's exchange never started on its market file](no54-a-market-file-of-the-first-release.md)
 - [A log that filled its disk left no room for its summary](no-room-for-the-summary.md)
 - [vg xmlns="http://www.w3.org/2000/svg" class="plot" role="img" aria-label="north-dies: tick to order, for each 100 ms" width="900" height="380" viewBox="0 0 900 380"><style>.plot { font: 12px system-ui, "Segoe UI", Helvetica, Arial, sans-serif; color: #1f2328 }](north-dies.svg)
 - [NR2: zeros and long gaps in a market file gave false ticks](nr2-zeros-in-market-files.md)
@@ -313,8 +315,10 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [SE10: the log of a suspended strategy was left to one site](se10-log-left-to-one-site.md)
 - [SE11: a site that started again deleted the only copy of some history](se11-log-discarded-on-starting-again.md)
 - [SE12: with a long failure timeout, both sites traded for over 3 s of a split](se12-a-split-with-a-long-timeout.md)
+- [SE13: a log node on a full disk never caught up (open)](se13-catching-up-on-a-full-disk.md)
 - [Seeds 200001 to 240047](seeds-from-200001.md)
 - [Seeds 700001 to 722339](seeds-from-700001.md)
+- [The seventh check of the promises](seventh-check-of-the-promises.md)
 - [A slow log disk, and a witness that lost touch](slow-disk-and-lost-touch.md)
 - [A slow disk filled the witness, and `site-gone` did not last](slow-site-fills-the-witness.md)
 - [`snapshot` failed with both log nodes down](snapshot-without-the-log.md)

@@ -354,3 +354,16 @@ A model that wrote none of these changes read each against its earlier form.
 
 The simulator and the lab drew no series of order IDs, so all their strategies had the form of an earlier release. Each now draws them apart from its other draws, and the simulator checks
 that a fence names its strategy's. Longer entries can change a seed's course. Seeds 1 to 2,000 and three operated runs of the audit held.
+
+Another model read the later changes.
+
+| Change | Old test wrong? | New one as strict? |
+|---|---|---|
+| `LogLeftToOneSiteTest` lost SE10's mark | No | Stricter. The story is the same. It now also shows that the suspended strategy sends nothing, and that the others trade. |
+| `ExposureTest`'s rig has a third symbol | No | Yes. No assertion changed, and the old cases hold none of that symbol. |
+| `HiddenStateTest` refuses W37's partly deep copy | No. It was marked. | Stricter: three more cases. The computed index is a new marked test. |
+| `BudgetsTest` lost NW4's two marks | No | Stricter. Their bodies are unchanged, and it gained cases. |
+| `SetupTest`, `ChecksTest`, `TestDesk` | No. A signature changed. | Yes. |
+| `OvertakenCommandsTest`, `AccessTest`, `BooksAfterChangesTest`, `AgreementTest`, `HarnessTest`, `VendorLayoutsTest`, `RetentionScriptsTest`, `SplitScriptsTest` | No | Yes. They only gained cases. |
+
+Nobody else has read how three tests of market files follow the new signatures of NO54. No assertion changed.

@@ -17,6 +17,19 @@ Every run passed the checker. The later commit is "Record the rerun of NC33". Th
 
 One run on a shared machine made 502 changes of emitter, from two stalls whose cause [was not found](em20-em22-full-collections.md).
 
+A later series had "List the recheck in the changelog". Every run passed the checker, but the host starved the third pair.
+
+| | Release 0.2.0 | With the fixes |
+|---|---|---|
+| Tick to order, p50, ms | 4.8, 3.2, 34.8 | 3.9, 3.7, 19.2 |
+| p99 | 11.7, 5.0, never sent | 9.1, 7.8, never sent |
+| Intents that were late, of 192,100 | 0, 0, 3,278 | 0, 0, 6,063 |
+| Changes of emitter | 0, 0, 797 | 6, 91, 99 |
+| CPU seconds | 3,733, 3,208, 3,045 | 3,971, 3,765, 4,095 |
+| CPU seconds that the host withheld | 105, 1, 609 | 11, 6, 735 |
+
+The median run takes 24% more CPU time. What moved emitters in the first two runs was not found.
+
 ## `scenarios/site-loss.toml`
 
 Every run passed the checker, with 200 changes of emitter. The later commit is "Keep a replica that comes to the same wrong hash twice". The host withheld 2 to 9 s of CPU time from each run.

@@ -1,0 +1,11 @@
+# LD10 to LD14, NY21, NK54: wrong answers that are open
+
+Testers found or suspected these. [The known issues](../README.md#known-issues) describe each.
+
+| ID | Found by the tester of | State |
+|---|---|---|
+| LD10, LD12, LD13 | Operations | Reproduced. Fixes were written, but not merged, since no time was left for the full checks. |
+| LD11 | NO42's fix | Likewise |
+| LD14 | The clients | Likewise |
+| NY21 | The exit codes for suspended strategies | Seen once. The route does not look at suspensions, and such a strategy has no emitter to send cancels. Not tried. |
+| NK54 | The clients, from the code | An unlinked order counts as a hedge wherever a group has use for it. Not fixed. |
