@@ -127,7 +127,7 @@ From the diffs. Changes that only follow a new signature or name are left out.
 | The mutant `SEND_AFTER_CANCEL` has a new anchor | Yes. Cancellations are repeated elsewhere now. | Yes, by reading: it still sends an intent whose cancellation is on its way, and must fail for the same reasons. It was not run for this review. |
 
 The two tightenings above were made by their reviewer. With them, `HaltCheckTest` and `BadEvidenceTest` put their halts in the sample's log.
-The same reviewer narrowed the simulator's `LossBudget` and changed the audit's check of a halt's end, [for these reasons](bugs-audit.md#seeds-outside-the-fault-model).
+The same reviewer narrowed the simulator's `LossBudget` and changed the audit's check of a halt's end, [for these reasons](bugs/bugs-audit.md#seeds-outside-the-fault-model).
 Nobody else has reviewed those four changes.
 
 ## After the first release
@@ -183,7 +183,7 @@ lay in the second. It now removes the oldest segments until the replay fails, an
 
 ## The lagging standby, by replica
 
-`h3StandbySecondsBehindWhenTheEmittersSiteDies` failed in CI, and showed a real fault, which is [mended](bugs-hazards.md). Its assertion was also out of date: it forbade any emitter
+`h3StandbySecondsBehindWhenTheEmittersSiteDies` failed in CI, and showed a real fault, which is [mended](bugs/bugs-hazards.md). Its assertion was also out of date: it forbade any emitter
 while the worker's slowest replica was 2 s behind, though replicas now catch up one by one. It now requires each emitting replica to have reached what the log had committed 2 s earlier.
 The scenario and the limit are unchanged.
 
@@ -320,14 +320,14 @@ fault begins, and now counts this one from each load that it refuses, as it does
 A second model read these last changes, and asked for two stricter forms, which are in: the word of both log nodes, and two copies of the journal at the end of every seed and script.
 The copies are compared byte by byte, and `PlantedBreachesTest` plants a breach.
 
-That test's cut has since given way to [a loss that sets the kill no deadline](ts6-ts9-the-audit-in-ci.md). Half the strategies lose their last orders, not all, and as many are lost in all.
+That test's cut has since given way to [a loss that sets the kill no deadline](bugs/ts6-ts9-the-audit-in-ci.md). Half the strategies lose their last orders, not all, and as many are lost in all.
 
-`HELP_BOTH_ON_RETURN` drops the witness's whole provisional choice. The mutant `NO_COMEBACK` switches off [SE1's fix](se1-witness-returns-into-a-split.md) alone, and `ElectionTest` catches it.
+`HELP_BOTH_ON_RETURN` drops the witness's whole provisional choice. The mutant `NO_COMEBACK` switches off [SE1's fix](bugs/se1-witness-returns-into-a-split.md) alone, and `ElectionTest` catches it.
 
 ## The audit's check of the status
 
 It took any stop of under 0.6 s for steady trading. So it would have failed a desk that rightly showed a halt which was lifted at once, or that answered twice from one look. No run of CI is known to have failed for that;
-[T3](t3-a-cut-off-log-nodes-view.md) was the product's fault. It now excuses `halted` or `paused` only for a confirmed command of those seconds, and a halt only once the lane had committed it.
+[T3](bugs/t3-a-cut-off-log-nodes-view.md) was the product's fault. It now excuses `halted` or `paused` only for a confirmed command of those seconds, and a halt only once the lane had committed it.
 Two answers count as one look only if their ages, strategies and members agree. A second model read the change, and asked for those last two limits. `test_books` plants a breach of each.
 
 ## The last fixes

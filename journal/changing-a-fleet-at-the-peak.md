@@ -16,7 +16,7 @@ deployment. Its replicas loaded one after another, and then decided on ticks tha
 
 Only the last was built. `Entry.LateStart` follows a deployment if the market is open, so no older log has one. A strategy that is deployed before
 the open still sees every tick, and can be compared with a backtest. The price is that one which is still loading at the open can let its first intents expire. While it waits, a replica notes prices, which
-[closed a hole in the price band](bugs-books.md#orders-before-the-first-tick).
+[closed a hole in the price band](bugs/bugs-books.md#orders-before-the-first-tick).
 
 ## What the peak showed
 

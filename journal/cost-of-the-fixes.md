@@ -15,7 +15,7 @@ Every run passed the checker. The later commit is "Record the rerun of NC33". Th
 | CPU seconds | 3,840, 3,587, 3,219 | 3,989, 3,513, 3,582 |
 | CPU seconds that the host withheld | 1,266, 201, 63 | 399, 1, 1 |
 
-One run on a shared machine made 502 changes of emitter, from two stalls whose cause [was not found](em20-em22-full-collections.md).
+One run on a shared machine made 502 changes of emitter, from two stalls whose cause [was not found](bugs/em20-em22-full-collections.md).
 
 A later series had "List the recheck in the changelog". Every run passed the checker, but the host starved the third pair.
 

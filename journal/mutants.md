@@ -32,7 +32,7 @@ which is the gate, and seeds are a measure of the simulator.
 - Counting any failure as a catch gave 37 in the first survey. `FORGET_TERM` tripped a check on a message's format, and
   `DECIDE_WHILE_RECOVERING` a stall that any bug could cause. Each mutant now says which failures count.
 - The same filter found a real bug: a seed that failed under `FORGET_VOTE` for a reason of its own
-  ([bugs-mutants.md](bugs-mutants.md)).
+  ([bugs-mutants.md](bugs/bugs-mutants.md)).
 - The first test for `LEG_JUDGED_ALONE` passed with the mutant. The fake clock stood still within a round, so a pause could
   not fall between two legs. The simulator was blind for the same reason.
 - `VOTE_FOR_WORSE_LOG` looked redundant behind the pre-vote. Seed 6,778 lost a commit without it.

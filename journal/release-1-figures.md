@@ -283,7 +283,7 @@ alone 3 times, the three together 3 times, and all four machines 3 times. No ope
 On virtual machines of 8 cores with JDK 17: one operated lab on each, or two of any other kind. No seed had been run before.
 No run lost, repeated or reordered an order, or sent one that was stale, halted or beyond a limit.
 
-| Commit | Set | Passed | Failures, each [explained here](bugs-audit.md) |
+| Commit | Set | Passed | Failures, each [explained here](bugs/bugs-audit.md) |
 |---|---|---|---|
 | `1f81af2` | Systematic and maintained | 252 of 254 | Two limits of time were missed on saturated machines. |
 | | Random, seeds 1001 to 1088 | 88 of 88 | |

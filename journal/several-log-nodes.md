@@ -26,7 +26,7 @@ A wrong guess: the first test expected that a split between one pair of log node
 because a leader that still hears the other site needs no witness. Such a lane is not split, and both sites go on trading in it.
 The choice is in force for it all the same, and decides it at once if the split spreads.
 
-If each pair has lost a member, both sites trade, each in its own lanes, [unless the sites are split](nc6-split-with-no-whole-lane.md).
+If each pair has lost a member, both sites trade, each in its own lanes, [unless the sites are split](bugs/nc6-split-with-no-whole-lane.md).
 
 ## The checker
 

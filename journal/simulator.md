@@ -37,7 +37,7 @@ half the seeds get one from a short list of classics, faults are denser and the 
 | a cancellation made void by a grant | 1 | 13 |
 | an order sent again in a later epoch | 39 | 69 |
 
-The denser faults at once found the lost jar and the over-eager trim in [bugs-simulator.md](bugs-simulator.md).
+The denser faults at once found the lost jar and the over-eager trim in [bugs-simulator.md](bugs/bugs-simulator.md).
 
 ## Does it see mistakes?
 

@@ -7,7 +7,7 @@ Each has a comment beside it that says what it gains, why it is off and when to 
 | `stream_rate` | [Bottlenecks on many machines](many-machines.md) |
 | `--cores` | [Blocking against spinning](own-cores.md) |
 | `leaders = "home"` | [Crossed lanes](crossed-lanes.md) |
-| `archive_limit`, `witness_quota` | [Bugs of disks](bugs-disks.md) |
+| `archive_limit`, `witness_quota` | [Bugs of disks](bugs/bugs-disks.md) |
 | `twinlane.offHeap` | [The desk](desk.md) |
 | `closes`, the lab's `--writes` | [Power loss](power-loss.md) |
 

@@ -40,7 +40,8 @@ public record Settings(
    * A quota or limit beyond any disk, so that only the disk's own size counts. So {@code
    * witness_quota} and {@code archive_limit} are off by default. They leave room for others, a gain
    * that was not measured, but shorten the outage that the witness outlasts and the history that is
-   * kept. Set them on a disk that is shared, or that reports no size. See journal/bugs-disks.md.
+   * kept. Set them on a disk that is shared, or that reports no size. See
+   * journal/bugs/bugs-disks.md.
    */
   public static final long WHOLE_DISK = 1L << 50;
 

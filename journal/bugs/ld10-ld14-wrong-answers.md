@@ -1,6 +1,6 @@
 # LD10 to LD14, NY21, NK54: wrong answers that are open
 
-Testers found or suspected these. [The known issues](../README.md#known-issues) describe each.
+Testers found or suspected these. [The known issues](../../README.md#known-issues) describe each.
 
 | ID | Found by the tester of | State |
 |---|---|---|

@@ -16,4 +16,4 @@
 | 226272 | It planted a divergence with no trusted start left. |
 | 218762 | The check of a split missed that a planted lack of memory struck late. |
 
-[Changed tests](changed-tests.md#the-last-fixes) has the last three.
+[Changed tests](../changed-tests.md#the-last-fixes) has the last three.

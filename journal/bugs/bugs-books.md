@@ -18,7 +18,7 @@ B2 wants an order that cannot be valued denied. B4 wants a buy from `onOpen` sen
 - Holding the intent until a tick comes would block the outbox, which is sent in order.
 - First chosen: a sale or a market order is denied, and a limit buy passes if it is worth no more than the band lets the largest order overpay. By default that was 1,000,000,
   so one share at fifty times its price still passed. The test had asserted exactly that.
-- Now: a strategy that is deployed during the day [waits for its prices](changing-a-fleet-at-the-peak.md#a-late-start), so B4 needs no exception. Every order with no price is denied,
+- Now: a strategy that is deployed during the day [waits for its prices](../changing-a-fleet-at-the-peak.md#a-late-start), so B4 needs no exception. Every order with no price is denied,
   but for a limit buy under the widest band, where the operator has given the check up.
 
 The cost: at a strategy's first open, if it was deployed before it, an order from `onOpen` is denied. So is a hedge in a symbol that has never ticked. Eight of our own tests sold such a symbol, and four bought one.

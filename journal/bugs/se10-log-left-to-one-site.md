@@ -6,7 +6,7 @@ Found by seed 712569.
 North's log node went down with flipped bits in its first segment. 0.3 s later South ran short of room and dropped that segment, on North's last word that it kept it.
 The ordered rebuild then found no trusted start, and the strategy stayed suspended. No safety check broke.
 
-**Cause.** A site that has no room [leaves such log to the other](other-archive.md), so that one strategy that waits for days does not stop all trading. It then has one copy, and one damaged disk loses it.
+**Cause.** A site that has no room [leaves such log to the other](../other-archive.md), so that one strategy that waits for days does not stop all trading. It then has one copy, and one damaged disk loses it.
 It did so when its data disk was only half full.
 
 **Fix.** The log is needed only to learn which replica is right, so it is used while it still has two copies.

@@ -22,7 +22,7 @@ A seed replays only at the commit that it ran on, so none is quoted here.
 
 The three snapshot bugs had one root: "at or below the agreed position" vouched for state that was never compared. The
 first response was to keep the simulator's faults out of those cases, which hid them. They are back in, and a snapshot now
-carries a mark of [trust](../docs/internals/snapshots.md#trust).
+carries a mark of [trust](../../docs/internals/snapshots.md#trust).
 
 It is not enough for a replica to have published a hash at the agreed checkpoint: the log may have heard from an earlier
 replica at that worker. So the log tells workers the agreed hash, and each compares its own. The price is that a wiped

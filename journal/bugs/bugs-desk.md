@@ -9,7 +9,7 @@ reason: they asked whether the *nodes* did the right thing, and hardly ever whet
 | C2 | The log keeps each halt's id so that a repeat cannot undo its lifting. A node that knew the id answered "logged", and the client took that for "binds". | The simulator drew a new id for every halt, and so did the command. Only a program that kept its key could meet it. | A node answers `LIFTED` if anything that the halt names is free. |
 | C2 | The page took 200 characters of reason, and the nodes 120. | The limit was written twice, and each was tested against itself. | Any text is cut to fit. The desk's record keeps all of it. |
 | C3 | `Lift` carries the position up to which its operator has seen the log. The desk filled in *its own* present position. | The rule was tested in the simulator, which passed the position by hand. The browser test never left a dialog open. | The dialog lists the halts, and sends the positions of the board that it listed. |
-| C4 | The JDK's server has one limit on connections, and refuses the newest. | Every test client sent a whole request and read the answer. | See [the server](desk-server.md). |
+| C4 | The JDK's server has one limit on connections, and refuses the newest. | Every test client sent a whole request and read the answer. | See [the server](../desk-server.md). |
 | C5 | A listing had a gap only if a lane had no leader. A lane that has lost history has one. | The halted lane was tested down to its alert, and not through the runbook's next step. | `Survey.doubt`, for every listing, `export` and `explain`. `LostHistoryTest` restores real nodes from an old copy. |
 | C6 | One record cancels a whole linked group. The lane counted records, and the trail counted legs. | The one test of the counter compared it with the number of records. | The lane counts legs. |
 | C7 | A node refused a name that it did not know. After a blackout it knows none, and all nodes agreeing made the refusal look certain. | Halts by name were tested on a whole cluster, and blackouts with halts of all. | Only a lane's leader can say that a name is unknown. Without one, the halt is latched on trust, and the answer says so. |

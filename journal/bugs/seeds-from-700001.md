@@ -17,4 +17,4 @@
 ## Slow parts
 
 `sim --slow` played all 512 cases on each of seeds 700001 to 700010, at `463a92aa`. **No intent expired.** Three cases miss the bound on p99 on every seed, so the command exits with 1:
-a log process that slows by steps to 12, 25 or 60 ms. Their p99 is 18.0 to 22.0 ms, against about 16.6, [as before](choosing-the-emitter.md).
+a log process that slows by steps to 12, 25 or 60 ms. Their p99 is 18.0 to 22.0 ms, against about 16.6, [as before](../choosing-the-emitter.md).

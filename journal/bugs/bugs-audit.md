@@ -100,7 +100,7 @@ The limits and scenarios stand. In the first two, two labs shared 8 cores, and l
 
 The simulator must lose no second copy before the first is mended, and took a node as mended too early in two ways. No seed lost an intent.
 The fault model now spells out both cases, and the simulator keeps to them. The product is unchanged.
-(The second was a fault of the product after all. It is mended, and that rule is undone: see [retention](retention.md).)
+(The second was a fault of the product after all. It is mended, and that rule is undone: see [retention](../retention.md).)
 
 - Seed 820691: South's log served with a damaged first segment that it had reported and not yet fetched. Then North's was wiped, and could
   never catch up.

@@ -43,6 +43,6 @@ Each is one run. A stall beyond the failure timeout of 1.2 s can still move the 
 No other test compares elapsed real time with an upper bound, but for time-outs, and none draws from an unseeded `Random`.
 The hazard tests still need a status sample, or a fill, within a second or so of their fault.
 
-**Snapshots.** `BigSnapshotsCheck` judges a speed, needs 16 quiet cores, and has [never met its limit](jvm-pauses.md#results), so CI does not run it. It runs
-[by name](../testing/README.md#on-real-processes), and refuses the tests' usual crowded settings, under which its figures would mean nothing. `BusySnapshotsTest` runs
+**Snapshots.** `BigSnapshotsCheck` judges a speed, needs 16 quiet cores, and has [never met its limit](../jvm-pauses.md#results), so CI does not run it. It runs
+[by name](../../testing/README.md#on-real-processes), and refuses the tests' usual crowded settings, under which its figures would mean nothing. `BusySnapshotsTest` runs
 the rest at 64 MB: both twins replay, and orders go out, while their snapshots are written.

@@ -1,0 +1,253 @@
+# Bugs
+
+Each file describes its own time, so it may name classes and figures that have since changed. [The design decisions](../README.md) are one folder up.
+
+## Faults that were found, and why the tests had missed them
+
+- [Faults in deploying and configuring](bugs-admission.md)
+- [Bugs found by the audit](bugs-audit.md)
+- [Wrong orders and wrong books](bugs-books.md)
+- [Faults in which the operator was told something false](bugs-desk.md)
+- [Full disks, full archives and read errors](bugs-disks.md)
+- [Bugs found by the hazard tests](bugs-hazards.md)
+- [Bugs found by the lab's first fault runs](bugs-lab.md)
+- [A replica that failed to load was never tried again](bugs-loading.md)
+- [Bugs found in the log](bugs-log.md)
+- [Market files that were misread without a word](bugs-market-files.md)
+- [Bugs found while running mutants](bugs-mutants.md)
+- [Bugs that the simulator found](bugs-simulator.md)
+- [A monotonic clock that stands still](bugs-standing-clock.md)
+- [Bugs in memory and snapshots](bugs-state.md)
+
+## Bugs by ID
+
+Each tells how the bug showed, who found it, its cause, the fix, its test and its cost. The reviews and the testers were models.
+
+- [AR1, AR2: a retired strategy's position was dropped unseen, or could not be corrected](ar1-ar2-retired-positions.md)
+- [AR3, AR4: `maintenance` trusted archived segments that were rotten or gone](ar3-ar4-archived-segments.md)
+- [AR5: an archive with slow syncs failed for good](ar5-slow-archive.md)
+- [AR6: an empty `last` cell traded the old price again](ar6-empty-last-price.md)
+- [AR7: the exchange stopped when its archive was full or failed](ar7-exchange-archive-fails.md)
+- [AR8: a second `rollback` undid a later setting](ar8-second-rollback.md)
+- [AR10: a site that caught up filled its disk for good](ar10-no-room-for-the-summary-again.md)
+- [AR12: `maintenance` was refused for an hour after an archive had been full](ar12-maintenance-after-a-full-archive.md)
+- [AR13: a site that left its log to the other never got the causes that were found later](ar13-causes-that-come-late.md)
+- [AR14: `orders --recent` and `cancelled` missed late outcomes](ar14-recent-outcomes.md)
+- [AR15: an operator's cancels were exported with the cause `timer`](ar15-cancels-blamed-on-a-timer.md)
+- [AR16: a site that starts while the witness is down does not know its size (open)](ar16-a-witness-not-yet-heard.md)
+- [COPY: a change that copied a large state let intents expire](copy-stopped-both-twins.md)
+- [D8: a witness that was vouched for while behind elected a site that lacked commits](d8-vouch-while-behind.md)
+- [DB1: one halt hid another](db1-one-halt-hid-another.md)
+- [DB3 to DB6: the dashboard misled](db3-db6-the-page-misled.md)
+- [EM1, TS4: both sites traded in a split](em1-both-sites-in-a-split.md)
+- [EM2: an exchange with an old journal halted nothing](em2-exchange-with-an-old-journal.md)
+- [EM3: an order resent from `onCancelledUnsent` counted as fresh](em3-resent-on-old-prices.md)
+- [EM4: an order that was held up traded past its age limit](em4-late-orders.md)
+- [EM5: a new strategy never traded if its home could not load it](em5-first-grant.md)
+- [EM6, PR7: a split went to a site whose workers were too slow](em6-pr7-split-to-slow-workers.md)
+- [EM7: a slow twin never took over from a dead emitter](em7-slow-twin.md)
+- [EM8: a halt that only a worker held stayed on its side of a split](em8-halt-at-a-worker.md)
+- [EM10: a slow clock voided every lease](em10-slow-clock.md)
+- [EM11: a repeated cancellation counted twice](em11-cancellation-counted-twice.md)
+- [EM20, EM22: full collections moved every emitter](em20-em22-full-collections.md)
+- [EM21: a standby was said to be 13 days behind](em21-lag-of-13-days.md)
+- [G1, ST5: jars filled the workers' heaps](g1-st5-jars.md)
+- [G2: `explain` stopped both log nodes](g2-explain-stops-nodes.md)
+- [G3: requests within the limits ran a desk out of memory](g3-desk-memory.md)
+- [G4, NC4: an archive that was read-only, failed or hung](g4-nc4-archive-away.md)
+- [G5: commands sent the operator's secret to a revoked certificate](g5-revoked-desk.md)
+- [G6: a late mount left the node down](g6-late-mount.md)
+- [K1: one strategy traded with another's size](k1-shared-statics.md)
+- [K2: patterns that read nothing, and texts that multiply, escaped the budgets](k2-patterns-and-texts.md)
+- [K2: runaway code inside a library call hung the lane](k2-unmetered-libraries.md)
+- [K3, ST6: a full heap became a strategy's fault](k3-st6-machine-errors.md)
+- [K4: state in a lambda's captured array passed the check](k4-state-behind-lambdas.md)
+- [K5: limits failed in a symbol that was dropped](k5-dropped-symbols.md)
+- [K6: `set-positions` gave false profits](k6-set-positions.md)
+- [K8: three layouts of market data gave false fills](k8-market-layouts.md)
+- [K9: the harness sent other orders than a cluster](k9-one-rule-for-sending.md)
+- [L1, L2, L5, L9, EM9: two sound members elected nobody](l1-l2-l5-l9-lasting-faults.md)
+- [L3: an old log disk passed as current](l3-old-disk-with-its-counter.md)
+- [L4: a summary over 16 MiB stopped the only good log node](l4-large-summary.md)
+- [L6: a lost segment file let uncommitted batches through](l6-lost-segment-file.md)
+- [L7: a log that was not yet read back passed for sound](l7-unread-log.md)
+- [L8: `vouch` took a disk that was known to be bad](l8-vouch-for-a-bad-disk.md)
+- [LD1: after the close, books that lacked their last reports passed for whole](ld1-close-without-reports.md)
+- [LD2: `replay` failed when a running node moved a segment](ld2-replay-of-a-live-log.md)
+- [LD3, NX3: a cluster that lost all its disks sent its order IDs again](ld3-empty-disks-reuse-ids.md)
+- [LD4: a strategy with a hidden counter did not load after a restart](ld4-hidden-state-at-the-upgrade.md)
+- [LD10 to LD14, NY21, NK54: wrong answers that are open](ld10-ld14-wrong-answers.md)
+- [LH1: `LogHeld` said "no time is left" after a restart](lh1-no-time-is-left-after-a-restart.md)
+- [NA1: an export passed for whole while its lane was late](na1-export-behind-the-exchange.md)
+- [NA2: six more market files gave false fills](na2-more-market-layouts.md)
+- [NA3: `strategies` gave a profit at a frozen price, unmarked](na3-frozen-profit.md)
+- [NA4: a rollback that failed could not be repeated](na4-failed-rollback.md)
+- [NA5: `positions` gave a flipped bit as the position](na5-flipped-bit-in-an-answer.md)
+- [NC1, NC2: a full witness could not be freed](nc1-nc2-freeing-the-witness.md)
+- [NC3: an old tie-break shut out a lane's majority](nc3-choice-shut-out-a-lane.md)
+- [NC5: the exchange's archive hung, and trading stopped](nc5-exchange-archive-hangs.md)
+- [NC6: both sites traded in a split that left no lane with both log nodes](nc6-split-with-no-whole-lane.md)
+- [NC12, NC15: in a split, the choice passed to a site that was far behind](nc12-nc15-choice-and-backlog.md)
+- [NC14: an export passed for whole while the exchange was unheard](nc14-exchange-unheard.md)
+- [NC20: a site that is handed over steps in, against C10](nc20-handover-answer.md)
+- [NC30: a member whose scratch files were deleted stopped at a peer's recovery](nc30-cleared-scratch.md)
+- [NC31: a worker that took no snapshots got no second copy](nc31-twin-without-snapshots.md)
+- [NC32: `rebuild` stopped a strategy for as long as one worker's disk hung](nc32-rebuild-beside-a-hung-disk.md)
+- [NC33: a warning of the JVM kept a node from starting](nc33-a-jvms-warning.md)
+- [NC34: after a standstill in a split, the choice passed to the other site](nc34-choice-after-a-standstill.md)
+- [NC35: intents expired when a split's chosen site stuttered](nc35-a-stutter-in-a-split.md)
+- [NC36: a worker stopped on a full disk](nc36-a-mark-on-a-full-disk.md)
+- [NC50: with late reports, a new emitter was shown as not trading](nc50-waiting-while-reports-are-late.md)
+- [NC51: after a split had healed, one sick part stopped all trading](nc51-a-healed-split-shut-out-the-sound-site.md)
+- [NK1, NK2: after an outage, reports overtook the backlog of ticks](nk1-reports-overtook-ticks.md)
+- [NK3: a ticker of digits bought another company's shares](nk3-digits-as-rank.md)
+- [NK4: two routes answered 200 and did nothing](nk4-routes-that-did-nothing.md)
+- [NK5: a strategy that was resumed on a later day traded before it heard `onOpen`](nk5-ticks-before-the-open.md)
+- [NK6: a replaced market file swapped symbols' names](nk6-replaced-market-file.md)
+- [NK8: the timers of a missed night fired after the next open](nk8-timers-of-a-missed-night.md)
+- [NK10: a command that a paused desk held ended a later halt](nk10-commands-held-at-a-desk.md)
+- [NK11: strategies still shared a static table](nk11-statics-behind-copies.md)
+- [NK12 and NK13: the check missed hidden state, and refused sound lambdas](nk12-nk13-check-of-lambdas.md)
+- [NK14: a stalled feed still latched a sound strategy as a runaway](nk14-runaway-after-a-stalled-feed.md)
+- [NK15: a method reference to a library was not charged](nk15-method-references.md)
+- [NK20, NK21: a replica waited for memory that its own worker could have freed](nk20-nk21-stuck-for-memory.md)
+- [NK22 and NK24: an old price passed for the market's](nk22-nk24-old-marks.md)
+- [NK23: a Resume dialog that was left open cleared a later fault](nk23-resume-clears-later-fault.md)
+- [NK25: the limit on the heap held the wrong things](nk25-heap-and-room.md)
+- [NK30: a command that was done exited with 2](nk30-an-action-sent-twice.md)
+- [NK32: with no locale, a parameter was stored garbled](nk32-arguments-with-no-locale.md)
+- [NK40: prices from before a feed gap passed for the market's](nk40-prices-across-a-feed-gap.md)
+- [NK41: `unhedged` hid a naked leg when the other leg was a few units](nk41-a-part-of-one-unit.md)
+- [NK42: limits went by yesterday's quote after today's trades](nk42-yesterdays-quotes.md)
+- [NK43: an empty list of halts ended every halt](nk43-empty-lists.md)
+- [NK44: `"halts": null` ended every halt](nk44-blank-values.md)
+- [NK50: one silent worker made the books seconds old, unsaid](nk50-books-behind-a-silent-worker.md)
+- [NK51: `unhedged` dropped a hedge that filled late](nk51-a-hedge-that-fills-late.md)
+- [NK52: a withdrawn bid was skipped](nk52-a-withdrawn-bid.md)
+- [NK53: immediate orders never ended within one `advance`](nk53-immediate-orders-of-timers.md)
+- [NO1: a strategy stayed paused while the status said that it trades](no1-hidden-pause.md)
+- [NO2: `rollback` went back two upgrades](no2-rollback-too-far.md)
+- [NO3: `rollback` started code that had failed and never ran](no3-failed-code-in-force.md)
+- [NO4: a live backup lacked the newest orders](no4-live-backup-lacked-trail.md)
+- [NO5: an export ended where a stale node did](no5-export-from-a-stale-node.md)
+- [NO6: an export that broke off looked whole](no6-export-cut-short.md)
+- [NO10: `rollback` started parameters that had failed](no10-rollback-to-failed-parameters.md)
+- [NO11, NC13: the witness dropped what the survivor's archive had lost](no11-witness-dropped-last-copy.md)
+- [NO12: maintenance let the last sound copy of a data set go](no12-unread-files.md)
+- [NO13: `retire` booked positions that had failed](no13-retire-booked-failed-positions.md)
+- [NO14: `maintenance end` said "back at work" and ended nothing](no14-maintenance-of-an-older-release.md)
+- [NO20: `maintenance` let the last sound snapshots go](no20-lost-snapshots.md)
+- [NO21: after a failed `subscribe --add`, `resume` could fail for ever](no21-resume-after-failed-addition.md)
+- [NO22: `restore` refused a fleet of over 8 MiB](no22-restore-of-a-large-fleet.md)
+- [NO23: two members of a lane were both "safe to stop"](no23-two-members-in-maintenance.md)
+- [NO24: `restore` scrambled a state after a change of tick size](no24-restore-with-other-sizes.md)
+- [NO25: "safe to stop" ignored a witness that stalls now and then](no25-stalling-witness.md)
+- [NO26: a desk whose disk hung failed commands at random](no26-desk-disk-hangs.md)
+- [NO27, AR9: full archives lost the causes of late outcomes](no27-late-outcomes.md)
+- [NO30: `export`, `explain` and `replay` crashed on the witness's files](no30-witness-files.md)
+- [NO31, AR11: `log verify` missed lost files, and called a gap damage](no31-ar11-log-verify.md)
+- [NO32: `restore` took state that no twin had checked, and did not say so](no32-unchecked-copy.md)
+- [NO33: `maintenance begin witness` said "safe to stop" and began nothing](no33-maintenance-of-an-absent-witness.md)
+- [NO34: both sites were handed over at once](no34-two-handovers-at-once.md)
+- [NO40, NO41: files that lacked a part were taken as whole](no40-no41-files-that-lack-a-part.md)
+- [NO42: a setting after a failed rollback lost the way back](no42-rollback-after-a-setting.md)
+- [NO50: `explain` named a halt that had ended](no50-a-halt-that-had-ended.md)
+- [NO51: after the upgrade the exchange never started on its market file](no51-a-market-file-after-the-upgrade.md)
+- [NO52: the steps of the upgrade left strategies suspended](no52-steps-of-the-upgrade.md)
+- [NO54: a 0.1.0 cluster's exchange never started on its market file](no54-a-market-file-of-the-first-release.md)
+- [A log that filled its disk left no room for its summary](no-room-for-the-summary.md)
+- [NR2: zeros and long gaps in a market file gave false ticks](nr2-zeros-in-market-files.md)
+- [NT1: a table that is only read was copied for each strategy](nt1-tables-copied.md)
+- [NT2: one overloaded strategy moved the choice in a split](nt2-overloaded-strategy-in-a-split.md)
+- [NW2: a strategy of 0.2.0 was lost at its first restart after the upgrade](nw2-declare-at-a-restart.md)
+- [NW4: calls of the JDK that outlasted the budget](nw4-calls-that-outlast-the-budget.md)
+- [NW5: a pattern or a prime could part the twins](nw5-pattern-overflows-the-stack.md)
+- [NW6 to NW8, NK31, NK33: ways in which a command misjudged a change](nw6-misjudged-changes.md)
+- [NW9: changes and moves could overfill a worker's heap together](nw9-heap-of-changes-and-moves.md)
+- [NW10: a cancel after a failed upgrade was exported with the failed jar](nw10-cancel-under-a-failed-jar.md)
+- [NX10: a refused handover stood in some lanes](nx10-a-refused-handover-in-some-lanes.md)
+- [NY2: `rebuild` suspended a strategy while a log node was down](ny2-rebuild-beside-a-dead-log-node.md)
+- [NY10 to NY12: what the first fixes of NK40 and NK41 missed](ny10-ny12-first-forms-of-nk40-and-nk41.md)
+- [NY13: rounding added up, and `unhedged` listed a flat book](ny13-rounding-that-adds-up.md)
+- [NY14: `set-positions` hid a naked leg](ny14-set-positions-hid-a-naked-leg.md)
+- [NY20: a strategy that compared comparators with `==` traded the other way](ny20-comparators-lost-their-identity.md)
+- [NZ3: an ordinary power faulted a strategy](nz3-a-rounded-power.md)
+- [NZ4: a move to an empty worker was refused](nz4-an-old-measure-of-the-heap.md)
+- [OP1, PR4: a lagging replica's books passed for the present](op1-pr4-old-books.md)
+- [OP2, K7: `unhedged` missed a naked leg, and listed flat books](op2-k7-unhedged.md)
+- [OP3: "yes" to `apply` did more than it had shown](op3-apply-did-more-than-shown.md)
+- [OP5: `restore` reused order IDs](op5-restore-reuses-ids.md)
+- [OP6: a new `archive` halted every lane](op6-archive-moved.md)
+- [OP7: a fleet entry that named its jar by hash was never tried](op7-untried-starts.md)
+- [OP8: two equal fleet entries traded different symbols](op8-hidden-indexes.md)
+- [OP10: `restore` freed restrained strategies](op10-restore-frees.md)
+- [OP11: snapshots stopped while the twin was down](op11-backups-froze.md)
+- [OP12: a restored strategy heard `onReconfigure`](op12-restore-reconfigures.md)
+- [OP13: `deploy` of a retired or changed strategy said "is deployed"](op13-deploy-again.md)
+- [OP14: an entry that was too large left `apply` partly done](op14-apply-half-done.md)
+- [OP15: exposure used a frozen price](op15-frozen-mark.md)
+- [OP16: a full witness blamed a missing site](op16-full-witness.md)
+- [OP16: `restore` refused a retired strategy's positions](op16-restore-of-retired.md)
+- [`operated-9017`: an order arrived 115 ms after a link healed](operated-9017.md)
+- [Under overload, lanes and emitters went back and forth](overload-passed-lanes-back-and-forth.md)
+- [PR1: a lifting ended a halt that came after it](pr1-lifting-ended-a-later-halt.md)
+- [PR2, DB2: an old command was logged over a newer one](pr2-db2-old-commands.md)
+- [PR5: "safe to stop" ignored a slow witness](pr5-slow-witness.md)
+- [PR6: READY, while every intent expired](pr6-ready-while-all-expire.md)
+- [PR8: a lane that had bounced stayed at a late site](pr8-bounced-lane.md)
+- [PR9: one long lease delayed every takeover](pr9-long-lease-limit.md)
+- [Restore: a second `onOpen`, and a position that could not be closed](restore-within-the-day.md)
+- [A price parameter was rounded in silence](rounded-price-parameters.md)
+- [S11: the audit trail filled the data disks](s11-packed-trail.md)
+- [SE1: both sites traded when the witness came back into a split](se1-witness-returns-into-a-split.md)
+- [SE2: an unreadable block on a full disk was never repaired](se2-unreadable-block-on-a-full-disk.md)
+- [SE3: drift between two echoes let a stale order leave](se3-drift-between-echoes.md)
+- [SE4: `site-gone` could not free a small witness after a new term](se4-tail-larger-than-the-witness.md)
+- [SE5: the choice passed to a site that could never lead](se5-stale-tail-hid-a-gap.md)
+- [SE6: a chosen site that kept lapsing stopped all trading](se6-a-chosen-site-that-keeps-lapsing.md)
+- [SE7: a witness that started on a disk of no size stopped](se7-a-witness-on-a-disk-of-no-size.md)
+- [SE8: one halt stood under two IDs](se8-one-halt-with-two-ids.md)
+- [SE9: a candidate that always gave way](se9-a-candidate-that-always-gave-way.md)
+- [SE10: the log of a suspended strategy was left to one site](se10-log-left-to-one-site.md)
+- [SE11: a site that started again deleted the only copy of some history](se11-log-discarded-on-starting-again.md)
+- [SE12: with a long failure timeout, both sites traded for over 3 s of a split](se12-a-split-with-a-long-timeout.md)
+- [SE13: a log node on a full disk never caught up (open)](se13-catching-up-on-a-full-disk.md)
+- [Seeds 200001 to 240047](seeds-from-200001.md)
+- [Seeds 700001 to 722339](seeds-from-700001.md)
+- [The seventh check of the promises](seventh-check-of-the-promises.md)
+- [A slow log disk, and a witness that lost touch](slow-disk-and-lost-touch.md)
+- [A slow disk filled the witness, and `site-gone` did not last](slow-site-fills-the-witness.md)
+- [`snapshot` failed with both log nodes down](snapshot-without-the-log.md)
+- [SR1: a rebooted site never caught up with a backlog larger than its disk](sr1-backlog-larger-than-the-disk.md)
+- [SR2, PR3: the survivor's disk filled beside an empty archive](sr2-pr3-survivor-fills.md)
+- [SR4: a segment that failed to expire counted as lost](sr4-failed-expiry.md)
+- [SR5: a replica far behind held the log](sr5-replica-far-behind.md)
+- [SR6: the right went to replicas that were seconds behind](sr6-right-to-a-replica-behind.md)
+- [SR7, PR10, NC7, NC10: a full data disk stopped a log node or the witness](sr7-nc7-disk-kept-full.md)
+- [SR8: a failed snapshot waited for the next interval](sr8-failed-snapshot.md)
+- [SR9: one desk's full disk failed commands at random](sr9-full-desk.md)
+- [SR10: with a far witness, a site's loss let intents expire](sr10-far-witness.md)
+- [ST1: a flipped bit sent wrong orders, and ended the strategy](st1-flipped-bit.md)
+- [ST2, OP4: replacing both log machines lost the audit trail](st2-op4-trail-on-one-site.md)
+- [ST3, SR3: full archives lost the record of orders](st3-sr3-full-archives.md)
+- [ST4: state on one disk after TrustAlone](st4-state-on-one-disk.md)
+- [ST7, OP9: a change that did not fit was logged](st7-op9-growth.md)
+- [ST8: a lone replica's divergence became trusted](st8-lone-trust.md)
+- [ST9: a replica known to differ got the right to emit](st9-replica-known-to-differ.md)
+- [ST10: a rebuild without twice the memory never ended](st10-rebuild-lacks-memory.md)
+- [ST11: an emptied archive went unnoticed](st11-lost-jar.md)
+- [ST12: a flipped bit in a data set suspended its readers](st12-flipped-data-set.md)
+- [ST13: a data set that did not fit blocked all later ones](st13-data-set-blocks-others.md)
+- [Commands took a suspended strategy for a running one](suspended-but-said-to-run.md)
+- [T2: a desk showed strategies as waiting while they traded](t2-waiting-while-trading.md)
+- [T3, NX4: the status believed a log node that was cut off](t3-a-cut-off-log-nodes-view.md)
+- [TS1: scripts held only on their own seeds](ts1-scripts-on-other-seeds.md)
+- [TS2, TS3: the random seeds asked too little](ts2-ts3-harder-seeds.md)
+- [TS3: memory never failed in the random seeds](ts3-memory-in-the-seeds.md)
+- [TS5: P9 was excused too easily](ts5-excuses-of-p9.md)
+- [TS6, TS7, TS9: what CI's audit missed, and what failed by chance](ts6-ts9-the-audit-in-ci.md)
+- [TS8: tests excused lost halts and hid alerts](ts8-excused-halts.md)
+- [The tests on 2 cores](two-cores.md)
+- [Why uneven loads let intents expire with no fault](uneven-loads.md)
+- [Runs that were not explained](unexplained-runs.md)
+- [W37: the check missed state that was changed by a roundabout way](w37-hidden-state.md)
