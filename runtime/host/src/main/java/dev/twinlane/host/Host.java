@@ -2,6 +2,7 @@ package dev.twinlane.host;
 
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Background;
+import dev.twinlane.io.ByteStream;
 import dev.twinlane.io.JobPool;
 import dev.twinlane.io.Network;
 import io.netty.channel.ManualIoEventLoop;
@@ -34,6 +35,7 @@ public final class Host implements AutoCloseable {
   private final Thread thread;
   private final ManualIoEventLoop loop;
   private final TlsNetwork network;
+  private final SocketStreams streams;
   private final ArrayList<BackgroundThread> backgrounds = new ArrayList<>();
   private final ConcurrentLinkedQueue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean running = new AtomicBoolean(true);
@@ -57,6 +59,7 @@ public final class Host implements AutoCloseable {
           }
         };
     network = new TlsNetwork(this, config, loop);
+    streams = new SocketStreams(this, loop, new Sockets());
   }
 
   public static Host start(HostConfig config, AgentMaker maker) {
@@ -72,6 +75,11 @@ public final class Host implements AutoCloseable {
   /** Returns the network, for the host's thread alone. */
   public Network network() {
     return network;
+  }
+
+  /** Starts to connect to something outside the cluster. For the host's thread alone. */
+  public ByteStream openStream(ByteStream.Target target, ByteStream.Handler handler) {
+    return streams.open(target, handler);
   }
 
   /** Starts a thread for the agent's jobs. For the host's thread alone. */
@@ -172,12 +180,16 @@ public final class Host implements AutoCloseable {
       takeWorkOfOtherThreads();
     }
     network.afterReading(startNs);
+    streams.afterReading(startNs);
     if (!isRunning()) {
       return 0;
     }
     long nowNs = nowNs();
     long agentDueNs = agent.poll(nowNs);
-    return isRunning() ? Math.min(agentDueNs, network.endRound(nowNs)) : 0;
+    if (!isRunning()) {
+      return 0;
+    }
+    return Math.min(agentDueNs, Math.min(streams.endRound(), network.endRound(nowNs)));
   }
 
   private void takeWorkOfOtherThreads() {
@@ -195,6 +207,7 @@ public final class Host implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored")
   private void release() {
     network.close();
+    streams.close();
     if (pool != null) {
       pool.close();
     }

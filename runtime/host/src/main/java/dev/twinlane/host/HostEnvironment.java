@@ -1,6 +1,7 @@
 package dev.twinlane.host;
 
 import dev.twinlane.io.Background;
+import dev.twinlane.io.ByteStream;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
@@ -8,6 +9,8 @@ import dev.twinlane.io.JobPool;
 import dev.twinlane.io.Network;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -54,8 +57,13 @@ public final class HostEnvironment implements Environment {
   }
 
   @Override
-  public long wallClockMs() {
-    return System.currentTimeMillis();
+  public long wallClockNs() {
+    return ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
+  }
+
+  @Override
+  public ByteStream openStream(ByteStream.Target target, ByteStream.Handler handler) {
+    return host.openStream(target, handler);
   }
 
   @Override

@@ -45,6 +45,11 @@ final class Sockets {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
+  /** Says why a socket failed, without the name of a system call that Netty puts first. */
+  static String reason(Throwable failure) {
+    return Failures.reason(failure).replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
+  }
+
   ServerChannel newListener() {
     ServerChannel channel =
         Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();

@@ -210,10 +210,7 @@ final class TlsNetwork implements Network {
       attempt.addListener(
           done -> {
             if (!done.isSuccess()) {
-              // Netty's message starts with the name of a system call.
-              link.lose(
-                  Failures.reason(done.cause())
-                      .replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", ""));
+              link.lose(Sockets.reason(done.cause()));
             }
           });
     }

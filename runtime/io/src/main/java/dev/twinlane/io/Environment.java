@@ -7,10 +7,18 @@ public interface Environment {
   /** Returns monotonic time, always positive. It cannot be compared between processes. */
   long nowNs();
 
-  /** Returns the wall clock, which may jump. Nothing that affects an order may depend on it. */
-  long wallClockMs();
+  /** Returns the wall clock, which may jump. No lease or lane may depend on it. */
+  default long wallClockMs() {
+    return Math.floorDiv(wallClockNs(), 1_000_000);
+  }
+
+  /** Returns the wall clock since 1970 in UTC, for a venue that shares no other clock with us. */
+  long wallClockNs();
 
   Network network();
+
+  /** Starts to connect to something outside the cluster. The handler hears how that ends. */
+  ByteStream openStream(ByteStream.Target target, ByteStream.Handler handler);
 
   /** Returns this agent's directory on the node's data disk. */
   Disk disk();

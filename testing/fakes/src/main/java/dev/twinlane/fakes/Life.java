@@ -1,6 +1,7 @@
 package dev.twinlane.fakes;
 
 import dev.twinlane.io.Background;
+import dev.twinlane.io.ByteStream;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Job;
@@ -54,8 +55,13 @@ final class Life implements Environment, Network {
   }
 
   @Override
-  public long wallClockMs() {
-    return node.wallClockMs();
+  public long wallClockNs() {
+    return node.wallClockMs() * World.MILLISECOND_NS + world.nowNs() % World.MILLISECOND_NS;
+  }
+
+  @Override
+  public ByteStream openStream(ByteStream.Target target, ByteStream.Handler handler) {
+    return FakeStreams.open(this, target, handler);
   }
 
   @Override

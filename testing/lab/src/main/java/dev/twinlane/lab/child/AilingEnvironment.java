@@ -1,6 +1,7 @@
 package dev.twinlane.lab.child;
 
 import dev.twinlane.io.Background;
+import dev.twinlane.io.ByteStream;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
@@ -44,8 +45,13 @@ final class AilingEnvironment implements Environment {
   }
 
   @Override
-  public long wallClockMs() {
-    return real.wallClockMs() + clockOffsetMs.getAsLong();
+  public long wallClockNs() {
+    return real.wallClockNs() + clockOffsetMs.getAsLong() * 1_000_000;
+  }
+
+  @Override
+  public ByteStream openStream(ByteStream.Target target, ByteStream.Handler handler) {
+    return real.openStream(target, handler);
   }
 
   @Override
