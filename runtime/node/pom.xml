@@ -30,6 +30,11 @@
     </dependency>
     <dependency>
       <groupId>dev.twinlane</groupId>
+      <artifactId>twinlane-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.twinlane</groupId>
       <artifactId>twinlane-engine</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -43,10 +43,11 @@ class ModulesTest {
           engine, api io wire state
           harness, api io wire state engine
           trail, api io wire log
-          node, api io wire state engine log trail
-          server, api io wire state engine log trail node host
-          admin, api io wire state engine log trail node host server
-          desk, api io wire state engine log trail node host server admin
+          gateway, api io wire log
+          node, api io wire state engine log trail gateway
+          server, api io wire state engine log trail gateway node host
+          admin, api io wire state engine log trail gateway node host server
+          desk, api io wire state engine log trail gateway node host server admin
           replay, api io wire state engine log output
           backtest, api io wire state engine output market exchange
           """)
@@ -76,7 +77,7 @@ class ModulesTest {
   void protocolLogicReachesTheWorldOnlyThroughItsEnvironment() {
     noClasses()
         .that()
-        .resideInAnyPackage(packages("log node wire"))
+        .resideInAnyPackage(packages("log node wire gateway"))
         .and()
         .doNotHaveSimpleName("WorkerHooks") // the simulator overrides its use of the clock
         .should()

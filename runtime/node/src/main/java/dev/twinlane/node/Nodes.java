@@ -1,5 +1,8 @@
 package dev.twinlane.node;
 
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.Gateway;
+import dev.twinlane.gateway.Passwords;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Environment;
@@ -13,14 +16,16 @@ import dev.twinlane.node.lane.Inputs;
 import dev.twinlane.node.lane.LogLane;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.link.HaltCourier;
-import dev.twinlane.node.venue.SimulatedSource;
-import dev.twinlane.node.venue.SimulatedVenue;
+import dev.twinlane.node.venue.LinkedSource;
+import dev.twinlane.node.venue.LinkedVenue;
 import dev.twinlane.node.venue.Venue;
 import dev.twinlane.node.worker.WorkerLane;
 import dev.twinlane.node.worker.WorkerLoad;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Topology;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Makes the agents of a cluster. Each listens at its endpoint and answers {@link AdminMessage}s.
@@ -40,10 +45,11 @@ public final class Nodes {
       int lane,
       RecentFeed recent,
       LaneHooks hooks) {
+    String venue = topology.venueEndpoint(site);
     Inputs inputs =
         new Inputs(
-            new SimulatedSource(environment, StreamMessage.FEED, topology.settings()),
-            new SimulatedSource(environment, StreamMessage.REPORTS, topology.settings()),
+            new LinkedSource(environment, venue, StreamMessage.FEED, topology.settings()),
+            new LinkedSource(environment, venue, StreamMessage.REPORTS, topology.settings()),
             recent);
     return new LogLane(environment, topology, logConfig(topology), site, lane, inputs, hooks);
   }
@@ -65,8 +71,19 @@ public final class Nodes {
       WorkerSeat seat,
       WorkerLoad load,
       WorkerHooks hooks) {
-    Venue venue = new SimulatedVenue(environment, topology, seat.lane());
+    Venue venue =
+        new LinkedVenue(environment, topology.venueEndpoint(seat.site()), topology, seat.lane());
     return new WorkerLane(environment, topology, seat, load, hooks, venue);
+  }
+
+  /** Makes a site's member of the gateway, at {@link Topology#gatewayEndpoint}. */
+  public static Agent gateway(
+      Environment environment,
+      Topology topology,
+      Site site,
+      FixSettings venue,
+      Passwords passwords) {
+    return new Gateway(environment, topology, logConfig(topology), site, venue, passwords);
   }
 
   /** Makes the witness, at {@code witness}. */
@@ -94,15 +111,20 @@ public final class Nodes {
 
   private static LogConfig logConfig(Topology topology) {
     Settings settings = topology.settings();
+    List<Site> leaders = new ArrayList<>(topology.preferredLeaders());
+    if (topology.hasGateway()) {
+      leaders.add(Site.NORTH);
+    }
     return new LogConfig(
         topology.clusterId(),
-        topology.preferredLeaders(),
+        leaders,
         topology.logNodesPerSite(),
         settings.failureTimeoutNs(),
         settings.segmentBytes(),
         settings.logMemoryBytes(),
         settings.witnessQuotaBytes(),
         settings.archiveRetentionMs(),
-        settings.archiveLimitBytes());
+        settings.archiveLimitBytes(),
+        topology.lanes());
   }
 }

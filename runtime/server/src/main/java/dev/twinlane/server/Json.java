@@ -22,6 +22,7 @@ import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -32,12 +33,17 @@ import java.util.Objects;
 /** Records as JSON: indented when written, and strictly checked when read. */
 public final class Json {
   private static final String WHOLE_DISK = "whole disk";
+  private static final String NO_GATEWAY = "no gateway";
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .addModule(new SimpleModule().addSerializer(Path.class, ToStringSerializer.instance))
           .addMixIn(Settings.class, AddedSettings.class)
-          .injectableValues(new InjectableValues.Std().addValue(WHOLE_DISK, Settings.WHOLE_DISK))
+          .addMixIn(Topology.class, AddedTopology.class)
+          .injectableValues(
+              new InjectableValues.Std()
+                  .addValue(WHOLE_DISK, Settings.WHOLE_DISK)
+                  .addValue(NO_GATEWAY, false))
           .enable(SerializationFeature.INDENT_OUTPUT)
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
@@ -60,6 +66,12 @@ public final class Json {
   interface AddedSettings {
     @JacksonInject(value = WHOLE_DISK, useInput = OptBoolean.TRUE)
     long archiveLimitBytes();
+  }
+
+  /** Likewise. */
+  interface AddedTopology {
+    @JacksonInject(value = NO_GATEWAY, useInput = OptBoolean.TRUE)
+    boolean hasGateway();
   }
 
   private Json() {}

@@ -1,6 +1,7 @@
 package dev.twinlane.wire;
 
 import dev.twinlane.io.LogNodes;
+import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -11,13 +12,25 @@ import java.util.stream.IntStream;
  * @param clusterId drawn when the cluster is made, below {@link OrderIds#CLUSTER_IDS}
  * @param preferredLeaders for each lane, the site that leads it when all is well
  * @param logNodesPerSite how many log nodes share the lanes at each site
+ * @param hasGateway whether orders go through a gateway, and not to the simulated exchange
  */
 public record Topology(
     int clusterId,
     int workersPerSite,
     List<Site> preferredLeaders,
     Settings settings,
-    int logNodesPerSite) {
+    int logNodesPerSite,
+    boolean hasGateway) {
+  /** Makes a topology that trades at the simulated exchange. */
+  public Topology(
+      int clusterId,
+      int workersPerSite,
+      List<Site> preferredLeaders,
+      Settings settings,
+      int logNodesPerSite) {
+    this(clusterId, workersPerSite, preferredLeaders, settings, logNodesPerSite, false);
+  }
+
   /** Makes a topology with one log node a site. */
   public Topology(
       int clusterId, int workersPerSite, List<Site> preferredLeaders, Settings settings) {
@@ -26,6 +39,26 @@ public record Topology(
 
   public LogNodes logNodes() {
     return new LogNodes(lanes(), logNodesPerSite);
+  }
+
+  public Topology withGateway() {
+    return new Topology(
+        clusterId, workersPerSite, preferredLeaders, settings, logNodesPerSite, true);
+  }
+
+  /** Returns the number of the gateway's log, which follows those of the lanes. */
+  public int gatewayLog() {
+    return lanes();
+  }
+
+  /** Returns the endpoint of a site's member of the gateway. */
+  public String gatewayEndpoint(Site site) {
+    return logNodes().endpoint(site, gatewayLog());
+  }
+
+  /** Returns the endpoint at which a site sends its orders, and reads ticks and reports. */
+  public String venueEndpoint(Site site) {
+    return hasGateway ? gatewayEndpoint(site) : Names.EXCHANGE;
   }
 
   public int lanes() {

@@ -6,7 +6,6 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Milestone;
-import dev.twinlane.io.Names;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Submission;
@@ -16,8 +15,8 @@ import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** The order connection to the simulated exchange. */
-public final class SimulatedVenue implements Venue, LinkHandler {
+/** The order connection to the simulated exchange or the gateway. */
+public final class LinkedVenue implements Venue, LinkHandler {
   private final Environment environment;
   private final VenueMessage.Login login;
   private final Settings settings;
@@ -31,12 +30,12 @@ public final class SimulatedVenue implements Venue, LinkHandler {
   private boolean echoing;
   private Consumer<VenueMessage.Answer> listener = answer -> {};
 
-  public SimulatedVenue(Environment environment, Topology topology, int lane) {
+  public LinkedVenue(Environment environment, String endpoint, Topology topology, int lane) {
     this.environment = environment;
     this.login = new VenueMessage.Login(topology.clusterId(), lane);
     this.settings = topology.settings();
     this.clock = new VenueClock(environment);
-    this.dialer = new Dialer(environment, Names.EXCHANGE, VenueMessage.SERVICE, this);
+    this.dialer = new Dialer(environment, endpoint, VenueMessage.SERVICE, this);
   }
 
   @Override

@@ -6,7 +6,6 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
-import dev.twinlane.io.Names;
 import dev.twinlane.log.timing.Lag;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
@@ -14,8 +13,8 @@ import dev.twinlane.wire.StreamMessage;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** A client of the feed or the report stream, in the protocol of the simulated exchange. */
-public final class SimulatedSource implements Source, LinkHandler {
+/** A client of the feed or the report stream, of the simulated exchange or the gateway. */
+public final class LinkedSource implements Source, LinkHandler {
   private static final int HEARTBEAT_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Heartbeat.class);
   private static final int PING_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Ping.class);
 
@@ -33,8 +32,8 @@ public final class SimulatedSource implements Source, LinkHandler {
   private long until;
   private long pingAtNs;
 
-  public SimulatedSource(Environment environment, String service, Settings settings) {
-    this.dialer = new Dialer(environment, Names.EXCHANGE, service, this);
+  public LinkedSource(Environment environment, String endpoint, String service, Settings settings) {
+    this.dialer = new Dialer(environment, endpoint, service, this);
     this.settings = settings;
   }
 

@@ -1,0 +1,96 @@
+package dev.twinlane.gateway;
+
+import dev.twinlane.io.Codec;
+import dev.twinlane.log.MemberStatus;
+import java.util.List;
+
+/**
+ * What an operator asks of either site's member of the gateway. Each request gets a {@link Status}
+ * or a {@link Refused}. A command is answered once it is committed, and may be repeated.
+ */
+public sealed interface GatewayControl {
+  String SERVICE = "gateway";
+
+  Codec<GatewayControl> CODEC =
+      new Codec<>(
+          GatewayControl.class,
+          16,
+          List.of(
+              GetStatus.class, Open.class, Close.class, Settle.class, Status.class, Refused.class));
+
+  /** Is answered at once, from what this member has applied. */
+  record GetStatus() implements GatewayControl {}
+
+  /** Opens a trading day, if it is the next one and the market is closed. */
+  record Open(int day) implements GatewayControl {}
+
+  /** Closes the market, if this day is open. */
+  record Close(int day) implements GatewayControl {}
+
+  /**
+   * Ends an unanswered request on the word of an operator who has asked the venue.
+   *
+   * @param accepted whether the venue acted on it
+   */
+  record Settle(String clientOrderId, boolean accepted) implements GatewayControl {}
+
+  /**
+   * The request had no effect, unless {@code mayRetry}: then ask again, here or at the other site.
+   */
+  record Refused(String reason, boolean mayRetry) implements GatewayControl {}
+
+  /**
+   * The gateway as one member sees it.
+   *
+   * @param current whether the member is in touch with a leader. If not, the rest may be old
+   * @param day the day that opened last, or 0
+   * @param openTimeNs when that day opened
+   * @param settled whether the market is closed, and no order is queued, unanswered or resting
+   * @param ticks how many ticks are published, over all days
+   * @param overdue the oldest requests that the venue should have answered by now
+   */
+  record Status(
+      MemberStatus member,
+      boolean current,
+      long timeNs,
+      int day,
+      boolean open,
+      long openTimeNs,
+      boolean settled,
+      long ticks,
+      long nextFeedSequence,
+      long nextReportSequence,
+      long restingOrders,
+      List<LoginStatus> logins,
+      List<Overdue> overdue)
+      implements GatewayControl {}
+
+  /** How far a login is. */
+  enum LoginStage {
+    /** A data login that is not in use, or one that has yet to get a holder. */
+    IDLE,
+    CONNECTING,
+    OPEN,
+    /** It waits for an operator. */
+    STOPPED
+  }
+
+  /**
+   * One login.
+   *
+   * @param holder the site that has its socket, or empty
+   * @param problem why it stopped or last lost its connection, or empty
+   */
+  record LoginStatus(
+      String name,
+      boolean forData,
+      LoginStage stage,
+      String holder,
+      String problem,
+      long nextOutgoing,
+      long nextIncoming,
+      int unanswered) {}
+
+  /** A request whose fate is unknown. It holds back its strategy. */
+  record Overdue(String clientOrderId, int strategy, String login, long sentNs) {}
+}

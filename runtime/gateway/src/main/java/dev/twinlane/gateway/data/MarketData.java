@@ -1,0 +1,24 @@
+package dev.twinlane.gateway.data;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import dev.twinlane.api.TickKind;
+import dev.twinlane.gateway.fix.FixWriter;
+import java.util.List;
+
+/** Asks for market data on one connection, and turns it into ticks. The next gets a new one. */
+public interface MarketData {
+  /** Returns the requests to send once the venue has answered the Logon. */
+  List<FixWriter> requests();
+
+  /**
+   * Reads one application message. Throws {@link dev.twinlane.io.MalformedException} with the cause
+   * if it is unsound or refuses a request, which ends the connection.
+   */
+  void decode(FIXMessage message, TickSink ticks);
+
+  /** Takes ticks that are within the limits of {@link dev.twinlane.wire.Ticks}. */
+  interface TickSink {
+    /** {@code timeNs} is the venue's time of the event, since 1970. An empty quote has size 0. */
+    void onTick(long timeNs, TickKind kind, int symbol, long price, long size);
+  }
+}

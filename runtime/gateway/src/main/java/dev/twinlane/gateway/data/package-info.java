@@ -1,0 +1,2 @@
+/** Market data from a FIX venue. */
+package dev.twinlane.gateway.data;

@@ -1,0 +1,2 @@
+/** The gateway to a FIX venue: a replicated state machine that keeps the promises there. */
+package dev.twinlane.gateway;
