@@ -35,6 +35,7 @@ final class Checker {
   private final ObjectNode figures = JsonNodeFactory.instance.objectNode();
   private @Nullable Measurements measurements;
   private String name = "";
+  private String expiries = "";
   private String unsettled = "there is no record of the run";
 
   Checker(Path directory) {
@@ -45,7 +46,7 @@ final class Checker {
     Judgement judgement;
     try {
       List<Verdict> verdicts = check();
-      judgement = new Judgement(verdicts, unsettled, Summary.of(figures));
+      judgement = new Judgement(verdicts, unsettled, expiries, Summary.of(figures));
     } catch (BadInputException e) {
       String reason = "It cannot be judged, because " + e.getMessage();
       List<Verdict> verdicts =
@@ -53,7 +54,7 @@ final class Checker {
               .filter(p -> p != Promise.HALT)
               .map(p -> p.verdict(false, reason))
               .toList();
-      judgement = new Judgement(verdicts, unsettled, List.of());
+      judgement = new Judgement(verdicts, unsettled, "", List.of());
     }
     writeReport(judgement);
     return judgement;
@@ -109,6 +110,7 @@ final class Checker {
     measurements = new Measurements(run, waits, waitFigures, emitters);
     List<Verdict> verdicts = checks.stream().map(Check::verdict).toList();
     keepsTrading.ifPresent(check -> check.writeTo(figures));
+    expiries = keepsTrading.map(KeepsTradingCheck::expiries).orElse("");
     return verdicts;
   }
 

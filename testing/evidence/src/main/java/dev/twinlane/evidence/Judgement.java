@@ -9,9 +9,11 @@ import java.util.List;
  *
  * @param verdicts on P1 to P9, in order, and then on halts if there were any
  * @param unsettled why the cluster did not settle, or empty if it did
+ * @param expiries a sentence that counts the intents that expired, or empty if P9 was not judged
  * @param summary the main figures, as lines for a person
  */
-public record Judgement(List<Verdict> verdicts, String unsettled, List<String> summary) {
+public record Judgement(
+    List<Verdict> verdicts, String unsettled, String expiries, List<String> summary) {
   /** Returns whether the cluster settled and every promise held. */
   public boolean passed() {
     return unsettled.isEmpty() && verdicts.stream().allMatch(Verdict::held);
@@ -30,7 +32,12 @@ public record Judgement(List<Verdict> verdicts, String unsettled, List<String> s
     if (!unsettled.isEmpty()) {
       lines.add("The cluster did not settle: " + unsettled);
     }
-    lines.add(passed() ? "PASS: every promise held." : "FAIL");
+    lines.add(result("FAIL."));
     return lines;
+  }
+
+  /** Returns the last line, which begins with the given words unless the run passed. */
+  public String result(String failure) {
+    return ((passed() ? "PASS: every promise held." : failure.strip()) + " " + expiries).strip();
   }
 }

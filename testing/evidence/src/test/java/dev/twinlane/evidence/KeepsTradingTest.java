@@ -23,11 +23,12 @@ class KeepsTradingTest {
 
   KeepsTradingTest() {
     s.failureTimeoutMs = 40;
+    s.fault("clock-jump", "witness", 100, 200);
   }
 
   static Stream<Named<Consumer<Sample>>> leaveAWay() {
     return Stream.of(
-        named("no fault", s -> {}),
+        named("a fault that is long past", s -> {}),
         named("a slow link between the sites", s -> s.delay("north", "south", 900, 4000, NEVER)),
         named("a slow worker's link", s -> s.delay("north.log", "north.worker1", 900, 0, NEVER)),
         named("one starved site", s -> s.starved("north.log", 200, 7000, 9000)),
@@ -116,6 +117,44 @@ class KeepsTradingTest {
     s.save(8000, "cancelled-unsent");
 
     assertThat(s.judge(directory).passed()).isTrue();
+  }
+
+  static Stream<Named<Consumer<Sample>>> overloads() {
+    return Stream.of(
+        named("nothing", s -> {}),
+        named("too few cores", s -> s.starved("shaper", 200, 5000, 9000)),
+        named("slow code", s -> s.found("slow-code", "maker", 6000, 9000)),
+        named("a full witness", s -> s.found("alert", "WitnessFull", 8000, 9000)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("overloads")
+  void nothingExcusesAnExpiryInARunWithNoFault(Consumer<Sample> overload) throws IOException {
+    s.faults.clear();
+    overload.accept(s);
+    s.save(8000, "cancelled-unsent");
+
+    assertThat(broken()).contains("maker from 8.00 s was never sent, though the run had no fault");
+    assertThat(s.judge(directory).lines())
+        .endsWith(
+            "FAIL. Of 3 intents, 1 expired: 1 beside a healthy way, 0 with none, and 0 excused.");
+  }
+
+  @Test
+  void theLastLineCountsTheIntentsThatExpiredAndThoseThatWereExcused() throws IOException {
+    assertThat(s.judge(directory).lines())
+        .endsWith("PASS: every promise held. Of 2 intents, none expired.");
+
+    s.fault("pause", "exchange", 3000, 3200).starved("shaper", 200, 7000, 9000);
+    s.save(3000, "cancelled-unsent");
+    s.save(3100, "cancelled-unsent");
+    s.save(8000, "cancelled-unsent");
+
+    String line =
+        "PASS: every promise held. Of 5 intents, 3 expired: 0 beside a healthy way, 2 with none,"
+            + " and 1 excused.";
+    assertThat(s.judge(directory).lines()).endsWith(line);
+    assertThat(directory.resolve("report.html")).content().contains(line);
   }
 
   @Test

@@ -22,7 +22,7 @@ final class Sample {
   static final long END = 9_000;
 
   private final Map<Table, List<String>> rows = new EnumMap<>(Table.class);
-  private final List<Fault> faults = new ArrayList<>();
+  final List<Fault> faults = new ArrayList<>();
   final List<Conditions.Member> members = new ArrayList<>();
   LogNodes logNodes = new LogNodes(2, 1);
   final Map<String, Conditions.Usage> processes =

@@ -25,7 +25,8 @@ import java.util.stream.Stream;
 
 /**
  * P9: each intent that had a healthy {@link Way} reached the exchange in time, and the status and
- * an alert told of each strategy that stood still.
+ * an alert told of each strategy that stood still. In a run with no fault, nothing excuses an
+ * expiry.
  */
 public final class KeepsTradingCheck extends Check {
   /** A strategy whose intents wait this long does not trade, whatever their age limits. */
@@ -53,6 +54,9 @@ public final class KeepsTradingCheck extends Check {
   private long starved;
   private long outages;
   private long untold;
+  private long expiredBesideAWay;
+  private long expiredWithNoWay;
+  private long expiredExcused;
 
   public KeepsTradingCheck(Conditions run, Replayed log, HealthLog health) {
     super(Promise.P9);
@@ -119,35 +123,63 @@ public final class KeepsTradingCheck extends Check {
         .put("missed_while_starved", starved)
         .put("outages", outages)
         .put("outages_untold", untold);
+    figures
+        .putObject("expired")
+        .put("beside_a_healthy_way", expiredBesideAWay)
+        .put("with_no_healthy_way", expiredWithNoWay)
+        .put("excused", expiredExcused);
+  }
+
+  /** Says how many intents expired, and how each counted. Call it after {@link #verdict}. */
+  public String expiries() {
+    long expired = expiredBesideAWay + expiredWithNoWay + expiredExcused;
+    String all = "Of " + Spelling.count(log.intents.size()) + " intents, ";
+    return expired == 0
+        ? all + "none expired."
+        : "%s%s expired: %s beside a healthy way, %s with none, and %s excused."
+            .formatted(
+                all,
+                Spelling.count(expired),
+                Spelling.count(expiredBesideAWay),
+                Spelling.count(expiredWithNoWay),
+                Spelling.count(expiredExcused));
   }
 
   private void checkTaken(Replayed.Intent intent) {
-    if (healthyWays(intent).findAny().isEmpty()) {
-      return;
-    }
-    boolean expired = takenNs[intent.index()] == Fault.NEVER;
+    boolean unsent = takenNs[intent.index()] == Fault.NEVER;
     long waitNs = takenNs[intent.index()] - Math.max(0, knownNs(intent));
-    if (!expired && waitNs <= OUTAGE_NS) {
-      owed++;
+    if (!unsent && waitNs <= OUTAGE_NS) {
+      owed += healthyWays(intent).findAny().isPresent() ? 1 : 0;
       return;
-    } else if (isExcused(intent)) {
+    } else if (isHeldOnPurpose(intent)) {
       return;
     }
+    int expired = unsent ? 1 : 0;
     Optional<Way> way = healthyWays(intent).filter(w -> !isStarved(w, intent)).findFirst();
-    if (way.isEmpty()) {
+    if (unsent && run.faults().isEmpty()) {
+      expiredBesideAWay++;
+      miss(intent, "was never sent, though the run had no fault");
+    } else if (healthyWays(intent).findAny().isEmpty()) {
+      expiredWithNoWay += expired;
+    } else if (isExcused(intent)) {
+      expiredExcused += expired;
+    } else if (way.isEmpty()) {
+      expiredExcused += expired;
       starved++;
-      return;
+    } else {
+      expiredBesideAWay += expired;
+      String fate = unsent ? "was never sent" : "waited " + Words.millis(waitNs);
+      miss(intent, fate + ", though " + way.get() + " was healthy");
     }
+  }
+
+  private void miss(Replayed.Intent intent, String how) {
     owed++;
     missed++;
     breach(
         intent.place(),
-        "an intent of %s from %s %s, though %s was healthy"
-            .formatted(
-                intent.strategy().name(),
-                Words.seconds(intent.causeTimeNs()),
-                expired ? "was never sent" : "waited " + Words.millis(waitNs),
-                way.get()));
+        "an intent of %s from %s %s"
+            .formatted(intent.strategy().name(), Words.seconds(intent.causeTimeNs()), how));
   }
 
   /**
@@ -184,12 +216,15 @@ public final class KeepsTradingCheck extends Check {
 
   /** Returns whether a halt, the day's end, a full witness or its own code held an intent back. */
   private boolean isExcused(Replayed.Intent intent) {
-    Span life = life(intent);
-    Span around = around(life);
-    return isHalted(intent)
-        || log.days.endNs(intent.causeTimeNs()) < life.toNs()
+    Span around = around(life(intent));
+    return isHeldOnPurpose(intent)
         || health.found(HealthLog.Finding.ALERT, "WitnessFull", around)
         || health.found(HealthLog.Finding.SLOW_CODE, intent.strategy().name(), around);
+  }
+
+  /** What a halt or the day's end cancels has not expired. */
+  private boolean isHeldOnPurpose(Replayed.Intent intent) {
+    return isHalted(intent) || log.days.endNs(intent.causeTimeNs()) < life(intent).toNs();
   }
 
   /** Widens a span by what a backlog may last, and by the time between two looks. */

@@ -40,7 +40,7 @@ final class ReportPage {
     page.body().add("h1").text(title);
     page.body()
         .add("p", judgement.passed() ? "held" : "broken")
-        .text(judgement.passed() ? "PASS: every promise held." : "FAIL: " + failure(judgement));
+        .text(judgement.result("FAIL: " + failure(judgement)));
     headlines = page.body().add("div");
     Element section = section("Promises");
     for (Verdict verdict : judgement.verdicts()) {
