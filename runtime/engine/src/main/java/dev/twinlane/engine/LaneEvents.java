@@ -83,12 +83,12 @@ final class LaneEvents {
     } else if (entry instanceof Entry.LateStart start) {
       runner.waitForPrices(start.pricesByNs());
     } else if (entry instanceof Entry.Rules rules) {
-      if (!fields.followsRules(2)) {
+      if (!fields.follows(Rule.FEED_TIME)) {
         runner.forgetFeedTime();
       }
       runner.advanceTime(rules.timeNs());
       ledger.adopt(rules.version(), replica.deployment().carried());
-      if (fields.followsRules(2)) {
+      if (fields.follows(Rule.PRICED_WORK)) {
         runner.countWork(true);
       }
     } else if (ledger.restraints.apply(
@@ -105,7 +105,7 @@ final class LaneEvents {
 
   /** They wait for a clock entry, but no timer asks for them. */
   private void doChores(long clockNs) {
-    if (fields.followsRules(2)) {
+    if (fields.follows(Rule.CHORES_ARE_COMMANDS)) {
       runner.cursor().causedBy(Order.Cause.COMMAND, clockNs);
     }
     tellSession();
@@ -116,7 +116,7 @@ final class LaneEvents {
 
   private void session(Entry.Session session) {
     runner.advanceTime(session.timeNs());
-    boolean revised = fields.followsRevisedRules();
+    boolean revised = fields.follows(Rule.OPEN_AT_MARKET_TIME);
     // A strategy that is deployed during the day hears of the open hours after it.
     runner
         .cursor()

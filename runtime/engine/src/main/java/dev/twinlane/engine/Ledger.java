@@ -96,7 +96,7 @@ public final class Ledger {
 
   /** Follows a version of the rules from here on, unless it follows a later one. */
   void adopt(int version, List<Deployment.Carried> carried) {
-    boolean first = !fields.followsRevisedRules();
+    boolean first = !fields.follows(Rule.DAYS_BOOKS);
     if (fields.raise(ReplicaFields.Field.RULES, version) && first) {
       // No snapshot holds the quotes so far, so a twin that resumed from one does not know them.
       prices.forgetQuotes();
@@ -115,7 +115,7 @@ public final class Ledger {
   void forgetQuotesMissedUnder(SubscribedSymbols other) {
     int common = Math.min(other.symbolCount(), subscription.symbolCount());
     for (int symbol = 0; symbol < common; symbol++) {
-      if (fields.followsRules(2) && !other.isSubscribed(symbol)) {
+      if (fields.follows(Rule.MISSED_TICKS_SPOIL_PRICES) && !other.isSubscribed(symbol)) {
         prices.noteMissedTicks(symbol);
       }
     }
@@ -123,13 +123,15 @@ public final class Ledger {
 
   /** Any price may have moved in what was lost. */
   void noteFeedGap() {
-    for (int symbol = 0; symbol < subscription.symbolCount() && fields.followsRules(2); symbol++) {
+    for (int symbol = 0;
+        symbol < subscription.symbolCount() && fields.follows(Rule.MISSED_TICKS_SPOIL_PRICES);
+        symbol++) {
       prices.noteMissedTicks(symbol);
     }
   }
 
   void beginDay() {
-    if (fields.followsRules(2)) {
+    if (fields.follows(Rule.QUOTES_AGE_OVERNIGHT)) {
       prices.ageQuotes();
     }
     for (int symbol = 0; symbol < subscription.symbolCount(); symbol++) {
@@ -161,7 +163,7 @@ public final class Ledger {
       positions.setStartOfDay(symbol, held.quantity(), held.price());
       added[symbol] = positions.held(symbol) - before;
     }
-    if (open && fields.followsRules(2)) {
+    if (open && fields.follows(Rule.HEDGES_FOLLOW_GROUPS)) {
       groups.onCorrection(added);
     } else {
       groups.forgetEnded();

@@ -233,7 +233,7 @@ public final class Replica implements Stateful {
         replica.ledger.fields.get(ReplicaFields.Field.LAYOUT_VERSION) == ReplicaFields.LAYOUT,
         "a snapshot has an unknown layout version");
     // Once started, its declare is known to end, though perhaps by rules that left more work free.
-    boolean countsWork = replica.ledger.fields.followsRules(2);
+    boolean countsWork = replica.ledger.fields.follows(Rule.PRICED_WORK);
     replica.runner.countWork(countsWork && !SavedState.exists(replica));
     replica
         .declare(data)
@@ -410,7 +410,7 @@ public final class Replica implements Stateful {
   /** Returns what its fills add up to in each symbol, which leaves out start-of-day positions. */
   public Map<Integer, Long> positions() {
     Map<Integer, Long> positions = new TreeMap<>();
-    boolean revised = ledger.fields.followsRevisedRules();
+    boolean revised = ledger.fields.follows(Rule.DAYS_BOOKS);
     for (int symbol = 0; symbol < ledger.subscription.symbolCount(); symbol++) {
       positions.put(
           ledger.subscription.symbolId(symbol),

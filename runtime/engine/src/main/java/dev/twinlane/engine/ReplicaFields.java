@@ -7,66 +7,78 @@ import java.util.Arrays;
 /** A replica's single values: its time, session, epochs, last IDs, fault and contradiction. */
 public final class ReplicaFields {
   /**
-   * The fields. Those from {@link #RULES} on lie in the {@link Ledger}'s tail, which has room for
-   * more. Any other change of a replica's layout needs a new {@link #LAYOUT}.
+   * The fields, each with its slot, which never changes. Those from {@link #RULES} on lie in the
+   * {@link Ledger}'s tail, which has room up to slot 50. Any other change of a replica's layout
+   * needs a new {@link #LAYOUT}.
    */
   public enum Field {
-    LAYOUT_VERSION,
-    TIME_NS,
-    MARKET_OPEN,
-    EPOCH,
-    FENCED_EPOCH,
-    LAST_SAVED_ID,
-    LAST_TAKEN_ID,
-    PAUSED,
+    LAYOUT_VERSION(0),
+    TIME_NS(1),
+    MARKET_OPEN(2),
+    EPOCH(3),
+    FENCED_EPOCH(4),
+    LAST_SAVED_ID(5),
+    LAST_TAKEN_ID(6),
+    PAUSED(7),
     /** 1 once {@code onStart} has ended well. */
-    STARTED,
+    STARTED(8),
     /** The last trading day that opened, or 0. */
-    DAY,
+    DAY(9),
     /** The day that the strategy believes open, or 0. A faulted one hears nothing. */
-    TOLD_OPEN,
+    TOLD_OPEN(10),
     /** The runtime cancels every open order whose ID is below this. */
-    CANCEL_BELOW_ID,
+    CANCEL_BELOW_ID(11),
     /** The position of the halt that stands, or 0. */
-    HALTED_AT,
+    HALTED_AT(12),
     /** 1 while it is latched off. */
-    RUNAWAY,
+    RUNAWAY(13),
     /** The log time by which the orders saved so far are paid for, at the rate allowed. */
-    ORDERS_PAID_NS,
+    ORDERS_PAID_NS(14),
     /** Likewise for breaches of its limits. */
-    BREACHES_PAID_NS,
-    DENIALS,
-    LAST_DENIAL,
-    LAST_DENIAL_NS,
+    BREACHES_PAID_NS(15),
+    DENIALS(16),
+    LAST_DENIAL(17),
+    LAST_DENIAL_NS(18),
     /** The version of the {@link Entry.Rules} in force. */
-    RULES,
+    RULES(19),
     /** When the present trading day opened. */
-    OPENED_NS,
+    OPENED_NS(20),
     /** 1 while fills of the present day may have come before the rules that keep them apart. */
-    DAYS_FILLS_UNKNOWN,
+    DAYS_FILLS_UNKNOWN(21),
     /** 1 while only hedges and orders that shrink a position pass. */
-    REDUCE_ONLY,
+    REDUCE_ONLY(22),
     /** How many linked groups were dropped from their table for lack of room. */
-    GROUPS_FORGOTTEN,
+    GROUPS_FORGOTTEN(23),
     /** While an {@link Entry.LateStart} holds it back, until when it waits for prices. Else 0. */
-    PRICES_BY_NS,
+    PRICES_BY_NS(24),
     /** From version 2 of the rules, log time as the feed alone has moved it. */
-    FEED_TIME_NS,
+    FEED_TIME_NS(25),
     /**
      * Until its first open, a strategy restored from an open day has heard any open up to this
      * time. Else 0.
      */
-    RESTORED_OPEN_NS,
+    RESTORED_OPEN_NS(26),
     /** Until the feed reaches this time, a want of rate is due to a backlog, and no breach. */
-    RATE_EXCUSED_NS,
+    RATE_EXCUSED_NS(27),
     /** From version 2 of the rules, how many changes have failed since the one in force. */
-    FAILED_CHANGES
+    FAILED_CHANGES(28),
+    ;
+
+    private final int slot;
+
+    Field(int slot) {
+      this.slot = slot;
+    }
+
+    public int slot() {
+      return slot;
+    }
   }
 
   static final int LAYOUT = 4;
 
   private static final int TEXT_WORDS = 32;
-  private static final int HEAD_FIELDS = Field.RULES.ordinal();
+  private static final int HEAD_FIELDS = Field.RULES.slot;
   private static final int FAULT = HEAD_FIELDS;
   private static final int CONTRADICTION = FAULT + TEXT_WORDS;
   static final int WORDS = CONTRADICTION + TEXT_WORDS;
@@ -86,12 +98,12 @@ public final class ReplicaFields {
   }
 
   public long get(Field field) {
-    int index = field.ordinal();
+    int index = field.slot;
     return index < HEAD_FIELDS ? words.get(index) : tail.get(index - HEAD_FIELDS);
   }
 
   public void set(Field field, long value) {
-    int index = field.ordinal();
+    int index = field.slot;
     if (index < HEAD_FIELDS) {
       words.set(index, value);
     } else {
@@ -99,14 +111,9 @@ public final class ReplicaFields {
     }
   }
 
-  /** Returns whether version 1 of the {@link Entry.Rules}, or a later one, is in force. */
-  public boolean followsRevisedRules() {
-    return followsRules(1);
-  }
-
-  /** Returns whether this version of the {@link Entry.Rules}, or a later one, is in force. */
-  public boolean followsRules(int version) {
-    return get(Field.RULES) >= version;
+  /** Returns whether a rule is in force. */
+  public boolean follows(Rule rule) {
+    return get(Field.RULES) >= rule.since();
   }
 
   /** Raises a field to {@code value}, and returns whether it was lower. */

@@ -3,6 +3,7 @@ package dev.twinlane.engine;
 import dev.twinlane.api.Denial;
 import dev.twinlane.engine.ReplicaFields.Field;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.EntryKinds;
 
 /** Why a strategy may not send: it is starting, halted, paused, latched off or reducing only. */
 public final class Restraints {
@@ -52,14 +53,22 @@ public final class Restraints {
    * Applies an operator's entry to the strategy of that name. Returns whether to cancel its orders.
    */
   boolean apply(Entry entry, String name, long position) {
-    if (entry instanceof Entry.Halt halt && halt.covers(name)) {
-      fields.set(Field.HALTED_AT, position);
-      return halt.cancelOrders();
-    } else if (entry instanceof Entry.ReduceOnly reduce && reduce.covers(name)) {
-      fields.set(Field.REDUCE_ONLY, reduce.on() ? 1 : 0);
-      return reduce.cancelOrders();
-    } else if (entry instanceof Entry.Lift lift && lift.frees(name, fields.get(Field.HALTED_AT))) {
-      fields.set(Field.HALTED_AT, 0);
+    if (entry instanceof Entry.Halt halt) {
+      if (halt.covers(name)) {
+        fields.set(Field.HALTED_AT, position);
+        return halt.cancelOrders();
+      }
+    } else if (entry instanceof Entry.ReduceOnly reduce) {
+      if (reduce.covers(name)) {
+        fields.set(Field.REDUCE_ONLY, reduce.on() ? 1 : 0);
+        return reduce.cancelOrders();
+      }
+    } else if (entry instanceof Entry.Lift lift) {
+      if (lift.frees(name, fields.get(Field.HALTED_AT))) {
+        fields.set(Field.HALTED_AT, 0);
+      }
+    } else {
+      throw EntryKinds.unhandled(entry, LaneEvents.class);
     }
     return false;
   }
@@ -68,7 +77,7 @@ public final class Restraints {
     if (fields.get(Field.HALTED_AT) != 0) {
       return Denial.HALTED;
     } else if (fields.get(Field.PAUSED) != 0
-        || (!fields.contradiction().isEmpty() && fields.followsRules(2))) {
+        || (!fields.contradiction().isEmpty() && fields.follows(Rule.CONTRADICTION_PAUSES))) {
       return Denial.PAUSED;
     }
     return fields.get(Field.RUNAWAY) != 0 ? Denial.RUNAWAY : Denial.NONE;

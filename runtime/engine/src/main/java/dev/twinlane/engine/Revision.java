@@ -88,7 +88,8 @@ final class Revision {
     }
     memory.begin();
     bug = bug.or(() -> settleIn(0));
-    boolean mayNeedRoom = upgrade || (setsPositions() && made.ledger().fields.followsRules(2));
+    boolean mayNeedRoom =
+        upgrade || (setsPositions() && made.ledger().fields.follows(Rule.ROOM_FOR_SET_POSITIONS));
     if ((mayNeedRoom && bug.isPresent()) || (upgrade && former.wasRead())) {
       // On a copy, writes have no limit, and do not change the old state.
       memory.rollBack();
@@ -123,7 +124,7 @@ final class Revision {
     return runner.prepare(
         writableBytes,
         (code, context) -> {
-          if (!made.ledger().fields.followsRevisedRules()) {
+          if (!made.ledger().fields.follows(Rule.DAYS_BOOKS)) {
             step = hook;
             made.ledger().carry(old.deployment().carried(), next.carried());
           } else if (setsPositions()) {
@@ -157,7 +158,7 @@ final class Revision {
   /** A saved state is the runtime's own data set, which is detached once it has been used. */
   private boolean isSameToTheCode() {
     Deployment before = old.deployment();
-    if (!made.ledger().fields.followsRules(2)) {
+    if (!made.ledger().fields.follows(Rule.ONLY_VISIBLE_CHANGES_RECONFIGURE)) {
       return next.isSameAs(before);
     } else if (action == Entry.Change.Action.RESUME) {
       // Symbols that a failed change added keep their indexes, but the code never had them.
@@ -171,7 +172,7 @@ final class Revision {
    * A retirement may name the positions of a change that failed, since it needs no replica's word.
    */
   private boolean setsPositions() {
-    boolean keepsBooks = next.retired() && old.ledger().fields.followsRules(2);
+    boolean keepsBooks = next.retired() && old.ledger().fields.follows(Rule.RETIREMENT_KEEPS_BOOKS);
     return action == Entry.Change.Action.SET_POSITIONS
         || (!keepsBooks && !next.carried().equals(old.deployment().carried()));
   }
@@ -206,7 +207,8 @@ final class Revision {
       countFailure(old.ledger().fields);
       // Log nodes go by the failed change, and send no more ticks of the symbols that it drops.
       old.ledger().forgetQuotesMissedUnder(new SubscribedSymbols(next));
-      if (action == Entry.Change.Action.RESUME && old.ledger().fields.followsRules(2)) {
+      if (action == Entry.Change.Action.RESUME
+          && old.ledger().fields.follows(Rule.FAILED_RESUME_ENDS_PAUSE)) {
         // Log nodes cannot see that it failed, and hold the pause to be over.
         old.ledger().restraints.resume();
       }
@@ -223,14 +225,14 @@ final class Revision {
     // An upgrade may keep the jar, and mend a parameter or a limit.
     boolean mends =
         (action == Entry.Change.Action.UPGRADE || action == Entry.Change.Action.ROLLBACK)
-            && ledger.fields.followsRules(2);
+            && ledger.fields.follows(Rule.ANY_UPGRADE_ENDS_FAULT);
     if (resumes || upgrade || mends || !started) {
       made.runner().clearFault();
     }
     if (resumes) {
       ledger.restraints.resume();
     }
-    if ((resumes || next.retired()) && ledger.fields.followsRules(2)) {
+    if ((resumes || next.retired()) && ledger.fields.follows(Rule.CONTRADICTION_PAUSES)) {
       ledger.fields.setContradiction("");
     }
     if (!old.damage().isEmpty()) {
@@ -244,7 +246,7 @@ final class Revision {
 
   private static void countFailure(ReplicaFields fields) {
     long failed = fields.get(ReplicaFields.Field.FAILED_CHANGES);
-    if (fields.followsRules(2) && failed < Order.MANY_FAILED_CHANGES) {
+    if (fields.follows(Rule.FAILED_CHANGES_COUNTED) && failed < Order.MANY_FAILED_CHANGES) {
       fields.set(ReplicaFields.Field.FAILED_CHANGES, failed + 1);
     }
   }

@@ -2,9 +2,9 @@ package dev.twinlane.host;
 
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Tag;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.List;
 import org.agrona.DirectBuffer;
 
 /**
@@ -13,17 +13,19 @@ import org.agrona.DirectBuffer;
  */
 sealed interface Greeting {
   /** The version of all that travels on links. */
-  int WIRE_VERSION = 3;
+  int WIRE_VERSION = 4;
 
   /** The longest frame that is taken from a peer before it is admitted. */
   int MAX_BYTES = 4096;
 
-  Codec<Greeting> CODEC = new Codec<>(Greeting.class, 1, List.of(Hello.class, Verdict.class));
+  Codec<Greeting> CODEC = Codec.of(Greeting.class);
 
   /** What the dialer wants. */
+  @Tag(1)
   record Hello(int clusterId, String endpoint, String service) implements Greeting {}
 
   /** The listener's answer. An empty refusal admits the dialer. */
+  @Tag(2)
   record Verdict(String refusal) implements Greeting {}
 
   default byte[] toFrame() {

@@ -128,7 +128,7 @@ class RefusalTest extends TwoPeers {
   void anotherWireVersion() throws Exception {
     byte[] hello = HELLO.clone();
     hello[0] = 99;
-    assertAlarmAfter(framed(hello.length, hello), "wire version 99 cannot talk to 3");
+    assertAlarmAfter(framed(hello.length, hello), "wire version 99 cannot talk to 4");
   }
 
   @Test

@@ -1,12 +1,15 @@
 package dev.twinlane.io;
 
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Encodes Java records as a one-byte tag followed by their components, little-endian. It allocates,
  * so it serves control messages and not ticks or orders. Safe for any thread.
  *
- * <p>A record's tag is its place in the list given, so new types go last. See {@link Shape} for the
- * component types.
+ * <p>Each record of a sealed family names its {@link Tag}. See {@link Shape} for the component
+ * types.
  *
  * <p>A record gains components by {@link Since}. Its tag then has the high bit set, and the version
  * of its format follows in one byte. Records that have gained nothing keep the bytes of version 1.
@@ -26,22 +29,50 @@ public final class Codec<T> {
 
   private static final int VERSION_FOLLOWS = 0x80;
 
+  private static final int TAG_OF_A_LONE_RECORD = 1;
+
+  private record Format<T>(int tag, Class<? extends T> type, Shape shape, int version) {}
+
   private final Class<T> family;
-  private final int firstTag;
-  private final List<Class<? extends T>> types;
-  private final List<Shape> shapes;
-  private final int[] versions;
+  private final Map<Class<?>, Format<T>> byType = new HashMap<>();
+  private final Int2ObjectHashMap<Format<T>> byTag = new Int2ObjectHashMap<>();
   private final Map<List<Integer>, Shape> olderShapes = new ConcurrentHashMap<>();
 
-  public Codec(Class<T> family, int firstTag, List<Class<? extends T>> types) {
+  private Codec(Class<T> family) {
     this.family = family;
-    this.firstTag = firstTag;
-    this.types = List.copyOf(types);
-    this.shapes = types.stream().map(Shape::of).toList();
-    this.versions = types.stream().mapToInt(Shape::versionOf).toArray();
-    if (firstTag + types.size() > VERSION_FOLLOWS) {
-      throw new IllegalArgumentException(family + " has more types than there are tags");
+    add(family);
+  }
+
+  /** Returns the codec of one record, or of all records below a sealed interface, at any depth. */
+  public static <T> Codec<T> of(Class<T> family) {
+    return new Codec<>(family);
+  }
+
+  private void add(Class<?> type) {
+    if (type.isSealed()) {
+      Arrays.stream(type.getPermittedSubclasses()).forEach(this::add);
+      return;
     }
+    Tag named = type.getAnnotation(Tag.class);
+    int tag = named != null ? named.value() : type == family ? TAG_OF_A_LONE_RECORD : -1;
+    if (!type.isRecord() || tag < 0 || tag >= VERSION_FOLLOWS) {
+      throw new IllegalArgumentException(type + " must be a record with a @Tag from 0 to 127");
+    }
+    Format<T> format =
+        new Format<>(tag, type.asSubclass(family), Shape.of(type), Shape.versionOf(type));
+    Format<T> other = byTag.put(tag, format);
+    if (other != null) {
+      throw new IllegalArgumentException(type + " and " + other.type + " share the tag " + tag);
+    }
+    byType.put(type, format);
+  }
+
+  /** Returns the family's records, in the order of their tags. */
+  public List<Class<? extends T>> types() {
+    return byType.values().stream()
+        .sorted(Comparator.comparingInt(Format::tag))
+        .<Class<? extends T>>map(Format::type)
+        .toList();
   }
 
   /** Returns the tag that starts every message. */
@@ -51,11 +82,23 @@ public final class Codec<T> {
 
   /** Returns the tag that messages of {@code type} carry. */
   public int tagOf(Class<?> type) {
-    int index = types.indexOf(type);
-    if (index < 0) {
-      throw new IllegalArgumentException(type + " is not a listed " + family.getSimpleName());
+    return formatOf(type).tag;
+  }
+
+  private Format<T> formatOf(Class<?> type) {
+    Format<T> format = byType.get(type);
+    if (format == null) {
+      throw new IllegalArgumentException(type + " is no " + family.getSimpleName());
     }
-    return firstTag + index;
+    return format;
+  }
+
+  private Format<T> formatOf(int tag) {
+    Format<T> format = byTag.get(tag);
+    if (format == null) {
+      throw new MalformedException("no " + family.getSimpleName() + " has the tag " + tag);
+    }
+    return format;
   }
 
   /**
@@ -64,24 +107,24 @@ public final class Codec<T> {
    * example's.
    */
   public int offsetOf(T example, String component) {
-    int version = versions[tagOf(example.getClass()) - firstTag];
+    int version = formatOf(example.getClass()).version;
     return (version == 1 ? 1 : 2) + Shape.bytesBefore(example, component);
   }
 
   /** Returns the type of a tag that it {@link #knows}. */
   public Class<? extends T> typeOf(int tag) {
-    return types.get(tag - firstTag);
+    return formatOf(tag).type;
   }
 
   public boolean knows(int tag) {
-    return tag >= firstTag && tag < firstTag + types.size();
+    return byTag.containsKey(tag);
   }
 
   /** Writes a message and returns its length. */
   public int encode(T message, MutableDirectBuffer buffer, int offset) {
-    int tag = tagOf(message.getClass());
-    int body = putHead(tag, versions[tag - firstTag], buffer, offset);
-    return shapes.get(tag - firstTag).write(message, buffer, body) - offset;
+    Format<T> format = formatOf(message.getClass());
+    int body = putHead(format.tag, format.version, buffer, offset);
+    return format.shape.write(message, buffer, body) - offset;
   }
 
   private static int putHead(int tag, int version, MutableDirectBuffer buffer, int offset) {
@@ -123,18 +166,15 @@ public final class Codec<T> {
   /** Reads a message that fills the range exactly, or throws {@link MalformedException}. */
   public T decode(DirectBuffer buffer, int offset, int length) {
     Shape.Input head = new Shape.Input(buffer, offset, offset + length, 1);
-    int tag = tag(buffer, head.take(1));
-    if (!knows(tag)) {
-      throw new MalformedException("no " + family.getSimpleName() + " has the tag " + tag);
-    }
+    Format<T> format = formatOf(tag(buffer, head.take(1)));
     boolean versioned = (buffer.getByte(offset) & VERSION_FOLLOWS) != 0;
     int version = versioned ? buffer.getByte(head.take(1)) & 0xff : 1;
-    if (version > versions[tag - firstTag] || (versioned && version < 2)) {
+    if (version > format.version || (versioned && version < 2)) {
       throw new MalformedException(
-          "this release cannot read version " + version + " of " + typeOf(tag).getSimpleName());
+          "this release cannot read version " + version + " of " + format.type.getSimpleName());
     }
     Shape.Input input = new Shape.Input(buffer, head.take(0), offset + length, version);
-    Object message = shapes.get(tag - firstTag).read(input);
+    Object message = format.shape.read(input);
     MalformedException.check(input.remaining() == 0, "a message has bytes left over");
     return family.cast(message);
   }

@@ -24,12 +24,17 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class CodecTest {
-  interface Message {}
+  sealed interface Message {}
 
+  sealed interface Subject extends Message {}
+
+  @Tag(16)
   record Empty() implements Message {}
 
+  @Tag(17)
   record Pair(int number, String text) implements Message {}
 
+  @Tag(18)
   record Full(
       long wide,
       boolean flag,
@@ -40,7 +45,8 @@ class CodecTest {
       Map<String, Long> table)
       implements Message {}
 
-  record Positive(int number) implements Message {
+  @Tag(40)
+  record Positive(int number) implements Subject {
     Positive {
       if (number <= 0) {
         throw new IllegalArgumentException("not positive");
@@ -48,8 +54,27 @@ class CodecTest {
     }
   }
 
-  private static final Codec<Message> CODEC =
-      new Codec<>(Message.class, 16, List.of(Empty.class, Pair.class, Full.class, Positive.class));
+  private static final Codec<Message> CODEC = Codec.of(Message.class);
+
+  sealed interface Clashing {
+    @Tag(3)
+    record One() implements Clashing {}
+
+    @Tag(3)
+    record Two() implements Clashing {}
+  }
+
+  sealed interface Untagged {
+    record One() implements Untagged {}
+  }
+
+  @Test
+  void everyRecordOfAFamilyHasATagOfItsOwn() {
+    assertThat(CODEC.types().stream().map(CODEC::tagOf)).containsExactly(16, 17, 18, 40);
+    assertThat(CODEC.knows(19)).isFalse();
+    assertThatThrownBy(() -> Codec.of(Clashing.class)).hasMessageContaining("share the tag 3");
+    assertThatThrownBy(() -> Codec.of(Untagged.class)).hasMessageContaining("with a @Tag");
+  }
 
   @Test
   void aComponentIsFoundWhereItWasEncoded() {
@@ -127,7 +152,7 @@ class CodecTest {
 
   @Test
   void aValueThatItsRecordRefusesIsMalformed() {
-    assertThatThrownBy(() -> CODEC.fromBytes(new byte[] {19, 0, 0, 0, 0}))
+    assertThatThrownBy(() -> CODEC.fromBytes(new byte[] {40, 0, 0, 0, 0}))
         .isInstanceOf(MalformedException.class)
         .hasMessageContaining("not positive");
   }
@@ -136,14 +161,14 @@ class CodecTest {
     return new Full(0, false, Site.NORTH, new byte[0], new int[0], List.of(), table);
   }
 
-  record Before(List<Pair> pairs, long last) implements Message {}
+  record Before(List<Pair> pairs, long last) {}
 
   record GrownPair(int number, @Since(2) Optional<Site> site, String text) {}
 
-  record After(List<GrownPair> pairs, @Since(3) Pair pair, long last) implements Message {}
+  record After(List<GrownPair> pairs, @Since(3) Pair pair, long last) {}
 
-  private static final Codec<Message> BEFORE = new Codec<>(Message.class, 1, List.of(Before.class));
-  private static final Codec<Message> AFTER = new Codec<>(Message.class, 1, List.of(After.class));
+  private static final Codec<Before> BEFORE = Codec.of(Before.class);
+  private static final Codec<After> AFTER = Codec.of(After.class);
 
   @Test
   void olderBytesGiveAddedComponentsTheirZeros() {

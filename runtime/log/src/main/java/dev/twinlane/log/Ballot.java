@@ -6,12 +6,11 @@ import dev.twinlane.io.Disk;
 import dev.twinlane.io.SmallFiles;
 import dev.twinlane.log.store.SegmentWriter;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 
 /** The member's term, and whether its vote in that term is spent. */
 final class Ballot {
-  private static final Codec<Stored> CODEC = new Codec<>(Stored.class, 1, List.of(Stored.class));
+  private static final Codec<Stored> CODEC = Codec.of(Stored.class);
 
   private final Disk disk;
   private final String name;

@@ -7,7 +7,6 @@ import dev.twinlane.log.frame.Flags;
 import dev.twinlane.log.store.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * there as long as the sync counter, without which this member hears both others before it serves.
  */
 final class Generations {
-  private static final Codec<Counts> CODEC = new Codec<>(Counts.class, 1, List.of(Counts.class));
+  private static final Codec<Counts> CODEC = Codec.of(Counts.class);
 
   private final Member member;
   private final LogStore store;

@@ -4,7 +4,6 @@ import dev.twinlane.io.Codec;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.SmallFiles;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -14,7 +13,7 @@ import java.util.Optional;
  * counter that fits it, and only a recovery that both peers hear of disowns the two.
  */
 final class LastService {
-  private static final Codec<Stored> CODEC = new Codec<>(Stored.class, 1, List.of(Stored.class));
+  private static final Codec<Stored> CODEC = Codec.of(Stored.class);
 
   private final Disk disk;
   private final String name;

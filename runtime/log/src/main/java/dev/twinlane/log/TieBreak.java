@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TieBreak {
   private static final String FILE = "tie-break";
-  private static final Codec<Stored> CODEC = new Codec<>(Stored.class, 1, List.of(Stored.class));
+  private static final Codec<Stored> CODEC = Codec.of(Stored.class);
   private static final int HEALED_TIMEOUTS = 5;
   private static final int UNFIT_TIMEOUTS = 3;
 

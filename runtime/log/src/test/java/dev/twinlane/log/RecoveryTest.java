@@ -281,10 +281,7 @@ class RecoveryTest {
   void diskOfAnotherClusterIsRefused() throws IOException {
     north.crash();
     SmallFiles.write(
-        northDisk,
-        "lane0.ballot",
-        new Codec<>(Ballot.Stored.class, 1, List.of(Ballot.Stored.class))
-            .toBytes(new Ballot.Stored(8, 3)));
+        northDisk, "lane0.ballot", Codec.of(Ballot.Stored.class).toBytes(new Ballot.Stored(8, 3)));
     cluster.world.tolerateFailures();
     north.restart();
 

@@ -2,12 +2,11 @@ package dev.twinlane.server;
 
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Network;
-import java.util.List;
 
 /** Sends back each ping, so that an operator can time a link. */
 public final class EchoService {
   public static final String SERVICE = "echo";
-  public static final Codec<Ping> CODEC = new Codec<>(Ping.class, 1, List.of(Ping.class));
+  public static final Codec<Ping> CODEC = Codec.of(Ping.class);
 
   /** What is sent, and sent back. */
   public record Ping() {}

@@ -2,6 +2,7 @@ package dev.twinlane.server;
 
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Event;
+import dev.twinlane.io.Tag;
 import java.util.List;
 
 /**
@@ -11,9 +12,10 @@ import java.util.List;
 public sealed interface Telemetry {
   String SERVICE = "telemetry";
 
-  Codec<Telemetry> CODEC = new Codec<>(Telemetry.class, 1, List.of(Ask.class, Reading.class));
+  Codec<Telemetry> CODEC = Codec.of(Telemetry.class);
 
   /** Asks for a reading, without the first {@code events} events of this {@code life}. */
+  @Tag(1)
   record Ask(long life, long events) implements Telemetry {}
 
   /**
@@ -26,6 +28,7 @@ public sealed interface Telemetry {
    * @param certificateEndMs when its certificate or the authority's runs out
    * @param desks those that have asked it in the last 5 s
    */
+  @Tag(2)
   record Reading(
       long life,
       long eventCount,

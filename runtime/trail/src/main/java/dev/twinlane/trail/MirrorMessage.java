@@ -1,20 +1,17 @@
 package dev.twinlane.trail;
 
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Tag;
 import dev.twinlane.log.store.Span;
 import dev.twinlane.trail.TrailFileName.Kind;
 import java.util.List;
 
 /** What a {@link TrailMirror} and the other site's {@link MirrorServer} say to each other. */
 sealed interface MirrorMessage {
-  Codec<MirrorMessage> CODEC =
-      new Codec<>(
-          MirrorMessage.class,
-          16,
-          List.of(
-              GetGaps.class, Gaps.class, Get.class, Piece.class, GetCauses.class, Causes.class));
+  Codec<MirrorMessage> CODEC = Codec.of(MirrorMessage.class);
 
   /** Answered by {@link Gaps}, unless the site does not know them yet. */
+  @Tag(16)
   record GetGaps() implements MirrorMessage {}
 
   /**
@@ -23,6 +20,7 @@ sealed interface MirrorMessage {
    * @param archived what its archive keeps the whole trail of
    * @param shelved what it has both kinds of volume of, on either disk
    */
+  @Tag(17)
   record Gaps(List<Span> trail, List<Span> causes, List<Span> archived, List<Span> shelved)
       implements MirrorMessage {
     static final Gaps NONE = new Gaps(List.of(), List.of(), List.of(), List.of());
@@ -38,15 +36,19 @@ sealed interface MirrorMessage {
    * @param offset 0 for the volume that holds the span's first position, or else where to go on in
    *     the one last chosen
    */
+  @Tag(18)
   record Get(Kind kind, Span span, long offset) implements MirrorMessage {}
 
   /** Asks which positions caused an intent. The sender is too full to store the log that tells. */
+  @Tag(20)
   record GetCauses(Span span) implements MirrorMessage {}
 
   /** All the causes in a span, which is the start of the one that was asked for. */
+  @Tag(21)
   record Causes(Span span, List<Long> positions) implements MirrorMessage {}
 
   /** Part of a volume. The name is empty if there is none to give. */
+  @Tag(19)
   record Piece(String name, long totalBytes, byte[] bytes) implements MirrorMessage {
     static final Piece NONE = new Piece("", 0, new byte[0]);
   }

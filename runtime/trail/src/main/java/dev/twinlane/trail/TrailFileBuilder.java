@@ -1,11 +1,11 @@
 package dev.twinlane.trail;
 
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.EntryKinds;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Ticks;
-import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableDirectByteBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -15,20 +15,6 @@ import org.agrona.MutableDirectBuffer;
  */
 final class TrailFileBuilder {
   static final int CLOCK_TAG = Entry.CODEC.tagOf(Entry.Clock.class);
-
-  /** The entries that come many times a second and explain nothing. Any other kind is kept. */
-  private static final boolean[] ROUTINE = new boolean[256];
-
-  static {
-    ROUTINE[Ticks.TAG] = true;
-    Stream.of(
-            Entry.Checkpoint.class,
-            Entry.Lease.class,
-            Entry.LeaseLimit.class,
-            Entry.Hashes.class,
-            Entry.SnapshotsHeld.class)
-        .forEach(type -> ROUTINE[Entry.CODEC.tagOf(type)] = true);
-  }
 
   private final TrailFileName.Kind kind;
   private final int clusterId;
@@ -63,7 +49,7 @@ final class TrailFileBuilder {
   }
 
   static boolean isRoutine(int tag) {
-    return ROUTINE[tag];
+    return tag == Ticks.TAG || (Entry.CODEC.knows(tag) && !EntryKinds.of(tag).audited());
   }
 
   /** Empties it, to cover the log from a position on. */

@@ -48,8 +48,7 @@ public record Deployment(
     boolean retired,
     @Since(2) Instruments instruments,
     @Since(3) int series) {
-  private static final Codec<Deployment> CODEC =
-      new Codec<>(Deployment.class, 1, List.of(Deployment.class));
+  private static final Codec<Deployment> CODEC = Codec.of(Deployment.class);
 
   public Deployment {
     if (!instruments.isEmpty() && instruments.unpack().size() != symbols.length) {

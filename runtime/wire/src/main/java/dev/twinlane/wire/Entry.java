@@ -1,64 +1,82 @@
 package dev.twinlane.wire;
 
+import static dev.twinlane.wire.Handling.Origin.LEADER;
+import static dev.twinlane.wire.Handling.Origin.LOG_NODE;
+import static dev.twinlane.wire.Handling.Origin.NOBODY;
+import static dev.twinlane.wire.Handling.Origin.OPERATOR;
+import static dev.twinlane.wire.Handling.Origin.WORKER;
+import static dev.twinlane.wire.Handling.Replicas.ALL;
+import static dev.twinlane.wire.Handling.Replicas.NONE;
+import static dev.twinlane.wire.Handling.Replicas.ONE;
+
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
+import dev.twinlane.io.Tag;
 import java.util.List;
 import java.util.Optional;
 
-/** The log's entries, other than {@link Ticks} and {@link Report}. */
-public sealed interface Entry {
-  Codec<Entry> CODEC =
-      new Codec<>(
-          Entry.class,
-          16,
-          List.of(
-              Clock.class,
-              Session.class,
-              FeedGap.class,
-              Checkpoint.class,
-              Grant.class,
-              Deploy.class,
-              Lease.class,
-              Recall.class,
-              Release.class,
-              Hashes.class,
-              SnapshotsHeld.class,
-              Rebuild.class,
-              TakeSnapshots.class,
-              Handover.class,
-              SiteGone.class,
-              HistoryLost.class,
-              Sources.class,
-              SiteBack.class,
-              Move.class,
-              Moved.class,
-              DrainWorker.class,
-              Change.class,
-              Halt.class,
-              Lift.class,
-              TrustAlone.class,
-              Rules.class,
-              Claim.class,
-              LeaseLimit.class,
-              ReduceOnly.class,
-              Acknowledge.class,
-              LateStart.class,
-              Abandon.class,
-              Commanded.class,
-              EndHalts.class,
-              Maintenance.class,
-              LoneStateCopied.class,
-              Unanswered.class,
-              Recheck.class));
+/**
+ * The log's entries, other than {@link Ticks} and {@link Report}. Each has a {@link Tag} and a
+ * {@link Handling}. A further subject is a sealed interface in a file of its own, permitted here.
+ */
+public sealed interface Entry
+    permits Entry.Abandon,
+        Entry.Acknowledge,
+        Entry.Change,
+        Entry.Checkpoint,
+        Entry.Claim,
+        Entry.Clock,
+        Entry.Commanded,
+        Entry.Deploy,
+        Entry.DrainWorker,
+        Entry.EndHalts,
+        Entry.FeedGap,
+        Entry.Grant,
+        Entry.Halt,
+        Entry.Handover,
+        Entry.Hashes,
+        Entry.HistoryLost,
+        Entry.LateStart,
+        Entry.Lease,
+        Entry.LeaseLimit,
+        Entry.Lift,
+        Entry.LoneStateCopied,
+        Entry.Maintenance,
+        Entry.Move,
+        Entry.Moved,
+        Entry.Rebuild,
+        Entry.Recall,
+        Entry.Recheck,
+        Entry.ReduceOnly,
+        Entry.Release,
+        Entry.Rules,
+        Entry.Session,
+        Entry.SiteBack,
+        Entry.SiteGone,
+        Entry.SnapshotsHeld,
+        Entry.Sources,
+        Entry.TakeSnapshots,
+        Entry.TrustAlone,
+        Entry.Unanswered {
+  Codec<Entry> CODEC = Codec.of(Entry.class);
+
+  /** An entry that goes to the replicas of {@linkplain Handling.Replicas#ONE one} strategy. */
+  interface Addressed {
+    int strategy();
+  }
 
   /** Moves log time on and fires timers. It also records where both inputs continue. */
+  @Tag(16)
+  @Handling(from = LEADER, replicas = ALL, laneState = true, audited = false)
   record Clock(long timeNs, long nextFeedSequence, long nextReportSequence) implements Entry {}
 
   /**
    * The market opened or closed. An open begins the trading day that its sequence number names, and
    * stands behind every report of the day before.
    */
+  @Tag(17)
+  @Handling(from = LEADER, replicas = ALL, laneState = true, audited = true)
   record Session(long feedSequence, long timeNs, boolean open) implements Entry {}
 
   /**
@@ -68,21 +86,31 @@ public sealed interface Entry {
    *
    * @param timeNs log time, which a strategy that has just been deployed has yet to learn
    */
+  @Tag(41)
+  @Handling(from = LEADER, replicas = ALL, laneState = false, audited = true)
   record Rules(int version, long timeNs) implements Entry {
     /** The version that this release logs. */
-    public static final int LATEST = 2;
+    public static final int LATEST = 3;
   }
 
   /** The feed could not supply its items from {@code from} up to but excluding {@code to}. */
+  @Tag(18)
+  @Handling(from = LEADER, replicas = ALL, laneState = true, audited = true)
   record FeedGap(long from, long to) implements Entry {}
 
   /** Replicas publish their hashes at this position. */
+  @Tag(19)
+  @Handling(from = LEADER, replicas = ALL, laneState = false, audited = false)
   record Checkpoint() implements Entry {}
 
   /** Gives the right to emit to one holder. The epoch is this entry's position. */
-  record Grant(int strategy, Site site, long holder) implements Entry {}
+  @Tag(20)
+  @Handling(from = LEADER, replicas = ONE, laneState = true, audited = true)
+  record Grant(int strategy, Site site, long holder) implements Entry, Addressed {}
 
   /** A strategy starts at this position, and sees the entries after it. */
+  @Tag(21)
+  @Handling(from = OPERATOR, replicas = NONE, laneState = true, audited = true)
   record Deploy(Deployment deployment, String operator) implements Entry {
     /** Makes one that no person asked for. */
     public Deploy(Deployment deployment) {
@@ -98,6 +126,8 @@ public sealed interface Entry {
    * @param supersedes whether it took the place of a claim for another lane. It is then copied to
    *     every lane before it is used, so that the earlier one can no longer be
    */
+  @Tag(42)
+  @Handling(from = OPERATOR, replicas = NONE, laneState = true, audited = true)
   record Claim(String name, int strategy, int lane, boolean supersedes) implements Entry {
     public static final int LANE = 0;
 
@@ -116,15 +146,22 @@ public sealed interface Entry {
    * @param replaced for an upgrade or a revision that follows a failed change, the code that is in
    *     force, which only the replicas know
    */
+  @Tag(37)
+  @Handling(from = OPERATOR, replicas = ONE, laneState = true, audited = true)
   record Change(
       Action action,
       Deployment deployment,
       long number,
       String operator,
       @Since(3) Optional<Deployment.Code> replaced)
-      implements Entry {
+      implements Entry, Addressed {
     public Change(Action action, Deployment deployment, long number, String operator) {
       this(action, deployment, number, operator, Optional.empty());
+    }
+
+    @Override
+    public int strategy() {
+      return deployment.strategy();
     }
 
     /** What is done. */
@@ -154,6 +191,8 @@ public sealed interface Entry {
    * @param strategy a name, or {@link #ALL}, which covers those deployed later too
    * @param cancelOrders whether resting orders are cancelled
    */
+  @Tag(38)
+  @Handling(from = WORKER, replicas = ALL, laneState = true, audited = true)
   record Halt(long id, String strategy, boolean cancelOrders, String operator, String reason)
       implements Entry {
     public static final String ALL = "*";
@@ -192,6 +231,8 @@ public sealed interface Entry {
    *
    * @param through how far the operator had seen the log. A later halt stands
    */
+  @Tag(39)
+  @Handling(from = OPERATOR, replicas = ALL, laneState = true, audited = true)
   record Lift(String strategy, long through, String operator) implements Entry {
     public boolean frees(String name, long haltedAt) {
       return haltedAt <= through && names(strategy, name);
@@ -203,6 +244,8 @@ public sealed interface Entry {
    * frees nobody: the leader logs a {@link Lift} before it for each strategy that has no other
    * halt.
    */
+  @Tag(49)
+  @Handling(from = OPERATOR, replicas = NONE, laneState = true, audited = true)
   record EndHalts(String strategy, List<Long> ids, String operator) implements Entry {
     public boolean covers(String name) {
       return names(strategy, name);
@@ -210,6 +253,8 @@ public sealed interface Entry {
   }
 
   /** Stands behind the entries of an operator's command, so that no copy of it is logged again. */
+  @Tag(48)
+  @Handling(from = LEADER, replicas = NONE, laneState = true, audited = true)
   record Commanded(long id) implements Entry {}
 
   /**
@@ -218,6 +263,8 @@ public sealed interface Entry {
    * @param strategy a name, or {@link Halt#ALL}, which covers those deployed later too
    * @param cancelOrders whether the orders that are open are cancelled
    */
+  @Tag(44)
+  @Handling(from = OPERATOR, replicas = ALL, laneState = true, audited = true)
   record ReduceOnly(String strategy, boolean on, boolean cancelOrders, String operator)
       implements Entry {
     public boolean covers(String name) {
@@ -249,6 +296,8 @@ public sealed interface Entry {
    * @param echoNs how long its exchange connection takes to echo
    * @param ready the strategies that it could emit for, sorted
    */
+  @Tag(22)
+  @Handling(from = NOBODY, replicas = NONE, laneState = false, audited = false)
   record Lease(
       Site site,
       int worker,
@@ -267,15 +316,23 @@ public sealed interface Entry {
    * No lease of a holder that is running, or is confirmed from here on, has longer to run than the
    * greatest of the usual length, its own limit, and that of holder 0, which stands for all.
    */
+  @Tag(43)
+  @Handling(from = LEADER, replicas = NONE, laneState = true, audited = false)
   record LeaseLimit(long lengthNs, @Since(3) long holder) implements Entry {}
 
   /** Asks the holder of {@code epoch} to release it. */
+  @Tag(23)
+  @Handling(from = LEADER, replicas = NONE, laneState = true, audited = true)
   record Recall(int strategy, long epoch) implements Entry {}
 
   /** The holder of {@code epoch} has stopped sending for good. */
+  @Tag(24)
+  @Handling(from = WORKER, replicas = NONE, laneState = true, audited = true)
   record Release(int strategy, long epoch) implements Entry {}
 
   /** One worker's hashes at the {@link Checkpoint} whose position is {@code checkpoint}. */
+  @Tag(25)
+  @Handling(from = WORKER, replicas = NONE, laneState = true, audited = false)
   record Hashes(Site site, long checkpoint, List<Hash> hashes) implements Entry {}
 
   /**
@@ -290,6 +347,8 @@ public sealed interface Entry {
    *
    * @param trusted the newest of them that a rebuild or the twin may use
    */
+  @Tag(26)
+  @Handling(from = WORKER, replicas = NONE, laneState = true, audited = false)
   record SnapshotsHeld(Site site, int worker, int strategy, long older, long newer, long trusted)
       implements Entry {}
 
@@ -300,24 +359,34 @@ public sealed interface Entry {
    *
    * @param causes their positions, less those that the worker has named with an earlier snapshot
    */
+  @Tag(52)
+  @Handling(from = WORKER, replicas = NONE, laneState = true, audited = true)
   record Unanswered(SnapshotsHeld held, List<Long> causes) implements Entry {}
 
   /**
    * The log that a strategy's absent twin would need is lost, or soon will be. The hashes of the
    * replica at {@code site} count as agreed until it holds a trusted snapshot from here on.
    */
+  @Tag(40)
+  @Handling(from = LOG_NODE, replicas = NONE, laneState = true, audited = true)
   record TrustAlone(int strategy, Site site) implements Entry {}
 
   /**
    * A replica is about to start from state that only its twin vouches for. That the two agree from
    * here on says nothing of what came before.
    */
+  @Tag(51)
+  @Handling(from = WORKER, replicas = NONE, laneState = true, audited = true)
   record LoneStateCopied(int strategy) implements Entry {}
 
   /** A retired strategy runs nowhere, and the log that could rebuild it is gone from both sites. */
+  @Tag(47)
+  @Handling(from = LOG_NODE, replicas = NONE, laneState = true, audited = true)
   record Abandon(int strategy) implements Entry {}
 
   /** An operator suspends a strategy until both replicas are rebuilt and agree. */
+  @Tag(27)
+  @Handling(from = OPERATOR, replicas = NONE, laneState = true, audited = true)
   record Rebuild(int strategy) implements Entry {}
 
   /**
@@ -326,9 +395,13 @@ public sealed interface Entry {
    *
    * @param rebuild the position of the rebuild that failed. After a later one this has no effect
    */
+  @Tag(53)
+  @Handling(from = LOG_NODE, replicas = NONE, laneState = true, audited = true)
   record Recheck(int strategy, long rebuild) implements Entry {}
 
   /** An operator has a worker start its snapshots now. Worker 0 means all at the site. */
+  @Tag(28)
+  @Handling(from = OPERATOR, replicas = NONE, laneState = true, audited = true)
   record TakeSnapshots(Site site, int worker, String operator) implements Entry {
     /** Makes one that no person asked for. */
     public TakeSnapshots(Site site, int worker) {
@@ -337,6 +410,8 @@ public sealed interface Entry {
   }
 
   /** An operator moves emitters off a worker, or lets them back. Worker 0 means all at the site. */
+  @Tag(29)
+  @Handling(from = OPERATOR, replicas = NONE, laneState = true, audited = true)
   record Handover(Site site, int worker, boolean drained, String operator) implements Entry {
     /** Makes one that no person asked for. */
     public Handover(Site site, int worker, boolean drained) {
@@ -348,30 +423,46 @@ public sealed interface Entry {
    * An operator takes a worker out of use, or puts it back. It keeps emitters away as a {@link
    * Handover} does, and neither ends the other. Worker 0 is the site's log node, which feeds all.
    */
+  @Tag(50)
+  @Handling(from = OPERATOR, replicas = NONE, laneState = true, audited = true)
   record Maintenance(Site site, int worker, boolean on, String operator) implements Entry {}
 
   /**
    * An operator wants a strategy on this worker at both sites. It takes the place of a move under
    * way, so naming the present worker calls that off.
    */
+  @Tag(34)
+  @Handling(from = OPERATOR, replicas = NONE, laneState = true, audited = true)
   record Move(int strategy, int worker) implements Entry {}
 
   /** The new workers are ready, and take over. {@code since} is the {@link Move}'s position. */
+  @Tag(35)
+  @Handling(from = LEADER, replicas = NONE, laneState = true, audited = true)
   record Moved(int strategy, long since) implements Entry {}
 
   /** An operator closes a worker, at both sites, to further strategies, or opens it again. */
+  @Tag(36)
+  @Handling(from = OPERATOR, replicas = NONE, laneState = true, audited = true)
   record DrainWorker(int worker, boolean retired) implements Entry {}
 
   /** An operator declares a site gone, so that nothing is kept for it until it returns. */
+  @Tag(30)
+  @Handling(from = OPERATOR, replicas = NONE, laneState = true, audited = true)
   record SiteGone(Site site) implements Entry {}
 
   /** The log node of a site that was declared gone is in touch again. */
+  @Tag(33)
+  @Handling(from = LEADER, replicas = NONE, laneState = true, audited = true)
   record SiteBack(Site site) implements Entry {}
 
   /** History is lost, so nothing in the lane may trade. */
+  @Tag(31)
+  @Handling(from = LEADER, replicas = NONE, laneState = true, audited = true)
   record HistoryLost(String reason) implements Entry {}
 
   /** Names the streams that the lane's cursors count in, and their venue's latest life. */
+  @Tag(32)
+  @Handling(from = LEADER, replicas = NONE, laneState = true, audited = true)
   record Sources(
       StreamMessage.Source feed, StreamMessage.Source reports, @Since(3) StreamMessage.Life life)
       implements Entry {}
@@ -379,6 +470,8 @@ public sealed interface Entry {
   /**
    * An operator has seen the first {@code count} intents of a strategy that were cancelled unsent.
    */
+  @Tag(45)
+  @Handling(from = OPERATOR, replicas = NONE, laneState = true, audited = true)
   record Acknowledge(int strategy, long count, String operator) implements Entry {}
 
   /**
@@ -386,5 +479,7 @@ public sealed interface Entry {
    * since what it decided while its replicas were loading would be too old to send. It also waits
    * for a price in each of its symbols, but not beyond {@code pricesByNs} of log time.
    */
-  record LateStart(int strategy, long pricesByNs) implements Entry {}
+  @Tag(46)
+  @Handling(from = LEADER, replicas = ONE, laneState = false, audited = true)
+  record LateStart(int strategy, long pricesByNs) implements Entry, Addressed {}
 }

@@ -1,11 +1,10 @@
 package dev.twinlane.wire;
 
-import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
 /**
- * The one table of the records, other than ticks, that a replica needs. A log node filters its
- * streams by it, and replay skips what it leaves out.
+ * Says which replicas need a record other than ticks. A log node filters its streams by it, and
+ * replay skips what it leaves out.
  */
 public final class ReplicaEntries {
   /** The addressee of a record that every replica needs. */
@@ -17,23 +16,6 @@ public final class ReplicaEntries {
   public static final int CLOCK = Entry.CODEC.tagOf(Entry.Clock.class);
 
   private static final int CLOCK_TIME_AT = Entry.CODEC.offsetOf(new Entry.Clock(0, 0, 0), "timeNs");
-  private static final int GRANT = Entry.CODEC.tagOf(Entry.Grant.class);
-  private static final int CHANGE = Entry.CODEC.tagOf(Entry.Change.class);
-  private static final int LATE_START = Entry.CODEC.tagOf(Entry.LateStart.class);
-  private static final boolean[] FOR_ALL = new boolean[1 << Byte.SIZE];
-
-  static {
-    Stream.of(
-            Entry.Clock.class,
-            Entry.Checkpoint.class,
-            Entry.Session.class,
-            Entry.FeedGap.class,
-            Entry.Halt.class,
-            Entry.Lift.class,
-            Entry.Rules.class,
-            Entry.ReduceOnly.class)
-        .forEach(type -> FOR_ALL[Entry.CODEC.tagOf(type)] = true);
-  }
 
   private ReplicaEntries() {}
 
@@ -47,13 +29,13 @@ public final class ReplicaEntries {
     int tag = Records.tag(buffer, record);
     if (tag == Report.TAG) {
       return Report.strategy(buffer, Records.body(record));
-    } else if (tag == GRANT) {
-      return ((Entry.Grant) Records.entry(buffer, record)).strategy();
-    } else if (tag == CHANGE) {
-      return ((Entry.Change) Records.entry(buffer, record)).deployment().strategy();
-    } else if (tag == LATE_START) {
-      return ((Entry.LateStart) Records.entry(buffer, record)).strategy();
+    } else if (tag == Ticks.TAG) {
+      return NONE;
     }
-    return FOR_ALL[tag] ? ALL : NONE;
+    return switch (EntryKinds.of(tag).replicas()) {
+      case NONE -> NONE;
+      case ONE -> ((Entry.Addressed) Records.entry(buffer, record)).strategy();
+      case ALL -> ALL;
+    };
   }
 }

@@ -1,7 +1,7 @@
 package dev.twinlane.wire;
 
 import dev.twinlane.io.Codec;
-import java.util.List;
+import dev.twinlane.io.Tag;
 
 /**
  * The exchange's two resumable streams, {@link #FEED} and {@link #REPORTS}. Each numbers its items
@@ -13,18 +13,7 @@ public sealed interface StreamMessage {
   String FEED = "feed";
   String REPORTS = "reports";
 
-  Codec<StreamMessage> CODEC =
-      new Codec<>(
-          StreamMessage.class,
-          16,
-          List.of(
-              Subscribe.class,
-              Credit.class,
-              Heartbeat.class,
-              Gap.class,
-              Session.class,
-              Ping.class,
-              DayEnd.class));
+  Codec<StreamMessage> CODEC = Codec.of(StreamMessage.class);
 
   /** Identifies a numbering of items. A venue that loses its history has a new {@code id}. */
   record Source(long id) {}
@@ -45,9 +34,11 @@ public sealed interface StreamMessage {
    * starts exactly there. No frame starts at or past {@code until}, so an empty range stops items.
    * Only items of that day are sent, and then its {@link DayEnd}.
    */
+  @Tag(16)
   record Subscribe(long from, long until) implements StreamMessage {}
 
   /** Raises the subscription's {@code until}. */
+  @Tag(17)
   record Credit(long until) implements StreamMessage {}
 
   /**
@@ -56,18 +47,23 @@ public sealed interface StreamMessage {
    * @param next how many items are published; on the feed, later ones are no older than timeNs
    * @param oneCopy whether the venue's archive is away, so that its newest items are on one disk
    */
+  @Tag(18)
   record Heartbeat(Source source, Life life, long timeNs, long next, boolean oneCopy)
       implements StreamMessage {}
 
   /** The exchange sends this straight back. {@code sentNs} is on the subscriber's clock. */
+  @Tag(21)
   record Ping(long sentNs) implements StreamMessage {}
 
   /** The items from {@code from} up to but excluding {@code to} cannot be supplied. */
+  @Tag(19)
   record Gap(long from, long to) implements StreamMessage {}
 
   /** One feed item: the market opened or closed. A {@link Gap} never covers one. */
+  @Tag(20)
   record Session(long sequence, long timeNs, boolean open) implements StreamMessage {}
 
   /** A later day has begun, and this day has no item from {@code next} on. It may be repeated. */
+  @Tag(22)
   record DayEnd(long next) implements StreamMessage {}
 }

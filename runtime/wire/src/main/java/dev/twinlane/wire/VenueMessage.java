@@ -1,26 +1,16 @@
 package dev.twinlane.wire;
 
 import dev.twinlane.io.Codec;
-import java.util.List;
+import dev.twinlane.io.Tag;
 
 /** An emitter's connection to the exchange. It also carries {@link Submission}s. */
 public sealed interface VenueMessage {
   String SERVICE = "orders";
 
-  Codec<VenueMessage> CODEC =
-      new Codec<>(
-          VenueMessage.class,
-          16,
-          List.of(
-              Login.class,
-              Fence.class,
-              Ping.class,
-              Echo.class,
-              CancelAll.class,
-              LastTaken.class,
-              TooLate.class));
+  Codec<VenueMessage> CODEC = Codec.of(VenueMessage.class);
 
   /** The first message. Client order IDs are made of it, the last fence, and the order's ID. */
+  @Tag(16)
   record Login(int clusterId, int lane) implements VenueMessage {}
 
   /** What the venue tells one emitter directly. */
@@ -35,24 +25,29 @@ public sealed interface VenueMessage {
    *
    * @param series the {@link Deployment#series} of the orders that follow
    */
+  @Tag(17)
   record Fence(int strategy, long epoch, int series) implements VenueMessage {}
 
   /**
    * Tells the sender of a fence that has taken effect the highest order ID taken before it, or 0.
    * It only saves the wait for {@code FENCED}, so a venue may leave it out.
    */
+  @Tag(21)
   record LastTaken(int strategy, long epoch, long id) implements VenueMessage, Answer {}
 
   /**
    * Tells the sender of an order that it came past its age limit. Neither it nor its later legs
    * were taken. If this is lost, so is the connection, and the next grant settles them.
    */
+  @Tag(22)
   record TooLate(int strategy, long epoch, long id) implements VenueMessage, Answer {}
 
   /** Cancels all of a strategy's resting orders. It needs no epoch. */
+  @Tag(20)
   record CancelAll(int strategy) implements VenueMessage {}
 
   /** Asks for an {@link Echo}. {@code sentNs} is on the sender's clock. */
+  @Tag(18)
   record Ping(long sentNs) implements VenueMessage {}
 
   /**
@@ -60,5 +55,6 @@ public sealed interface VenueMessage {
    *
    * @param dayEndedNs when the last trading day gave way to the present one, or 0 on the first
    */
+  @Tag(19)
   record Echo(long sentNs, long timeNs, long dayEndedNs) implements VenueMessage {}
 }

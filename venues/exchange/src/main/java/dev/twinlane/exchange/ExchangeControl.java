@@ -1,6 +1,7 @@
 package dev.twinlane.exchange;
 
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Tag;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
 import java.util.List;
@@ -20,22 +21,13 @@ public sealed interface ExchangeControl {
 
   List<String> CSV_FILES = List.of(CSV_FILE, BOOK_FILE);
 
-  Codec<ExchangeControl> CODEC =
-      new Codec<>(
-          ExchangeControl.class,
-          16,
-          List.of(
-              Open.class,
-              GetStatus.class,
-              WriteCsv.class,
-              Status.class,
-              CsvWritten.class,
-              Close.class));
+  Codec<ExchangeControl> CODEC = Codec.of(ExchangeControl.class);
 
   /**
    * Opens a trading day now, if it is the next one and the market is not open. A {@link Status}
    * answers once that is durable.
    */
+  @Tag(16)
   record Open(int day) implements ExchangeControl {
     /** Opens the first day. */
     public Open() {
@@ -44,12 +36,15 @@ public sealed interface ExchangeControl {
   }
 
   /** Closes the market now, if this day is open. A {@link Status} answers once that is durable. */
+  @Tag(21)
   record Close(int day) implements ExchangeControl {}
 
   /** Answered by a {@link Status}. */
+  @Tag(17)
   record GetStatus(boolean withPositions) implements ExchangeControl {}
 
   /** Writes {@link #CSV_FILES} with all that was handled so far. A {@link CsvWritten} answers. */
+  @Tag(18)
   record WriteCsv(List<String> strategyNames) implements ExchangeControl {
     /** With no names, by number, the exchange uses those of its configuration. */
     public WriteCsv() {
@@ -68,6 +63,7 @@ public sealed interface ExchangeControl {
    * @param nextReportSequence every report below this is published
    * @param positions by strategy and symbol, counting fills not yet published; empty unless asked
    */
+  @Tag(19)
   record Status(
       StreamMessage.Source source,
       long timeNs,
@@ -89,5 +85,6 @@ public sealed interface ExchangeControl {
   /** The net of a strategy's fills in one symbol. It is listed even when they add up to 0. */
   record Position(int strategy, int symbol, long quantity) {}
 
+  @Tag(20)
   record CsvWritten(long rows) implements ExchangeControl {}
 }

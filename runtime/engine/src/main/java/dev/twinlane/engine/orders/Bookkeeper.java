@@ -5,6 +5,7 @@ import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.Replayer;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.ReplicaFields;
+import dev.twinlane.engine.Rule;
 import dev.twinlane.engine.Runner;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
@@ -69,7 +70,7 @@ public final class Bookkeeper {
     int row = ledger.intents.find(report.order.id);
     if (row < 0) {
       contradict(report, "names intent " + report.order.id + ", which is not in the outbox");
-      if (report.type == Report.Type.ACCEPTED && fields.followsRules(2)) {
+      if (report.type == Report.Type.ACCEPTED && fields.follows(Rule.STRAY_ORDERS_BOOKED)) {
         bookAsReported(report, updates.get(0), 0);
       }
       return;
@@ -77,7 +78,10 @@ public final class Bookkeeper {
     OrderUpdate update = updates.get(0);
     boolean accepted = report.type == Report.Type.ACCEPTED;
     ledger.intents.read(row, update.order);
-    boolean strays = accepted && fields.followsRules(2) && !update.order.sameTerms(report.order);
+    boolean strays =
+        accepted
+            && fields.follows(Rule.STRAY_ORDERS_BOOKED)
+            && !update.order.sameTerms(report.order);
     boolean replaced = strays && !isSameRequest(update.order, report.order);
     settle(row, accepted && !replaced, update);
     if (!update.order.linked) {
@@ -140,7 +144,9 @@ public final class Bookkeeper {
     // A cancellation is no news of the market, so what it causes is as old as the strategy's
     // prices.
     long causeNs =
-        fields.followsRules(2) ? runner.knownMarketNs() : Math.max(report.timeNs, runner.timeNs());
+        fields.follows(Rule.FEED_TIME)
+            ? runner.knownMarketNs()
+            : Math.max(report.timeNs, runner.timeNs());
     runner.cursor().causedBy(Order.Cause.REPORT, causeNs);
     for (int i = 0; i < count; i++) {
       runner.run(Callback.CANCELLED_UNSENT, updates.get(i));
@@ -221,7 +227,7 @@ public final class Bookkeeper {
    * it pauses the strategy, and its orders are cancelled.
    */
   private void contradict(Report report, String how) {
-    if (fields.followsRules(2)) {
+    if (fields.follows(Rule.CONTRADICTION_PAUSES)) {
       runner.cancelOrders();
     }
     if (fields.contradiction().isEmpty()) {

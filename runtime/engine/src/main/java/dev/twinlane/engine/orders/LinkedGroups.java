@@ -13,6 +13,7 @@ import static dev.twinlane.engine.orders.LinkedLegs.WIDTH;
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.Region;
 import dev.twinlane.engine.ReplicaFields;
+import dev.twinlane.engine.Rule;
 import dev.twinlane.wire.Order;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +54,7 @@ public final class LinkedGroups {
   }
 
   void add(Order leg, long groupId, int symbol, long nowNs) {
-    if (!fields.followsRevisedRules()) {
+    if (!fields.follows(Rule.GROUPS_TRACKED)) {
       return;
     }
     if (rows.isFull()) {
@@ -73,7 +74,7 @@ public final class LinkedGroups {
   void addSingle(Order order, int symbol) {
     long useful = 0;
     long carrier = 0;
-    for (int row = 0; row < rows.size() && fields.followsRules(2); row++) {
+    for (int row = 0; row < rows.size() && fields.follows(Rule.HEDGES_FOLLOW_GROUPS); row++) {
       int leg = rows.isHedge(row) ? carrierLegIn(row, symbol) : row;
       if (leg >= 0 && rows.get(leg, SYMBOL) == symbol) {
         long use =
@@ -118,7 +119,7 @@ public final class LinkedGroups {
       onHedgeFill(rows.find(orderId), quantity, used);
     }
     shareOvershoot();
-    if (fields.followsRules(2)) {
+    if (fields.follows(Rule.HEDGES_FOLLOW_GROUPS)) {
       flatBooks.clear(false);
     }
   }
@@ -174,7 +175,7 @@ public final class LinkedGroups {
       if (rows.get(row, SYMBOL) == symbol && rows.get(row, GROUP) != exceptGroup) {
         int first = rows.firstOfGroup(row);
         long used = evenOut(row, first, side, left);
-        if (used > 0 && fields.followsRules(2)) {
+        if (used > 0 && fields.follows(Rule.HEDGES_FOLLOW_GROUPS)) {
           // Rounding may have left a part of a share, which takes a whole one.
           used += evenOut(row, first, side, left - used);
           noteOvershoot(row, side == rows.side(row));
@@ -243,7 +244,9 @@ public final class LinkedGroups {
       rows.set(row, LEAVES, leaves);
       long group = rows.get(row, GROUP);
       boolean ended =
-          leaves == 0 && fields.followsRules(2) && rows.hasEnded(rows.firstOfGroup(row));
+          leaves == 0
+              && fields.follows(Rule.HEDGES_FOLLOW_GROUPS)
+              && rows.hasEnded(rows.firstOfGroup(row));
       if (ended) {
         net(group);
       }
@@ -335,14 +338,14 @@ public final class LinkedGroups {
    * Version 1 of the rules takes an open leg for one that will fill, here and in {@link #ahead}.
    */
   private long behind(int row, int first) {
-    return fields.followsRules(2) && rows.get(row, LEAVES) > 0
+    return fields.follows(Rule.HEDGES_FOLLOW_GROUPS) && rows.get(row, LEAVES) > 0
         ? rows.sharesAt(row, rows.mostFilled(first)) - rows.get(row, FILLED)
         : missing(row, mostReach(first));
   }
 
   private long ahead(int row, int first) {
     long filled = rows.get(row, FILLED);
-    if (!fields.followsRules(2)) {
+    if (!fields.follows(Rule.HEDGES_FOLLOW_GROUPS)) {
       return filled - rows.sharesAt(row, leastReach(first));
     }
     double least = rows.leastFilled(first);
@@ -375,7 +378,9 @@ public final class LinkedGroups {
       return 0;
     }
     long shares = rows.sharesAt(row, most) - rows.get(row, FILLED);
-    return shares > 0 ? shares : fields.followsRules(2) && lacksPartOfAShare(row, most) ? 1 : 0;
+    return shares > 0
+        ? shares
+        : fields.follows(Rule.HEDGES_FOLLOW_GROUPS) && lacksPartOfAShare(row, most) ? 1 : 0;
   }
 
   /** Half a share of a small leg, such as one future, can stand for many of another. */
@@ -411,7 +416,9 @@ public final class LinkedGroups {
    */
   private double reach(int row) {
     double whole =
-        fields.followsRules(2) ? Math.max(1, rows.fraction(row, rows.get(row, FILLED))) : 1;
+        fields.follows(Rule.HEDGES_FOLLOW_GROUPS)
+            ? Math.max(1, rows.fraction(row, rows.get(row, FILLED)))
+            : 1;
     return Math.min(whole, rows.fraction(row, rows.get(row, FILLED) + rows.get(row, LEAVES)));
   }
 }

@@ -4,6 +4,7 @@ import dev.twinlane.api.Side;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.Region;
 import dev.twinlane.engine.ReplicaFields;
+import dev.twinlane.engine.Rule;
 import dev.twinlane.wire.Ticks;
 import java.util.Arrays;
 
@@ -117,7 +118,7 @@ public final class MarketPrices {
       return;
     }
     changed = false;
-    int kinds = fields.followsRevisedRules() ? KINDS : 0;
+    int kinds = fields.follows(Rule.QUOTES_KEPT) ? KINDS : 0;
     for (int symbol = 0; symbol < savedLast.length(); symbol++) {
       savedLast.update(symbol, rows[symbol * WIDTH + LAST]);
       for (int kind = 0; kind < kinds; kind++) {

@@ -3,6 +3,7 @@ package dev.twinlane.engine.orders;
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.Region;
 import dev.twinlane.engine.ReplicaFields;
+import dev.twinlane.engine.Rule;
 
 /**
  * For each symbol, the shares held, the profit on them, and the most that could still fill on each
@@ -73,7 +74,7 @@ public final class Positions {
 
   /** Throws if the open position's profit at a price is beyond what a {@code long} can say. */
   public void checkMark(int symbol, long markPrice) {
-    if (fields.followsRevisedRules()
+    if (fields.follows(Rule.DAYS_BOOKS)
         && !CostBasis.fits((double) held(symbol) * markPrice - (double) cost(symbol))) {
       throw new IllegalArgumentException(
           "the profit at the price " + markPrice + " is out of range");
@@ -83,7 +84,7 @@ public final class Positions {
   public void beginDay(int symbol, long lastPrice) {
     long at = row(symbol) + PNL_AT_OPEN;
     words.update(at, words.get(at) + dayPnl(symbol, lastPrice));
-    if (fields.followsRevisedRules()) {
+    if (fields.follows(Rule.DAYS_BOOKS)) {
       foldFills(symbol, lastPrice);
     }
   }
@@ -100,7 +101,7 @@ public final class Positions {
   /** With no earlier price, what the day's first position has gained so far is not today's. */
   void onFirstPrice(int symbol, long price) {
     long at = tailRow(symbol);
-    if (fields.followsRules(2) && tail.get(at + MARK_AT_OPEN) == 0) {
+    if (fields.follows(Rule.FIRST_PRICE_MARKS_THE_OPEN) && tail.get(at + MARK_AT_OPEN) == 0) {
       tail.update(at + MARK_AT_OPEN, price);
       leaveOutOfToday(symbol, startShares(symbol) * price - tail.get(at + START_COST));
     }
@@ -180,14 +181,14 @@ public final class Positions {
 
   /** Books a fill, a sale if {@code shares} is negative. Returns whether the money is in range. */
   boolean fill(int symbol, long shares, long price) {
-    if (!fields.followsRevisedRules()) {
+    if (!fields.follows(Rule.DAYS_BOOKS)) {
       trade(symbol, shares, price);
       return true;
     }
     addFilled(symbol, shares);
     today(symbol).trade(shares, price);
     saveToday(symbol, basis);
-    if (fields.followsRules(2)) {
+    if (fields.follows(Rule.EXACT_BOOKS)) {
       exact.onFill(symbol, shares, price);
     }
     if (whole(symbol).closedBy(shares) != 0) {

@@ -5,6 +5,7 @@ import dev.twinlane.api.Prices;
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.ReplicaFields;
+import dev.twinlane.engine.Rule;
 import dev.twinlane.engine.Runner;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Guards;
@@ -55,7 +56,7 @@ final class RiskLimits {
     if (quantity <= 0 || quantity > limits.maxOrderQuantity()) {
       return Denial.QUANTITY;
     }
-    boolean revised = ledger.fields.followsRevisedRules();
+    boolean revised = ledger.fields.follows(Rule.QUOTES_KEPT);
     long market =
         revised
             ? marketPrice(symbol, side, quantity, atMarket, alongside)
@@ -105,12 +106,12 @@ final class RiskLimits {
     if (hasOldPrice(symbol)) {
       // Its prices are old, but a position in it must be closed somehow.
       long closable =
-          ledger.fields.followsRules(2)
+          ledger.fields.follows(Rule.CLOSING_WITHOUT_PRICES)
               ? closable(symbol, side) - alongside
               : -side.sign() * ledger.positions.held(symbol);
       long last = ledger.prices.last(symbol);
       // A position that was restored or set by hand may never have had a tick here.
-      boolean byCost = last == 0 && ledger.fields.followsRules(2);
+      boolean byCost = last == 0 && ledger.fields.follows(Rule.CLOSING_WITHOUT_PRICES);
       return quantity > closable ? 0 : byCost ? ledger.positions.averagePrice(symbol) : last;
     }
     long facing = ledger.prices.facing(symbol, side);

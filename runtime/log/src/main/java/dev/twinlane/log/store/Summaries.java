@@ -4,13 +4,12 @@ import dev.twinlane.io.Codec;
 import dev.twinlane.io.SmallFiles;
 import dev.twinlane.log.PeerMessage;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the owner's summary of the trimmed log. A site must have one that covers all it lacks. */
 public final class Summaries {
-  private static final Codec<Stored> CODEC = new Codec<>(Stored.class, 1, List.of(Stored.class));
+  private static final Codec<Stored> CODEC = Codec.of(Stored.class);
   private static final Stored NONE = new Stored(0, 0, 1, new byte[0]);
 
   private final LogStore store;

@@ -8,6 +8,7 @@ import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Site;
+import dev.twinlane.io.Tag;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.state.snapshot.Snapshots;
 import dev.twinlane.wire.Deployment;
@@ -24,41 +25,7 @@ public sealed interface AdminMessage {
   String SERVICE = "admin";
   int MAX_JAR_BYTES = 8 << 20;
 
-  Codec<AdminMessage> CODEC =
-      new Codec<>(
-          AdminMessage.class,
-          16,
-          List.of(
-              GetStatus.class,
-              PutJar.class,
-              Command.class,
-              Vouch.class,
-              Answer.class,
-              LaneStatus.class,
-              WorkerStatus.class,
-              WitnessStatus.class,
-              StandAside.class,
-              Describe.class,
-              Description.class,
-              Books.class,
-              GetValuations.class,
-              Valuations.class,
-              Prepare.class,
-              GetRoom.class,
-              Room.class,
-              Rehearsed.class,
-              Latch.class,
-              Latched.class,
-              Part.class,
-              GetInventories.class,
-              Inventories.class,
-              ProbeDisk.class,
-              GetClaims.class,
-              Claims.class,
-              ReadBack.class,
-              Weigh.class,
-              Weight.class,
-              CheckHeap.class));
+  Codec<AdminMessage> CODEC = Codec.of(AdminMessage.class);
 
   /**
    * Answered by a {@link LaneStatus}, {@link WorkerStatus} or {@link WitnessStatus}.
@@ -68,6 +35,7 @@ public sealed interface AdminMessage {
    * @param from 0, or the {@code next} of a {@link Part}
    * @param most how many strategies to list. If there are more, the answer is a {@link Part}
    */
+  @Tag(16)
   record GetStatus(boolean withPositions, int from, int most) implements AdminMessage {
     /** Asks for all at once, which holds up a lane of thousands of strategies for milliseconds. */
     public GetStatus(boolean withPositions) {
@@ -83,16 +51,20 @@ public sealed interface AdminMessage {
   }
 
   /** An encoded status that lists only some strategies. The rest are {@code from} {@code next}. */
+  @Tag(36)
   record Part(byte[] status, int next) implements AdminMessage {}
 
   /** Answered by a worker's {@link Inventories} of some strategies, from a number on. */
+  @Tag(37)
   record GetInventories(int from) implements AdminMessage {}
 
   /** See {@link Valuations}. */
+  @Tag(38)
   record Inventories(List<Inventory> inventories, List<Age> ages, int next)
       implements AdminMessage {}
 
   /** Stores a jar durably at a log node's lane. Both sites need it before it is deployed. */
+  @Tag(17)
   record PutJar(byte[] jar) implements AdminMessage {}
 
   /**
@@ -103,6 +75,7 @@ public sealed interface AdminMessage {
    * @param seen how far its operator had seen the log. It is refused if it would undo a later one
    * @param trial whether it is only checked
    */
+  @Tag(18)
   record Command(List<byte[]> entries, long id, long seen, boolean trial) implements AdminMessage {
     /** How a refusal ends if something newer stands. */
     public static final String LOOK_AGAIN = "; look at it, and give the command again";
@@ -114,11 +87,14 @@ public sealed interface AdminMessage {
   }
 
   /** Answered by the {@link Claims} that there are on these names. */
+  @Tag(40)
   record GetClaims(List<String> names) implements AdminMessage {}
 
+  @Tag(41)
   record Claims(List<Entry.Claim> claims) implements AdminMessage {}
 
   /** Answered by a log node's {@link Description} of a strategy, or a worker's {@link Books}. */
+  @Tag(25)
   record Describe(int strategy) implements AdminMessage {}
 
   /**
@@ -132,6 +108,7 @@ public sealed interface AdminMessage {
    *     #inForce}
    * @param codeFailed whether the code and settings in force are not those that the log names
    */
+  @Tag(26)
   record Description(
       Deployment deployment,
       long changes,
@@ -196,6 +173,7 @@ public sealed interface AdminMessage {
    * @param trace the stack trace of its fault, or empty if this worker has none
    * @param faultedUnder its deployment, if it is faulted
    */
+  @Tag(27)
   record Books(
       long position,
       Age age,
@@ -208,6 +186,7 @@ public sealed interface AdminMessage {
       implements AdminMessage {}
 
   /** Asks a worker for a page of {@link Valuations}, of the strategies numbered from here on. */
+  @Tag(28)
   record GetValuations(int from) implements AdminMessage {}
 
   /**
@@ -216,6 +195,7 @@ public sealed interface AdminMessage {
    * @param ages one for each valuation
    * @param next starts the next page, or is {@link #END}
    */
+  @Tag(29)
   record Valuations(List<Valuation> valuations, List<Age> ages, int next) implements AdminMessage {
     public static final int END = -1;
   }
@@ -227,6 +207,7 @@ public sealed interface AdminMessage {
    * @param rehearse a change to try on the replica too, which is answered with {@link Rehearsed}.
    *     The replica stands still meanwhile, and keeps no trace
    */
+  @Tag(30)
   record Prepare(Deployment deployment, Optional<Entry.Change.Action> rehearse, Scrutiny scrutiny)
       implements AdminMessage {
     /** What the code must pass. */
@@ -245,21 +226,27 @@ public sealed interface AdminMessage {
   }
 
   /** Asks a log node how much its lane holds. */
+  @Tag(31)
   record GetRoom() implements AdminMessage {}
 
   /** The number of a lane's strategies, and the size of their deployments. */
+  @Tag(32)
   record Room(int strategies, long bytes) implements AdminMessage {}
 
   /** {@code heapGrowthBytes} is what the change would add to each of its workers' heaps. */
+  @Tag(33)
   record Rehearsed(Replica.Rehearsal outcome, Age age, long heapGrowthBytes)
       implements AdminMessage {}
 
   /** Asks a worker for a strategy's {@link Weight}. */
+  @Tag(43)
   record Weigh(int strategy) implements AdminMessage {}
 
+  @Tag(44)
   record Weight(long heapBytes) implements AdminMessage {}
 
   /** Asks a worker whether its heap can take so much more of strategies' fields. */
+  @Tag(45)
   record CheckHeap(long bytes) implements AdminMessage {}
 
   /**
@@ -267,6 +254,7 @@ public sealed interface AdminMessage {
    *
    * @param anyName whether to latch it even if the node knows no strategy of that name
    */
+  @Tag(34)
   record Latch(Entry.Halt halt, boolean anyName) implements AdminMessage {}
 
   /**
@@ -277,6 +265,7 @@ public sealed interface AdminMessage {
    * @param cancelAsked whether it has asked the exchange to cancel resting orders
    * @param problem why the halt holds in memory only, or empty
    */
+  @Tag(35)
   record Latched(HaltStage stage, boolean known, boolean leads, boolean cancelAsked, String problem)
       implements AdminMessage {}
 
@@ -295,9 +284,11 @@ public sealed interface AdminMessage {
    *
    * @param moved whether the operator adds that the machine it came from has no copy left
    */
+  @Tag(19)
   record Vouch(boolean moved) implements AdminMessage {}
 
   /** Begins or ends the witness's maintenance. That of a log node is an entry in its lanes. */
+  @Tag(24)
   record StandAside(boolean aside) implements AdminMessage {}
 
   /**
@@ -305,9 +296,11 @@ public sealed interface AdminMessage {
    *
    * @param withArchivedLog whether that member has archived segments, which take long to read
    */
+  @Tag(42)
   record ReadBack(boolean withArchivedLog) implements AdminMessage {}
 
   /** A worker answers once its data disk has, whether that took a write or refused it. */
+  @Tag(39)
   record ProbeDisk() implements AdminMessage {}
 
   /**
@@ -316,6 +309,7 @@ public sealed interface AdminMessage {
    * @param refusal why it was not done, or empty if it was
    * @param retry whether the other site, or a later try, may do it
    */
+  @Tag(20)
   record Answer(String refusal, boolean retry) implements AdminMessage {
     public static final Answer DONE = new Answer("", false);
   }
@@ -334,6 +328,7 @@ public sealed interface AdminMessage {
    *     maintenance}
    * @param shortestAgeNs the least time for which the intents of any of its strategies last
    */
+  @Tag(21)
   record LaneStatus(
       MemberStatus member,
       boolean hasInputs,
@@ -476,6 +471,7 @@ public sealed interface AdminMessage {
    * @param dataBytes the data sets that this lane holds
    * @param clockNs the exchange's clock as it knows it
    */
+  @Tag(22)
   record WorkerStatus(
       long position,
       long lagNs,
@@ -528,5 +524,6 @@ public sealed interface AdminMessage {
       String latch) {}
 
   /** Each lane at the witness. */
+  @Tag(23)
   record WitnessStatus(List<MemberStatus> lanes) implements AdminMessage {}
 }

@@ -23,7 +23,7 @@ import java.util.regex.Pattern;
 public final class PendingHalts {
   public static final String FILE = "halts";
   private static final int MOST = 4096;
-  private static final Codec<Stored> CODEC = new Codec<>(Stored.class, 1, List.of(Stored.class));
+  private static final Codec<Stored> CODEC = Codec.of(Stored.class);
   private static final Pattern OPERATOR = Pattern.compile("\\P{C}{1,64}");
   private static final int REASON_LENGTH = 120;
 

@@ -4,6 +4,8 @@ import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.EntryKinds;
+import dev.twinlane.wire.Handling;
 import dev.twinlane.wire.Report;
 import org.agrona.DirectBuffer;
 
@@ -28,18 +30,23 @@ final class Proposals {
       return;
     }
     Entry entry = Entry.CODEC.decode(buffer, offset, length);
+    Handling.Origin from = EntryKinds.of(entry).from();
     MalformedException.check(
-        entry instanceof Entry.Release
-            || entry instanceof Entry.Halt
-            || entry instanceof Entry.LoneStateCopied
-            || ((entry instanceof Entry.TrustAlone
-                    || entry instanceof Entry.Abandon
-                    || entry instanceof Entry.Recheck)
-                && worker == 0)
-            || (entry instanceof Entry.Hashes hashes && hashes.site() == site)
-            || (entry instanceof Entry.SnapshotsHeld held && isOwn(held, site, worker))
-            || (entry instanceof Entry.Unanswered waiting && isOwn(waiting.held(), site, worker)),
+        (from == Handling.Origin.WORKER || (from == Handling.Origin.LOG_NODE && worker == 0))
+            && speaksOfItself(entry, site, worker),
         "a worker may not propose that entry");
+  }
+
+  /** An entry that names the site or the worker that it comes from must name the true one. */
+  private static boolean speaksOfItself(Entry entry, Site site, int worker) {
+    if (entry instanceof Entry.Hashes hashes) {
+      return hashes.site() == site;
+    } else if (entry instanceof Entry.SnapshotsHeld held) {
+      return isOwn(held, site, worker);
+    } else if (entry instanceof Entry.Unanswered waiting) {
+      return isOwn(waiting.held(), site, worker);
+    }
+    return true;
   }
 
   private static boolean isOwn(Entry.SnapshotsHeld held, Site site, int worker) {

@@ -2,6 +2,7 @@ package dev.twinlane.node.link;
 
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Site;
+import dev.twinlane.io.Tag;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.List;
@@ -15,20 +16,10 @@ import java.util.Optional;
 public sealed interface Control {
   String SERVICE = "control";
 
-  Codec<Control> CODEC =
-      new Codec<>(
-          Control.class,
-          16,
-          List.of(
-              Assigned.class,
-              Standing.class,
-              SnapshotsDue.class,
-              Latch.class,
-              HaltsLogged.class,
-              Cancelled.class,
-              LogTime.class));
+  Codec<Control> CODEC = Codec.of(Control.class);
 
   /** A strategy that was deployed at {@code position}. Its {@link Standing} follows. */
+  @Tag(16)
   record Assigned(Deployment deployment, long position) implements Control {}
 
   /** What a worker is to a strategy. */
@@ -101,6 +92,7 @@ public sealed interface Control {
    * @param heldBelow no order from an entry below this position may be sent. It is that of the last
    *     halt or lifting
    */
+  @Tag(17)
   record Standing(
       int strategy,
       long position,
@@ -124,17 +116,22 @@ public sealed interface Control {
       implements Control {}
 
   /** Tells a worker that has gone quiet what time it is, in case its own clock stands still. */
+  @Tag(22)
   record LogTime(long timeNs) implements Control {}
 
   /** The cancellation of an intent is committed, and counts. Only the holder hears of it. */
+  @Tag(21)
   record Cancelled(int strategy, long epoch, long id) implements Control {}
 
   /** An operator wants snapshots now, by the entry at {@code position}. */
+  @Tag(18)
   record SnapshotsDue(long position) implements Control {}
 
   /** A halt that the log node has latched, and the log does not hold yet. */
+  @Tag(19)
   record Latch(Entry.Halt halt) implements Control {}
 
   /** The IDs of the latest halts in the log. The standings sent before this reflect them. */
+  @Tag(20)
   record HaltsLogged(List<Long> ids) implements Control {}
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HaltCourier implements LinkHandler {
   public static final String SERVICE = "halts";
-  public static final Codec<Parcel> CODEC = new Codec<>(Parcel.class, 1, List.of(Parcel.class));
+  public static final Codec<Parcel> CODEC = Codec.of(Parcel.class);
 
   private static final long MAX_BACKLOG_BYTES = 64 << 10;
 

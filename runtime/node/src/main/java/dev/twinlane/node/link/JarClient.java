@@ -7,9 +7,9 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Tag;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.agrona.DirectBuffer;
@@ -17,16 +17,17 @@ import org.agrona.DirectBuffer;
 /** Fetches jars by hash from a log node, and asks again until it is told to forget them. */
 public final class JarClient implements ArtifactClient, LinkHandler {
   public static final String SERVICE = "jars";
-  public static final Codec<Message> CODEC =
-      new Codec<>(Message.class, 16, List.of(Get.class, Jar.class));
+  public static final Codec<Message> CODEC = Codec.of(Message.class);
 
   /** What crosses the link. */
   public sealed interface Message {}
 
   /** Asks for a jar. A node that lacks it stays silent. */
+  @Tag(16)
   public record Get(String hash) implements Message {}
 
   /** A jar's bytes. */
+  @Tag(17)
   public record Jar(byte[] bytes) implements Message {}
 
   /** A node answers at once with whole jars, which both ends then hold on their heaps. */

@@ -36,7 +36,7 @@ class WrongStateTest {
     rig.fenced(rig.grant());
     long first = rig.tick(1, 0);
     Block block = rig.replica.memory().retain();
-    long lastSavedId = (long) ReplicaFields.Field.LAST_SAVED_ID.ordinal() * Long.BYTES;
+    long lastSavedId = (long) ReplicaFields.Field.LAST_SAVED_ID.slot() * Long.BYTES;
     block.put(lastSavedId, block.get(lastSavedId) ^ (1 << 2));
     block.release();
     long second = rig.tick(1, 0);

@@ -1,7 +1,7 @@
 package dev.twinlane.state.snapshot;
 
 import dev.twinlane.io.Codec;
-import java.util.List;
+import dev.twinlane.io.Tag;
 
 /**
  * The conversation in which a worker pulls a snapshot from its twin. Every request stands alone, so
@@ -25,21 +25,21 @@ sealed interface FetchMessage {
   int PIECE_OFFSET_AT = PIECE_TURN_AT + Integer.BYTES;
   int PIECE_CONTENT_AT = PIECE_OFFSET_AT + Long.BYTES;
 
-  Codec<FetchMessage> CODEC =
-      new Codec<>(
-          FetchMessage.class,
-          PIECE_TAG + 1,
-          List.of(Ask.class, Read.class, Offer.class, Refusal.class));
+  Codec<FetchMessage> CODEC = Codec.of(FetchMessage.class);
 
   /** Asks for the newest trusted snapshot in a range that has at least some proof. */
+  @Tag(1)
   record Ask(int turn, int clusterId, int strategy, long minPosition, long maxPosition, Proof least)
       implements FetchMessage {}
 
   /** Asks for the piece at {@code offset} of a snapshot that was offered. */
+  @Tag(2)
   record Read(int turn, Header header, long offset) implements FetchMessage {}
 
+  @Tag(3)
   record Offer(int turn, Header header) implements FetchMessage {}
 
   /** There is no such snapshot, or no longer. */
+  @Tag(4)
   record Refusal(int turn) implements FetchMessage {}
 }

@@ -1,7 +1,7 @@
 package dev.twinlane.lab.child;
 
 import dev.twinlane.io.Codec;
-import java.util.List;
+import dev.twinlane.io.Tag;
 import java.util.Map;
 
 /** What an audit asks an {@link AuditedNode}, and the answers. No request changes the node. */
@@ -11,20 +11,7 @@ public sealed interface AuditMessage {
   /** The most that one {@link Content} holds. */
   int PIECE_BYTES = 4 << 20;
 
-  Codec<AuditMessage> CODEC =
-      new Codec<>(
-          AuditMessage.class,
-          0,
-          List.of(
-              GetUse.class,
-              Use.class,
-              TimeSyncs.class,
-              Syncs.class,
-              ListFiles.class,
-              Listing.class,
-              Read.class,
-              Content.class,
-              Failure.class));
+  Codec<AuditMessage> CODEC = Codec.of(AuditMessage.class);
 
   /** A directory of the endpoint that is asked. */
   enum Shelf {
@@ -33,6 +20,7 @@ public sealed interface AuditMessage {
     HASHES
   }
 
+  @Tag(0)
   record GetUse() implements AuditMessage {}
 
   /**
@@ -41,6 +29,7 @@ public sealed interface AuditMessage {
    * @param startedMs when it began, which tells it from the node's other lives
    * @param sentBytes by the node that they went to, without the overhead of TLS and TCP
    */
+  @Tag(1)
   record Use(
       long pid,
       long startedMs,
@@ -53,18 +42,25 @@ public sealed interface AuditMessage {
       implements AuditMessage {}
 
   /** Asks how long a small write and its sync take on the data disk. */
+  @Tag(2)
   record TimeSyncs() implements AuditMessage {}
 
+  @Tag(3)
   record Syncs(long p50Ns, long p99Ns) implements AuditMessage {}
 
+  @Tag(4)
   record ListFiles(Shelf shelf) implements AuditMessage {}
 
+  @Tag(5)
   record Listing(Map<String, Long> bytesByName) implements AuditMessage {}
 
+  @Tag(6)
   record Read(Shelf shelf, String name, long offset) implements AuditMessage {}
 
   /** A piece of a file, which is empty at its end or once the file is gone. */
+  @Tag(7)
   record Content(byte[] bytes) implements AuditMessage {}
 
+  @Tag(8)
   record Failure(String reason) implements AuditMessage {}
 }

@@ -1,6 +1,7 @@
 package dev.twinlane.lab.child;
 
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Tag;
 import dev.twinlane.lab.shaper.Hop;
 import dev.twinlane.lab.shaper.ShaperPlan;
 import dev.twinlane.lab.shaper.Trouble;
@@ -16,17 +17,7 @@ import java.util.List;
  * when its input does.
  */
 public sealed interface Control {
-  Codec<Control> CODEC =
-      new Codec<>(
-          Control.class,
-          1,
-          List.of(
-              Ailments.class,
-              Start.class,
-              Troubles.class,
-              TakeLateness.class,
-              TakeTraffic.class,
-              LoseOrders.class));
+  Codec<Control> CODEC = Codec.of(Control.class);
 
   /** Marks an event among the lines of a child's output. */
   String EVENT = "@lab ";
@@ -46,6 +37,7 @@ public sealed interface Control {
    * @param slowPercent how long its strategies take, where 100 is normal
    * @param trapSend whether to hold any thread that is about to send an order
    */
+  @Tag(1)
   record Ailments(
       long slowPercent,
       long clockOffsetMs,
@@ -61,18 +53,23 @@ public sealed interface Control {
    * No further order of an odd-numbered strategy reaches the exchange from this life. The others
    * and the pings do, so some are lost and some are just received however late the node is killed.
    */
+  @Tag(6)
   record LoseOrders() implements Control {}
 
   /** Starts the shaper. Each message to the shaper is answered by one event. */
+  @Tag(2)
   record Start(ShaperPlan plan) implements Control {}
 
   /** Replaces the trouble on each of {@code hops} with the one at the same index. */
+  @Tag(3)
   record Troubles(List<Hop> hops, List<Trouble> troubles) implements Control {}
 
   /** Asks for the shaper's lateness since it was last asked: p50, p99 and max. */
+  @Tag(4)
   record TakeLateness() implements Control {}
 
   /** Asks what each hop has carried since it was last asked: sender, receiver, bytes, and so on. */
+  @Tag(5)
   record TakeTraffic() implements Control {}
 
   default void writeTo(OutputStream input) throws IOException {

@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
  */
 public final class ArtifactSweeper {
   private static final String FILE = "unused-files";
-  private static final Codec<Marks> CODEC = new Codec<>(Marks.class, 1, List.of(Marks.class));
+  private static final Codec<Marks> CODEC = Codec.of(Marks.class);
   private static final long MAX_INTERVAL_MS = 3_600_000;
 
   /** The entry for an upload waits until both sites have it, which no short retention may undo. */

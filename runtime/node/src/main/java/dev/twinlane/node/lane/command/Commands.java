@@ -12,6 +12,8 @@ import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.EntryKinds;
+import dev.twinlane.wire.Handling;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
@@ -77,6 +79,9 @@ public final class Commands {
     Set<Integer> changed = new HashSet<>();
     for (byte[] bytes : command.entries()) {
       Entry entry = Entry.CODEC.fromBytes(bytes);
+      require(
+          EntryKinds.of(entry).from() == Handling.Origin.OPERATOR,
+          entry.getClass().getSimpleName() + " is not a command");
       String newer = state.decisions.objection(entry, command.seen()).orElse("");
       require(newer.isEmpty(), newer + AdminMessage.Command.LOOK_AGAIN);
       if (entry instanceof Entry.Claim claim) {
@@ -142,7 +147,7 @@ public final class Commands {
       } else if (entry instanceof Entry.SiteGone gone) {
         require(gone.site() != here, here.label() + " is not gone: it leads lane " + lane);
       } else {
-        throw new BadInputException(entry.getClass().getSimpleName() + " is not a command");
+        throw EntryKinds.unhandled(entry, Commands.class);
       }
       entries.add(entry);
     }

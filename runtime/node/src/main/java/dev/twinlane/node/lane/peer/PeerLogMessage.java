@@ -2,6 +2,7 @@ package dev.twinlane.node.lane.peer;
 
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Tag;
 import dev.twinlane.log.Batch;
 import dev.twinlane.log.store.Span;
 import dev.twinlane.wire.Records;
@@ -11,13 +12,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** What a {@link PeerLog} and the other site's {@link PeerLogServer} say to each other. */
 sealed interface PeerLogMessage {
-  Codec<PeerLogMessage> CODEC =
-      new Codec<>(
-          PeerLogMessage.class,
-          16,
-          List.of(GetExtent.class, Extent.class, Read.class, Batches.class, Close.class));
+  Codec<PeerLogMessage> CODEC = Codec.of(PeerLogMessage.class);
 
   /** Asks for an {@link Extent}, and says from where on the asker keeps the log safely. */
+  @Tag(16)
   record GetExtent(long safeFrom) implements PeerLogMessage {}
 
   /**
@@ -28,6 +26,7 @@ sealed interface PeerLogMessage {
    * @param askerSafeFrom what the question said
    * @param neededFrom the lowest position that it knows either site to need for a rebuild
    */
+  @Tag(17)
   record Extent(
       List<Span> earlier,
       long oldest,
@@ -38,12 +37,15 @@ sealed interface PeerLogMessage {
       implements PeerLogMessage {}
 
   /** Asks for the next batches of a numbered reader. A link has one such request at a time. */
+  @Tag(18)
   record Read(int reader, long from) implements PeerLogMessage {}
 
   /** Answers a {@link Read}. It is empty if the log has been lost there too. */
+  @Tag(19)
   record Batches(List<Copy> batches) implements PeerLogMessage {}
 
   /** The reader will ask no more. */
+  @Tag(20)
   record Close(int reader) implements PeerLogMessage {}
 
   /** One committed batch. */

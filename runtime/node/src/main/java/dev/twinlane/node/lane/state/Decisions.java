@@ -31,13 +31,14 @@ public final class Decisions {
     return new Saved(List.copyOf(ids), List.copyOf(latest.values()));
   }
 
-  void apply(Entry entry, long position) {
-    if (entry instanceof Entry.Commanded command) {
-      ids.add(command.id());
-      if (ids.size() > IDS_REMEMBERED) {
-        ids.remove(ids.iterator().next());
-      }
+  void remember(Entry.Commanded command) {
+    ids.add(command.id());
+    if (ids.size() > IDS_REMEMBERED) {
+      ids.remove(ids.iterator().next());
     }
+  }
+
+  void apply(Entry entry, long position) {
     Decision decision = Decision.of(entry, position).orElse(null);
     if (decision != null) {
       if (decision.scope().equals(Decision.EVERY)) {

@@ -5,6 +5,7 @@ import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.EntryKinds;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A log node's own state for one lane: a pure function of the committed log. */
 public final class LaneState {
-  private static final Codec<Summary> CODEC = new Codec<>(Summary.class, 1, List.of(Summary.class));
+  private static final Codec<Summary> CODEC = Codec.of(Summary.class);
 
   private static final Site[] SITES = Site.values();
 
@@ -205,7 +206,11 @@ public final class LaneState {
           report.read(buffer, body, length);
           applyReport(1 + Report.legs(length));
         }
-        default -> apply(Records.entry(buffer, record));
+        default -> {
+          if (EntryKinds.of(Records.tag(buffer, record)).laneState()) {
+            apply(Records.entry(buffer, record));
+          }
+        }
       }
     }
     bytes += batch.length();
@@ -244,6 +249,8 @@ public final class LaneState {
     decisions.apply(entry, position);
     if (entry instanceof Entry.Clock clock) {
       tell(clock);
+    } else if (entry instanceof Entry.Commanded command) {
+      decisions.remember(command);
     } else if (entry instanceof Entry.LeaseLimit limit) {
       leaseLimits.apply(limit);
     } else if (entry instanceof Entry.Session news) {
@@ -355,6 +362,8 @@ public final class LaneState {
       for (Entry.Hash hash : hashes.hashes()) {
         compare(find(hash.strategy()), hashes, hash);
       }
+    } else {
+      throw EntryKinds.unhandled(entry, LaneState.class);
     }
   }
 

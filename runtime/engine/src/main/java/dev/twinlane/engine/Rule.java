@@ -1,0 +1,67 @@
+package dev.twinlane.engine;
+
+import dev.twinlane.wire.Entry;
+
+/**
+ * Each way in which replay has changed, with the version of {@link Entry.Rules} that brought it. A
+ * stretch of the log under an earlier version replays without it, to the hashes that it had then.
+ */
+public enum Rule {
+  /** Each day's fills are kept apart from the positions with which it began. */
+  DAYS_BOOKS(1),
+  /** Linked groups are followed, so that what is unhedged can be listed. */
+  GROUPS_TRACKED(1),
+  /** Quotes are part of the state, and orders are judged by them. */
+  QUOTES_KEPT(1),
+  /** What an open or a close causes is as old as the strategy's prices. */
+  OPEN_AT_MARKET_TIME(1),
+  /** The time that the feed has reached is kept apart from that of the reports. */
+  FEED_TIME(2),
+  /** Work that the JDK does for a strategy counts against its steps. */
+  PRICED_WORK(2),
+  /** The runtime's own cancels have a command as their cause, and not a timer. */
+  CHORES_ARE_COMMANDS(2),
+  /** After a gap in a symbol's ticks, no order is judged by its old prices. */
+  MISSED_TICKS_SPOIL_PRICES(2),
+  /** No order is judged by the quotes of an earlier day. */
+  QUOTES_AGE_OVERNIGHT(2),
+  /** Groups go by what has filled, and count hedges, corrections and parts of a share. */
+  HEDGES_FOLLOW_GROUPS(2),
+  /** A report that contradicts the books pauses the strategy and cancels its orders. */
+  CONTRADICTION_PAUSES(2),
+  /** Setting positions is tried again on a copy, where writes have no limit. */
+  ROOM_FOR_SET_POSITIONS(2),
+  /** The code hears only of changes that it could see. */
+  ONLY_VISIBLE_CHANGES_RECONFIGURE(2),
+  /** A retirement sets no positions. */
+  RETIREMENT_KEEPS_BOOKS(2),
+  /** A resumption ends a pause even if its hook fails. */
+  FAILED_RESUME_ENDS_PAUSE(2),
+  /** An upgrade or a rollback ends a fault even if it keeps the jar. */
+  ANY_UPGRADE_ENDS_FAULT(2),
+  /** A replica counts the changes that have failed since the one in force. */
+  FAILED_CHANGES_COUNTED(2),
+  /** A callback that makes an order can be run twice, and must do the same. */
+  CALLBACKS_CONFIRMED(2),
+  /** Code that was faulted through a night hears of that before the new day's events. */
+  MISSED_NIGHT_TOLD_FIRST(2),
+  /** An accepted order that the outbox lacks, or has with other terms, is booked as reported. */
+  STRAY_ORDERS_BOOKED(2),
+  /** A position with no price at the open counts the day's profit from its first price. */
+  FIRST_PRICE_MARKS_THE_OPEN(2),
+  /** Costs are also kept exactly, so that rounding does not add up. */
+  EXACT_BOOKS(2),
+  /** With no fresh price, what is not being closed yet can be closed, if need be by its cost. */
+  CLOSING_WITHOUT_PRICES(2),
+  ;
+
+  private final int since;
+
+  Rule(int since) {
+    this.since = since;
+  }
+
+  int since() {
+    return since;
+  }
+}
