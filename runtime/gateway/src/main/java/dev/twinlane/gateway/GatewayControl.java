@@ -1,6 +1,7 @@
 package dev.twinlane.gateway;
 
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Tag;
 import dev.twinlane.log.MemberStatus;
 import java.util.List;
 
@@ -11,20 +12,18 @@ import java.util.List;
 public sealed interface GatewayControl {
   String SERVICE = "gateway";
 
-  Codec<GatewayControl> CODEC =
-      new Codec<>(
-          GatewayControl.class,
-          16,
-          List.of(
-              GetStatus.class, Open.class, Close.class, Settle.class, Status.class, Refused.class));
+  Codec<GatewayControl> CODEC = Codec.of(GatewayControl.class);
 
   /** Is answered at once, from what this member has applied. */
+  @Tag(16)
   record GetStatus() implements GatewayControl {}
 
   /** Opens a trading day, if it is the next one and the market is closed. */
+  @Tag(17)
   record Open(int day) implements GatewayControl {}
 
   /** Closes the market, if this day is open. */
+  @Tag(18)
   record Close(int day) implements GatewayControl {}
 
   /**
@@ -32,11 +31,13 @@ public sealed interface GatewayControl {
    *
    * @param accepted whether the venue acted on it
    */
+  @Tag(19)
   record Settle(String clientOrderId, boolean accepted) implements GatewayControl {}
 
   /**
    * The request had no effect, unless {@code mayRetry}: then ask again, here or at the other site.
    */
+  @Tag(21)
   record Refused(String reason, boolean mayRetry) implements GatewayControl {}
 
   /**
@@ -49,6 +50,7 @@ public sealed interface GatewayControl {
    * @param ticks how many ticks are published, over all days
    * @param overdue the oldest requests that the venue should have answered by now
    */
+  @Tag(20)
   record Status(
       MemberStatus member,
       boolean current,
