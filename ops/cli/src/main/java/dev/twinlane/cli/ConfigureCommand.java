@@ -5,6 +5,7 @@ import dev.twinlane.admin.client.Credentials;
 import dev.twinlane.admin.client.Users;
 import dev.twinlane.admin.setup.ClusterToml;
 import dev.twinlane.admin.setup.Setup;
+import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.host.Address;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
@@ -69,12 +70,21 @@ final class ConfigureCommand implements Callable<Integer> {
     for (String node : config.processes()) {
       String address = address(config, node);
       String news = "";
-      if (!result.created() && result.issued().contains(node)) {
+      if (result.formerHosts().containsKey(node)) {
+        news =
+            "has moved from %s, and has a new certificate: start it on %s"
+                .formatted(result.formerHosts().get(node), config.host(node));
+      } else if (!result.created() && result.issued().contains(node)) {
         news = "has a new certificate: start it";
       } else if (result.toRestart().contains(node)) {
         news = "has new settings: restart it";
       }
       out.println("  %-16s %-24s %s".formatted(node, address, news).stripTrailing());
+    }
+    for (FixSettings venue : config.venues()) {
+      out.printf(
+          "It trades at %s, %s:%d, %s TLS.%n",
+          venue.name(), venue.host(), venue.port(), venue.tls() ? "with" : "without");
     }
     out.printf(
         "Copy each %s to its host, and keep the rest of %s to yourself.%n",

@@ -2,13 +2,13 @@ package dev.twinlane.desk;
 
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Route;
-import dev.twinlane.io.Names;
-import dev.twinlane.server.HostedVenue;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.server.Venue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 
-/** The actions that begin and end the trading days of a venue that the cluster itself runs. */
+/** The actions that begin and end the trading days at the cluster's venue. */
 public record MarketRoutes(Desk desk) {
   private static final int TIMEOUT_SECONDS = 10;
 
@@ -32,8 +32,11 @@ public record MarketRoutes(Desk desk) {
     return Reply.message("Trading day " + day + " has closed.");
   }
 
-  private HostedVenue venue() {
-    desk.config().checkRunnable(Names.EXCHANGE);
-    return HostedVenue.of(desk.config()).orElseThrow();
+  private Venue venue() {
+    return Venue.of(desk.config())
+        .orElseThrow(
+            () ->
+                new BadInputException(
+                    "this cluster has no simulated exchange: it was made without a market"));
   }
 }

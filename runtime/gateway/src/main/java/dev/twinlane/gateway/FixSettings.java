@@ -52,7 +52,14 @@ public record FixSettings(
     checkNames("symbol", symbols.stream().map(Instrument::name).toList());
   }
 
-  private static void checkNames(String kind, List<String> names) {
+  /** Returns the same venue as a site that has its own way to it sees it. */
+  public FixSettings at(String otherHost, int otherPort) {
+    return new FixSettings(
+        name, otherHost, otherPort, tls, target, logins, dataLogins, heartbeatSeconds, symbols);
+  }
+
+  /** Throws {@link BadInputException} unless the names differ and each fits a FIX field. */
+  public static void checkNames(String kind, List<String> names) {
     HashSet<String> seen = new HashSet<>();
     for (String name : names) {
       check(

@@ -1,6 +1,7 @@
 package dev.twinlane.server;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.host.Address;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param exchange the settings of the {@link VenueProvider}, if this cluster runs an exchange
  * @param revoked the serials of certificates that were replaced
  * @param desks by name. They are clients of the nodes, and no part of the topology
+ * @param venues the one that the gateway trades at, if the topology has a gateway
  */
 public record ClusterConfig(
     int version,
@@ -36,13 +39,15 @@ public record ClusterConfig(
     Map<String, Endpoint> endpoints,
     @Nullable JsonNode exchange,
     List<String> revoked,
-    Map<String, DeskConfig> desks) {
+    Map<String, DeskConfig> desks,
+    List<FixSettings> venues) {
   public static final int VERSION = 1;
 
   /**
    * One process. Each of its endpoints has a directory of its own below these three.
    *
-   * @param routes the addresses that this node dials, by endpoint, in place of the usual ones
+   * @param routes the addresses that this node dials, by endpoint, in place of the usual ones. For
+   *     the gateway, that of {@link Names#EXCHANGE} leads to its venue
    */
   public record Node(Path data, Path archive, Path scratch, Map<String, Address> routes) {
     public Node {
@@ -111,6 +116,10 @@ public record ClusterConfig(
     endpoints = Collections.unmodifiableMap(new TreeMap<>(endpoints));
     exchange = exchange == null || exchange.isNull() ? null : exchange;
     revoked = List.copyOf(revoked);
+    venues = List.copyOf(venues);
+    check(
+        topology.hasGateway() ? venues.size() == 1 && exchange == null : venues.isEmpty(),
+        "a cluster has a gateway with one venue, or else an exchange");
     check(desks.keySet().stream().allMatch(Names::isDesk), "a desk is north.desk or south.desk");
     desks = Collections.unmodifiableMap(new TreeMap<>(Map.copyOf(desks)));
   }
@@ -122,15 +131,28 @@ public record ClusterConfig(
       Map<String, Node> nodes,
       Map<String, Endpoint> endpoints,
       @Nullable JsonNode exchange) {
-    this(version, topology, nodes, endpoints, exchange, List.of(), Map.of());
+    this(version, topology, nodes, endpoints, exchange, List.of(), Map.of(), List.of());
   }
 
   public ClusterConfig withRevoked(List<String> serials) {
-    return new ClusterConfig(version, topology, nodes, endpoints, exchange, serials, desks);
+    return new ClusterConfig(version, topology, nodes, endpoints, exchange, serials, desks, venues);
   }
 
   public ClusterConfig withDesks(Map<String, DeskConfig> newDesks) {
-    return new ClusterConfig(version, topology, nodes, endpoints, exchange, revoked, newDesks);
+    return new ClusterConfig(
+        version, topology, nodes, endpoints, exchange, revoked, newDesks, venues);
+  }
+
+  /** Returns the operator's way to the gateway, if there is one. */
+  public Optional<GatewayVenue> gateway() {
+    return venues.stream().findFirst().map(venue -> new GatewayVenue(topology, venue));
+  }
+
+  /** Returns the address at which a log node reaches a venue. */
+  public Address venueAddress(String from, FixSettings venue) {
+    return node(from)
+        .routes()
+        .getOrDefault(Names.EXCHANGE, new Address(venue.host(), venue.port()));
   }
 
   /** Returns the names of all nodes, and then of the desks. */
@@ -147,9 +169,13 @@ public record ClusterConfig(
     return desk;
   }
 
-  /** Returns the names of all nodes: the exchange, the witness, then each site's. */
+  /** Returns the names of all nodes: any exchange, the witness, then each site's. */
   public static List<String> nodeNames(Topology topology) {
-    List<String> names = new ArrayList<>(List.of(Names.EXCHANGE, Names.WITNESS));
+    List<String> names = new ArrayList<>();
+    if (!topology.hasGateway()) {
+      names.add(Names.EXCHANGE);
+    }
+    names.add(Names.WITNESS);
     for (Site site : Site.values()) {
       for (int number = 1; number <= topology.logNodesPerSite(); number++) {
         names.add(Names.logNode(site, number));
@@ -161,8 +187,22 @@ public record ClusterConfig(
     return names;
   }
 
-  /** Returns a node's endpoints, in the order of their lanes. */
+  /** Returns a node's {@link #laneEndpointsOf}, and then its member of the gateway, if any. */
   public static List<String> endpointsOf(Topology topology, String node) {
+    Stream<String> gateway =
+        Stream.of(Names.endpoint(node, topology.gatewayLog()))
+            .filter(endpoint -> isGateway(topology, endpoint));
+    return Stream.concat(laneEndpointsOf(topology, node).stream(), gateway).toList();
+  }
+
+  /** Returns whether an endpoint is a member of the gateway, which is no lane. */
+  public static boolean isGateway(Topology topology, String endpoint) {
+    return topology.hasGateway()
+        && Stream.of(Site.values()).map(topology::gatewayEndpoint).anyMatch(endpoint::equals);
+  }
+
+  /** Returns a node's endpoints but for the gateway's, in the order of their lanes. */
+  public static List<String> laneEndpointsOf(Topology topology, String node) {
     Site site = Names.siteOf(node).orElse(null);
     if (site == null) {
       return List.of(node);

@@ -19,6 +19,7 @@ import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Settings;
@@ -33,6 +34,7 @@ import java.util.Objects;
 /** Records as JSON: indented when written, and strictly checked when read. */
 public final class Json {
   private static final String WHOLE_DISK = "whole disk";
+  private static final String NO_VENUES = "no venues";
   private static final String NO_GATEWAY = "no gateway";
 
   private static final JsonMapper MAPPER =
@@ -40,10 +42,12 @@ public final class Json {
           .addModule(new SimpleModule().addSerializer(Path.class, ToStringSerializer.instance))
           .addMixIn(Settings.class, AddedSettings.class)
           .addMixIn(Topology.class, AddedTopology.class)
+          .addMixIn(ClusterConfig.class, AddedConfig.class)
           .injectableValues(
               new InjectableValues.Std()
                   .addValue(WHOLE_DISK, Settings.WHOLE_DISK)
-                  .addValue(NO_GATEWAY, false))
+                  .addValue(NO_GATEWAY, false)
+                  .addValue(NO_VENUES, List.of()))
           .enable(SerializationFeature.INDENT_OUTPUT)
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
@@ -72,6 +76,12 @@ public final class Json {
   interface AddedTopology {
     @JacksonInject(value = NO_GATEWAY, useInput = OptBoolean.TRUE)
     boolean hasGateway();
+  }
+
+  /** Likewise. */
+  interface AddedConfig {
+    @JacksonInject(value = NO_VENUES, useInput = OptBoolean.TRUE)
+    List<FixSettings> venues();
   }
 
   private Json() {}

@@ -1,5 +1,8 @@
 package dev.twinlane.server;
 
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.Passwords;
+import dev.twinlane.host.Address;
 import dev.twinlane.host.Console;
 import dev.twinlane.host.Host;
 import dev.twinlane.host.HostConfig;
@@ -40,6 +43,7 @@ final class RunningNode implements Closeable {
   private final RecentFeed recentFeed;
   private final WorkerLoad workerLoad = new WorkerLoad();
   private final AddressBook addresses;
+  private final Passwords passwords;
   private final List<Host> hosts = new ArrayList<>();
 
   /** Starts the node. {@code onFailure} gets the endpoint that stopped, and why. */
@@ -56,6 +60,10 @@ final class RunningNode implements Closeable {
     config.checkRunnable(node);
     Identity identity = ClusterFiles.identity(clusterDirectory, config, node);
     recentFeed = new RecentFeed(config.topology().settings());
+    passwords =
+        config.venues().isEmpty()
+            ? Passwords.NONE
+            : PasswordFile.read(clusterDirectory, config.venues().get(0));
     directories = new NodeDirectories(config, node);
     addresses = new AddressBook(clusterDirectory, config, node, identity, console);
     if (Names.workerOf(node) > 0) {
@@ -104,7 +112,12 @@ final class RunningNode implements Closeable {
     }
     Site site = Names.siteOf(node).orElseThrow();
     int worker = Names.workerOf(node);
-    if (worker == 0) {
+    if (ClusterConfig.isGateway(topology, Names.endpoint(node, lane))) {
+      FixSettings venue = config.venues().get(0);
+      Address route = config.venueAddress(node, venue);
+      return Nodes.gateway(
+          environment, topology, site, venue.at(route.host(), route.port()), passwords);
+    } else if (worker == 0) {
       String endpoint = Names.endpoint(node, lane);
       List<Disk> disks =
           List.of(

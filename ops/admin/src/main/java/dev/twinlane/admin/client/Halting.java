@@ -96,7 +96,7 @@ final class Halting {
     List<String> endpoints = new ArrayList<>();
     for (String endpoint : config.endpoints().keySet()) {
       String node = Names.nodeOf(endpoint);
-      if (Names.workerOf(node) == 0 && !Names.isLogNode(node)) {
+      if (Names.siteOf(node).isEmpty() || ClusterConfig.isGateway(config.topology(), endpoint)) {
         continue;
       }
       if (inReach.test(node)) {

@@ -261,7 +261,7 @@ public final class Operator implements AutoCloseable {
     if (node.equals(Names.EXCHANGE) || Names.workerOf(node) > 0) {
       throw new BadInputException("only a log node or the witness can be vouched for, not " + node);
     }
-    List<String> endpoints = ClusterConfig.endpointsOf(config().topology(), node);
+    List<String> endpoints = ClusterConfig.laneEndpointsOf(config().topology(), node);
     if (endpoints.stream().allMatch(this::serves)) {
       return false;
     }

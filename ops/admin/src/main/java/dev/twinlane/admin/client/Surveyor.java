@@ -8,6 +8,7 @@ import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
+import dev.twinlane.server.ClusterConfig;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -53,7 +54,8 @@ public final class Surveyor {
   public Survey next() {
     Map<String, CompletableFuture<StatusCall.Result>> calls = new TreeMap<>();
     for (String endpoint : operator.config().endpoints().keySet()) {
-      if (!endpoint.equals(Names.EXCHANGE)) {
+      if (!endpoint.equals(Names.EXCHANGE)
+          && !ClusterConfig.isGateway(operator.config().topology(), endpoint)) {
         calls.put(endpoint, ask(endpoint));
       }
     }

@@ -2,7 +2,7 @@ package dev.twinlane.admin.client;
 
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.server.HostedVenue;
+import dev.twinlane.server.Venue;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Ticks;
@@ -17,7 +17,7 @@ public final class SymbolNames {
   private final List<String> listed;
   private final Map<String, Integer> numbers = new HashMap<>();
   private final int count;
-  private final @Nullable HostedVenue venue;
+  private final @Nullable Venue venue;
 
   /** Whether digits alone could be meant as a ticker, as they are in Tokyo or Hong Kong. */
   private final boolean digitsMayBeAName;
@@ -27,7 +27,7 @@ public final class SymbolNames {
   }
 
   private SymbolNames(@Nullable ClusterConfig config, boolean namesAreElsewhere) {
-    venue = config == null ? null : HostedVenue.of(config).orElse(null);
+    venue = config == null ? null : Venue.of(config).orElse(null);
     listed = venue == null ? List.of() : venue.symbols();
     count = venue == null ? Ticks.MAX_SYMBOLS : listed.size();
     for (int number = 0; number < listed.size(); number++) {

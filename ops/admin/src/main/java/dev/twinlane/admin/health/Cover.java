@@ -31,14 +31,14 @@ public record Cover(Topology topology, String node, Survey survey) {
   public static List<Integer> lanes(Topology topology, String node) {
     return node.equals(Names.WITNESS)
         ? IntStream.range(0, topology.lanes()).boxed().toList()
-        : ClusterConfig.endpointsOf(topology, node).stream().map(Names::laneOf).toList();
+        : ClusterConfig.laneEndpointsOf(topology, node).stream().map(Names::laneOf).toList();
   }
 
   /** Returns the endpoints whose copies the node's absence leans on. */
   public List<String> keepers() {
     if (Names.workerOf(node) > 0) {
       Site other = Names.siteOf(node).orElseThrow().other();
-      return ClusterConfig.endpointsOf(topology, Names.worker(other, Names.workerOf(node)));
+      return ClusterConfig.laneEndpointsOf(topology, Names.worker(other, Names.workerOf(node)));
     }
     return lanes(topology, node).stream()
         .flatMap(
@@ -140,7 +140,7 @@ public record Cover(Topology topology, String node, Survey survey) {
   public List<String> notBack(Survey earlier) {
     List<String> obstacles = new ArrayList<>();
     Site site = Names.siteOf(node).orElse(null);
-    for (String endpoint : ClusterConfig.endpointsOf(topology, node)) {
+    for (String endpoint : ClusterConfig.laneEndpointsOf(topology, node)) {
       if (survey.unreachable().containsKey(endpoint)) {
         obstacles.add(silence(endpoint));
       } else if (site != null) {

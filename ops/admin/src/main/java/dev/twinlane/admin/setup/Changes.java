@@ -29,6 +29,7 @@ final class Changes {
     this.after = file.config();
     exchangeBefore = HostedVenue.of(before).orElse(null);
     exchangeAfter = HostedVenue.of(after).orElse(null);
+    VenueTable.checkChange(file.top, before.venues(), after.venues());
     checkShape(before.topology(), after.topology());
     file.top
         .table("exchange")
@@ -55,16 +56,24 @@ final class Changes {
 
   private boolean hasNews(String node) {
     boolean settingsDiffer = !before.topology().settings().equals(after.topology().settings());
+    boolean venuesDiffer = !before.venues().equals(after.venues());
     if (Names.isDesk(node)) {
       return settingsDiffer
+          || venuesDiffer
           || !Objects.equals(exchangeBefore, exchangeAfter)
           || !before.desk(node).equals(after.desk(node));
     }
     return (node.equals(Names.EXCHANGE)
             ? !Objects.equals(exchangeBefore, exchangeAfter)
             : settingsDiffer)
+        || (venuesDiffer && holdsGateway(node))
         || !before.node(node).equals(after.node(node))
         || !first(before, node).equals(first(after, node));
+  }
+
+  private boolean holdsGateway(String node) {
+    Topology topology = after.topology();
+    return ClusterConfig.isGateway(topology, Names.endpoint(node, topology.gatewayLog()));
   }
 
   private void checkShape(Topology was, Topology is) {
@@ -96,7 +105,12 @@ final class Changes {
   }
 
   private static void fixed(Section table, String key, Object was, Object is) {
-    table.require(was.equals(is), key, key + FIXED + "; it is " + was);
+    table.require(was.equals(is), key, key + fixedAt(was));
+  }
+
+  /** Returns what follows a key's name in the refusal of its change. */
+  static String fixedAt(Object value) {
+    return FIXED + "; it is " + value;
   }
 
   private void checkNode(String node) {

@@ -3,6 +3,7 @@ package dev.twinlane.admin.setup;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.admin.toml.ClusterTable;
 import dev.twinlane.admin.toml.Section;
+import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.host.Address;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
@@ -12,6 +13,7 @@ import dev.twinlane.server.DeskConfig;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import io.netty.util.NetUtil;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterToml {
   public static final int MAX_WORKERS = 1000;
 
-  private static final int MAX_PORT = 65_535;
+  static final int MAX_PORT = 65_535;
   private static final int BASE_PORT = 7400;
   private static final String LABEL = "[A-Za-z0-9_]([A-Za-z0-9_-]{0,62})";
   private static final long MEGABYTE = 1 << 20;
@@ -59,6 +61,7 @@ public final class ClusterToml {
         "south",
         "witness",
         "exchange",
+        "venues",
         "nodes");
     Path data = directory(top, "data");
     Path archive = directory(top, "archive");
@@ -67,11 +70,17 @@ public final class ClusterToml {
     checkWorkable(top.table("cluster"), table);
     top.table("witness").allow("host");
     top.table("exchange").allow("host", "market", "closes");
-    topology =
+    List<FixSettings> venues = VenueTable.read(top);
+    top.require(
+        top.has("exchange") || !venues.isEmpty(),
+        "exchange",
+        "the cluster needs a [venues.NAME] to trade at, or an [exchange] with a host");
+    Topology lanes =
         table.topology(
             clusterId,
             count("workers", MAX_WORKERS, ""),
             count("logs", table.lanes(), ", one for each lane"));
+    topology = venues.isEmpty() ? lanes : lanes.withGateway();
     List<String> names = ClusterConfig.nodeNames(topology);
     for (String name : top.table("nodes").keys()) {
       top.table("nodes")
@@ -93,8 +102,14 @@ public final class ClusterToml {
     }
     config =
         new ClusterConfig(
-                ClusterConfig.VERSION, topology, nodes, endpoints, exchange(markets, earlierVenue))
-            .withDesks(desks);
+            ClusterConfig.VERSION,
+            topology,
+            nodes,
+            endpoints,
+            exchange(markets, earlierVenue),
+            List.of(),
+            desks,
+            venues);
   }
 
   public ClusterConfig config() {
@@ -218,7 +233,14 @@ public final class ClusterToml {
           .refusal("port", other + " and " + name + " would both listen at " + host + ":" + port);
     }
     Path data = own.has("data") ? directory(own, "data") : dataRoot;
-    return new DeskConfig(host, new Address(listen, port), data.resolve(name), Map.of());
+    DeskConfig desk = new DeskConfig(host, new Address(listen, port), data.resolve(name), Map.of());
+    table.require(
+        !desk.usesTls() || (URI.create(desk.url()).getHost() != null && !host.endsWith(".")),
+        table.has("desk") ? "desk" : "logs",
+        ("%s would serve HTTPS as %s, a name that clients refuse; set desk to an address, or a name"
+                + " of letters, digits and inner hyphens with no final dot")
+            .formatted(name, Section.quote(host)));
+    return desk;
   }
 
   /** No two are alike, so any nodes can share a host, and adding workers moves none. */
@@ -228,7 +250,8 @@ public final class ClusterToml {
       return basePort + (endpoint.equals(Names.WITNESS) ? 1 : 0);
     }
     int row = 2 * Names.workerOf(Names.nodeOf(endpoint)) + site.ordinal();
-    return basePort + 2 + row * topology.lanes() + Names.laneOf(endpoint);
+    int rowPorts = topology.lanes() + (topology.hasGateway() ? 1 : 0);
+    return basePort + 2 + row * rowPorts + Names.laneOf(endpoint);
   }
 
   private @Nullable JsonNode exchange(Markets markets, @Nullable JsonNode earlier) {
@@ -244,7 +267,7 @@ public final class ClusterToml {
     return table.at("market", () -> markets.load(scenario, closes, topology.settings(), earlier));
   }
 
-  private static String host(Section table, String key, String host) {
+  static String host(Section table, String key, String host) {
     table.require(
         HOST_NAME.matcher(host).matches()
             || NetUtil.isValidIpV4Address(host)

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -33,9 +34,14 @@ public final class Setup {
    * @param created whether the cluster is new
    * @param issued the names that got a new certificate
    * @param toRestart the nodes that take their new settings only when restarted
+   * @param formerHosts of the nodes and desks that have moved
    */
   public record Result(
-      ClusterConfig config, boolean created, List<String> issued, List<String> toRestart) {}
+      ClusterConfig config,
+      boolean created,
+      List<String> issued,
+      List<String> toRestart,
+      Map<String, String> formerHosts) {}
 
   private final Path directory;
   private final Path certificates;
@@ -78,7 +84,7 @@ public final class Setup {
       }
       Certificates authority = Certificates.generate(certificates, clusterId, List.of());
       authority.saveKey(certificates);
-      return new Result(toml.config(), true, write(toml.config(), authority), List.of());
+      return new Result(toml.config(), true, write(toml.config(), authority), List.of(), Map.of());
     }
     Certificates authority = Certificates.open(certificates, clusterId);
     Changes changes = new Changes(before, toml);
@@ -87,7 +93,12 @@ public final class Setup {
       names.stream().filter(this::certified).forEach(name -> revoked.add(serial(name)));
     }
     ClusterConfig config = toml.config().withRevoked(List.copyOf(revoked));
-    return new Result(config, false, write(config, authority), changes.toRestart());
+    return new Result(
+        config,
+        false,
+        write(config, authority),
+        changes.toRestart(),
+        changes.moved().stream().collect(Collectors.toMap(name -> name, before::host)));
   }
 
   /** The configuration goes first: it alone says which certificates are still to be issued. */

@@ -98,6 +98,22 @@ class SetupTest {
         .containsExactlyInAnyOrder("ca.crt", "south.desk.crt", "south.desk.key");
   }
 
+  @ParameterizedTest
+  @CsvSource({"north_desk", "north-desk.", "north-.example"})
+  void aDeskIsNotGivenANameThatHttpsRefuses(String host) {
+    String toml = TOML.replace("[north]", "[north]\ndesk = \"" + host + "\"");
+    assertThatThrownBy(() -> apply(toml + "[nodes.\"north.desk\"]\nlisten = \"0.0.0.0\"\n"))
+        .hasMessageContaining(":8: north.desk would serve HTTPS as");
+  }
+
+  @Test
+  void aDeskThatFollowsItsLogNodeIsNamedAsMoved() throws IOException {
+    apply(TOML);
+    assertThat(apply(TOML.replace("n1", "new")).formerHosts())
+        .containsOnlyKeys("north.log", "north.desk")
+        .containsValue("n1");
+  }
+
   @Test
   void addingWorkersKeepsAllThatWasThere() throws IOException {
     ClusterConfig before = apply(TOML).config();

@@ -28,7 +28,7 @@ final class LinkCheck {
     } else if (site == null) {
       return List.of();
     }
-    List<String> peers = new ArrayList<>(List.of(Names.EXCHANGE));
+    List<String> peers = new ArrayList<>(all.stream().filter(Names.EXCHANGE::equals).toList());
     if (Names.isLogNode(name)) {
       peers.addAll(List.of(Names.WITNESS, Names.logNode(site.other(), Names.logNodeOf(name))));
     } else {

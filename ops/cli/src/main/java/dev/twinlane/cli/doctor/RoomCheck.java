@@ -8,7 +8,7 @@ import dev.twinlane.io.SmallFiles;
 import dev.twinlane.log.store.Archive;
 import dev.twinlane.log.store.DiskReserve;
 import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.server.HostedVenue;
+import dev.twinlane.server.Venue;
 import dev.twinlane.wire.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -98,8 +98,8 @@ final class RoomCheck {
   }
 
   private static double ticksPerSecond(ClusterConfig config) {
-    return HostedVenue.of(config)
-        .map(HostedVenue::peakTicksPerSecond)
+    return Venue.of(config)
+        .map(Venue::peakTicksPerSecond)
         .orElse(OptionalDouble.empty())
         .orElse(USUAL_TICKS_PER_SECOND);
   }

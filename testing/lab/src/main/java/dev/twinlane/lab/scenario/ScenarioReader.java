@@ -4,8 +4,8 @@ import static dev.twinlane.admin.toml.Section.MAX_NS;
 import static dev.twinlane.admin.toml.Section.SECOND_NS;
 
 import dev.twinlane.admin.toml.ClusterTable;
+import dev.twinlane.admin.toml.Listings;
 import dev.twinlane.admin.toml.Section;
-import dev.twinlane.api.Prices;
 import dev.twinlane.market.FileOptions;
 import dev.twinlane.market.Market;
 import dev.twinlane.market.MarketConfig;
@@ -223,13 +223,7 @@ final class ScenarioReader {
         name.matches("[^,=\\s\\p{C}]{1,32}") && !name.matches("\\d+"),
         "name",
         "a symbol's name has up to 32 characters, not only digits, and no space, comma or equals sign");
-    double tickSize = listing.number("tick_size", 0.0001, 1_000, 0.01);
-    listing.require(
-        Prices.toDouble(Prices.of(tickSize)) == tickSize,
-        "tick_size",
-        "a tick size has at most 4 decimals");
-    return new Instrument(
-        name, Prices.of(tickSize), listing.count("lot_size", 1, Integer.MAX_VALUE, 1));
+    return Listings.sized(listing, name, Listings.USUAL);
   }
 
   private static MarketConfig.Bursts bursts(Section bursts) {

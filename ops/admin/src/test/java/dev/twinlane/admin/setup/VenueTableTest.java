@@ -1,0 +1,109 @@
+package dev.twinlane.admin.setup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.server.ClusterFiles;
+import dev.twinlane.wire.Instrument;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class VenueTableTest {
+  private static final String TOML =
+      """
+      data = "/srv/data"
+      archive = "/srv/archive"
+      north = { logs = ["one"], workers = ["one"] }
+      south = { logs = ["one"], workers = ["one"] }
+      witness = { host = "one" }
+      [venues.broker]
+      kind = "fix"
+      host = "127.0.0.1"
+      port = 7900
+      target = "VENUE"
+      logins = ["ORDERS1", "ORDERS2"]
+      data_logins = ["DATA1"]
+      heartbeat = "1s"
+      symbols = ["AAA", "7203"]
+      listings = [{ name = "7203", tick_size = 0.5, lot_size = 100 }]
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void venueTakesThePlaceOfTheExchangeNode() throws IOException {
+    ClusterConfig config = apply(TOML).config();
+
+    FixSettings venue = config.venues().get(0);
+    assertThat(venue.logins()).containsExactly("ORDERS1", "ORDERS2");
+    assertThat(venue.tls()).isFalse();
+    assertThat(venue.symbols())
+        .containsExactly(new Instrument("AAA", 100, 1), new Instrument("7203", 5000, 100));
+    assertThat(new SymbolNames(config).number("--symbols", "7203")).isEqualTo(1);
+    assertThat(config.processes()).doesNotContain("exchange");
+    assertThat(directory.resolve("prod/nodes").toFile().list())
+        .containsExactlyInAnyOrderElementsOf(config.processes());
+    assertThat(config.endpoints()).containsKeys("north.log/2", "south.log/2");
+    assertThat(ClusterFiles.read(directory.resolve("prod"))).isEqualTo(config);
+  }
+
+  @Test
+  void hostBeyondLoopbackGetsTlsAndOnlyTheGatewayAndDesksRestart() throws IOException {
+    apply(TOML);
+    Setup.Result result =
+        apply(TOML.replace("127.0.0.1", "fix.example").replace("\"7203\"]", "\"7203\", \"C\"]"));
+
+    assertThat(result.config().venues().get(0).tls()).isTrue();
+    assertThat(result.toRestart())
+        .containsExactly("north.log", "south.log", "north.desk", "south.desk");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "fix"|"ouch"|7: kind cannot be "ouch"; choose from fix
+          port =|prot =|9: unknown key "prot"
+          7900|79000|9: port must be from 1 to 65535
+          "DATA1"|"ORDERS2"|12: ORDERS2 is listed twice
+          ["DATA1"]|[]|12: the venue needs data_logins
+          "1s"|"1500ms"|13: FIX counts heartbeats in seconds
+          "AAA"|"AAA "|14: "AAA " has a space at one end
+          "VENUE"|"BÖRSE"|10: the name "BÖRSE" must be 1 to 32 printable ASCII characters
+          name = "7203"|name = "ZZZ"|15: "ZZZ" is not in symbols
+          [venues.broker]|[venues]|6: give the venue a name
+          witness =|exchange.host = "x"\\nwitness =|a cluster has [exchange] or [venues.NAME], not both
+          listings|[venues.second]\\nlistings|15: a cluster trades at one venue so far
+          "AAA", "7203"|"7203", "AAA"|14: symbols can only be added at the end; keep AAA in place 1
+          , "ORDERS2"|''|11: logins cannot change once a cluster is made
+          "VENUE"|"OTHER"|10: target cannot change once a cluster is made
+          """)
+  void mistakeIsRefusedAtItsLine(String right, String wrong, String error) throws IOException {
+    apply(TOML);
+    assertThatThrownBy(() -> apply(TOML.replace(right, wrong.replace("\\n", "\n"))))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining(error);
+  }
+
+  private Setup.Result apply(String toml) throws IOException {
+    Path file = Files.writeString(directory.resolve("cluster.toml"), toml);
+    return new Setup(directory.resolve("prod"))
+        .apply(
+            file,
+            List.of(),
+            (market, closes, settings, earlier) -> {
+              throw new AssertionError("a cluster with a venue reads no market");
+            });
+  }
+}

@@ -1,0 +1,54 @@
+package dev.twinlane.server;
+
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.Passwords;
+import dev.twinlane.host.Failures;
+import dev.twinlane.io.BadInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The passwords of a venue's logins, as {@code LOGIN=password} lines in a log node's directory.
+ * They stay out of {@code cluster.json}, which every node and user has. No error quotes a line.
+ */
+final class PasswordFile {
+  static final String NAME = "venue-passwords";
+
+  private PasswordFile() {}
+
+  /** Reads the file if there is one, or throws {@link BadInputException}. */
+  static Passwords read(Path directory, FixSettings venue) {
+    Path file = directory.resolve(NAME);
+    if (Files.notExists(file)) {
+      return Passwords.NONE;
+    }
+    List<String> lines;
+    try {
+      lines = Files.readString(file).replaceFirst("^\uFEFF", "").lines().toList();
+    } catch (IOException e) {
+      throw new BadInputException("cannot read " + file + " as UTF-8: " + Failures.reason(e));
+    }
+    Map<String, String> passwords = new HashMap<>();
+    for (int i = 0; i < lines.size(); i++) {
+      String line = lines.get(i).strip();
+      if (line.isEmpty() || line.startsWith("#")) {
+        continue;
+      }
+      String[] parts = line.split("\\s*=\\s*", 2);
+      String place = file + ":" + (i + 1) + ": ";
+      if (!venue.logins().contains(parts[0]) && !venue.dataLogins().contains(parts[0])) {
+        throw new BadInputException(place + "a line starts with a login of " + venue.name());
+      } else if (parts.length < 2 || !parts[1].matches("[ -~]+")) {
+        throw new BadInputException(place + "write LOGIN=password, in printable ASCII");
+      } else if (passwords.put(parts[0], parts[1]) != null) {
+        throw new BadInputException(place + parts[0] + " is listed twice");
+      }
+    }
+    return login -> Optional.ofNullable(passwords.get(login));
+  }
+}

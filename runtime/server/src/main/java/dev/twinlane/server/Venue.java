@@ -1,0 +1,37 @@
+package dev.twinlane.server;
+
+import dev.twinlane.io.Codec;
+import dev.twinlane.wire.Instrument;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalDouble;
+
+/** Where a cluster trades, as the operator's tools see it. */
+public interface Venue {
+  /** Sends one request to a service of a running node, and returns the answer. */
+  interface Client {
+    <T> T ask(String endpoint, String service, Codec<T> codec, T request, Duration timeout)
+        throws IOException;
+  }
+
+  /** Returns the cluster's venue, unless it was made without one. */
+  static Optional<Venue> of(ClusterConfig config) {
+    return config.gateway().map(Venue.class::cast).or(() -> HostedVenue.of(config));
+  }
+
+  /** Returns the symbols' names, by number. It may have to read a file on the venue's host. */
+  List<String> symbols();
+
+  Instrument instrument(String symbol);
+
+  /** Returns the feed's highest rate, if that is known beforehand. */
+  OptionalDouble peakTicksPerSecond();
+
+  /** Opens the next trading day unless one is open, and returns the day that is open. */
+  int openDay(Client client, Duration timeout) throws IOException;
+
+  /** Closes the present trading day, and returns it once it has closed. */
+  int closeDay(Client client, Duration timeout) throws IOException;
+}

@@ -1,0 +1,50 @@
+package dev.twinlane.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.Passwords;
+import dev.twinlane.wire.Instrument;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PasswordFileTest {
+  private static final FixSettings VENUE =
+      new FixSettings(
+          "broker",
+          "h",
+          1,
+          false,
+          "V",
+          List.of("A", "B"),
+          List.of("D"),
+          1,
+          List.of(Instrument.named("S")));
+
+  @TempDir Path directory;
+
+  @Test
+  void passwordIsAllThatFollowsTheFirstEqualsSign() throws IOException {
+    Passwords passwords = read("\uFEFF# ours\r\nA = p\\a=ss#\r\n\r\nD=x\r\n");
+    assertThat(passwords.of("A")).contains("p\\a=ss#");
+    assertThat(passwords.of("B")).isEmpty();
+    assertThat(passwords.of("D")).contains("x");
+  }
+
+  @Test
+  void badLineIsNamedButNotShown() {
+    assertThatThrownBy(() -> read("A=x\nsecret\n"))
+        .hasMessageEndingWith(":2: a line starts with a login of broker")
+        .hasMessageNotContaining("secret");
+  }
+
+  private Passwords read(String text) throws IOException {
+    Files.writeString(directory.resolve(PasswordFile.NAME), text);
+    return PasswordFile.read(directory, VENUE);
+  }
+}
