@@ -146,7 +146,8 @@ class RestoreTest {
     venueSays("", "");
     try (LocalCluster cluster = start(old)) {
       String jar = cluster.jar("wild", "Wild", WILD);
-      for (String terms : List.of("free", "paused", "reducing", "wild --param size=0")) {
+      for (String terms :
+          List.of("free", "halted", "late", "paused", "reducing", "wild --param size=0")) {
         cluster
             .run(
                 "deploy --class Wild --home north --symbols 0 --runaway-denials 1"
@@ -156,6 +157,7 @@ class RestoreTest {
             .succeeded();
       }
       cluster.run("pause paused").succeeded();
+      cluster.run("halt halted --reason bad-model").succeeded();
       cluster.run("reduce-only reducing").succeeded();
       cluster.run("open-market").succeeded();
       cluster.await("strategies wild", "runaway");
@@ -165,14 +167,21 @@ class RestoreTest {
         cluster.await(restore + " --dry-run", line);
       }
       cluster.await(restore + " --dry-run", "free: ");
+      cluster.run("pause late").succeeded();
+      cluster.run("halt late --reason after-the-snapshot").succeeded();
+      cluster.await(restore + " --dry-run", "after-the-snapshot");
       assertRefused(cluster.run(restore), "the copy is of this very cluster");
     }
 
     try (LocalCluster cluster = start(fresh)) {
-      cluster.run(restore).succeeded();
+      String lastStep = cluster.run(restore).succeeded().strip().replaceAll("(?s).*twinlane ", "");
       cluster.run("open-market").succeeded();
-      cluster.run("lift --all").succeeded();
+      cluster.run(lastStep).succeeded();
       cluster.await("strategies free", " trading ");
+      assertThat(cluster.run("show halted").out())
+          .contains("HALTED", "bad-model")
+          .doesNotContain("restored from");
+      assertThat(cluster.run("show late").out()).contains("halted, paused", "after-the-snapshot");
       cluster.await("strategies reducing", "reduce-only");
       assertThat(cluster.run("strategies paused").out()).containsPattern("paused +paused");
       assertThat(cluster.run("strategies wild").out()).containsPattern("wild +paused");
@@ -252,12 +261,30 @@ class RestoreTest {
   }
 
   @Test
-  void aCopyWithNoCheckedSnapshotSaysSo() throws Exception {
+  void uncheckedSnapshotIsTakenOnlyIfAskedForOrIfThereIsNoOther() throws Exception {
+    String check = restore("north") + " --dry-run";
     try (LocalCluster cluster = start(old)) {
-      cluster.stop("south.worker1");
       deployLadders(cluster, 1, "none");
-      assertThat(cluster.run(restore("north") + " --dry-run").succeeded())
-          .contains("which no twin has checked");
+      for (int i = 0;
+          i < 600 && cluster.run(check).succeeded().contains("no twin has checked");
+          i++) {
+        Thread.sleep(50);
+      }
+      cluster.stop("south.worker1");
+      cluster.run("set-positions ladder0 S0=70@12.5").succeeded();
+      cluster
+          .run(
+              "deploy --class Ladder --home north --symbols S0 --state-mb 1 --name lone"
+                  + cluster.jar("ladder", "Ladder", LADDER))
+          .succeeded();
+      cluster.run("snapshot north").succeeded();
+      cluster.await(check, "lone: ");
+
+      cluster.await(check + " --unchecked", "the copy holds 70");
+      assertThat(cluster.run(check).succeeded())
+          .contains("--unchecked takes the later one")
+          .containsPattern("Taken: .*, which no twin has checked")
+          .doesNotContain("the copy holds 70");
     }
   }
 

@@ -19,6 +19,10 @@ public final class Restraints {
     return starting ? Denial.STARTING : standingBar();
   }
 
+  public boolean isHalted() {
+    return fields.get(Field.HALTED_AT) != 0;
+  }
+
   public boolean isReduceOnly() {
     return fields.get(Field.REDUCE_ONLY) != 0;
   }
@@ -74,7 +78,7 @@ public final class Restraints {
   }
 
   private Denial standingBar() {
-    if (fields.get(Field.HALTED_AT) != 0) {
+    if (isHalted()) {
       return Denial.HALTED;
     } else if (fields.get(Field.PAUSED) != 0
         || (!fields.contradiction().isEmpty() && fields.follows(Rule.CONTRADICTION_PAUSES))) {

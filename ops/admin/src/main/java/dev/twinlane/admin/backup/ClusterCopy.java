@@ -1,10 +1,12 @@
 package dev.twinlane.admin.backup;
 
+import dev.twinlane.admin.audit.LogDirectories;
 import dev.twinlane.admin.client.DataFile;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.artifact.ArtifactFinder;
 import dev.twinlane.engine.artifact.Artifacts;
+import dev.twinlane.host.Failures;
 import dev.twinlane.host.ReadOnlyDisk;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
@@ -35,11 +37,20 @@ public final class ClusterCopy {
   private final Map<String, Found> retired = new TreeMap<>();
   private final Map<String, Path> dataSets = new TreeMap<>();
 
-  private record Found(StoredSnapshot snapshot, Deployment deployment) {}
+  private final Consumer<String> notes;
 
-  /** {@code notes} hears of each snapshot that is damaged, or is taken unchecked. */
-  public ClusterCopy(List<Path> roots, Consumer<String> notes) throws IOException {
+  /** {@code newest} is the last sound snapshot, which may be later than the one to start from. */
+  private record Found(StoredSnapshot snapshot, Deployment deployment, StoredSnapshot newest) {}
 
+  /**
+   * {@code notes} hears of each snapshot that is damaged or unchecked.
+   *
+   * @param takesUnchecked whether a snapshot that no twin has checked goes before an older one that
+   *     one has
+   */
+  public ClusterCopy(List<Path> roots, boolean takesUnchecked, Consumer<String> notes)
+      throws IOException {
+    this.notes = notes;
     for (Path root : roots) {
       if (!Files.isDirectory(root)) {
         throw new BadInputException(root + " is not a directory");
@@ -69,46 +80,70 @@ public final class ClusterCopy {
     snapshots.forEach(
         one -> byNumber.computeIfAbsent(one.strategy(), any -> new ArrayList<>()).add(one));
     for (Map.Entry<Integer, List<StoredSnapshot>> ofOne : byNumber.entrySet()) {
-      choose(ofOne.getKey(), ofOne.getValue(), notes);
+      choose(ofOne.getKey(), ofOne.getValue(), takesUnchecked);
     }
     if (byName.isEmpty()) {
       throw new BadInputException("the copy holds no snapshot of a strategy that is not retired");
     }
   }
 
-  /** Only a header has a checksum of its own, so a name counts once the whole image is sound. */
-  private void choose(int strategy, List<StoredSnapshot> bestFirst, Consumer<String> notes)
+  private void choose(int strategy, List<StoredSnapshot> newestFirst, boolean takesUnchecked)
       throws IOException {
-    for (StoredSnapshot snapshot : bestFirst) {
+    Found newest =
+        firstSound(newestFirst)
+            .orElseThrow(
+                () ->
+                    new BadInputException(
+                        "every snapshot of strategy %d in the copy is damaged; add another copy, or delete them"
+                            .formatted(strategy)));
+    if (newest.deployment.retired()) {
+      retired.put(newest.deployment.name(), newest);
+      return;
+    }
+    Found taken = newest;
+    if (!newest.snapshot.trusted()) {
+      List<StoredSnapshot> checked =
+          newestFirst.stream()
+              .skip(newestFirst.indexOf(newest.snapshot))
+              .filter(one -> one.trusted() && !takesUnchecked)
+              .toList();
+      Optional<Found> older = firstSound(checked);
+      taken =
+          older.map(one -> new Found(one.snapshot, one.deployment, newest.snapshot)).orElse(newest);
+      notes.accept(
+          older.isEmpty()
+              ? "Taken: " + newest.snapshot + ", which no twin has checked"
+              : "Passed over: %s, which no twin has checked, for the earlier %s. --unchecked takes the later one"
+                  .formatted(newest.snapshot, taken.snapshot));
+    }
+    byName.put(taken.deployment.name(), taken);
+  }
+
+  /** Only a header has a checksum of its own, so a name counts once the whole image is sound. */
+  private Optional<Found> firstSound(List<StoredSnapshot> snapshots) throws IOException {
+    for (StoredSnapshot snapshot : snapshots) {
       try {
         Memory memory = snapshot.read();
         Deployment deployment = Replica.deploymentIn(memory);
         memory.free();
-        (deployment.retired() ? retired : byName)
-            .put(deployment.name(), new Found(snapshot, deployment));
-        if (!deployment.retired() && !snapshot.trusted()) {
-          notes.accept(unchecked(snapshot, bestFirst));
-        }
-        return;
+        return Optional.of(new Found(snapshot, deployment, snapshot));
       } catch (MalformedException e) {
         notes.accept("Passed over: " + e.getMessage());
       }
     }
-    throw new BadInputException(
-        "every snapshot of strategy %d in the copy is damaged; add another copy, or delete them"
-            .formatted(strategy));
+    return Optional.empty();
   }
 
-  private static String unchecked(StoredSnapshot taken, List<StoredSnapshot> bestFirst) {
-    return bestFirst.subList(bestFirst.indexOf(taken), bestFirst.size()).stream()
-        .filter(StoredSnapshot::trusted)
-        .findFirst()
-        .map(
-            older ->
-                "Passed over: %s, for the later %s, which no twin has checked. Delete that one if its replica had gone wrong"
-                    .formatted(older, taken))
-        .orElse(
-            "Taken: " + taken + ", which no twin has checked. The copy has no other that one has");
+  /** Reads the audit trail. A copy whose trail is missing or damaged can still be restored. */
+  public LoggedRestraints loggedRestraints() {
+    LoggedRestraints restraints = new LoggedRestraints();
+    try {
+      restraints.read(new LogDirectories(directories), clusterId());
+    } catch (IOException | BadInputException | MalformedException e) {
+      notes.accept(
+          "Restraints that were given after the snapshots may be lost: " + Failures.reason(e));
+    }
+    return restraints;
   }
 
   public int clusterId() {
@@ -126,13 +161,27 @@ public final class ClusterCopy {
   }
 
   /**
-   * Returns a strategy as its newest sound snapshot has it. It has books and state but no code. The
-   * caller frees its memory.
+   * Returns a strategy as the snapshot to start from has it. It has books and state but no code.
+   * The caller frees its memory.
    */
   public Replica open(String name) throws IOException {
-    Found found = Objects.requireNonNull(byName.getOrDefault(name, retired.get(name)));
+    return open(found(name).snapshot);
+  }
+
+  /** Likewise for an unchecked snapshot that was passed over, if there is one. */
+  public Optional<Replica> openLater(String name) throws IOException {
+    Found found = found(name);
+    return found.newest.equals(found.snapshot) ? Optional.empty() : Optional.of(open(found.newest));
+  }
+
+  private Found found(String name) {
+    return Objects.requireNonNull(byName.getOrDefault(name, retired.get(name)));
+  }
+
+  private static Replica open(StoredSnapshot snapshot) throws IOException {
+    Memory memory = snapshot.read();
     Strategy none = Artifacts.NONE.code().get();
-    return Replica.resume(found.deployment, found.snapshot.position(), none, found.snapshot.read());
+    return Replica.resume(Replica.deploymentIn(memory), snapshot.position(), none, memory);
   }
 
   public byte[] jar(Deployment deployment) throws IOException {

@@ -3,12 +3,9 @@ package dev.twinlane.admin.backup;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.api.Prices;
 import dev.twinlane.engine.orders.Holding;
-import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Deployment;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,16 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
 
 /** What the venue says that each strategy holds. It stands above what any copy says. */
 public final class VenueBook {
-  private static final long MAX_FILE_BYTES = 64 << 20;
-  private static final CSVFormat CSV =
-      CSVFormat.DEFAULT.builder().setHeader().setSkipHeaderRecord(true).setTrim(true).get();
+  private static final BigDecimal PRICE_BOUND = BigDecimal.TEN.pow(12);
 
   private final SymbolNames symbols;
   private final Map<String, Map<Integer, Row>> byStrategy = new TreeMap<>();
@@ -38,17 +29,17 @@ public final class VenueBook {
    */
   public VenueBook(Path file, Set<String> strategies, SymbolNames symbols) {
     this.symbols = symbols;
-    read(
+    VenueFile.read(
         file,
         List.of("strategy", "symbol", "quantity", "price"),
-        (where, row) -> {
-          String name = row.get("strategy");
+        row -> {
+          String name = row.text("strategy");
           if (!strategies.contains(name)) {
             throw new BadInputException("the copy has no snapshot of a strategy named " + name);
           }
           Deployment.Carried held = position(row);
           Map<Integer, Row> rows = byStrategy.computeIfAbsent(name, any -> new TreeMap<>());
-          if (rows.put(held.symbol(), new Row(where, held)) != null) {
+          if (rows.put(held.symbol(), new Row(row.where, held)) != null) {
             throw new BadInputException(name + " has that symbol twice");
           }
         });
@@ -56,13 +47,13 @@ public final class VenueBook {
 
   /** A new cluster could neither cancel an old order nor book its fills, so none may be open. */
   public static void requireNoOpenOrders(Path file) {
-    read(
+    VenueFile.read(
         file,
         List.of("strategy", "order_id"),
-        (where, row) -> {
+        row -> {
           throw new BadInputException(
               "order %s of %s is still open; cancel all at the venue, and then get both files anew"
-                  .formatted(row.get("order_id"), row.get("strategy")));
+                  .formatted(row.text("order_id"), row.text("strategy")));
         });
   }
 
@@ -94,41 +85,20 @@ public final class VenueBook {
     return lines;
   }
 
-  private Deployment.Carried position(CSVRecord row) {
-    int symbol = symbols.number("symbol", row.get("symbol"));
-    if (!row.get("quantity").matches("[+-]?\\d{1,18}")) {
-      throw new BadInputException("the quantity must be a whole number, negative if short");
-    } else if (!row.get("price").matches("\\d{1,12}(\\.\\d{1,12})?")) {
-      throw new BadInputException("the price must be a number such as 187.25");
-    }
+  private Deployment.Carried position(VenueFile.Row row) {
+    int symbol = symbols.number("symbol", row.text("symbol"));
+    BigDecimal quantity =
+        row.number("quantity")
+            .filter(number -> number.scale() <= 0)
+            .orElseThrow(
+                () ->
+                    new BadInputException(
+                        "the quantity must be a whole number, negative if short"));
+    BigDecimal price =
+        row.number("price")
+            .filter(number -> number.signum() >= 0 && number.compareTo(PRICE_BOUND) < 0)
+            .orElseThrow(() -> new BadInputException("the price must be a number such as 187.25"));
     return new Deployment.Carried(
-        symbol,
-        Long.parseLong(row.get("quantity")),
-        Prices.of(Double.parseDouble(row.get("price"))));
-  }
-
-  private static void read(Path file, List<String> columns, BiConsumer<String, CSVRecord> take) {
-    String where = file.toString();
-    try {
-      if (Files.size(file) > MAX_FILE_BYTES) {
-        throw new BadInputException("it may have at most " + (MAX_FILE_BYTES >> 20) + " MiB");
-      }
-      try (CSVParser parser = CSVParser.parse(Files.readString(file).replace("\ufeff", ""), CSV)) {
-        if (!parser.getHeaderNames().containsAll(columns)) {
-          throw new BadInputException("its first line must name " + String.join(",", columns));
-        }
-        for (CSVRecord row : parser) {
-          where = file + ":" + parser.getCurrentLineNumber();
-          if (!row.isConsistent()) {
-            throw new BadInputException("it has another number of cells than the first line");
-          }
-          take.accept(where, row);
-        }
-      }
-    } catch (BadInputException | IllegalArgumentException | UncheckedIOException e) {
-      throw new BadInputException(where + ": " + e.getMessage());
-    } catch (IOException e) {
-      throw new BadInputException(where + ": " + Failures.reason(e));
-    }
+        symbol, quantity.longValueExact(), Prices.of(price.doubleValue()));
   }
 }

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The market's symbols, by name and by number. */
@@ -45,9 +46,20 @@ public final class SymbolNames {
     }
   }
 
-  /** Returns the numbers, in the order given and without repeats. */
+  /**
+   * Returns the numbers, in the order given and without repeats. A text may list several with
+   * commas between, unless it is a ticker as it stands.
+   */
   public int[] numbers(String option, List<String> symbols) {
-    return symbols.stream().mapToInt(symbol -> number(option, symbol)).distinct().toArray();
+    return symbols.stream()
+        .flatMap(
+            text ->
+                numbers.containsKey(text.strip())
+                    ? Stream.of(text)
+                    : Stream.of(text.split(",", -1)))
+        .mapToInt(symbol -> number(option, symbol))
+        .distinct()
+        .toArray();
   }
 
   public int number(String option, String given) {

@@ -43,7 +43,7 @@ public record Edit(
     @JsonSetter(nulls = Nulls.SET, contentNulls = Nulls.FAIL) @Nullable List<String> positions,
     boolean rollback) {
   private static final Pattern POSITION =
-      Pattern.compile("(.+)=([-+]?\\d{1,10})@(\\d{1,9}(?:\\.\\d{1,4})?)");
+      Pattern.compile("(.+)=([-+]?\\d{1,10})(?:\\.0*)?@(\\d{1,9}(?:\\.\\d{1,4})?)");
 
   public Edit {
     parameters = Map.copyOf(Objects.requireNonNullElse(parameters, Map.of()));

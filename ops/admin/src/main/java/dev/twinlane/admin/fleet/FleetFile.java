@@ -58,8 +58,8 @@ public final class FleetFile {
         name,
         hash(table, "jar", jars),
         table.text("class"),
-        symbols(table, "symbols"),
-        table.has("dropped") ? symbols(table, "dropped") : List.of(),
+        table.texts("symbols"),
+        table.texts("dropped"),
         table.has("home")
             ? table.choice("home", List.of(Site.NORTH.label(), Site.SOUTH.label()))
             : "",
@@ -71,10 +71,6 @@ public final class FleetFile {
                 .collect(Collectors.toMap(key -> key, key -> hash(data, key, dataSets)))
             : null,
         null);
-  }
-
-  private static List<String> symbols(Section table, String key) {
-    return table.texts(key).stream().flatMap(listed -> Stream.of(listed.split(",", -1))).toList();
   }
 
   private static String hash(Section table, String key, Hasher files) {

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Deployment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -17,6 +20,20 @@ import org.junit.jupiter.api.io.TempDir;
 
 class VenueBookTest {
   private static final String SOUND = "strategy,symbol,quantity,price\na,1,-300,12.5\na,2,7,1\n";
+
+  private static final Deployment DEPLOYMENT =
+      new Deployment(
+          0,
+          "a",
+          0,
+          Site.NORTH,
+          1,
+          "",
+          "",
+          Map.of(),
+          new int[] {1, 2},
+          0,
+          Deployment.Limits.DEFAULTS);
 
   @TempDir Path directory;
 
@@ -30,11 +47,33 @@ class VenueBookTest {
   }
 
   @Test
+  void fileAsASpreadsheetSavesItReadsLikeACleanOne() throws IOException {
+    List<Holding> books = List.of(new Holding(1, -1300, 0, 0), new Holding(2, 7, 0, 0));
+    for (String text :
+        List.of(
+            "Strategy,SYMBOL,Quantity,Price\na,1,-1300.0,12.5\n,,,\n\na,2,7,1\n",
+            "\ufeffstrategy;symbol;quantity;price\r\na;1;-1.300,00;12,5\r\n;;;\r\na;2;+7;1\r\n",
+            "Positions\n\nprice\tquantity\tsymbol\tstrategy\n12.50\t(1300)\t1\ta\n1\t7\t2\ta",
+            "\"strategy\", \"symbol\",quantity,price,\na,1,\"-1,300\",12.500,\na,2,7,1,\n")) {
+      VenueBook venue = read(text);
+      assertThat(venue.differences("a", books)).as(text).isEmpty();
+      assertThat(venue.positions(DEPLOYMENT).get(0).price()).as(text).isEqualTo(125_000);
+    }
+  }
+
+  @Test
+  void numberThatReadsTwoWaysIsRefused() {
+    assertThatThrownBy(() -> read("strategy;symbol;quantity;price\na;1;1.000;5\n"))
+        .hasMessageContaining(":2: the quantity 1.000 could be 1 or 1000");
+    assertThatThrownBy(() -> read(SOUND + "a,3,0.5,1\n")).hasMessageContaining("a whole number");
+  }
+
+  @Test
   void mistakeNamesItsLine() {
     assertThatThrownBy(() -> read(SOUND + "a,1,5,1\n")).hasMessageContaining(":4: a has that");
     assertThatThrownBy(() -> read(SOUND + "b,1,5,1\n")).hasMessageContaining(":4: the copy has no");
     assertThatThrownBy(() -> read(SOUND + "a,3,5\n")).hasMessageContaining(":4: it has another");
-    assertThatThrownBy(() -> read("a,1,5,1\n")).hasMessageContaining("its first line must name");
+    assertThatThrownBy(() -> read("a,1,5,1\n")).hasMessageContaining("its header must name");
   }
 
   @Test

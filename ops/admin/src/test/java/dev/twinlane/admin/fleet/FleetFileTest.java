@@ -35,7 +35,7 @@ class FleetFileTest {
   @Test
   void fileAsWindowsSavesItGivesSymbolsInTheirOrderAndParametersAsText() throws IOException {
     Spec spec = read("\uFEFF" + TOML.replace("\n", "\r\n")).get(0);
-    assertThat(spec.symbols()).containsExactly("B", "A", "7");
+    assertThat(spec.symbols()).containsExactly("B,A", "7");
     assertThat(spec.parameters()).isEqualTo(Map.of("lot", "5", "fast", "true"));
     assertThat(spec.limits()).isEqualTo(Map.of("max_notional", 5000L));
     assertThat(spec.data()).isNull();

@@ -45,9 +45,8 @@ public final class DeployCommand extends RolloutCommand {
   @Option(
       names = "--symbols",
       required = true,
-      split = ",",
-      paramLabel = "SYMBOL",
-      description = "Its symbols, by name or number.")
+      paramLabel = "SYMBOLS",
+      description = "Its symbols, by name or number, with commas between.")
   List<String> symbols = new ArrayList<>();
 
   @Option(

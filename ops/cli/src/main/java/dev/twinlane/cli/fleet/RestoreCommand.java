@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.admin.backup.ClusterCopy;
 import dev.twinlane.admin.backup.RetiredBooks;
 import dev.twinlane.admin.backup.VenueBook;
+import dev.twinlane.admin.client.HaltOutcome;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.fleet.Fleet;
 import dev.twinlane.admin.fleet.Spec;
@@ -15,11 +16,11 @@ import dev.twinlane.desk.client.ApiClient;
 import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.client.HaltCall;
 import dev.twinlane.engine.Replica;
-import dev.twinlane.engine.Restraints;
 import dev.twinlane.engine.SavedState;
 import dev.twinlane.engine.artifact.LoadedData;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.admin.PendingHalts;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.ClusterFiles;
 import dev.twinlane.server.Json;
@@ -34,6 +35,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,6 +58,8 @@ public final class RestoreCommand extends RolloutCommand {
 
   /** Half of what a desk takes in one request. */
   private static final int REQUEST_BYTES = 4 << 20;
+
+  private static final String OWN_HALT = "restored from a backup";
 
   private static final String SAME_CLUSTER =
       "the copy is of this very cluster, whose old nodes could still join; move its directory"
@@ -82,13 +86,16 @@ public final class RestoreCommand extends RolloutCommand {
       description = "The venue's open orders, as CSV: strategy,order_id. There must be none.")
   Path openOrders = Path.of("");
 
+  @Option(
+      names = "--unchecked",
+      description = "Takes the newest snapshots, even if no twin has checked them.")
+  boolean unchecked;
+
   @Option(names = "--dry-run", description = "Checks the copy against the venue, and stops.")
   boolean dryRun;
 
   private SymbolNames symbols = new SymbolNames(null);
   private final Uploads checked = new Uploads();
-  private final Set<String> stopped = new HashSet<>();
-  private final Set<String> reducing = new HashSet<>();
 
   public RestoreCommand(PrintStream out) {
     super(out, "apply");
@@ -99,7 +106,7 @@ public final class RestoreCommand extends RolloutCommand {
     ClusterConfig config = ClusterFiles.read(cluster.directory);
     symbols = new SymbolNames(config);
     VenueBook.requireNoOpenOrders(openOrders);
-    ClusterCopy copy = new ClusterCopy(roots, out::println);
+    ClusterCopy copy = new ClusterCopy(roots, unchecked, out::println);
     if (copy.clusterId() == config.topology().clusterId()) {
       if (!dryRun) {
         throw new BadInputException(SAME_CLUSTER);
@@ -109,9 +116,10 @@ public final class RestoreCommand extends RolloutCommand {
     Set<String> named = new HashSet<>(copy.names());
     named.addAll(copy.retired());
     VenueBook venue = new VenueBook(positions, named, symbols);
+    CopiedRestraints restraints = new CopiedRestraints(copy.loggedRestraints());
     List<Deployment> all = new ArrayList<>();
     for (String name : copy.names()) {
-      all.add(review(copy, venue, name));
+      all.add(review(copy, venue, restraints, name));
     }
     List<Deployment> holders = reviewRetired(copy, venue);
 
@@ -138,26 +146,54 @@ public final class RestoreCommand extends RolloutCommand {
       keepBooks(holders, venue, desk);
     }
     if (absent.isEmpty() && unfinished.isEmpty()) {
+      printLastStep(desk);
       return 0;
     }
 
-    haltAll(desks);
-    finish(unfinished, desk);
+    print(HaltRoutes.reply(halt(Entry.Halt.ALL, OWN_HALT, desks), false));
+    restrain(Entry.Halt.ALL, restraints, desks);
+    finish(unfinished, restraints, desks);
     List<Deployment> batch = new ArrayList<>();
     for (Deployment deployment : all) {
       if (absent.contains(deployment.name())) {
         batch.add(deployment);
       }
       if (batch.stream().mapToLong(Deployment::stateBytes).sum() >= BATCH_BYTES) {
-        start(batch, copy, desk);
+        start(batch, copy, restraints, desks);
         batch.clear();
       }
     }
     if (!batch.isEmpty()) {
-      start(batch, copy, desk);
+      start(batch, copy, restraints, desks);
     }
-    out.println("All trading is halted. Check twinlane positions, and then twinlane lift --all.");
+    printLastStep(desk);
     return 0;
+  }
+
+  /** Says how to end the restore's own halt and no other, while that stands. */
+  private void printLastStep(ApiClient desk) throws IOException {
+    Map<String, String> halts = new LinkedHashMap<>();
+    for (JsonNode standing : view(desk, "/api/status").findValues("halts")) {
+      standing.forEach(halt -> halts.put(halt.get("id").asText(), halt.get("text").asText()));
+    }
+    List<String> own =
+        halts.entrySet().stream()
+            .filter(halt -> halt.getValue().matches("by [^:]*: " + OWN_HALT))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!own.isEmpty()) {
+      halts.keySet().removeAll(own);
+      halts.forEach((id, text) -> out.println("Halt " + id + " stands too, " + text));
+      out.println(
+          "All trading is halted. Check twinlane positions, and then end the restore's own halt:\n"
+              + "  twinlane lift --all --halt "
+              + String.join(",", own));
+    }
+  }
+
+  private JsonNode view(ApiClient desk, String route) throws IOException {
+    return desk.read(
+        desk.ask(route + "?fresh=true", null, patience().plus(timeout())), JsonNode.class);
   }
 
   private List<Spec> fleet(ApiClient desk) throws IOException {
@@ -168,11 +204,7 @@ public final class RestoreCommand extends RolloutCommand {
   /** Brings back retired strategies that hold shares. They send nothing, so they need no halt. */
   private void keepBooks(List<Deployment> holders, VenueBook venue, ApiClient desk)
       throws IOException {
-    List<String> present =
-        desk.read(
-                desk.ask("/api/strategies?fresh=true", null, patience().plus(timeout())),
-                JsonNode.class)
-            .findValuesAsText("strategy");
+    List<String> present = view(desk, "/api/strategies").findValuesAsText("strategy");
     Path jar = Files.createTempFile("twinlane-restore", ".jar");
     try {
       Uploads uploads = new Uploads();
@@ -204,7 +236,9 @@ public final class RestoreCommand extends RolloutCommand {
   }
 
   /** Says how a strategy's copy compares with the venue, and returns what it is to start as. */
-  private Deployment review(ClusterCopy copy, VenueBook venue, String name) throws IOException {
+  private Deployment review(
+      ClusterCopy copy, VenueBook venue, CopiedRestraints restraints, String name)
+      throws IOException {
     Replica replica = copy.open(name);
     try {
       Deployment saved = replica.deployment();
@@ -215,16 +249,14 @@ public final class RestoreCommand extends RolloutCommand {
           time,
           replica.openOrderCount(),
           replica.fault().isEmpty() ? "" : " and it was faulted: " + replica.fault());
-      Restraints restraints = replica.ledger().restraints;
-      if (restraints.awaitsResume() || (SavedState.exists(replica) && !replica.fault().isEmpty())) {
-        stopped.add(name);
-        out.println(
-            "  It was paused, latched off or faulted, and is paused until twinlane resume.");
-      }
-      if (restraints.isReduceOnly()) {
-        reducing.add(name);
-        out.println("  It was reduce-only, and stays so.");
-      }
+      restraints.add(replica);
+      copy.openLater(name)
+          .ifPresent(
+              later -> {
+                restraints.add(later);
+                later.memory().free();
+              });
+      restraints.describe(name).forEach(line -> out.println("  " + line));
       venue.differences(name, replica.holdings()).forEach(line -> out.println("  " + line));
       Deployment next =
           saved.with(
@@ -302,16 +334,20 @@ public final class RestoreCommand extends RolloutCommand {
     }
   }
 
-  private void haltAll(ApiClients desks) throws IOException {
+  private HaltOutcome halt(String scope, String reason, ApiClients desks) throws IOException {
     HaltRoutes.Halt halt =
-        HaltRoutes.Halt.once(Entry.Halt.ALL, false, "restored from a backup", timeoutSeconds);
-
-    if (print(HaltRoutes.reply(new HaltCall(halt, patience()).send(desks), false)) != 0) {
-      throw new IOException("nothing was restored, since the halt is not certain");
+        HaltRoutes.Halt.once(scope, false, PendingHalts.fitReason(reason), timeoutSeconds);
+    HaltOutcome outcome = new HaltCall(halt, patience()).send(desks);
+    if (!outcome.complete()) {
+      throw new IOException(
+          "a halt is not certain, so the restore stops; give the same command again");
     }
+    return outcome;
   }
 
-  private void start(List<Deployment> batch, ClusterCopy copy, ApiClient desk) throws IOException {
+  private void start(
+      List<Deployment> batch, ClusterCopy copy, CopiedRestraints restraints, ApiClients desks)
+      throws IOException {
     Path directory = Files.createTempDirectory("twinlane-restore");
     try {
       Uploads uploads = new Uploads();
@@ -329,8 +365,8 @@ public final class RestoreCommand extends RolloutCommand {
         replica.memory().free();
         specs.add(Spec.restoring(deployment, data, symbols));
       }
-      apply(specs, uploads, desk);
-      finish(specs, desk);
+      apply(specs, uploads, desks.best());
+      finish(specs, restraints, desks);
     } catch (BadInputException late) {
       throw new IOException(
           "trading is halted, and not every strategy is restored: " + late.getMessage(), late);
@@ -343,24 +379,10 @@ public final class RestoreCommand extends RolloutCommand {
    * Restrains strategies as they were. Their saved states are detached last, so a repeat knows by
    * those which are unfinished.
    */
-  private void finish(List<Spec> specs, ApiClient desk) throws IOException {
+  private void finish(List<Spec> specs, CopiedRestraints restraints, ApiClients desks)
+      throws IOException {
     for (Spec spec : specs) {
-      if (stopped.contains(spec.name())) {
-        require(
-            act(
-                desk,
-                "/api/pause",
-                new FleetRoutes.Steer(spec.name(), false, false, timeoutSeconds),
-                patience().plus(timeout())));
-      }
-      if (reducing.contains(spec.name())) {
-        require(
-            act(
-                desk,
-                "/api/reduce-only",
-                new ExposureRoutes.ReduceOnly(spec.name(), true, false, List.of(), timeoutSeconds),
-                patience().plus(timeout())));
-      }
+      restrain(spec.name(), restraints, desks);
     }
     List<Spec> detached =
         specs.stream()
@@ -368,7 +390,25 @@ public final class RestoreCommand extends RolloutCommand {
             .map(spec -> spec.withoutData(SavedState.DATA_SET))
             .toList();
     if (!detached.isEmpty()) {
-      apply(detached, new Uploads(), desk);
+      apply(detached, new Uploads(), desks.best());
+    }
+  }
+
+  /** Brings back the restraints of one strategy, or those that were given for all. */
+  private void restrain(String scope, CopiedRestraints restraints, ApiClients desks)
+      throws IOException {
+    for (String reason : restraints.haltReasons(scope)) {
+      halt(scope, reason, desks);
+    }
+    if (restraints.isPaused(scope)) {
+      require(act(desks, "/api/pause", new FleetRoutes.Steer(scope, false, false, timeoutSeconds)));
+    }
+    if (restraints.isReduceOnly(scope)) {
+      require(
+          act(
+              desks,
+              "/api/reduce-only",
+              new ExposureRoutes.ReduceOnly(scope, true, false, List.of(), timeoutSeconds)));
     }
   }
 

@@ -44,10 +44,10 @@ public final class ReviseCommands {
   public static final class Subscribe extends ReviseCommand {
     @Mixin Selection selection = new Selection();
 
-    @Option(names = "--add", split = ",", paramLabel = "SYMBOL", description = "Symbols to add.")
+    @Option(names = "--add", paramLabel = "SYMBOLS", description = "Symbols to add.")
     List<String> add = new ArrayList<>();
 
-    @Option(names = "--drop", split = ",", paramLabel = "SYMBOL", description = "Symbols to drop.")
+    @Option(names = "--drop", paramLabel = "SYMBOLS", description = "Symbols to drop.")
     List<String> drop = new ArrayList<>();
 
     public Subscribe(PrintStream out) {

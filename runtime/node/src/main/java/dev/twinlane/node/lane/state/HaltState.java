@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * @param positions where each halt stands. It is empty in a summary that held only the latest
  */
 public record HaltState(List<Entry.Halt> halt, long position, @Since(3) List<Long> positions) {
-  static final HaltState NONE = new HaltState(List.of(), 0, List.of());
+  public static final HaltState NONE = new HaltState(List.of(), 0, List.of());
 
   /** Beyond so many, the oldest stand as one. */
   private static final int MOST = 8;
@@ -26,7 +26,7 @@ public record HaltState(List<Entry.Halt> halt, long position, @Since(3) List<Lon
   }
 
   /** Applies a halt or a lifting to the strategy of that name. */
-  HaltState with(Entry entry, String name, long at) {
+  public HaltState with(Entry entry, String name, long at) {
     if (entry instanceof Entry.Halt order && order.covers(name)) {
       return adding(order, at);
     } else if (stands() && entry instanceof Entry.Lift lift && lift.frees(name, position)) {

@@ -1,0 +1,92 @@
+package dev.twinlane.admin.backup;
+
+import dev.twinlane.admin.audit.LogDirectories;
+import dev.twinlane.io.Disk;
+import dev.twinlane.node.lane.feed.WitnessBatches;
+import dev.twinlane.node.lane.state.HaltState;
+import dev.twinlane.trail.StoredTrail;
+import dev.twinlane.trail.Trail;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Records;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The restraints that operators had left standing where a copy's audit trail ends. A snapshot is
+ * older than that, and does not say who gave a halt or why.
+ */
+public final class LoggedRestraints {
+  private static final Trail.Query ENTRIES = new Trail.Query(1, new int[0], 0, 0, 0, false);
+
+  /** By lane and position, the entries that halt, lift, or begin or end reduce-only. */
+  private final Map<Integer, Map<Long, Entry>> orders = new HashMap<>();
+
+  private final Set<String> stopped = new HashSet<>();
+
+  void read(LogDirectories directories, int clusterId) throws IOException {
+    for (Map.Entry<Integer, List<Disk>> lane : directories.lanes().entrySet()) {
+      Trail trail =
+          new StoredTrail(
+              lane.getValue(), clusterId, lane.getKey(), new WitnessBatches()::unpacked);
+      Trail.Visitor visitor =
+          (timeNs, buffer, record) ->
+              add(lane.getKey(), Records.position(buffer, record), Records.entry(buffer, record));
+      Trail.Step step = trail.read(ENTRIES, visitor);
+      while (step.next() <= step.end()) {
+        step = trail.read(ENTRIES.at(step.next()), visitor);
+      }
+    }
+  }
+
+  private void add(int lane, long position, Entry entry) {
+    if (entry instanceof Entry.Change change) {
+      if (change.action() == Entry.Change.Action.PAUSE || change.deployment().retired()) {
+        stopped.add(change.deployment().name());
+      } else if (change.action() == Entry.Change.Action.RESUME) {
+        stopped.remove(change.deployment().name());
+      }
+    } else if (entry instanceof Entry.Halt
+        || entry instanceof Entry.Lift
+        || entry instanceof Entry.EndHalts
+        || entry instanceof Entry.ReduceOnly) {
+      orders.computeIfAbsent(lane, first -> new TreeMap<>()).put(position, entry);
+    }
+  }
+
+  /** Returns whether a strategy was paused or retired. */
+  public boolean isStopped(String name) {
+    return stopped.contains(name);
+  }
+
+  /** Returns the halts over a strategy of a lane, the oldest first. */
+  public List<Entry.Halt> halts(int lane, String name) {
+    HaltState state = HaltState.NONE;
+    for (Map.Entry<Long, Entry> order : ordersOf(lane).entrySet()) {
+      state = state.with(order.getValue(), name, order.getKey());
+    }
+    return state.halt();
+  }
+
+  /**
+   * Returns whether a strategy of a lane was reduce-only. {@link Entry.Halt#ALL} stands for those
+   * yet to be deployed.
+   */
+  public boolean isReduceOnly(int lane, String name) {
+    boolean on = false;
+    for (Entry entry : ordersOf(lane).values()) {
+      if (entry instanceof Entry.ReduceOnly order && order.covers(name)) {
+        on = order.on();
+      }
+    }
+    return on;
+  }
+
+  private Map<Long, Entry> ordersOf(int lane) {
+    return orders.getOrDefault(lane, Map.of());
+  }
+}

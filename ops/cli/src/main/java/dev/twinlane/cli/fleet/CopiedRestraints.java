@@ -1,0 +1,99 @@
+package dev.twinlane.cli.fleet;
+
+import dev.twinlane.admin.backup.LoggedRestraints;
+import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.Restraints;
+import dev.twinlane.engine.SavedState;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The restraints that a restore brings back: each that stands in a snapshot of the copy, or at the
+ * end of its audit trail.
+ */
+final class CopiedRestraints {
+  private static final String UNEXPLAINED_HALT = "halted when the backup was made";
+
+  private final LoggedRestraints logged;
+  private final Set<String> paused = new HashSet<>();
+  private final Set<String> reduceOnly = new HashSet<>();
+
+  /** By a strategy's name or {@link Entry.Halt#ALL}, the reasons to give its halts with. */
+  private final Map<String, Set<String>> halts = new HashMap<>();
+
+  private final Set<String> underHaltOfAll = new HashSet<>();
+
+  CopiedRestraints(LoggedRestraints logged) {
+    this.logged = logged;
+  }
+
+  /** Takes in one snapshot of a strategy, and what the audit trail says of that strategy. */
+  void add(Replica saved) {
+    Deployment deployment = saved.deployment();
+    String name = deployment.name();
+    Restraints restraints = saved.ledger().restraints;
+    boolean faulted = SavedState.exists(saved) && !saved.fault().isEmpty();
+    if (restraints.awaitsResume() || faulted || deployment.retired() || logged.isStopped(name)) {
+      paused.add(name);
+    }
+    if (logged.isReduceOnly(deployment.lane(), Entry.Halt.ALL)) {
+      reduceOnly.add(Entry.Halt.ALL);
+    }
+    if (restraints.isReduceOnly() || logged.isReduceOnly(deployment.lane(), name)) {
+      reduceOnly.add(name);
+    }
+    List<Entry.Halt> standing = logged.halts(deployment.lane(), name);
+    for (Entry.Halt halt : standing) {
+      addHalt(halt.strategy(), "before the restore, " + halt.describe());
+      if (halt.strategy().equals(Entry.Halt.ALL)) {
+        underHaltOfAll.add(name);
+      }
+    }
+    if (standing.isEmpty() && restraints.isHalted()) {
+      addHalt(name, UNEXPLAINED_HALT);
+    }
+  }
+
+  private void addHalt(String scope, String reason) {
+    halts.computeIfAbsent(scope, first -> new LinkedHashSet<>()).add(reason);
+  }
+
+  boolean isPaused(String name) {
+    return paused.contains(name);
+  }
+
+  /** Takes a strategy's name or {@link Entry.Halt#ALL}, as {@link #haltReasons} does. */
+  boolean isReduceOnly(String scope) {
+    return reduceOnly.contains(scope);
+  }
+
+  Set<String> haltReasons(String scope) {
+    return halts.getOrDefault(scope, Set.of());
+  }
+
+  /** Returns a line for each restraint of a strategy. */
+  List<String> describe(String name) {
+    List<String> lines = new ArrayList<>();
+    if (underHaltOfAll.contains(name)) {
+      lines.add("It was under a halt of all, which comes back.");
+    }
+    haltReasons(name).forEach(reason -> lines.add("Its halt comes back: " + reason + "."));
+    if (isPaused(name)) {
+      lines.add(
+          "It was paused, latched off, faulted or retired, and is paused until twinlane resume.");
+    }
+    if (isReduceOnly(name)) {
+      lines.add("It was reduce-only, and stays so.");
+    } else if (isReduceOnly(Entry.Halt.ALL)) {
+      lines.add("It comes under reduce-only --all, which stood.");
+    }
+    return lines;
+  }
+}
