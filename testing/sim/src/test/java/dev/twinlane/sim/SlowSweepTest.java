@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,5 +29,11 @@ class SlowSweepTest {
     PrintStream out = new PrintStream(lines, true, StandardCharsets.UTF_8);
     boolean held = SlowSweep.run(seed, seed, words, false, out);
     assertThat(held).as(lines.toString(StandardCharsets.UTF_8)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("a lane leaves a log node whose process slows down later than the bound allows")
+  void aLogNodeThatSlowsDownCostsNoMoreThanTheWayByTheWitness() {
+    oneSickPartCostsNoOrders(2, "process north.log rising 25ms");
   }
 }
