@@ -23,10 +23,18 @@ public record Arrival(
    * @param key stands for its order ID
    * @param id its place in log order
    * @param intent the saved intent with its order ID, if there is one
+   * @param writer the node that wrote it: a worker, or the log node that held the FIX login
+   * @param writerLane a lane whose majority that node needs
    * @param sentNs its arrival, less the time for which faults can have held it
    */
   public record OfOrder(
-      Arrival at, long key, long id, Replayed.@Nullable Intent intent, long sentNs) {
+      Arrival at,
+      long key,
+      long id,
+      Replayed.@Nullable Intent intent,
+      String writer,
+      int writerLane,
+      long sentNs) {
     public boolean taken() {
       return Words.taken(at.result);
     }

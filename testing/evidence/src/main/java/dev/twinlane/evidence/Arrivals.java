@@ -17,17 +17,19 @@ public final class Arrivals {
     default void onOrder(Arrival.OfOrder order) {}
   }
 
-  private static final List<String> EVENTS = List.of("fence", "order");
+  private static final List<String> EVENTS = List.of("fence", "order", "cancel-all");
 
+  private final Conditions run;
   private final Replayed log;
   private final Holds holds;
   private final List<? extends Listener> listeners;
   private final List<TreeMap<Long, Long>> fenceTimeByEpoch = new ArrayList<>();
   private long taken;
 
-  Arrivals(Replayed log, Holds holds, List<? extends Listener> listeners) {
+  Arrivals(Conditions run, Replayed log, List<? extends Listener> listeners) {
+    this.run = run;
     this.log = log;
-    this.holds = holds;
+    this.holds = new Holds(run.faults());
     this.listeners = listeners;
     log.strategies.forEach(strategy -> fenceTimeByEpoch.add(new TreeMap<>()));
   }
@@ -40,6 +42,12 @@ public final class Arrivals {
   }
 
   private void onRow(Row row) {
+    String event = row.choice("event", EVENTS);
+    if (event.equals("cancel-all")) {
+      // The gateway cancels what rests by itself, with IDs that no intent has.
+      row.choice("kind", List.of(Words.CANCEL));
+      return;
+    }
     Replayed.Deployed strategy = log.strategy(row);
     TreeMap<Long, Long> fences = fenceTimeByEpoch.get(strategy.index());
     Arrival at =
@@ -51,19 +59,23 @@ public final class Arrivals {
             row.site("site"),
             row.choice("result", Words.RESULTS),
             fences.isEmpty() ? 0 : fences.lastKey());
-    if (row.choice("event", EVENTS).equals("fence")) {
+    if (event.equals("fence")) {
       listeners.forEach(listener -> listener.onFence(at));
       if (at.result().equals(Words.ACCEPTED)) {
         fences.putIfAbsent(at.epoch(), at.timeNs());
       }
       return;
     }
-    // No order can leave before its cause, nor before its epoch is fenced.
-    long notBeforeNs =
-        Math.max(row.number("cause_time_ns"), fences.getOrDefault(at.epoch(), Long.MIN_VALUE));
-    long sentNs = at.timeNs() - holds.heldNs(at.sender().name(), notBeforeNs, at.timeNs());
     long key = Replayed.key(row);
-    Arrival.OfOrder order = new Arrival.OfOrder(at, key, Replayed.id(row), log.intent(key), sentNs);
+    Replayed.Intent intent = log.intent(key);
+    long causeNs = run.fix() && intent == null ? at.timeNs() : row.number("cause_time_ns");
+    // No order can leave before its cause, nor before its epoch is fenced.
+    long notBeforeNs = Math.max(causeNs, fences.getOrDefault(at.epoch(), Long.MIN_VALUE));
+    String writer = run.fix() ? run.gatewayNode(at.site()) : at.sender().name();
+    int lane = run.fix() ? run.gatewayLane() : strategy.lane();
+    long sentNs = at.timeNs() - holds.heldNs(writer, notBeforeNs, at.timeNs());
+    Arrival.OfOrder order =
+        new Arrival.OfOrder(at, key, Replayed.id(row), intent, writer, lane, sentNs);
     taken += order.taken() ? 1 : 0;
     listeners.forEach(listener -> listener.onOrder(order));
   }

@@ -7,14 +7,15 @@ import dev.twinlane.evidence.check.CatchUpCheck;
 import dev.twinlane.evidence.check.Check;
 import dev.twinlane.evidence.check.FreshnessCheck;
 import dev.twinlane.evidence.check.HaltCheck;
-import dev.twinlane.evidence.check.Holds;
 import dev.twinlane.evidence.check.KeepsTradingCheck;
 import dev.twinlane.evidence.check.LogOrderCheck;
+import dev.twinlane.evidence.check.NoRepeatCheck;
 import dev.twinlane.evidence.check.NothingLostCheck;
 import dev.twinlane.evidence.check.OneSiteCheck;
 import dev.twinlane.evidence.check.PositionsCheck;
 import dev.twinlane.evidence.check.Promise;
 import dev.twinlane.evidence.check.SameStateCheck;
+import dev.twinlane.evidence.check.Takeovers;
 import dev.twinlane.evidence.check.Verdict;
 import dev.twinlane.evidence.replay.ReplayHashes;
 import dev.twinlane.evidence.report.ReportFiles;
@@ -69,14 +70,14 @@ final class Checker {
     Replayed log = new Replayed(directory);
     ReplayHashes replayHashes = new ReplayHashes(directory, log);
     SameStateCheck sameState = new SameStateCheck(directory, run, log, replayHashes);
-    OneSiteCheck oneSite = new OneSiteCheck(log, reach);
-    FreshnessCheck freshness = new FreshnessCheck(run.roundTrips(), log.days);
+    OneSiteCheck oneSite = new OneSiteCheck(log, reach, run.fix());
+    FreshnessCheck freshness = new FreshnessCheck(run, log.days);
     HaltCheck halts = new HaltCheck(run.faults(), reach);
     List<Check> checks =
         new ArrayList<>(
             List.of(
-                new NothingLostCheck(log),
-                new AtMostOnceCheck(),
+                new NothingLostCheck(log, run.fix()),
+                run.fix() ? new NoRepeatCheck() : new AtMostOnceCheck(),
                 new LogOrderCheck(log),
                 sameState,
                 oneSite,
@@ -86,7 +87,9 @@ final class Checker {
     Optional<KeepsTradingCheck> keepsTrading =
         run.failureTimeoutNs() == 0
             ? Optional.empty()
-            : Optional.of(new KeepsTradingCheck(run, log, new HealthLog(directory)));
+            : Optional.of(
+                new KeepsTradingCheck(
+                    run, log, new HealthLog(directory), Takeovers.of(directory, run, reach)));
     keepsTrading.ifPresent(checks::add);
     if (halts.applies()) {
       checks.add(halts);
@@ -96,7 +99,7 @@ final class Checker {
     Waits waits = new Waits(log);
     Emitters emitters = new Emitters();
     listeners.addAll(List.of(measured, waits, emitters));
-    new Arrivals(log, new Holds(run.faults()), listeners).read(directory);
+    new Arrivals(run, log, listeners).read(directory);
 
     WaitFigures waitFigures = new WaitFigures(run, log, waits);
     measured.writeTo(figures, waitFigures);

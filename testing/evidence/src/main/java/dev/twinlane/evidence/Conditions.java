@@ -1,6 +1,7 @@
 package dev.twinlane.evidence;
 
 import dev.twinlane.io.LogNodes;
+import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.Map;
  * The content of {@code run.json}: what the lab did and measured. Times count from the open.
  *
  * @param failureTimeoutNs 0 in evidence of version 1, which has too little to judge P9
+ * @param fix whether the venue spoke FIX, and so knew no epochs and no age limits
  * @param unsettled why the cluster did not settle, or empty if it did
  * @param members the last status of each lane at each log node and witness that answered
  * @param processes by node name, summed over its restarts
@@ -22,6 +24,7 @@ public record Conditions(
     RoundTrips roundTrips,
     long failureTimeoutNs,
     long reportDelayNs,
+    boolean fix,
     LogNodes logNodes,
     List<Fault> faults,
     String unsettled,
@@ -34,6 +37,16 @@ public record Conditions(
   /** Returns the time over which latency is measured. */
   public Span window() {
     return new Span(measureFromNs, Math.min(measureToNs, durationNs));
+  }
+
+  /** Returns a lane that has the same members as the FIX gateway's log. */
+  public int gatewayLane() {
+    return logNodes.lanes() - 1;
+  }
+
+  /** Returns the node of a site that may hold the FIX login. */
+  public String gatewayNode(Site site) {
+    return logNodes.name(site, gatewayLane());
   }
 
   /** The round trips that the lab set, and the most that jitter adds to one. */

@@ -29,6 +29,9 @@ public final class Evidence {
    */
   public static Judgement finish(Run run, Path directory) throws IOException {
     new Recorder(run, directory).write();
+    if (run.conditions().fix()) {
+      Causes.addToExchangeRecord(directory);
+    }
     return judge(directory);
   }
 

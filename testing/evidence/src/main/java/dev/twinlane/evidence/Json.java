@@ -50,6 +50,9 @@ public final class Json {
       } else if (version != VERSION) {
         throw new BadInputException(RUN + " is not of version 1 or " + VERSION);
       }
+      if (file.get("run") instanceof ObjectNode run && !run.has("fix")) {
+        run.put("fix", false);
+      }
       return MAPPER.treeToValue(file, RunFile.class).run();
     } catch (JacksonException e) {
       throw new BadInputException(RUN + ": " + e.getOriginalMessage().replace('\n', ' '));

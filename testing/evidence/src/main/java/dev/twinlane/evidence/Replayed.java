@@ -63,7 +63,9 @@ public final class Replayed {
       int line,
       Deployed strategy,
       long position,
+      String kind,
       long terms,
+      long quantity,
       String cause,
       long causeTimeNs,
       long maxAgeNs,
@@ -80,7 +82,7 @@ public final class Replayed {
   private static final List<String> ORDER_ID = List.of("order_id");
   private static final List<String> TERMS =
       List.of(
-          "strategy,order_id,position,ordinal,kind,symbol,side,quantity,price,cause,cause_time_ns"
+          "strategy,order_id,position,ordinal,kind,symbol,side,price,cause,cause_time_ns"
               .split(","));
 
   public final List<Lane> lanes = new ArrayList<>();
@@ -106,10 +108,9 @@ public final class Replayed {
     return row.digest(ORDER_ID);
   }
 
-  /** Returns what stands for all that an intent and its order must have in common. */
+  /** Returns what stands for all that an intent and its order must share, but the quantity. */
   public static long terms(Row row) {
     row.choice("kind", Words.KINDS);
-    row.number("quantity");
     return row.digest(TERMS);
   }
 
@@ -194,7 +195,9 @@ public final class Replayed {
             (int) row.line(),
             strategy(row),
             row.number("position"),
+            row.choice("kind", Words.KINDS),
             terms(row),
+            row.number("quantity"),
             row.choice("cause", Words.CAUSES),
             row.number("cause_time_ns"),
             row.text("max_age_ns").isEmpty() ? Order.NEVER_EXPIRES : row.number("max_age_ns"),

@@ -59,7 +59,15 @@ public final class Waits implements Arrivals.Listener {
 
   private List<Replayed.Intent> intents(Span span) {
     int from = causedBefore(span.fromNs());
-    return byCauseTime.subList(from, Math.max(from, causedBefore(span.toNs())));
+    return byCauseTime.subList(from, Math.max(from, causedBefore(span.toNs()))).stream()
+        .filter(intent -> !wasRejectedUnsent(intent))
+        .toList();
+  }
+
+  /** The FIX gateway answers a change to a finished order itself, so the venue never times it. */
+  private boolean wasRejectedUnsent(Replayed.Intent intent) {
+    return waitsNs[intent.index()] == Latencies.ENDLESS_NS
+        && intent.outcome().equals(Words.REJECTED);
   }
 
   private int causedBefore(long timeNs) {

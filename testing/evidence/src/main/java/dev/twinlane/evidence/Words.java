@@ -12,11 +12,14 @@ import java.util.stream.Stream;
 /** How the evidence spells its values, and how verdicts spell numbers. */
 public final class Words {
   public static final String ACCEPTED = "accepted";
-  static final String REJECTED = "rejected";
+  public static final String REJECTED = "rejected";
   public static final String DUPLICATE = "duplicate";
   static final String STALE_EPOCH = "stale-epoch";
   public static final String TOO_LATE = "too-late";
   public static final String CANCELLED_UNSENT = "cancelled-unsent";
+  public static final String NEW = Spelling.of(Order.Kind.NEW);
+  public static final String REPLACE = Spelling.of(Order.Kind.REPLACE);
+  public static final String CANCEL = Spelling.of(Order.Kind.CANCEL);
   public static final String NONE = "none";
   public static final String NEVER_SENT = "never sent";
 

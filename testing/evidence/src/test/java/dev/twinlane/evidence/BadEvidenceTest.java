@@ -29,6 +29,9 @@ class BadEvidenceTest {
   void aMissingOrEmptyFileFails(Table table) throws IOException {
     Sample halted = new Sample().fault("kill", "witness", 9000, 9500);
     halted.failureTimeoutMs = 40;
+    if (table == Table.LOGINS) {
+      halted.atAFixVenue();
+    }
     halted.save("maker", "report", 1000, Sample.NEVER, "cancelled-unsent");
     halted.loggedHalt("*", 1001).write(directory);
     assertThat(Evidence.judge(directory).passed()).isTrue();

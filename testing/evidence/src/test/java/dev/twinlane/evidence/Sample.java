@@ -34,6 +34,7 @@ final class Sample {
   long failureTimeoutMs;
 
   long reportDelayMs;
+  private boolean fix;
   long measureFromMs;
   long measureToMs = 20_000;
   private long position = 100;
@@ -68,6 +69,14 @@ final class Sample {
     }
     grant("maker", 10, "north", -100).grant("twap", 11, "south", -100);
     trade("maker", 10, "north", 100, 102).trade("twap", 11, "south", 200, 204);
+  }
+
+  /** Makes the record so far that of a FIX venue, whose login North holds. */
+  Sample atAFixVenue() {
+    fix = true;
+    return edit(Table.EXCHANGE, ".*,fence,.*", "")
+        .edit(Table.EXCHANGE, ",1[01],\\w+th,", ",0,north,")
+        .add(Table.LOGINS, -100 * MS + ",logon,main,north");
   }
 
   /** Opens a second day in both lanes. */
@@ -251,6 +260,7 @@ final class Sample {
         new Conditions.RoundTrips(2 * MS, 10 * MS, 20 * MS, MS, 3 * MS, 0),
         failureTimeoutMs * MS,
         reportDelayMs * MS,
+        fix,
         logNodes,
         faults,
         unsettled,

@@ -100,6 +100,7 @@ record Collector(
             links.jitterNs()),
         operator.config().topology().settings().failureTimeoutNs(),
         scenario.venue().reportDelayNs(),
+        false,
         operator.config().topology().logNodes(),
         faults,
         ending.unsettled,

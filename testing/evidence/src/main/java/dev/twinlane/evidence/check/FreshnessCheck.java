@@ -17,11 +17,14 @@ import java.util.OptionalLong;
 public final class FreshnessCheck extends Check {
   private final long allowanceNs;
   private final TradingDays days;
+  private final boolean fix;
   private long checked;
   private long worstOvershootNs = Long.MIN_VALUE;
 
-  public FreshnessCheck(Conditions.RoundTrips links, TradingDays days) {
+  public FreshnessCheck(Conditions run, TradingDays days) {
     super(Promise.P7);
+    Conditions.RoundTrips links = run.roundTrips();
+    fix = run.fix();
     this.days = days;
     // The sender learns the time one way late, and its order takes the other way to arrive.
     allowanceNs =
@@ -49,6 +52,8 @@ public final class FreshnessCheck extends Check {
     }
     if (intent != null) {
       checkSending(order, intent);
+    }
+    if (intent != null && !fix) {
       checkArrival(order.at(), intent);
     }
   }

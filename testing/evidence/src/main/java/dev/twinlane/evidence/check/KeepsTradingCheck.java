@@ -45,6 +45,7 @@ public final class KeepsTradingCheck extends Check {
   private final Conditions run;
   private final Replayed log;
   private final HealthLog health;
+  private final List<Span> takeovers;
   private final long failoverNs;
   private final long[] takenNs;
   private final NavigableSet<Long> changesNs = new TreeSet<>();
@@ -58,11 +59,12 @@ public final class KeepsTradingCheck extends Check {
   private long expiredWithNoWay;
   private long expiredExcused;
 
-  public KeepsTradingCheck(Conditions run, Replayed log, HealthLog health) {
+  public KeepsTradingCheck(Conditions run, Replayed log, HealthLog health, List<Span> takeovers) {
     super(Promise.P9);
     this.run = run;
     this.log = log;
     this.health = health;
+    this.takeovers = takeovers;
     failoverNs = TIMEOUTS_PER_FAILOVER * run.failureTimeoutNs() + run.reportDelayNs();
     takenNs = new long[log.intents.size()];
     Arrays.fill(takenNs, Fault.NEVER);
@@ -89,8 +91,13 @@ public final class KeepsTradingCheck extends Check {
 
   @Override
   String conclude() {
-    log.intents.forEach(this::checkTaken);
-    log.intents.stream()
+    // What the gateway rejects by itself has no time at the venue. P1 judges those.
+    List<Replayed.Intent> sendable =
+        log.intents.stream()
+            .filter(i -> takenNs[i.index()] != Fault.NEVER || !i.outcome().equals(Words.REJECTED))
+            .toList();
+    sendable.forEach(this::checkTaken);
+    sendable.stream()
         .collect(Collectors.groupingBy(intent -> intent.strategy().index()))
         .values()
         .forEach(this::checkOutagesTold);
@@ -189,6 +196,9 @@ public final class KeepsTradingCheck extends Check {
    */
   private Stream<Way> healthyWays(Replayed.Intent intent) {
     Span life = life(intent);
+    if (takeovers.stream().anyMatch(life::overlaps)) {
+      return Stream.empty();
+    }
     long leftNs = leftNs(intent, false);
     return waysByStrategy.get(intent.strategy().index()).stream()
         .filter(way -> way.worstNs(life) <= Math.min(Way.GOOD_TIME_NS, leftNs));

@@ -14,13 +14,15 @@ import java.util.TreeMap;
 /** P1: the log's intents and the exchange's orders tell the same story. */
 public final class NothingLostCheck extends Check {
   private final Replayed log;
+  private final boolean fix;
   private final BitSet taken = new BitSet();
 
   /** By strategy and index, how long each cancelled intent with no age limit had to last. */
   private final Map<Integer, TreeMap<Integer, Long>> lasting = new HashMap<>();
 
-  public NothingLostCheck(Replayed log) {
+  public NothingLostCheck(Replayed log, boolean fix) {
     super(Promise.P1);
+    this.fix = fix;
     this.log = log;
     for (Replayed.Intent intent : log.intents) {
       if (intent.maxAgeNs() == Order.NEVER_EXPIRES
@@ -45,7 +47,7 @@ public final class NothingLostCheck extends Check {
       breach(at, "sent an order that the log never saved");
       return;
     }
-    if (intent.terms() != Replayed.terms(at.row())) {
+    if (intent.terms() != Replayed.terms(at.row()) || !hasItsQuantity(at, intent)) {
       breach(at, "sent other terms than the log saved at " + intent.place());
     } else if (order.taken() && !at.result().equals(intent.outcome())) {
       breach(
@@ -63,6 +65,19 @@ public final class NothingLostCheck extends Check {
     }
   }
 
+  /** A FIX replace names a total, so a fill on its way leaves less to rest. */
+  private boolean hasItsQuantity(Arrival at, Replayed.Intent intent) {
+    long quantity = at.row().number("quantity");
+    return fix && intent.kind().equals(Words.REPLACE)
+        ? quantity <= intent.quantity()
+        : quantity == intent.quantity();
+  }
+
+  /** The gateway itself rejects a change to an order that is finished. */
+  private boolean mayBeRejectedUnsent(Replayed.Intent intent) {
+    return fix && intent.outcome().equals(Words.REJECTED) && !intent.kind().equals(Words.NEW);
+  }
+
   /** Orders go in log order, so one that overtakes an intent shows that it was given up by then. */
   private void checkPassedOver(Arrival at, Replayed.Intent intent) {
     TreeMap<Integer, Long> ends = lasting.get(intent.strategy().index());
@@ -75,6 +90,7 @@ public final class NothingLostCheck extends Check {
   @Override
   String conclude() {
     long cancelled = 0;
+    long rejectedUnsent = 0;
     for (Replayed.Intent intent : log.intents) {
       if (intent.outcome().equals(Words.CANCELLED_UNSENT)) {
         cancelled++;
@@ -83,6 +99,8 @@ public final class NothingLostCheck extends Check {
               intent,
               "never expires, yet was cancelled unsent with no later halt in " + Table.HALTS.file);
         }
+      } else if (!taken.get(intent.index()) && mayBeRejectedUnsent(intent)) {
+        rejectedUnsent++;
       } else if (!taken.get(intent.index())) {
         breach(
             intent,
@@ -97,7 +115,8 @@ public final class NothingLostCheck extends Check {
         + Spelling.count(taken.cardinality())
         + " with the same terms and outcome, and "
         + Spelling.count(cancelled)
-        + " expired unsent";
+        + " expired unsent"
+        + (fix ? "; the gateway rejected " + Spelling.count(rejectedUnsent) : "");
   }
 
   private void breach(Replayed.Intent intent, String what) {

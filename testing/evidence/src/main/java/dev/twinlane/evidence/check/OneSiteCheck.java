@@ -22,14 +22,16 @@ public final class OneSiteCheck extends Check {
   private static final long STOP_WITHIN_NS = 3_000_000_000L;
 
   private final Reach reach;
+  private final boolean fix;
   private final Map<String, List<Span>> cutOffByWorker = new HashMap<>();
   private final Map<Span, Map<Site, Long>> lastSendInSplit = new LinkedHashMap<>();
   private final long[] lastEpochs;
   private long moves;
   private long timeToStopNs;
 
-  public OneSiteCheck(Replayed log, Reach reach) {
+  public OneSiteCheck(Replayed log, Reach reach, boolean fix) {
     super(Promise.P5);
+    this.fix = fix;
     this.reach = reach;
     lastEpochs = new long[log.strategies.size()];
     reach.splitSpans().forEach(span -> lastSendInSplit.put(span, new EnumMap<>(Site.class)));
@@ -55,9 +57,11 @@ public final class OneSiteCheck extends Check {
   @Override
   public void onOrder(Arrival.OfOrder order) {
     Arrival at = order.at();
-    checkEmitter(order);
-    String worker = at.sender().name();
-    for (Span span : cutOffSpans(worker, at.strategy().lane())) {
+    if (!fix) {
+      checkEmitter(order);
+    }
+    String worker = order.writer();
+    for (Span span : cutOffSpans(worker, order.writerLane())) {
       if (arrivedDuring(span, at)) {
         long afterNs = order.sentNs() - span.fromNs();
         timeToStopNs = Math.max(timeToStopNs, afterNs);
@@ -96,7 +100,7 @@ public final class OneSiteCheck extends Check {
 
   private void checkSplit(Arrival.OfOrder order, Span split, Map<Site, Long> lastSends) {
     Arrival at = order.at();
-    if (arrivedDuring(split, at) && reach.apart(at.strategy().lane(), split.fromNs())) {
+    if (arrivedDuring(split, at) && reach.apart(order.writerLane(), split.fromNs())) {
       long afterNs = order.sentNs() - split.fromNs();
       lastSends.merge(at.site(), afterNs, Math::max);
       if (afterNs > STOP_WITHIN_NS
@@ -130,9 +134,9 @@ public final class OneSiteCheck extends Check {
       stop =
           "A side that was cut off sent for at most " + Words.millis(stopNs.getAsLong()) + " more";
     }
-    return stop
-        + ", and no strategy's orders overlapped across "
-        + Spelling.count(moves)
-        + " changes of emitter";
+    return fix
+        ? stop
+        : "%s, and no strategy's orders overlapped across %s changes of emitter"
+            .formatted(stop, Spelling.count(moves));
   }
 }

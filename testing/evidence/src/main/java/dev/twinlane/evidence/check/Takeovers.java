@@ -1,0 +1,83 @@
+package dev.twinlane.evidence.check;
+
+import dev.twinlane.evidence.Conditions;
+import dev.twinlane.evidence.Fault;
+import dev.twinlane.evidence.Reach;
+import dev.twinlane.evidence.Row;
+import dev.twinlane.evidence.Span;
+import dev.twinlane.evidence.Table;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+
+/**
+ * The times for which faults may keep a FIX login closed. One site has its socket, so no way is
+ * healthy while the other takes it over. The limits are fixed, however long a takeover really took.
+ */
+public final class Takeovers {
+  /** A second of silence, an election and the logon. */
+  private static final long AFTER_CRASH_NS = 3_000_000_000L;
+
+  /** The venue must first give up a socket that is silent for three heartbeats. */
+  private static final long AFTER_SILENCE_NS = 7_000_000_000L;
+
+  private final NavigableMap<Long, Optional<Site>> holderFromNs =
+      new TreeMap<>(Map.of(Long.MIN_VALUE, Optional.empty()));
+
+  private Takeovers() {}
+
+  /** Returns no span for a run at the simulated exchange. */
+  public static List<Span> of(Path directory, Conditions run, Reach reach) throws IOException {
+    if (!run.fix()) {
+      return List.of();
+    }
+    Takeovers takeovers = new Takeovers();
+    Row.readSome(directory, Table.LOGINS, takeovers::add);
+    return takeovers.spans(run, reach);
+  }
+
+  private void add(Row row) {
+    boolean logon = row.choice("event", List.of("logon", "logout")).equals("logon");
+    holderFromNs.put(
+        row.number("time_ns"), logon ? Optional.of(row.site("site")) : Optional.empty());
+  }
+
+  private List<Span> spans(Conditions run, Reach reach) {
+    List<Span> spans = new ArrayList<>();
+    for (Fault fault : run.faults()) {
+      // A login that had no site to go to is taken once a fault ends.
+      for (long timeNs : LongStream.of(fault.startNs(), fault.endNs()).toArray()) {
+        if (timeNs == Fault.NEVER) {
+          continue;
+        }
+        Optional<String> holder = holderFromNs.lowerEntry(timeNs).getValue().map(run::gatewayNode);
+        if (holder.isEmpty() || fault.hits(Names.EXCHANGE)) {
+          spans.add(new Span(timeNs, timeNs + AFTER_SILENCE_NS));
+        } else if (timeNs == fault.startNs() && harms(fault, holder.get(), run, reach)) {
+          boolean crash = fault.kills() && fault.hits(holder.get());
+          spans.add(new Span(timeNs, timeNs + (crash ? AFTER_CRASH_NS : AFTER_SILENCE_NS)));
+        }
+      }
+    }
+    return Span.union(spans);
+  }
+
+  private static boolean harms(Fault fault, String holder, Conditions run, Reach reach) {
+    Span onset = new Span(fault.startNs(), fault.startNs() + 1);
+    return fault.stops(holder)
+        || fault.blocksDisk(holder)
+        || fault.stallsNs(holder) > 0
+        || fault.impairs(holder, Names.EXCHANGE)
+        || fault.impairs(Names.EXCHANGE, holder)
+        || reach.apart(run.gatewayLane(), fault.startNs())
+        || reach.cutOffSpans(holder, run.gatewayLane()).stream().anyMatch(onset::overlaps);
+  }
+}
