@@ -195,7 +195,15 @@ final class TrailCommands {
     @Option(names = "--to", paramLabel = "TIME", description = "Only before this time.")
     String to = "";
 
-    @Option(names = "--partial", description = "Writes what there is, even if the record has gaps.")
+    @Option(
+        names = "--since",
+        paramLabel = "TIME",
+        description = "Only outcomes and fills from this time on, such as the last export's end.")
+    String since = "";
+
+    @Option(
+        names = "--partial",
+        description = "Writes all there is, even if the record has gaps or a lane is behind.")
     boolean partial;
 
     @Option(
@@ -231,6 +239,8 @@ final class TrailCommands {
         from,
         "to",
         to,
+        "since",
+        since,
         "partial",
         partial
       };
@@ -257,6 +267,9 @@ final class TrailCommands {
     private int write(Response csv) throws IOException {
       save(csv.body());
       csv.gaps().forEach(this::warn);
+      if (!csv.until().isEmpty() && !partial) {
+        err.println("twinlane: the export ends before " + csv.until());
+      }
       return csv.good() ? 0 : 1;
     }
 
@@ -265,7 +278,7 @@ final class TrailCommands {
     }
 
     private Filter filter() {
-      return Filter.parse(what, strategies, outcome, day, from, to);
+      return Filter.parse(what, strategies, outcome, day, from, to).since(since);
     }
 
     private void save(Response.Body csv) throws IOException {

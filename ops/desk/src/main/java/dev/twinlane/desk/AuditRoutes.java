@@ -26,6 +26,7 @@ public record AuditRoutes(Desk desk) {
             "day",
             "from",
             "to",
+            "since",
             "partial"));
   }
 
@@ -43,7 +44,8 @@ public record AuditRoutes(Desk desk) {
         Response.UNKNOWN,
         rows::writeCsv,
         rows.doubts().isEmpty(),
-        rows.shortcomings());
+        rows.shortcomings(),
+        rows.until().orElse(""));
   }
 
   private Reply explain(Request request) throws IOException {
@@ -58,12 +60,13 @@ public record AuditRoutes(Desk desk) {
   private Response export(Request request) throws IOException {
     Filter filter =
         Filter.parse(
-            request.text("what"),
-            request.text("strategy"),
-            request.text("outcome"),
-            request.text("day"),
-            request.text("from"),
-            request.text("to"));
+                request.text("what"),
+                request.text("strategy"),
+                request.text("outcome"),
+                request.text("day"),
+                request.text("from"),
+                request.text("to"))
+            .since(request.text("since"));
     boolean partial = request.flag("partial");
     return csv(desk.audit().select(filter, partial));
   }

@@ -137,13 +137,13 @@ public final class CancelledRoutes {
   private static OrderRows read(Selection selection, Map<String, Mishaps> pending, int wanted)
       throws IOException {
     OrderRows rows = new OrderRows(selection, wanted);
-    Map<String, Deque<@Nullable Object[]>> latest = new HashMap<>();
+    Map<String, Deque<Selection.Row>> latest = new HashMap<>();
     selection.read(
         row -> {
-          Mishaps mishaps = pending.get(rows.strategy(row));
-          if (mishaps != null && !rows.isOlder(row, mishaps.oldestCauseNs())) {
-            Deque<@Nullable Object[]> own =
-                latest.computeIfAbsent(rows.strategy(row), name -> new ArrayDeque<>());
+          Mishaps mishaps = pending.get(row.strategy());
+          if (mishaps != null && row.causeNs() >= mishaps.oldestCauseNs()) {
+            Deque<Selection.Row> own =
+                latest.computeIfAbsent(row.strategy(), name -> new ArrayDeque<>());
             own.add(row);
             if (own.size() > Math.min(wanted, mishaps.unacknowledged())) {
               own.remove();

@@ -3,20 +3,20 @@ package dev.twinlane.desk;
 import dev.twinlane.admin.audit.Selection;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The intents that are next to be acknowledged. An acknowledgement covers a strategy's first so
- * many, so only these can be taken off the list without taking others too.
+ * The intents that are next to be acknowledged, the oldest of all lanes. An acknowledgement covers
+ * a strategy's first so many, so only these can be taken off the list without taking others too.
  */
 final class OldestUnacknowledged {
-  /** Ends the reading, which could otherwise cover weeks. */
-  private static final class Enough extends IOException {
-    private static final long serialVersionUID = 1;
-  }
+  /** An intent, and the count that acknowledges its strategy's up to it. */
+  private record Next(Selection.Row row, long count) {}
 
   final OrderRows rows;
 
@@ -25,36 +25,43 @@ final class OldestUnacknowledged {
 
   private final Map<String, StrategyStatus> pending;
   private final Map<String, Long> met = new HashMap<>();
-  private final int wanted;
+  private final Map<Integer, Deque<Next>> lanes = new HashMap<>();
 
   /** The selection must hold every unacknowledged intent of the strategies. It may hold more. */
   OldestUnacknowledged(Selection selection, Map<String, StrategyStatus> pending, int wanted)
       throws IOException {
     this.pending = pending;
-    this.wanted = wanted;
     rows = new OrderRows(selection, wanted);
-    try {
-      selection.readPlaced(this::take);
-    } catch (Enough full) {
-      // The rest are listed once these are acknowledged.
+    selection.readUntil(this::take, lane -> inLane(lane).size() >= wanted);
+    while (rows.size() < wanted) {
+      Next oldest =
+          lanes.values().stream()
+              .filter(lane -> !lane.isEmpty())
+              .min(Comparator.comparingLong(lane -> lane.element().row.timeNs()))
+              .map(Deque::remove)
+              .orElse(null);
+      if (oldest == null) {
+        break;
+      }
+      rows.add(oldest.row);
+      seen.put(oldest.row.strategy(), oldest.count);
     }
   }
 
-  private void take(long position, @Nullable Object[] row) throws Enough {
-    String name = rows.strategy(row);
-    StrategyStatus status = pending.get(name);
+  private Deque<Next> inLane(int lane) {
+    return lanes.computeIfAbsent(lane, first -> new ArrayDeque<>());
+  }
+
+  private void take(Selection.Row row) {
+    StrategyStatus status = pending.get(row.strategy());
     if (status == null
-        || position < status.mishaps().runPosition()
-        || rows.isOlder(row, status.mishaps().oldestCauseNs())) {
+        || row.position() < status.mishaps().runPosition()
+        || row.causeNs() < status.mishaps().oldestCauseNs()) {
       return;
     }
-    long later = status.mishaps().runIntents() - met.merge(name, 1L, Long::sum);
+    long later = status.mishaps().runIntents() - met.merge(row.strategy(), 1L, Long::sum);
     if (later >= 0 && later < status.mishaps().unacknowledged()) {
-      rows.add(row);
-      seen.put(name, status.cancelledUnsent() - later);
-    }
-    if (rows.size() == wanted) {
-      throw new Enough();
+      inLane(row.lane()).add(new Next(row, status.cancelledUnsent() - later));
     }
   }
 }

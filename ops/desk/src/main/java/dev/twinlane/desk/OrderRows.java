@@ -2,12 +2,10 @@ package dev.twinlane.desk;
 
 import dev.twinlane.admin.audit.Selection;
 import dev.twinlane.desk.http.Request;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import org.jspecify.annotations.Nullable;
 
 /** Keeps the newest of a {@link Selection}'s orders, by their causes, for a listing. */
 final class OrderRows {
@@ -19,40 +17,26 @@ final class OrderRows {
           "cause_time order_id strategy kind symbol side quantity price cause outcome site"
               .split(" "));
 
+  private static final Comparator<Selection.Row> AGE =
+      Comparator.comparingLong(Selection.Row::causeNs)
+          .thenComparing(Selection.Row::strategy)
+          .thenComparingLong(Selection.Row::intent);
+
   private final Selection selection;
   private final int limit;
-  private final int[] places;
-  private final Comparator<@Nullable Object[]> age;
-  private final PriorityQueue<@Nullable Object[]> newest;
+  private final PriorityQueue<Selection.Row> newest = new PriorityQueue<>(AGE);
   private long offered;
 
   OrderRows(Selection selection, int limit) {
     this.selection = selection;
     this.limit = limit;
-    places = SOURCES.stream().mapToInt(selection.columns()::indexOf).toArray();
-    // Times are all as long, and so sort as text. IDs order the intents of one cause.
-    age =
-        Comparator.comparing(this::causeTime).thenComparing(row -> String.valueOf(row[places[1]]));
-    newest = new PriorityQueue<>(age);
   }
 
   static int limit(Request request) {
     return (int) request.number("limit", 1, MAX_ROWS, 100);
   }
 
-  private String causeTime(@Nullable Object[] row) {
-    return String.valueOf(row[places[0]]);
-  }
-
-  boolean isOlder(@Nullable Object[] row, long causeNs) {
-    return Instant.parse(causeTime(row)).isBefore(Instant.EPOCH.plusNanos(causeNs));
-  }
-
-  String strategy(@Nullable Object[] row) {
-    return String.valueOf(row[places[2]]);
-  }
-
-  void add(@Nullable Object[] row) {
+  void add(Selection.Row row) {
     newest.add(row);
     if (++offered > limit) {
       newest.remove();
@@ -69,8 +53,10 @@ final class OrderRows {
 
   Listing listing() {
     Listing listing = new Listing(COLUMNS, selection.shortcomings());
+    int[] places = SOURCES.stream().mapToInt(selection.columns()::indexOf).toArray();
     newest.stream()
-        .sorted(age)
+        .sorted(AGE)
+        .map(Selection.Row::cells)
         .forEach(row -> listing.add(Arrays.stream(places).mapToObj(place -> row[place]).toArray()));
     return listing;
   }

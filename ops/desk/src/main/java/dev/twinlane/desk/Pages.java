@@ -49,7 +49,7 @@ final class Pages {
     if (path.equals("/")) {
       Response page = file("sign-in.html");
       return Optional.of(
-          new Response(401, page.contentType(), page.length(), page.body(), false, List.of()));
+          new Response(401, page.contentType(), page.length(), page.body(), false, List.of(), ""));
     }
     return SIGN_IN_FILES.contains(path)
         ? Optional.of(file(path.substring("/web/".length())))

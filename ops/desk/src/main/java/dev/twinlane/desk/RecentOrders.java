@@ -25,17 +25,17 @@ record RecentOrders(Desk desk) {
     int limit = OrderRows.limit(request);
     Instant from = logTime().minusSeconds(request.number("seconds", 1, MAX_SECONDS, 60));
     Filter filter =
-        Filter.parse(
-            "orders", request.text("strategy"), request.text("outcome"), "", from.toString(), "");
-    Selection selection = desk.audit().select(filter.onOutcomes(), true);
+        Filter.parse("orders", request.text("strategy"), request.text("outcome"), "", "", "")
+            .since(from.toString());
+    Selection selection = desk.audit().select(filter, true);
     OrderRows rows = new OrderRows(selection, limit);
-    selection.read(rows::add);
+    long total = selection.readLast(limit, rows::add) + rows.offered();
     String since = TextTable.time(from.toEpochMilli());
     return rows.listing()
         .reply(
             "orders",
-            Map.of("since", since, "total", rows.offered()),
-            "The last %d of %d since %s.".formatted(rows.size(), rows.offered(), since));
+            Map.of("since", since, "total", total),
+            "The last %d of %d since %s.".formatted(rows.size(), total, since));
   }
 
   /** The exchange's clock need not agree with the desk's. */

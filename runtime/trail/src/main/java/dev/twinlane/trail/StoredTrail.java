@@ -31,6 +31,7 @@ public final class StoredTrail implements Trail {
   private int length;
   private long stopAt;
   private long previous;
+  private long tallied;
 
   /** Reads the directories of log nodes. */
   public StoredTrail(List<Disk> disks, int clusterId, int lane) {
@@ -99,14 +100,15 @@ public final class StoredTrail implements Trail {
   /** Gathers a step before any of it is visited, since damage makes it go back. */
   private Step gather(Query query) throws IOException {
     length = 0;
+    tallied = 0;
     long next = query.position();
-    for (int volumes = 0; length < STEP_BYTES && volumes < STEP_VOLUMES; ) {
+    for (int volumes = 0; length < STEP_BYTES && tallied == 0 && volumes < STEP_VOLUMES; ) {
       TrailFileName spine = shelf.find(next);
       if (spine == null || spine.first() > next) {
         if (volumes > 0) {
           break;
         }
-        return new Step(false, spine == null ? END : spine.first(), shelf.end());
+        return new Step(false, spine == null ? END : spine.first(), shelf.end(), 0);
       }
       int lengthBefore = length;
       try {
@@ -116,9 +118,10 @@ public final class StoredTrail implements Trail {
       } catch (Pages.Damage damage) {
         shelf.discard();
         length = lengthBefore;
+        tallied = 0;
       }
     }
-    return new Step(true, next, shelf.end());
+    return new Step(true, next, shelf.end(), tallied);
   }
 
   private void gather(TrailFileName spine, long from, Query query) throws IOException {
@@ -150,10 +153,14 @@ public final class StoredTrail implements Trail {
       return false;
     }
     int[] strategies = query.strategies();
-    if ((query.types() & Query.bit(report.type)) != 0
-        && query.isInTime(report)
-        && (strategies.length == 0
-            || Arrays.binarySearch(strategies, report.order.strategy) >= 0)) {
+    boolean wanted =
+        (query.types() & Query.bit(report.type)) != 0
+            && query.isInTime(report)
+            && (strategies.length == 0
+                || Arrays.binarySearch(strategies, report.order.strategy) >= 0);
+    if (wanted && query.tally() && report.type != Report.Type.CANCELLED_UNSENT) {
+      tallied++;
+    } else if (wanted) {
       gathered.putLong(length, report.timeNs);
       report.write(gathered, Records.body(length + Long.BYTES));
       length = Records.putHeader(gathered, length + Long.BYTES, position, Report.BYTES);

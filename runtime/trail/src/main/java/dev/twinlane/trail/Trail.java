@@ -72,15 +72,28 @@ public interface Trail {
    * @param toNs the time after the latest
    * @param types the {@link #bit} of each type of report wanted, or 0 for the other entries
    * @param byOwnTime whether every report goes by its own time, as a fill does
+   * @param tally whether the exchange's reports are only counted, a volume at a time. Cancellations
+   *     are still visited, since only the reader can tell which of them are void
    */
   record Query(
-      long position, int[] strategies, long fromNs, long toNs, int types, boolean byOwnTime) {
+      long position,
+      int[] strategies,
+      long fromNs,
+      long toNs,
+      int types,
+      boolean byOwnTime,
+      boolean tally) {
+    public Query(
+        long position, int[] strategies, long fromNs, long toNs, int types, boolean byOwnTime) {
+      this(position, strategies, fromNs, toNs, types, byOwnTime, false);
+    }
+
     public static int bit(Report.Type type) {
       return 1 << type.ordinal();
     }
 
     public Query at(long next) {
-      return new Query(next, strategies, fromNs, toNs, types, byOwnTime);
+      return new Query(next, strategies, fromNs, toNs, types, byOwnTime, tally);
     }
 
     boolean isInTime(Report report) {
@@ -95,6 +108,7 @@ public interface Trail {
    * @param held whether the record holds the position that was asked for
    * @param next where to go on: if not held, at the next position that is, or {@link #END}
    * @param end the last position of the record
+   * @param tallied how many reports were counted and not visited
    */
-  record Step(boolean held, long next, long end) {}
+  record Step(boolean held, long next, long end, long tallied) {}
 }

@@ -44,7 +44,7 @@ public sealed interface StreamMessage {
   /**
    * Sent when a link opens and then every tenth of the failure timeout, subscribed or not.
    *
-   * @param next how many items are published; on the feed, later ones are no older than timeNs
+   * @param next how many items are published; later ones are no older than timeNs
    * @param oneCopy whether the venue's archive is away, so that its newest items are on one disk
    */
   @Tag(18)

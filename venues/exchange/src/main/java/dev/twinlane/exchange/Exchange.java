@@ -219,8 +219,10 @@ public final class Exchange implements Agent {
     return timeNs <= clock.reservedUntilNs() ? timeNs : Long.MAX_VALUE;
   }
 
-  private StreamMessage.Heartbeat heartbeat(long next) {
-    return new StreamMessage.Heartbeat(source, life, clock.shownNs(), next, journal.hasOneCopy());
+  private StreamMessage.Heartbeat heartbeat() {
+    long timeNs = reports.publishedBeforeNs(clock.shownNs());
+    return new StreamMessage.Heartbeat(
+        source, life, timeNs, reports.published(), journal.hasOneCopy());
   }
 
   private final class Desk implements ControlLinks.Desk {

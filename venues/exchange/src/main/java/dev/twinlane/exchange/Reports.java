@@ -8,7 +8,7 @@ import dev.twinlane.io.Background;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
 import java.util.ArrayDeque;
-import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 
 /**
@@ -40,11 +40,11 @@ final class Reports {
       Background background,
       long delayNs,
       History history,
-      LongFunction<StreamMessage.Heartbeat> heartbeat) {
+      Supplier<StreamMessage.Heartbeat> heartbeat) {
     this.journal = journal;
     this.history = history;
     this.delayNs = delayNs;
-    subscribers = new Subscribers(() -> heartbeat.apply(published));
+    subscribers = new Subscribers(heartbeat);
     readBack = new ReadBack(background);
     releasedEntries = journal.oldestInMemory();
     published = history.reports;
@@ -56,6 +56,13 @@ final class Reports {
 
   long published() {
     return published;
+  }
+
+  /** Returns the latest time, up to {@code shownNs}, before which every report is published. */
+  long publishedBeforeNs(long shownNs) {
+    return releasedEntries == journal.end()
+        ? shownNs
+        : Math.min(shownNs, journal.read(releasedEntries, event).report.timeNs);
   }
 
   /** Publishes what is due, and returns when the next durable report will be. */

@@ -35,18 +35,21 @@ record Answers<T>(Map<Trail, T> given, List<String> missing) {
   }
 
   /**
-   * Like {@link #gather}, but asks again for a while if the answers end before {@link #due}. A
-   * node's files trail its memory by a moment, and a busy node may take the next question.
+   * Like {@link #gather}, but asks again for a while if the answers end before {@link #due} or
+   * {@code wanted}. A node's files trail its memory by a moment, and a busy node may take the next
+   * question.
    */
   static <T> Answers<T> gatherCurrent(
-      List<Trail> trails, Question<T> question, ToLongFunction<T> end) throws IOException {
+      List<Trail> trails, Question<T> question, ToLongFunction<T> end, long wanted)
+      throws IOException {
     long deadlineNs = System.nanoTime() + PATIENCE_NS;
     while (true) {
       Answers<T> answers = gather(trails, question);
-      if (answers.end(end) >= answers.due(trails) || System.nanoTime() > deadlineNs) {
+      if (answers.end(end) >= Math.max(wanted, answers.due(trails))
+          || System.nanoTime() > deadlineNs) {
         return answers;
       }
-      LockSupport.parkNanos(PATIENCE_NS / 20);
+      LockSupport.parkNanos(PATIENCE_NS / 100);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.twinlane.admin.client.Survey;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.node.admin.Reported;
 import dev.twinlane.node.lane.feed.WitnessBatches;
 import dev.twinlane.trail.StoredTrail;
 import dev.twinlane.trail.Trail;
@@ -24,9 +25,18 @@ public final class Audit {
   private final int clusterId;
   private final Map<Integer, List<Trail>> lanes;
   private final IntFunction<String> symbols;
-  private IntFunction<Optional<String>> doubts = lane -> Optional.empty();
+  private final IntFunction<Coverage> coverage;
 
   Audit(int clusterId, Map<Integer, List<Trail>> lanes, IntFunction<String> symbols) {
+    this(clusterId, lanes, symbols, lane -> Coverage.OF_FILES);
+  }
+
+  Audit(
+      int clusterId,
+      Map<Integer, List<Trail>> lanes,
+      IntFunction<String> symbols,
+      IntFunction<Coverage> coverage) {
+    this.coverage = coverage;
     this.clusterId = clusterId;
     this.lanes = lanes;
     this.symbols = symbols;
@@ -50,9 +60,11 @@ public final class Audit {
                     operator, endpoint, silence, status == null ? 0 : status.position()));
       }
     }
-    Audit audit = new Audit(topology.clusterId(), lanes, symbols);
-    audit.doubts = survey::doubt;
-    return audit;
+    return new Audit(
+        topology.clusterId(),
+        lanes,
+        symbols,
+        lane -> new Coverage(survey.doubt(lane), survey.reported(lane)));
   }
 
   /** Reads a lane's directories of any of its members. */
@@ -69,11 +81,15 @@ public final class Audit {
         .forEach((lane, disks) -> lanes.put(lane, List.of(trailIn(disks, clusterId, lane))));
     Map<Integer, Path> empty = directories.emptyLanes();
     empty.keySet().forEach(lane -> lanes.put(lane, List.of(trailIn(List.of(), clusterId, lane))));
-    Audit audit = new Audit(clusterId, lanes, symbols);
-    audit.doubts =
+    return new Audit(
+        clusterId,
+        lanes,
+        symbols,
         lane ->
-            Optional.ofNullable(empty.get(lane)).map(at -> at + " holds no record of lane " + lane);
-    return audit;
+            new Coverage(
+                Optional.ofNullable(empty.get(lane))
+                    .map(at -> at + " holds no record of lane " + lane),
+                Reported.UNKNOWN));
   }
 
   /** Throws {@link UnknownOrderException} if the record shows no sign of the order. */
@@ -98,7 +114,7 @@ public final class Audit {
     try {
       return new Explainer(order, dossier, symbols).explain();
     } catch (UnknownOrderException unknown) {
-      Optional<String> doubt = doubts.apply(order.lane());
+      Optional<String> doubt = coverage.apply(order.lane()).doubt();
       if (doubt.isPresent()) {
         throw new IOException(
             "INCOMPLETE: the record in reach lacks that order, but " + doubt.get(), unknown);
@@ -108,14 +124,15 @@ public final class Audit {
   }
 
   /**
-   * Finds what a filter selects, up to the present end of each lane, without reading it yet.
+   * Finds what a filter selects, without reading it yet.
    *
-   * @param partial whether a gap in the record is passed over, rather than an error
+   * @param partial whether to give all there is: a gap is no error, and each lane goes on to its
+   *     own end
    */
   public Selection select(Filter filter, boolean partial) throws IOException {
     List<LaneReader> readers = new ArrayList<>();
     for (Map.Entry<Integer, List<Trail>> lane : lanes.entrySet()) {
-      readers.add(new LaneReader(lane.getKey(), lane.getValue(), doubts.apply(lane.getKey())));
+      readers.add(new LaneReader(lane.getKey(), lane.getValue(), coverage.apply(lane.getKey())));
     }
     return new Selection(clusterId, readers, filter, symbols, partial);
   }

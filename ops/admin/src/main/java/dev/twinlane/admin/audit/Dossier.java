@@ -100,7 +100,7 @@ final class Dossier {
       settings = new SettingsInForce();
       if (failed < Order.MANY_FAILED_CHANGES) {
         Answers.gatherCurrent(
-                trails, trail -> trail.about(order.strategy(), before), Dossier::endOf)
+                trails, trail -> trail.about(order.strategy(), before), Dossier::endOf, 0)
             .given()
             .values()
             .forEach(settings::add);
@@ -111,7 +111,8 @@ final class Dossier {
   private Answers<Trail.Facts> ask(List<Trail> trails, OrderIds.Parts order, long id)
       throws IOException {
     var answers =
-        Answers.gatherCurrent(trails, trail -> trail.about(order.strategy(), id), Dossier::endOf);
+        Answers.gatherCurrent(
+            trails, trail -> trail.about(order.strategy(), id), Dossier::endOf, 0);
     if (answers.end(Dossier::endOf) < answers.due(trails)) {
       throw new IOException("INCOMPLETE: " + answers.behind(order.lane()));
     }

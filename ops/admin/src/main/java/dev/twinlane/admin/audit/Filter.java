@@ -58,9 +58,17 @@ public record Filter(
     return new Filter(types(what, outcome), names, fromNs, toNs, tradingDay, false);
   }
 
-  /** Returns it with its times applied to outcomes, which can come hours after their causes. */
-  public Filter onOutcomes() {
-    return new Filter(types, strategies, fromNs, toNs, tradingDay, true);
+  /**
+   * Returns it from a time on, with its times applied to outcomes, which can come hours after their
+   * causes. An empty time changes nothing.
+   */
+  public Filter since(String time) {
+    if (time.isEmpty()) {
+      return this;
+    } else if (fromNs != Long.MIN_VALUE || tradingDay != 0) {
+      throw new BadInputException("since goes with neither from nor day");
+    }
+    return new Filter(types, strategies, time("since", time), toNs, tradingDay, true);
   }
 
   boolean isFills() {

@@ -1,6 +1,7 @@
 package dev.twinlane.admin.audit;
 
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.node.admin.Reported;
 import dev.twinlane.trail.DayIndex;
 import dev.twinlane.trail.StrategyHistory;
 import dev.twinlane.trail.Trail;
@@ -31,19 +32,27 @@ final class LaneReader {
 
   private final List<Trail> trails;
   final long end;
+  final Reported reported;
 
   /** Fixes where the record ends, and reads the almanac and the registers up to there. */
-  LaneReader(int lane, List<Trail> sites, Optional<String> doubt) throws IOException {
+  LaneReader(int lane, List<Trail> sites, Coverage coverage) throws IOException {
     this.lane = lane;
-    this.doubt = doubt;
+    doubt = coverage.doubt();
+    reported = coverage.reported();
     Answers<Long> ends =
         Answers.gatherCurrent(
-            sites, trail -> trail.read(REGISTERS, (time, buffer, at) -> {}).end(), last -> last);
+            sites,
+            trail -> trail.read(REGISTERS, (time, buffer, at) -> {}).end(),
+            last -> last,
+            // With no leader, the files may never show that their last batch is committed.
+            doubt.isPresent() ? 0 : reported.position());
     trails = new ArrayList<>(ends.given().keySet());
     end = ends.end(last -> last);
     if (end < ends.due(sites)) {
       gaps.add(new Trail.Span(end + 1, ends.due(sites)));
-      this.doubt = Optional.of(ends.behind(lane));
+      doubt = Optional.of(ends.behind(lane));
+    } else if (end < reported.position() && doubt.isEmpty()) {
+      doubt = Optional.of("the files of lane " + lane + " lack its latest reports so far");
     }
     read(
         REGISTERS,
@@ -68,7 +77,17 @@ final class LaneReader {
     return registers.computeIfAbsent(strategy, unseen -> new StrategyHistory());
   }
 
+  /** Hears of each step, after its records. */
+  interface Steps {
+    /** Returns whether to go on. */
+    boolean onStep(long from, long tallied);
+  }
+
   void read(Trail.Query query, Trail.Visitor visitor) throws IOException {
+    read(query, visitor, (from, tallied) -> true);
+  }
+
+  void read(Trail.Query query, Trail.Visitor visitor, Steps steps) throws IOException {
     // The visitor's own failure must not pass for a site's.
     Trail.Visitor bounded =
         (timeNs, buffer, record) -> {
@@ -81,8 +100,9 @@ final class LaneReader {
           }
         };
     try {
-      for (long next = 1; next <= end; ) {
-        next = step(query.at(next), bounded);
+      for (long next = query.position(); next <= end; ) {
+        Trail.Step step = step(query.at(next), bounded);
+        next = steps.onStep(next, step.tallied()) ? step.next() : Trail.END;
       }
     } catch (UncheckedIOException e) {
       throw e.getCause() == null ? new IOException(e) : e.getCause();
@@ -90,13 +110,13 @@ final class LaneReader {
   }
 
   /** A site that fails has visited nothing of the step, so the other can take over. */
-  private long step(Trail.Query query, Trail.Visitor visitor) throws IOException {
+  private Trail.Step step(Trail.Query query, Trail.Visitor visitor) throws IOException {
     long resume = end + 1;
     for (Trail trail : List.copyOf(trails)) {
       try {
         Trail.Step step = trail.read(query, visitor);
         if (step.held()) {
-          return step.next();
+          return step;
         }
         resume = Math.min(resume, step.next());
       } catch (IOException e) {
@@ -107,6 +127,6 @@ final class LaneReader {
       }
     }
     gaps.add(new Trail.Span(query.position(), resume - 1));
-    return resume;
+    return new Trail.Step(false, resume, end, 0);
   }
 }

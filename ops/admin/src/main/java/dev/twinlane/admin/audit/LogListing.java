@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -101,7 +100,7 @@ public final class LogListing {
       Trail trail =
           Audit.trailIn(Objects.requireNonNull(directories.lanes().get(lane)), clusterId, lane);
       try {
-        LaneReader reader = new LaneReader(lane, List.of(trail), Optional.empty());
+        LaneReader reader = new LaneReader(lane, List.of(trail), Coverage.OF_FILES);
         return strategy -> reader.register(strategy).series(clusterId);
       } catch (IOException | MalformedException damaged) {
         // What is left of the log must still be listed.

@@ -16,8 +16,10 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
@@ -40,20 +42,68 @@ public final class Selection {
               .split(","));
   private static final int FLUSH_CHARS = 1 << 16;
 
-  /** Takes the cells of a row, which are in the order of {@link #columns}. */
-  public interface Rows {
-    void take(@Nullable Object[] cells) throws IOException;
+  /** One report that is selected. Making its cells costs far more than finding it. */
+  public final class Row {
+    private final LaneReader lane;
+    private final long position;
+    private final Report report;
+
+    private Row(LaneReader lane, long position, Report report) {
+      this.lane = lane;
+      this.position = position;
+      this.report = report;
+    }
+
+    public int lane() {
+      return lane.lane;
+    }
+
+    /** Returns where its report stands in its lane's log. */
+    public long position() {
+      return position;
+    }
+
+    public String strategy() {
+      return register().name(report.order.strategy);
+    }
+
+    public long intent() {
+      return report.order.id;
+    }
+
+    public long causeNs() {
+      return report.order.causeTimeNs;
+    }
+
+    public long timeNs() {
+      return report.timeNs;
+    }
+
+    /** Returns them in the order of {@link #columns}. */
+    public @Nullable Object[] cells() {
+      return filter.isFills()
+          ? fill(lane, register(), position, report)
+          : order(lane, register(), report);
+    }
+
+    private StrategyHistory register() {
+      return lane.register(report.order.strategy);
+    }
   }
 
-  /** Likewise, with the position of the row's report in its lane's log. */
-  public interface PlacedRows {
-    void take(long position, @Nullable Object[] cells) throws IOException;
+  /** Takes rows, which it may keep. */
+  public interface Rows {
+    void take(Row row) throws IOException;
   }
+
+  /** The part of a lane from a position on, and how many reports of the exchange it selects. */
+  private record Tally(long from, long reports) {}
 
   private final int clusterId;
   private final List<LaneReader> lanes;
   private final Filter filter;
   private final boolean partial;
+  private final long untilNs;
   private final IntFunction<String> symbols;
 
   Selection(
@@ -68,6 +118,12 @@ public final class Selection {
     this.lanes = lanes;
     this.filter = filter;
     this.symbols = symbols;
+    untilNs =
+        chosen().stream()
+            .mapToLong(lane -> lane.reported.beforeNs())
+            .filter(beforeNs -> beforeNs > 0)
+            .min()
+            .orElse(Long.MAX_VALUE);
     requireWhole();
     for (String name : filter.strategies()) {
       if (lanes.stream().allMatch(lane -> numbers(lane, List.of(name)).length == 0)) {
@@ -97,6 +153,24 @@ public final class Selection {
     return lanes.stream().flatMap(lane -> lane.doubt().stream()).toList();
   }
 
+  /**
+   * Returns the time before which every lane has all the exchange's reports, if that is known. The
+   * rows end there unless they are partial, so a reader that goes on from there misses none.
+   */
+  public Optional<String> until() {
+    boolean known =
+        chosen().stream()
+            .allMatch(lane -> lane.reported.beforeNs() > 0 && lane.reported.position() <= lane.end);
+    return known ? Optional.of(Spelling.time(untilNs)) : Optional.empty();
+  }
+
+  private List<LaneReader> chosen() {
+    return lanes.stream()
+        .filter(
+            lane -> filter.strategies().isEmpty() || numbers(lane, filter.strategies()).length > 0)
+        .toList();
+  }
+
   /** Returns the {@link #gaps} and the {@link #doubts}. */
   public List<String> shortcomings() {
     return Stream.concat(gaps().stream(), doubts().stream()).toList();
@@ -114,7 +188,8 @@ public final class Selection {
     StringBuilder text = new StringBuilder();
     CSV.printRecord(text, columns().toArray());
     read(
-        cells -> {
+        row -> {
+          @Nullable Object[] cells = row.cells();
           for (int i = 0; i < cells.length; i++) {
             Object cell = cells[i];
             CSV.print(cell instanceof String words ? Cells.text(words) : cell, text, i == 0);
@@ -129,39 +204,74 @@ public final class Selection {
 
   /** Passes on each row. */
   public void read(Rows rows) throws IOException {
-    readPlaced((position, cells) -> rows.take(cells));
+    readUntil(rows, lane -> false);
   }
 
-  public void readPlaced(PlacedRows rows) throws IOException {
-    Report report = new Report();
-    int types = filter.types().stream().mapToInt(Trail.Query::bit).sum();
-    for (LaneReader lane : lanes) {
-      int[] strategies = numbers(lane, filter.strategies());
-      if (strategies.length == 0 && !filter.strategies().isEmpty()) {
-        continue;
-      }
-      Map<Integer, Set<Long>> cancelled = new HashMap<>();
-      int day = filter.tradingDay();
-      long fromNs =
-          Math.max(filter.fromNs(), day == 0 ? Long.MIN_VALUE : lane.almanac.openAfterNs(day - 1));
-      long toNs =
-          Math.min(filter.toNs(), day == 0 ? Long.MAX_VALUE : lane.almanac.openAfterNs(day));
+  /** Likewise, but soon leaves a lane of which the reader has had {@code enough}. */
+  public void readUntil(Rows rows, IntPredicate enough) throws IOException {
+    for (LaneReader lane : chosen()) {
       lane.read(
-          new Trail.Query(1, strategies, fromNs, toNs, types, filter.byOwnTime()),
-          (timeNs, buffer, record) -> {
-            long position = Records.position(buffer, record);
-            report.read(buffer, Records.body(record), Records.bodyLength(buffer, record));
-            StrategyHistory register = lane.register(report.order.strategy);
-            if (!register.isVoid(position, report) && !repeats(report, register, cancelled)) {
-              rows.take(
-                  position,
-                  filter.isFills()
-                      ? fill(lane, register, position, report)
-                      : order(lane, register, report));
-            }
-          });
+          query(lane, filter.types(), false),
+          visitor(lane, rows),
+          (from, tallied) -> !enough.test(lane.lane));
     }
     requireWhole();
+  }
+
+  /**
+   * Passes on at least the last {@code least} rows of each lane, and returns how many others there
+   * are. The log nodes count those, which is far quicker than sending them.
+   */
+  public long readLast(int least, Rows rows) throws IOException {
+    List<Report.Type> ofExchange =
+        filter.types().stream().filter(type -> type != Report.Type.CANCELLED_UNSENT).toList();
+    long passedOver = 0;
+    for (LaneReader lane : chosen()) {
+      List<Tally> parts = new ArrayList<>();
+      lane.read(
+          query(lane, filter.types(), true),
+          visitor(lane, rows),
+          (from, tallied) -> parts.add(new Tally(from, tallied)));
+      if (parts.isEmpty() || ofExchange.isEmpty()) {
+        continue;
+      }
+      // The last part may have counted reports that came after the lane's end was fixed.
+      int first = parts.size() - 1;
+      for (long sure = 0; sure < least && first > 0; ) {
+        sure += parts.get(--first).reports;
+      }
+      passedOver += parts.subList(0, first).stream().mapToLong(Tally::reports).sum();
+      lane.read(query(lane, ofExchange, false).at(parts.get(first).from), visitor(lane, rows));
+    }
+    requireWhole();
+    return passedOver;
+  }
+
+  private Trail.Query query(LaneReader lane, List<Report.Type> types, boolean tally) {
+    int day = filter.tradingDay();
+    return new Trail.Query(
+        1,
+        numbers(lane, filter.strategies()),
+        Math.max(filter.fromNs(), day == 0 ? Long.MIN_VALUE : lane.almanac.openAfterNs(day - 1)),
+        Math.min(filter.toNs(), day == 0 ? Long.MAX_VALUE : lane.almanac.openAfterNs(day)),
+        types.stream().mapToInt(Trail.Query::bit).sum(),
+        filter.byOwnTime(),
+        tally);
+  }
+
+  private Trail.Visitor visitor(LaneReader lane, Rows rows) {
+    Map<Integer, Set<Long>> cancelled = new HashMap<>();
+    return (timeNs, buffer, record) -> {
+      long position = Records.position(buffer, record);
+      Report report = new Report();
+      report.read(buffer, Records.body(record), Records.bodyLength(buffer, record));
+      StrategyHistory register = lane.register(report.order.strategy);
+      if (!register.isVoid(position, report)
+          && !repeats(report, register, cancelled)
+          && (partial || report.timeNs < untilNs)) {
+        rows.take(new Row(lane, position, report));
+      }
+    };
   }
 
   private void requireWhole() throws IOException {

@@ -5,15 +5,18 @@ import dev.twinlane.wire.Settings;
 import java.util.List;
 import java.util.Locale;
 
-/** What a replica gave, and how far it was behind the exchange's clock. */
+/**
+ * What a replica gave, and how far it was behind the exchange: by its own lag, and by the lateness
+ * of the reports in its log.
+ */
 public record Aged<T>(T value, long ageNs) {
   /** An answer that is older than this, beyond what a ready replica may lag, is not current. */
   private static final long OLD_NS = 1_000_000_000L;
 
   /** Dates an answer from a lane. The survey must be from before the question. */
   public static <T> Aged<T> of(T value, AdminMessage.Age age, Survey survey, int lane) {
-    return new Aged<>(
-        value, age.ns(survey.lane(lane).map(AdminMessage.LaneStatus::timeNs).orElse(0L)));
+    long behindNs = age.ns(survey.lane(lane).map(AdminMessage.LaneStatus::timeNs).orElse(0L));
+    return new Aged<>(value, behindNs + survey.reportsLateNs(lane));
   }
 
   public static <T> Aged<T> fresher(Aged<T> one, Aged<T> other) {

@@ -8,6 +8,7 @@ import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
+import dev.twinlane.node.admin.Reported;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -119,18 +120,43 @@ public record Survey(
           "lane " + lane + " has no leader in reach, so its part may be old or missing");
     }
     LaneStatus view = lane(lane).orElseThrow();
-    long lateSeconds = TimeUnit.NANOSECONDS.toSeconds(latenessNs(view));
+    long lateSeconds = TimeUnit.NANOSECONDS.toSeconds(latenessNs(view) + reportsLateNs(lane));
     String cause =
-        !leader(lane).orElseThrow().getValue().hasInputs()
+        !leader(lane).orElseThrow().getValue().hasInputs() || reported(lane).beforeNs() == 0
             ? "does not hear the exchange"
             : lateSeconds >= LATE_SECONDS ? "is " + lateSeconds + " s behind the exchange" : "";
-    return cause.isEmpty() || !(view.marketOpen() || mayHaveOpenOrders(view))
+    return cause.isEmpty() || !awaitsReports(view)
         ? Optional.empty()
         : Optional.of(
             "lane " + lane + " " + cause + ", so its latest orders and fills may be missing");
   }
 
+  /** Returns how much of the report stream a lane is known to hold. */
+  public Reported reported(int lane) {
+    Optional<LaneStatus> quiet =
+        lane(lane).filter(view -> view.timeNs() > 0 && !awaitsReports(view));
+    return Stream.concat(
+            views(lane).map(view -> view.getValue().reported()),
+            quiet.stream().map(view -> new Reported(view.timeNs() + 1, view.reported().position())))
+        .max(Comparator.comparingLong(Reported::beforeNs))
+        .orElse(Reported.UNKNOWN);
+  }
+
+  /**
+   * Returns how far a lane's reports trail its log time. That is 0 if nothing is known of them, for
+   * which there is a {@link #doubt}.
+   */
+  long reportsLateNs(int lane) {
+    long beforeNs = reported(lane).beforeNs();
+    long timeNs = lane(lane).map(LaneStatus::timeNs).orElse(0L);
+    return beforeNs == 0 ? 0 : Math.max(0, timeNs - beforeNs);
+  }
+
   /** The close comes with the feed. The last reports come apart from it, and end every order. */
+  private boolean awaitsReports(LaneStatus view) {
+    return view.marketOpen() || mayHaveOpenOrders(view);
+  }
+
   private boolean mayHaveOpenOrders(LaneStatus view) {
     List<AdminMessage.ReplicaStatus> replicas =
         workersOf(view).flatMap(worker -> worker.replicas().stream()).toList();
@@ -142,7 +168,8 @@ public record Survey(
   /** A worker may have answered long after the lane, so its own lag is the most that counts. */
   private long latenessNs(LaneStatus view) {
     return workersOf(view)
-        .mapToLong(worker -> Math.min(worker.lagNs(), worker.clockNs() - view.timeNs()))
+        .mapToLong(
+            worker -> Math.min(worker.lagNs(), Math.max(0, worker.clockNs() - view.timeNs())))
         .max()
         .orElse(0);
   }

@@ -164,7 +164,8 @@ class AuditTest extends AuditFixture {
 
     Filter since = Filter.parse("orders", "", "", "", "2031-03-14T12:00Z", "");
     assertThat(ids(since, archive)).isEmpty();
-    assertThat(ids(since.onOutcomes(), archive)).containsExactly(id(late).text());
+    assertThat(ids(everything().since("2031-03-14T12:00Z"), archive))
+        .containsExactly(id(late).text());
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.Reported;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.List;
@@ -34,8 +35,26 @@ class RehearsalTest extends ScriptedNodes {
         new MemberStatus(0, "", 0, 0, 0, 0, 0, "", List.of(), false, 0, 0, null, List.of());
     var lane =
         new AdminMessage.LaneStatus(
-            member, true, true, 20, 0, 0, 0, 0, 0, "", "", List.of(), List.of(), List.of(),
-            List.of(), null, 0, List.of(), List.of());
+            member,
+            true,
+            true,
+            20,
+            0,
+            0,
+            0,
+            new Reported(Long.MAX_VALUE, 0),
+            0,
+            0,
+            "",
+            "",
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            null,
+            0,
+            List.of(),
+            List.of());
     Survey survey =
         new Survey(
             Map.of("north.log/0", lane, "south.log/0", lane),

@@ -14,6 +14,7 @@ import dev.twinlane.node.admin.AdminMessage.Twins;
 import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
 import dev.twinlane.node.admin.Emission;
 import dev.twinlane.node.admin.Mishaps;
+import dev.twinlane.node.admin.Reported;
 import dev.twinlane.node.admin.Retention;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
@@ -155,6 +156,7 @@ class AlertsTest {
               logTimeNs,
               0,
               0,
+              new Reported(Long.MAX_VALUE, 0),
               0,
               0,
               "",

@@ -2,11 +2,13 @@ package dev.twinlane.admin.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.admin.client.Aged;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.Trouble;
+import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.Hashes;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
@@ -16,6 +18,7 @@ import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
 import dev.twinlane.node.admin.Emission;
 import dev.twinlane.node.admin.Mishaps;
+import dev.twinlane.node.admin.Reported;
 import dev.twinlane.node.admin.Retention;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
@@ -26,6 +29,8 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class HealthTest {
+  private Reported reported = new Reported(1, 0);
+  private long timeNs;
   private static final Topology ONE_LANE =
       new Topology(1, 1, Topology.crossedLanes(1), Settings.DEFAULTS);
 
@@ -124,6 +129,7 @@ class HealthTest {
             0,
             0,
             0,
+            reported,
             0,
             0,
             "",
@@ -193,6 +199,25 @@ class HealthTest {
         .hasValueSatisfying(doubt -> assertThat(doubt).contains("is 11 s behind the exchange"));
     assertThat(new Survey(lanes, Map.of("north.worker1/0", behindAlone), null, Map.of()).doubt(0))
         .isEmpty();
+  }
+
+  @Test
+  void lateReportsAgeTheBooksThoughLogTimeKeepsUp() {
+    timeNs = 10_000_000_000L;
+    reported = new Reported(6_000_000_000L, 5);
+    lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
+    Survey late = withOpenOrders(1);
+
+    assertThat(late.doubt(0)).hasValueSatisfying(doubt -> assertThat(doubt).contains("4 s behind"));
+    assertThat(Aged.of("books", new AdminMessage.Age(timeNs, timeNs), late, 0).ageNs())
+        .isEqualTo(4_000_000_000L);
+
+    marketOpen = false;
+    lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
+    assertThat(withOpenOrders(1).reported(0)).isEqualTo(reported);
+    assertThat(withOpenOrders(0).reported(0).beforeNs())
+        .as("no report is due")
+        .isGreaterThan(timeNs);
   }
 
   @Test
@@ -291,9 +316,10 @@ class HealthTest {
         hasInputs,
         marketOpen,
         position,
+        timeNs,
         0,
         0,
-        0,
+        reported,
         ticks,
         0,
         "",

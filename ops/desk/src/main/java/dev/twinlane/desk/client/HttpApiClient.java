@@ -83,7 +83,8 @@ final class HttpApiClient implements ApiClient {
                   out,
                   http.getContentLengthLong()),
           Boolean.parseBoolean(http.getHeaderField(Headers.GOOD)),
-          Headers.gaps(http.getHeaderField(Headers.GAPS)));
+          Headers.gaps(http.getHeaderField(Headers.GAPS)),
+          Objects.requireNonNullElse(http.getHeaderField(Headers.UNTIL), ""));
     } catch (IOException e) {
       throw new IOException(name + " at " + config.desk(name).url() + ": " + Failures.reason(e), e);
     } finally {

@@ -337,6 +337,9 @@ public final class Dispatcher extends Handler.Abstract {
       if (!answer.gaps().isEmpty()) {
         headers.put(Headers.GAPS, Headers.encode(answer.gaps()));
       }
+      if (!answer.until().isEmpty()) {
+        headers.put(Headers.UNTIL, answer.until());
+      }
     }
   }
 }

@@ -17,6 +17,9 @@ public final class Headers {
   /** Holds {@link Response#gaps}, one to a line, encoded as a query's value is. */
   public static final String GAPS = "Twinlane-Gaps";
 
+  /** Holds {@link Response#until}. */
+  public static final String UNTIL = "Twinlane-Until";
+
   private static final int MOST_GAPS = 10;
 
   private Headers() {}

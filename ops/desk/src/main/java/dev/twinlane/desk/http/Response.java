@@ -14,9 +14,16 @@ import java.util.List;
  * @param length the body's bytes, or {@link #UNKNOWN} for one that is streamed
  * @param good false if the answer is bad news, for which a command exits with 1
  * @param gaps what may be missing from a body that has no place to say so
+ * @param until the time before which an export is whole, or empty
  */
 public record Response(
-    int status, String contentType, long length, Body body, boolean good, List<String> gaps) {
+    int status,
+    String contentType,
+    long length,
+    Body body,
+    boolean good,
+    List<String> gaps,
+    String until) {
   public static final String JSON = "application/json";
   public static final long UNKNOWN = -1;
 
@@ -38,7 +45,7 @@ public record Response(
 
   public static Response of(int status, String contentType, byte[] bytes, boolean good) {
     return new Response(
-        status, contentType, bytes.length, out -> out.write(bytes), good, List.of());
+        status, contentType, bytes.length, out -> out.write(bytes), good, List.of(), "");
   }
 
   public static Response problem(int status, String reason) throws IOException {

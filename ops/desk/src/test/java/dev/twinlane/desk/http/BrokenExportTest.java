@@ -79,7 +79,7 @@ class BrokenExportTest {
             throw new IOException("the log node is gone");
           }
         };
-    return new Response(200, "text/csv", Response.UNKNOWN, body, true, List.of());
+    return new Response(200, "text/csv", Response.UNKNOWN, body, true, List.of(), "");
   }
 
   private String get(String target) throws IOException {

@@ -5,6 +5,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.Emission;
+import dev.twinlane.node.admin.Reported;
 import dev.twinlane.node.admin.Retention;
 import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
@@ -25,6 +26,7 @@ final class LaneReport {
       ReplicatedLog log,
       boolean aside,
       boolean hasInputs,
+      Reported reported,
       boolean caughtUp,
       LaneState state,
       LeaseTraffic traffic,
@@ -46,6 +48,7 @@ final class LaneReport {
             state.timeNs,
             state.nextFeedSequence,
             state.nextReportSequence,
+            reported,
             state.ticks,
             state.bytes,
             state.halt,

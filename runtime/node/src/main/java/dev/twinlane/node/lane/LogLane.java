@@ -73,6 +73,7 @@ public final class LogLane implements Agent {
   private final HaltRelay halts;
   private final Proposals proposals;
   private final Events events = new Events();
+  private final ReportWatch reportWatch = new ReportWatch();
   private final Fitness fitness;
   private final LogRetention retention;
   private final Rechecks rechecks;
@@ -183,6 +184,7 @@ public final class LogLane implements Agent {
     }
     if (applying) {
       retention.measure(state, nowNs);
+      reportWatch.poll(inputs.reports(), state);
       trimmer.poll(state, nowNs);
       deadlineNs = Math.min(deadlineNs, trail.poll(log, state.position, nowNs));
       deadlineNs = Math.min(deadlineNs, mirror.poll(nowNs));
@@ -305,6 +307,7 @@ public final class LogLane implements Agent {
               log,
               fitness.aside,
               inputs.heard(nowNs),
+              reportWatch.reported(),
               fitness.caughtUp(),
               state,
               traffic,

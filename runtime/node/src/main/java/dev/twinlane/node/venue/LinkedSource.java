@@ -26,6 +26,7 @@ public final class LinkedSource implements Source, LinkHandler {
   private final Lag echoes = new Lag();
   private StreamMessage.@Nullable Source identity;
   private Source.@Nullable Consumer consumer;
+  private StreamMessage.@Nullable Heartbeat last;
   private int day = 1;
   private StreamMessage.Life life = StreamMessage.Life.UNKNOWN;
   private boolean hasOneCopy;
@@ -45,6 +46,11 @@ public final class LinkedSource implements Source, LinkHandler {
   @Override
   public StreamMessage.Life life() {
     return life;
+  }
+
+  @Override
+  public StreamMessage.@Nullable Heartbeat heartbeat() {
+    return last;
   }
 
   @Override
@@ -111,6 +117,7 @@ public final class LinkedSource implements Source, LinkHandler {
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
     if (Codec.tag(buffer, offset) == HEARTBEAT_TAG) {
       var heartbeat = (StreamMessage.Heartbeat) StreamMessage.CODEC.decode(buffer, offset, length);
+      last = heartbeat;
       identity = heartbeat.source();
       life = heartbeat.life();
       hasOneCopy = heartbeat.oneCopy();

@@ -27,6 +27,11 @@ public interface Source extends Agent {
     return false;
   }
 
+  /** Returns the last heartbeat that it heard, or null. No later item is older than its time. */
+  default StreamMessage.@Nullable Heartbeat heartbeat() {
+    return null;
+  }
+
   /** Starts to deliver items from {@code from} to the end of its day. Others may come too. */
   void start(long from, Consumer consumer);
 

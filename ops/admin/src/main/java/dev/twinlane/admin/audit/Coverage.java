@@ -1,0 +1,13 @@
+package dev.twinlane.admin.audit;
+
+import dev.twinlane.node.admin.Reported;
+import java.util.Optional;
+
+/**
+ * What the running nodes say of a lane's record, which its files cannot.
+ *
+ * @param doubt why the exchange may hold more than the record, however whole that is
+ */
+record Coverage(Optional<String> doubt, Reported reported) {
+  static final Coverage OF_FILES = new Coverage(Optional.empty(), Reported.UNKNOWN);
+}
