@@ -70,6 +70,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--seeds", type=lambda text: _pair("..", text), metavar="A..B", help="random scenarios")
     add("--operated", type=lambda text: _pair("..", text), metavar="A..B",
         help="random scenarios in which operators give commands")  # fmt: skip
+    add("--fix", action="store_true", help="play the chosen scenarios at a FIX venue")
     add("--only", metavar="GLOB", default="*", help="just the scenarios with such names")
     add("--shard", type=lambda text: _pair("/", text), metavar="I/N", default=(1, 1),
         help="every Nth scenario from the Ith, to share a set between machines")  # fmt: skip
@@ -124,6 +125,8 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
     if options.seeds:
         first, last = options.seeds
         scenarios += [drawn(seed, {}, PEAK_TICKS_PER_SECOND) for seed in range(first, last + 1)]
+    if options.fix:
+        scenarios = [scenario.at_a_fix_venue() for scenario in scenarios]
     named = {s.name: s for s in scenarios if fnmatch.fnmatchcase(s.name, options.only)}
     index, shards = options.shard
     return list(named.values())[index - 1 :: shards]

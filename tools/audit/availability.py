@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
-from . import changes, days, halts
+from . import changes, days, halts, logins
 from .faults import ALLOWANCE_S, DISK_BLOCKS, SITES, Fault, phases
 from .record import Record, Row, seconds
 from .starvation import Starvation
@@ -144,7 +144,8 @@ def waits(record: Record) -> Iterator[Wait]:
     }
     nights = days.nights(record)
     failover = _failover(record)
-    for intent in record.intents:
+    takeovers, answered = list(logins.takeovers(record)), record.rejected_unsent()
+    for intent in (intent for intent in record.intents if intent["order_id"] not in answered):
         strategy, cause = intent["strategy"], seconds(intent["cause_time_ns"])
         known = cause + (record.report_delay if intent["cause"] == "report" else 0)
         limit = seconds(intent["max_age_ns"]) if intent["max_age_ns"] else math.inf
@@ -152,6 +153,8 @@ def waits(record: Record) -> Iterator[Wait]:
         if any(since < due and cause < until for since, until in (*rests[strategy], *nights)):
             continue
         way = best[strategy].during(cause, due)
+        if any(since < due and cause < until for since, until in takeovers):
+            way = math.inf
         steady = best[strategy].is_steady(cause - failover, due)
         needs = way + ALLOWANCE_S + (0 if steady else failover)
         taken = arrivals.get(intent["order_id"], math.inf)

@@ -131,6 +131,9 @@ class Record:
     # What the desks listed during the run, and each change to what the exchange held.
     answers: list[Answer] = field(default_factory=list)
     book: list[Row] = field(default_factory=list)
+    # Whether the venue spoke FIX, and then each logon and logout.
+    fix: bool = False
+    logins: list[Row] = field(default_factory=list)
 
     def orders(self) -> list[Row]:
         return [row for row in self.exchange if row["event"] == "order"]
@@ -138,13 +141,24 @@ class Record:
     def taken(self) -> list[Row]:
         return [row for row in self.orders() if row["result"] in TAKEN]
 
+    def rejected_unsent(self) -> set[str]:
+        """The changes to finished orders, which the FIX gateway answers by itself."""
+        changes = (i for i in self.intents if self.fix and i["kind"] != "new")
+        rejected = {intent["order_id"] for intent in changes if intent["outcome"] == "rejected"}
+        return rejected - {order["order_id"] for order in self.orders()}
+
+    def gateway(self, site: str) -> str:
+        return f"{site}.{self.logs[-1]}"
+
     def sender(self, order: Row) -> str:
+        if self.fix:
+            return self.gateway(order["site"])
         strategy = order["strategy"]
         worker = self.holders.get((strategy, order["epoch"]), self.workers[strategy])
         return f"{order['site']}.worker{worker}"
 
     def log(self, order: Row) -> str:
-        return self.logs[self.lanes.get(order["strategy"], 0)]
+        return self.logs[-1 if self.fix else self.lanes.get(order["strategy"], 0)]
 
     def earliest_send(self, order: Row) -> float:
         """The exchange sees only arrivals, so this takes off what faults can have added."""
@@ -194,13 +208,13 @@ def read(directory: Path, grace: float) -> Record:
     printed = "\n".join(log.read_text("utf-8", "replace") for log in directory.glob("logs/*.log"))
     changes = _CHANGE.findall(printed) if commands else []
     holds = _HOLD.findall(printed)
-    intents = rows("intents")
+    intents, fix = rows("intents"), run.get("fix", False)
     answers = [Answer(**json.loads(line)) for line in _lines(directory / ANSWERS)]
     return Record(
         seconds(run["duration_ns"]),
         faults,
         {row["strategy"]: row["worker"] for row in rows("strategies")},
-        rows("exchange"),
+        [row for row in rows("exchange") if row["event"] != "cancel-all"],
         intents,
         rows("hashes"),
         rows("positions"),
@@ -232,6 +246,8 @@ def read(directory: Path, grace: float) -> Record:
         set(_UNSENT.findall(printed)) if printed and "lines were dropped" not in printed else None,
         answers,
         rows("book") if answers else [],
+        fix,
+        rows("logins") if fix else [],
     )
 
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from . import days, halts
@@ -12,8 +12,7 @@ from .faults import SITES, members, phases
 from .record import TAKEN, Record, Row, seconds
 
 TERMS = (
-    "strategy", "position", "ordinal", "kind", "symbol", "side", "quantity", "price", "cause",
-    "cause_time_ns",
+    "strategy", "position", "ordinal", "kind", "symbol", "side", "price", "cause", "cause_time_ns",
 )  # fmt: skip
 MAX_ID_CHARACTERS = 20
 # A status is sampled up to this long before or after the time in its row.
@@ -24,6 +23,7 @@ def nothing_lost(record: Record) -> Iterator[str]:
     results = {order["order_id"]: order["result"] for order in record.taken()}
     if not results:
         yield "the exchange took no order"
+    results |= dict.fromkeys(record.rejected_unsent(), "rejected")
     saved = {intent["order_id"]: intent for intent in record.intents}
     for order_id, intent in saved.items():
         due = results.get(order_id, "cancelled-unsent")
@@ -39,8 +39,14 @@ def nothing_lost(record: Record) -> Iterator[str]:
         match = saved.get(order["order_id"])
         if match is None:
             yield f"{order['order_id']} was sent, but the log does not hold it"
-        elif any(order[term] != match[term] for term in TERMS):
+        elif any(order[term] != match[term] for term in TERMS) or _resized(record, order, match):
             yield f"{order['order_id']} was sent with other terms than the log's"
+
+
+def _resized(record: Record, order: Row, intent: Row) -> bool:
+    """A FIX replace names a total, so a fill on its way leaves less to rest."""
+    excess = int(order["quantity"]) - int(intent["quantity"])
+    return excess > 0 if record.fix and intent["kind"] == "replace" else excess != 0
 
 
 def cut_short(record: Record, intent: Row) -> bool:
@@ -58,6 +64,10 @@ def nothing_twice(record: Record) -> Iterator[str]:
     ids = [intent["order_id"] for intent in record.intents]
     if len(set(ids)) < len(ids) or any(len(i) > MAX_ID_CHARACTERS for i in ids):
         yield "order IDs repeat or are too long"
+    if record.fix:
+        counts = Counter(order["order_id"] for order in record.orders())
+        yield from (f"{order_id} came {n} times" for order_id, n in counts.items() if n > 1)
+        return
     fenced: dict[str, int] = defaultdict(int)
     taken_under: dict[str, int] = {}
     sent: set[tuple[str, int]] = set()
@@ -110,7 +120,7 @@ def hashes_are_the_replays(record: Record) -> Iterator[str]:
 
 
 def epochs_were_granted(record: Record) -> Iterator[str]:
-    for row in record.exchange if record.grants else ():
+    for row in record.exchange if record.grants and not record.fix else ():
         if record.grants.get((row["strategy"], row["epoch"])) != row["site"]:
             yield f"the log did not grant {row['site']} epoch {row['epoch']} of {row['strategy']}"
 
@@ -126,7 +136,7 @@ def commits_last(record: Record) -> Iterator[str]:
 
 def one_emitter(record: Record) -> Iterator[str]:
     holders: dict[tuple[str, str], str] = {}
-    for row in record.exchange:
+    for row in () if record.fix else record.exchange:
         if holders.setdefault((row["strategy"], row["epoch"]), row["site"]) != row["site"]:
             yield f"both sites used epoch {row['epoch']} of {row['strategy']}"
 

@@ -6,7 +6,7 @@ import json
 import math
 import random
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from .faults import Fault
@@ -40,6 +40,11 @@ class Scenario:
     def names(self) -> list[str]:
         labels = (g.get("kind") or g["class"] for g in self.strategies for _ in range(g["count"]))
         return [f"{label}-{number}" for number, label in enumerate(labels)]
+
+    def at_a_fix_venue(self) -> Scenario:
+        """The market stays open for longer, so that trading must resume after a slow takeover."""
+        exchange = {**self.tables.get("exchange", {}), "protocol": "fix"}
+        return replace(self, tables={**self.tables, "exchange": exchange}, grace=self.grace + 4)
 
     def toml(self) -> str:
         top = {"name": self.name, "seed": self.seed, "duration": millis(self.duration + self.grace)}

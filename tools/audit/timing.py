@@ -7,7 +7,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from . import changes, days, halts, reductions
+from . import changes, days, halts, logins, reductions
 from .faults import ALLOWANCE_S, KILLS, SITES, STOP_LIMIT_S, Fault, Phase, merged, phases
 from .record import Record, Row, seconds
 
@@ -88,7 +88,7 @@ def nothing_stale(record: Record) -> Iterator[str]:
 def nothing_late_is_accepted(record: Record) -> Iterator[str]:
     """The exchange has one clock for cause and arrival, so no fault excuses anything here."""
     limits = {i["order_id"]: int(i["max_age_ns"]) for i in record.intents if i["max_age_ns"]}
-    for order in record.orders():
+    for order in () if record.fix else record.orders():
         age = int(order["time_ns"]) - int(order["cause_time_ns"])
         late = age > limits.get(order["order_id"], math.inf)
         if order["result"] == ("accepted" if late else "too-late"):
@@ -158,11 +158,13 @@ def _idle(record: Record, start: float, end: float) -> list[str]:
 
 
 def due(record: Record, start: float, end: float) -> set[str]:
-    """The strategies that nothing an operator did, and no night, can have kept from trading."""
+    """The strategies that no operator, night or takeover of the login can have kept from trading."""
     for close, reopen in days.nights(record):
         before, after = close - start, end - reopen
         if close < end and start < reopen and max(before, after) < ORDER_GAP_S:
             return set()
+    if any(since < end and end - until < ORDER_GAP_S for since, until in logins.takeovers(record)):
+        return set()
     return {
         strategy
         for strategy in record.workers
@@ -189,11 +191,11 @@ def longest_wait(record: Record, start: float, end: float) -> float:
     """
     arrivals = {order["order_id"]: seconds(order["time_ns"]) for order in record.taken()}
     next_taken: dict[str, float] = {}
-    longest = 0.0
+    longest, answered = 0.0, record.rejected_unsent()
     for intent in reversed(record.intents):
         strategy, cause = intent["strategy"], seconds(intent["cause_time_ns"])
         if intent["order_id"] in arrivals:
             next_taken[strategy] = arrivals[intent["order_id"]]
-        if cause < end and intent["cause"] == "tick":
+        if cause < end and intent["cause"] == "tick" and intent["order_id"] not in answered:
             longest = max(longest, next_taken.get(strategy, record.duration) - max(cause, start))
     return longest

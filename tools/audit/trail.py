@@ -30,7 +30,8 @@ def _disagreements(record: Record, rows: list[Row]) -> Iterator[str]:
         wrong += ["price"] * (Decimal(row["price"]) * PRICE_UNIT != int(intent["price"]))
         cause = record.trail.seconds(row["cause_time"])
         wrong += ["cause_time"] * (cause != seconds(intent["cause_time_ns"]))
-        if order:
+        # A FIX venue knows neither the emitter nor the time at which its answer was logged.
+        if order and not record.fix:
             wrong += [key for key in ("epoch", "site") if row[key] != order[key]]
             answered = record.trail.seconds(row["outcome_time"])
             wrong += ["outcome_time"] * (answered != seconds(order["time_ns"]))
