@@ -138,8 +138,8 @@ public final class DirectoryDisk implements Disk {
     other.delete(draft);
     boolean linked =
         other instanceof WatchedDisk watched
-            ? watched.link(path(name), store, draft)
-            : other instanceof DirectoryDisk neighbor && neighbor.link(path(name), store, draft);
+            ? watched.link(path(name), draft)
+            : other instanceof DirectoryDisk neighbor && neighbor.link(path(name), draft);
     if (!linked) {
       copy(name, other, draft);
     }
@@ -174,12 +174,17 @@ public final class DirectoryDisk implements Disk {
     return directory.toString();
   }
 
-  /** Gives a file a second name here, and returns true, if it is on this file system. */
-  boolean link(Path file, FileStore on, String name) throws IOException {
-    if (store.equals(on)) {
+  /**
+   * Gives a file a second name here, and returns whether it could. Only trying tells: no link
+   * crosses two mounts of one file system, and some file systems have no links at all.
+   */
+  boolean link(Path file, String name) throws IOException {
+    try {
       Files.createLink(path(name), file);
+      return true;
+    } catch (FileSystemException refused) {
+      return false;
     }
-    return store.equals(on);
   }
 
   private Path path(String name) {

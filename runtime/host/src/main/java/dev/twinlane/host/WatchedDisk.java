@@ -4,7 +4,6 @@ import dev.twinlane.io.Background;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.DiskFile;
 import java.io.IOException;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -116,8 +115,8 @@ public final class WatchedDisk implements Disk {
   }
 
   /** See {@link DirectoryDisk#link}. */
-  boolean link(Path file, FileStore on, String name) throws IOException {
-    return watchdog.call(() -> real().link(file, on, name));
+  boolean link(Path file, String name) throws IOException {
+    return watchdog.call(() -> real().link(file, name));
   }
 
   private Disk disk() throws IOException {

@@ -1,5 +1,7 @@
 package dev.twinlane.host;
 
+import java.lang.ProcessBuilder.Redirect;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -78,6 +80,42 @@ class DirectoryDiskTest {
       assertThat(data.list()).isEmpty();
       assertThat(archive.list()).containsExactly("f");
       assertThat(directory.resolve("archive/f")).hasBinaryContent(content);
+    }
+  }
+
+  /** The mount is made in a namespace of the child's own, as systemd does for a unit. */
+  @Test
+  void movesBetweenTwoMountsOfOneFileSystem() throws Exception {
+    Path data = Files.createDirectory(directory.resolve("data"));
+    Files.writeString(data.resolve("f"), "x");
+    String mount = "mount --bind \"$0\" \"$0\"";
+    assumeTrue(inOwnMounts(mount, data.toString()) == 0, "this user may not mount");
+
+    int exit =
+        inOwnMounts(
+            mount + " && exec \"$@\"",
+            data.toString(),
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            Mover.class.getName(),
+            directory.toString());
+
+    assertThat(exit).isZero();
+    assertThat(data).isEmptyDirectory();
+    assertThat(directory.resolve("archive/f")).hasContent("x");
+  }
+
+  private static int inOwnMounts(String script, String... arguments) throws Exception {
+    List<String> command = new ArrayList<>(List.of("env", "unshare", "-rm", "sh", "-c", script));
+    command.addAll(List.of(arguments));
+    return new ProcessBuilder(command).redirectError(Redirect.INHERIT).start().waitFor();
+  }
+
+  static final class Mover {
+    public static void main(String[] arguments) throws IOException {
+      new DirectoryDisk(Path.of(arguments[0], "data"))
+          .moveTo("f", DirectoryDisk.archive(Path.of(arguments[0], "archive")));
     }
   }
 

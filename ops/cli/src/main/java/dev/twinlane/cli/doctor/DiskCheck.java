@@ -26,7 +26,11 @@ final class DiskCheck {
   static List<Finding> of(ClusterConfig config, String name) {
     ClusterConfig.Node node = config.node(name);
     List<Finding> findings = new ArrayList<>();
-    for (Path directory : List.of(node.data(), node.archive(), node.scratch())) {
+    List<Path> directories = new ArrayList<>(List.of(node.data(), node.scratch()));
+    if (Names.isLogNode(name) || name.equals(Names.EXCHANGE)) {
+      directories.add(node.archive());
+    }
+    for (Path directory : directories) {
       Path nearest = nearest(directory);
       if (!Files.isDirectory(nearest) || !Files.isWritable(nearest)) {
         findings.add(
@@ -39,8 +43,8 @@ final class DiskCheck {
       } catch (IOException e) {
         findings.add(Finding.fail(SUBJECT, node.data() + ": " + Failures.reason(e)));
       }
-      if (Names.siteOf(name).isPresent() && Names.workerOf(name) == 0) {
-        findings.add(RoomCheck.ofArchive(config, nearest(node.archive())));
+      if (Names.isLogNode(name)) {
+        findings.addAll(RoomCheck.ofArchive(config, nearest(node.data()), nearest(node.archive())));
       }
     }
     return findings;

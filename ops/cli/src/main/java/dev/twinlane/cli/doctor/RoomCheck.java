@@ -1,5 +1,7 @@
 package dev.twinlane.cli.doctor;
 
+import java.util.List;
+import java.io.Closeable;
 import dev.twinlane.admin.health.WitnessRoom;
 import dev.twinlane.host.DirectoryDisk;
 import dev.twinlane.host.Failures;
@@ -32,12 +34,24 @@ final class RoomCheck {
 
   private RoomCheck() {}
 
-  static Finding ofArchive(ClusterConfig config, Path directory) {
+  static List<Finding> ofArchive(ClusterConfig config, Path data, Path archive) {
     try {
-      return judgeArchive(config, directory, probe(directory));
+      Finding room = judgeArchive(config, archive, probe(data, archive));
+      return device(data).equals(device(archive))
+          ? List.of(room, Finding.warn(ARCHIVE, sharedDisk(data, archive)))
+          : List.of(room);
     } catch (IOException e) {
-      return Finding.fail(ARCHIVE, directory + ": " + Failures.reason(e));
+      return List.of(Finding.fail(ARCHIVE, archive + ": " + Failures.reason(e)));
     }
+  }
+
+  private static Object device(Path directory) throws IOException {
+    return Files.getAttribute(directory, "unix:dev");
+  }
+
+  private static String sharedDisk(Path data, Path archive) throws IOException {
+    return "%s and %s are both on %s, so they fill and fail together; put the archive on other storage"
+        .formatted(data, archive, Files.getFileStore(data).name());
   }
 
   static Finding judgeArchive(ClusterConfig config, Path directory, Disk.Space space) {
@@ -69,18 +83,31 @@ final class RoomCheck {
         : Finding.ok(WITNESS, text);
   }
 
-  /** Does what a node does there: it writes, syncs, renames and deletes. */
-  private static Disk.Space probe(Path directory) throws IOException {
-    Path scratch = Files.createTempDirectory(directory, "doctor");
-    Disk disk = DirectoryDisk.archive(scratch);
-    try {
-      SmallFiles.write(disk, "probe", new byte[Disk.BLOCK_BYTES]);
-      return disk.space();
-    } finally {
+  /** Does what a node does: it writes there, and moves a file there from its data directory. */
+  private static Disk.Space probe(Path data, Path archive) throws IOException {
+    try (Scratch source = new Scratch(Files.createTempDirectory(data, "doctor"));
+        Scratch target = new Scratch(Files.createTempDirectory(archive, "doctor"))) {
+      Disk from = new DirectoryDisk(source.directory);
+      Disk to = DirectoryDisk.archive(target.directory);
+      SmallFiles.write(to, "written", new byte[Disk.BLOCK_BYTES]);
+      SmallFiles.write(from, "moved", new byte[Disk.BLOCK_BYTES]);
+      from.moveTo("moved", to);
+      if (SmallFiles.read(to, "moved").isEmpty()) {
+        throw new IOException("a file that was moved there does not read back");
+      }
+      return to.space();
+    }
+  }
+
+  /** A directory that goes again, with its files. */
+  private record Scratch(Path directory) implements Closeable {
+    @Override
+    public void close() throws IOException {
+      Disk disk = new DirectoryDisk(directory);
       for (String name : disk.list()) {
         disk.delete(name);
       }
-      Files.delete(scratch);
+      Files.delete(directory);
     }
   }
 

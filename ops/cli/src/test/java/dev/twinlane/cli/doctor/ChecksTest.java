@@ -84,13 +84,17 @@ class ChecksTest {
     assertThat(data).isEmptyDirectory();
     Files.createFile(directory.resolve("archive"));
     assertThat(DiskCheck.of(config, "north.log")).map(Finding::verdict).containsExactly(FAIL);
+    assertThat(DiskCheck.of(config, "north.worker1")).map(Finding::verdict).doesNotContain(FAIL);
   }
 
   @Test
   void aLogNodesArchiveIsTriedAndItsRoomIsJudged() throws IOException {
     ClusterConfig config = configure();
     Path archive = Files.createDirectory(directory.resolve("archive"));
-    assertThat(DiskCheck.of(config, "north.log")).anyMatch(f -> f.subject().equals("archive"));
+    assertThat(DiskCheck.of(config, "north.log"))
+        .filteredOn(f -> f.subject().equals("archive"))
+        .noneMatch(f -> f.verdict() == FAIL)
+        .anyMatch(f -> f.verdict() == WARN && f.text().contains(archive + " are both on"));
     assertThat(archive).isEmptyDirectory();
     assertThat(RoomCheck.judgeArchive(config, archive, new Space(100 * GB, GB)).verdict())
         .isEqualTo(WARN);
