@@ -142,6 +142,11 @@ public final class LogDirectories {
     return clusterId();
   }
 
+  /** Returns whether a path is a directory, other than the one that a file system keeps for root. */
+  public static boolean mayHoldFiles(Path path) {
+    return !path.endsWith("lost+found") && Files.isDirectory(path);
+  }
+
   private void search(Path directory, int depth) throws IOException {
     Set<Integer> here = new TreeSet<>();
     try (Stream<Path> listed = Files.list(directory).sorted()) {
@@ -149,7 +154,7 @@ public final class LogDirectories {
         Matcher name = LANE_FILE.matcher(path.getFileName().toString());
         if (name.matches()) {
           here.add(Integer.parseInt(name.group(1)));
-        } else if (depth > 0 && Files.isDirectory(path)) {
+        } else if (depth > 0 && mayHoldFiles(path)) {
           search(path, depth - 1);
         }
       }

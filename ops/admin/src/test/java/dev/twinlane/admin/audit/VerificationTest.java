@@ -1,5 +1,6 @@
 package dev.twinlane.admin.audit;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.FakeDisk;
@@ -92,6 +93,17 @@ class VerificationTest extends AuditFixture {
 
     assertOnlyMisses("it is gone");
     assertThat(verify(kept).verdict()).isEqualTo(Verification.SOUND);
+  }
+
+  /** Root can read it, so it is given a damaged segment that shows whether it is entered. */
+  @Test
+  void lostAndFoundIsPassedOver() throws IOException {
+    copyAllBut("");
+    Path rootsOwn = Files.createDirectory(copy.resolve("lost+found"));
+    Files.writeString(rootsOwn.resolve("lane7-at1-to9.archive1"), "fragment");
+    Files.setPosixFilePermissions(rootsOwn, Set.of());
+
+    assertThat(verify("").verdict()).isEqualTo(Verification.SOUND);
   }
 
   private void assertOnlyMisses(String what) throws IOException {
