@@ -76,11 +76,12 @@ final class Puller {
       member.skipTo(shipment);
       lacksRoom = !member.canStore(shipment);
       agreed = lacksRoom ? LogStore.MISMATCH : store.adopt(shipment);
-      store.commit(Math.min(agreed, shipment.commit()));
+      long proven = lacksRoom ? store.matchedBefore(shipment) : agreed;
+      store.commit(Math.min(proven, shipment.commit()));
       store.raiseFloor(shipment.floor());
       if (member.site != null && peer.site != null) {
         // The leader's floor waits for this site, which must be able to let go of a long backlog.
-        store.raiseFloor(Math.min(agreed, shipment.durable()));
+        store.raiseFloor(Math.min(proven, shipment.durable()));
       }
     }
     if (!awaited) {

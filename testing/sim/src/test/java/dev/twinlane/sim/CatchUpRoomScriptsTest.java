@@ -10,6 +10,8 @@ import static dev.twinlane.sim.SmallDisks.ordersIn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.FakeVolume;
+import dev.twinlane.io.Names;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A log node catches up with any backlog, and outlasts a full disk. */
@@ -49,6 +51,25 @@ class CatchUpRoomScriptsTest {
     }
 
     assertThat(script.count("stopped by its disk")).isZero();
+  }
+
+  /** Its summary covers its last batches, which no batch on its disk names as committed. */
+  @Test
+  void logNodeThatRestartsOnAFullDiskTrimsAndCatchesUp() {
+    Script script = new Script(setting(1));
+    script.powerOff(10_000, NORTH_WORKER);
+    script.runMs(6000);
+    List.of(SOUTH_LOG, Names.WITNESS).forEach(peer -> script.network.cut(NORTH_LOG, peer));
+    script.runMs(1500);
+    script.powerOff(500, NORTH_LOG);
+    List.of("lane0.reserve", "lane0.spare").forEach(script.firstLane(NORTH_LOG).disk()::deleteAll);
+    FakeVolume disk = script.node(NORTH_LOG).data();
+    disk.setCapacityBytes(disk.usedBytes() + 8000);
+    script.network.healAll();
+    script.runMs(15_000);
+
+    assertThat(script.lane(NORTH_LOG).member().waiting()).isEmpty();
+    script.awaitHealth();
   }
 
   private static Setting setting(long seed) {

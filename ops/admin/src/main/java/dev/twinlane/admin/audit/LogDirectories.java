@@ -142,7 +142,9 @@ public final class LogDirectories {
     return clusterId();
   }
 
-  /** Returns whether a path is a directory, other than the one that a file system keeps for root. */
+  /**
+   * Returns whether a path is a directory, other than the one that a file system keeps for root.
+   */
   public static boolean mayHoldFiles(Path path) {
     return !path.endsWith("lost+found") && Files.isDirectory(path);
   }

@@ -1,7 +1,5 @@
 package dev.twinlane.cli.doctor;
 
-import java.util.List;
-import java.io.Closeable;
 import dev.twinlane.admin.health.WitnessRoom;
 import dev.twinlane.host.DirectoryDisk;
 import dev.twinlane.host.Failures;
@@ -12,9 +10,11 @@ import dev.twinlane.log.store.DiskReserve;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.Venue;
 import dev.twinlane.wire.Settings;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.OptionalDouble;
 
