@@ -83,6 +83,7 @@ final class LaneEvents {
     } else if (entry instanceof Entry.LateStart start) {
       runner.waitForPrices(start.pricesByNs());
     } else if (entry instanceof Entry.Rules rules) {
+      rules.requireKnown();
       if (!fields.follows(Rule.FEED_TIME)) {
         runner.forgetFeedTime();
       }

@@ -14,6 +14,7 @@ import dev.twinlane.engine.orders.Positions;
 import dev.twinlane.engine.sandbox.HeapWeight;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Versions;
 import dev.twinlane.state.Memory;
 import dev.twinlane.state.snapshot.Stateful;
 import dev.twinlane.state.snapshot.StoredSnapshot;
@@ -228,6 +229,7 @@ public final class Replica implements Stateful {
         "a snapshot is too small for its deployment");
     Replica replica =
         new Replica(deployment, position, code, grown(memory, memoryBytes(deployment)));
+    Versions.OWN.requireKnown(replica.ledger.fields.get(ReplicaFields.Field.RULES), "");
     boolean faulted = !replica.fault().isEmpty();
     MalformedException.check(
         replica.ledger.fields.get(ReplicaFields.Field.LAYOUT_VERSION) == ReplicaFields.LAYOUT,

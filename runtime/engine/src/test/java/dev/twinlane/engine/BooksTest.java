@@ -1,6 +1,7 @@
 package dev.twinlane.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.api.Context;
 import dev.twinlane.api.Denial;
@@ -13,6 +14,7 @@ import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.Valuation;
+import dev.twinlane.io.BadInputException;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Deployment.Carried;
@@ -283,5 +285,27 @@ class BooksTest implements Replayer.Listener {
   @Override
   public void onIntent(Replica source, Order order) {
     intents.add(Rig.copy(order));
+  }
+
+  @Test
+  void aReplicaRefusesRulesThatItDoesNotKnow() {
+    Rig rig = new Rig();
+    Entry later = new Entry.Rules(Entry.Rules.LATEST + 1, 0, "9.1.0");
+
+    assertThatThrownBy(() -> rig.apply(rig.log.entry(later)))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("install release 9.1.0 or later");
+
+    rig.replica.ledger().fields.set(ReplicaFields.Field.RULES, Entry.Rules.LATEST + 1);
+    assertThatThrownBy(
+            () ->
+                Replica.resume(
+                    rig.replica.deployment(),
+                    1,
+                    new Strategy() {},
+                    Map.of(),
+                    rig.replica.ledger().memory))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("install a later release");
   }
 }

@@ -3,6 +3,7 @@ package dev.twinlane.host;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Tag;
+import dev.twinlane.io.Versions;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
@@ -12,7 +13,7 @@ import org.agrona.DirectBuffer;
  * version may move, so that a mismatch can always be told in words.
  */
 sealed interface Greeting {
-  /** The version of all that travels on links. */
+  /** The version of what travels on links, apart from what follows the cluster's version. */
   int WIRE_VERSION = 4;
 
   /** The longest frame that is taken from a peer before it is admitted. */
@@ -20,9 +21,14 @@ sealed interface Greeting {
 
   Codec<Greeting> CODEC = Codec.of(Greeting.class);
 
-  /** What the dialer wants. */
+  /** What the dialer wants, and which cluster versions it speaks. */
   @Tag(1)
-  record Hello(int clusterId, String endpoint, String service) implements Greeting {}
+  record Hello(int clusterId, String endpoint, String service, Versions versions)
+      implements Greeting {
+    Hello(int clusterId, String endpoint, String service) {
+      this(clusterId, endpoint, service, Versions.OWN);
+    }
+  }
 
   /** The listener's answer. An empty refusal admits the dialer. */
   @Tag(2)

@@ -5,6 +5,7 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Network;
+import dev.twinlane.io.Versions;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
@@ -157,6 +158,11 @@ final class TlsNetwork implements Network {
     MalformedException.check(
         hello.endpoint().equals(config.endpoint()),
         "a call for " + hello.endpoint() + " reached " + config.endpoint());
+    MalformedException.check(
+        Versions.OWN.overlap(hello.versions()),
+        "%s runs %s, which shares no cluster version with %s at %s"
+            .formatted(
+                peer, hello.versions().describe(), Versions.OWN.describe(), config.endpoint()));
     Service service = services.get(hello.service());
     if (service == null) {
       throw new MalformedException(config.endpoint() + " has no service " + hello.service());

@@ -8,6 +8,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Versions;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -129,6 +130,17 @@ class RefusalTest extends TwoPeers {
     byte[] hello = HELLO.clone();
     hello[0] = 99;
     assertAlarmAfter(framed(hello.length, hello), "wire version 99 cannot talk to 4");
+  }
+
+  @Test
+  void aReleaseThatSharesNoClusterVersion() throws Exception {
+    byte[] hello =
+        new Greeting.Hello(CLUSTER, "witness", "record", new Versions("9.0.0", 90, 91)).toFrame();
+    assertAlarmAfter(
+        framed(hello.length, hello),
+        "(versions 90 to 91), which shares no cluster version with "
+            + Versions.OWN.describe()
+            + " at witness");
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -55,6 +56,8 @@ final class Shape {
     } else if (type instanceof Class<?> raw && raw.isArray()) {
       version = versionOf(raw.getComponentType());
     } else if (type instanceof Class<?> raw && raw.isRecord()) {
+      Formerly former = raw.getAnnotation(Formerly.class);
+      version = former == null ? 1 : former.before();
       for (RecordComponent component : raw.getRecordComponents()) {
         version = Math.max(version, since(component));
         version = Math.max(version, versionOf(component.getGenericType()));
@@ -127,7 +130,9 @@ final class Shape {
     } else if (raw.isArray()) {
       return array(raw.getComponentType(), of(raw.getComponentType()));
     } else if (raw.isRecord()) {
-      return record(raw, Integer.MAX_VALUE);
+      Shape present = record(raw, Integer.MAX_VALUE);
+      Formerly former = raw.getAnnotation(Formerly.class);
+      return former == null ? present : present.replacing(former);
     }
     throw new IllegalArgumentException("cannot encode " + type);
   }
@@ -222,6 +227,15 @@ final class Shape {
     return version == 1
         ? this
         : new Shape(writer, input -> read(input.version < version ? Input.zeros() : input));
+  }
+
+  /** Reads the former record from an input of its time. */
+  private Shape replacing(Formerly former) {
+    Shape old = of(former.as());
+    return new Shape(
+        writer,
+        input ->
+            input.version < former.before() ? ((Supplier<?>) old.read(input)).get() : read(input));
   }
 
   private static Shape map(Type[] arguments) {

@@ -13,6 +13,7 @@ import dev.twinlane.io.Codec;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Tag;
+import dev.twinlane.io.Versions;
 import java.util.List;
 import java.util.Optional;
 
@@ -80,17 +81,28 @@ public sealed interface Entry
   record Session(long feedSequence, long timeNs, boolean open) implements Entry {}
 
   /**
-   * From here on replicas follow this version of the rules of replay. Before the first such entry
-   * they follow version 0, so a log that an earlier release wrote gives the results that it gave
-   * then. A leader logs it when its term begins, and behind each deployment.
+   * From here on the lane is at this cluster version, and replicas follow its rules of replay.
+   * Before the first such entry they follow version 0, so a log that an earlier release wrote gives
+   * the results that it gave then. A leader repeats it when its term begins, and behind each
+   * deployment. Its form must not change, since a release that lacks the version has to read it.
    *
    * @param timeNs log time, which a strategy that has just been deployed has yet to learn
+   * @param release one that knows the version
    */
   @Tag(41)
-  @Handling(from = LEADER, replicas = ALL, laneState = false, audited = true)
-  record Rules(int version, long timeNs) implements Entry {
-    /** The version that this release logs. */
-    public static final int LATEST = 3;
+  @Handling(from = LEADER, replicas = ALL, laneState = true, audited = true)
+  record Rules(int version, long timeNs, @Since(4) String release) implements Entry {
+    /** The highest version that this release knows. */
+    public static final int LATEST = Versions.OWN.newest();
+
+    public Rules(int version, long timeNs) {
+      this(version, timeNs, Versions.OWN.release());
+    }
+
+    /** Throws {@link dev.twinlane.io.BadInputException} if it needs a later release. */
+    public void requireKnown() {
+      Versions.OWN.requireKnown(version, release);
+    }
   }
 
   /** The feed could not supply its items from {@code from} up to but excluding {@code to}. */

@@ -2,6 +2,7 @@ package dev.twinlane.node.lane;
 
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Versions;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.stream.Symbols;
@@ -44,6 +45,7 @@ final class Sequencer {
   private final Reports reports;
   private final EarlyReports early;
   private final long backlogClockNs;
+  private final int version;
   private final Symbols symbols = new Symbols();
   private final Report report = new Report();
   private Entry.@Nullable Session session;
@@ -69,6 +71,7 @@ final class Sequencer {
         new Reports(inputs.reports(), state.nextReportSequence, Math.max(64, window / 16));
     early = new EarlyReports(settings.readyLagNs());
     backlogClockNs = settings.readyLagNs();
+    version = Versions.OWN.toLead(state.version(), state.version() == 0 && state.sources == null);
     session = state.session;
     sources = state.sources;
     reduceAll = state.reduceAll;
@@ -108,7 +111,7 @@ final class Sequencer {
   }
 
   private void addRulesAndOpen() {
-    appender.addLeavingOpen(new Entry.Rules(Entry.Rules.LATEST, timeNs));
+    appender.addLeavingOpen(new Entry.Rules(version, timeNs));
     if (isOpen()) {
       appender.addLeavingOpen(Objects.requireNonNull(session));
     }
@@ -187,6 +190,8 @@ final class Sequencer {
     if (feedIdentity != null && reportIdentity != null) {
       if (sources == null) {
         skipEarlierDays();
+        // A lane that has no strategy yet must not seem to be of an earlier release.
+        appender.addLeavingOpen(new Entry.Rules(version, timeNs));
         logSources(new Entry.Sources(feedIdentity, reportIdentity, reports.source.life()));
       }
       started = true;

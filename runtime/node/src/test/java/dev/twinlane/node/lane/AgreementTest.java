@@ -4,13 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Site;
 import dev.twinlane.node.lane.state.Agreement;
+import dev.twinlane.node.lane.state.Suspension;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class AgreementTest {
   private static Agreement publish(Agreement before, Site site, long checkpoint, long hash) {
-    return before.with(checkpoint + 1_000, new Agreement.Published(site, checkpoint, hash), false);
+    return before.with(
+        checkpoint + 1_000, new Agreement.Published(site, checkpoint, hash), false, 3);
   }
 
   @Test
@@ -19,7 +21,8 @@ class AgreementTest {
     Agreement both = publish(one, Site.SOUTH, 10, 7);
 
     assertThat(one.agreed()).isZero();
-    assertThat(both).isEqualTo(new Agreement(10, 7, 0, "", List.of(), Optional.empty()));
+    assertThat(both)
+        .isEqualTo(new Agreement(10, 7, 0, Suspension.NONE, 0, List.of(), Optional.empty()));
   }
 
   @Test
@@ -48,7 +51,7 @@ class AgreementTest {
 
   @Test
   void aSuspensionEndsOnlyWithAgreementPastTheOrderToRebuild() {
-    Agreement suspended = Agreement.NONE.rebuilding(100, "differed");
+    Agreement suspended = Agreement.NONE.rebuilding(100, Suspension.DIFFERED);
 
     Agreement early = publish(publish(suspended, Site.NORTH, 90, 1), Site.SOUTH, 90, 1);
     Agreement late = publish(publish(early, Site.NORTH, 110, 2), Site.SOUTH, 110, 2);
@@ -59,7 +62,7 @@ class AgreementTest {
 
   @Test
   void replicasThatDifferWhenRebuiltAreNotRebuiltForEver() {
-    Agreement suspended = Agreement.NONE.rebuilding(100, "differed");
+    Agreement suspended = Agreement.NONE.rebuilding(100, Suspension.DIFFERED);
 
     Agreement again = publish(publish(suspended, Site.NORTH, 110, 1), Site.SOUTH, 110, 2);
 
@@ -69,7 +72,7 @@ class AgreementTest {
 
   @Test
   void aRecheckResumesNoTradingAndUndoesNoLaterRebuild() {
-    Agreement rebuilt = Agreement.NONE.rebuilding(100, "differed");
+    Agreement rebuilt = Agreement.NONE.rebuilding(100, Suspension.DIFFERED);
     Agreement failed = publish(publish(rebuilt, Site.NORTH, 110, 1), Site.SOUTH, 110, 2);
 
     Agreement agreeing = failed.rechecking(200, 100);
@@ -86,6 +89,25 @@ class AgreementTest {
   void theSurvivorOfASiteThatIsGoneAgreesAlone() {
     var published = new Agreement.Published(Site.SOUTH, 10, 7);
 
-    assertThat(Agreement.NONE.with(11, published, true).agreed()).isEqualTo(10);
+    assertThat(Agreement.NONE.with(11, published, true, 3).agreed()).isEqualTo(10);
+  }
+
+  @Test
+  void onlyAnOperatorEndsASuspensionAsNotDeterministic() {
+    Agreement rebuilt = Agreement.NONE.rebuilding(100, Suspension.DIFFERED);
+    Agreement failed = publish(publish(rebuilt, Site.NORTH, 110, 1), Site.SOUTH, 110, 2);
+    var lone = new Agreement.Published(Site.SOUTH, 120, 7);
+
+    Agreement alone = failed.with(121, lone, true, 3);
+    assertThat(alone.suspension()).isEqualTo(Suspension.LEFT_ALONE);
+    assertThat(alone.settled()).as("its snapshots may free the log").isTrue();
+    for (Agreement before : List.of(failed, alone)) {
+      assertThat(publish(publish(before, Site.NORTH, 130, 3), Site.SOUTH, 130, 3).suspension())
+          .isEqualTo(Suspension.AGREED_AGAIN);
+    }
+    Agreement asked = alone.rebuilding(140, Suspension.ASKED);
+    assertThat(asked.with(151, new Agreement.Published(Site.SOUTH, 150, 8), true, 3).suspended())
+        .isEmpty();
+    assertThat(failed.with(121, lone, true, 2).suspended()).as("in an old log").isEmpty();
   }
 }

@@ -1,7 +1,9 @@
 package dev.twinlane.node.lane;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
@@ -95,6 +97,7 @@ class LaneStateTest {
     StreamMessage.Source source = new StreamMessage.Source(5);
     log.commit(
         new Entry.Sources(source, source, new StreamMessage.Life(6, 7)),
+        new Entry.Rules(Entry.Rules.LATEST, 9),
         new Entry.Session(0, 10, true),
         new Entry.Clock(11, 12, 13),
         hashes(Site.NORTH, epoch),
@@ -128,5 +131,38 @@ class LaneStateTest {
 
   private static Entry hashes(Site site, long checkpoint) {
     return new Entry.Hashes(site, checkpoint, List.of(new Entry.Hash(0, 0, 42)));
+  }
+
+  @Test
+  void aVersionOfALaterReleaseIsRefusedByName() {
+    assertThatThrownBy(() -> log.commit(new Entry.Rules(Entry.Rules.LATEST + 1, 0, "9.1.0")))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("install release 9.1.0 or later");
+  }
+
+  @Test
+  void aSiteThatIsGoneLetsNoStrategyTradeThatIsNotDeterministic() {
+    log.commit(new Entry.Rules(Entry.Rules.LATEST, 0));
+    publish(Site.NORTH, Site.SOUTH);
+    publish(Site.NORTH, Site.SOUTH);
+    assertThat(log.hosted(0).agreement.differedWhenRebuilt()).isTrue();
+
+    log.commit(new Entry.SiteGone(Site.NORTH));
+    publish(Site.SOUTH);
+    assertThat(log.state.suspension(log.hosted(0))).contains("not deterministic");
+
+    log.commit(new Entry.Rebuild(0));
+    publish(Site.SOUTH);
+    assertThat(log.state.suspension(log.hosted(0))).isEmpty();
+  }
+
+  /** Has each site publish a hash of its own for a new checkpoint. */
+  private void publish(Site... sites) {
+    long checkpoint = log.commit(new Entry.Checkpoint());
+    long rebuild = log.hosted(0).agreement.rebuild();
+    for (Site site : sites) {
+      log.commit(
+          new Entry.Hashes(site, checkpoint, List.of(new Entry.Hash(0, rebuild, site.ordinal()))));
+    }
   }
 }

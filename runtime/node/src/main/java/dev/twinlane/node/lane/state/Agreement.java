@@ -1,6 +1,6 @@
 package dev.twinlane.node.lane.state;
 
-import dev.twinlane.io.Since;
+import dev.twinlane.io.Formerly;
 import dev.twinlane.io.Site;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,38 +12,45 @@ import java.util.Optional;
  * @param agreed the last checkpoint with equal hashes
  * @param agreedHash the hash at that checkpoint
  * @param rebuild the position of the last order to rebuild both replicas, or 0
- * @param suspended why the strategy may not trade, or empty
+ * @param suspension why the strategy may not trade
+ * @param differedAt the last checkpoint whose hashes stopped its trading, or 0
  * @param waiting hashes that the other site has not matched yet, oldest first
  * @param alone the site whose hash alone made {@code agreed}, if the other had none to compare
  */
+@Formerly(as = FormerSummaries.WordedAgreement.class, before = 4)
 public record Agreement(
     long agreed,
     long agreedHash,
     long rebuild,
-    String suspended,
+    Suspension suspension,
+    long differedAt,
     List<Published> waiting,
-    @Since(3) Optional<Site> alone) {
-  public static final Agreement NONE = new Agreement(0, 0, 0, "", List.of(), Optional.empty());
+    Optional<Site> alone) {
+  public static final Agreement NONE =
+      new Agreement(0, 0, 0, Suspension.NONE, 0, List.of(), Optional.empty());
 
   private static final int MAX_WAITING = 8;
-  private static final String HOPELESS =
-      "its replicas differ even when rebuilt: it is not deterministic";
-  private static final String RECHECKING =
-      HOPELESS + ". They are rebuilt once more, since a site cannot keep their log";
-  private static final String RECHECKED =
-      "it seemed not deterministic. Its replicas agree again, and `rebuild` lets it trade";
-  private static final String ABANDONED = "it was retired, and the log to rebuild it is gone";
+
+  /** Under earlier versions, any later agreement ended a suspension as not deterministic. */
+  private static final int DOUBT_LASTS_SINCE = 3;
 
   /** One replica's hash at one checkpoint. */
   public record Published(Site site, long checkpoint, long hash) {}
 
   boolean sameVerdict(Agreement other) {
-    return agreed == other.agreed && rebuild == other.rebuild && suspended.equals(other.suspended);
+    return agreed == other.agreed && rebuild == other.rebuild && suspension == other.suspension;
+  }
+
+  /** Returns why the strategy may not trade, in words, or empty. */
+  public String suspended() {
+    return suspension.describe(differedAt);
   }
 
   /** Returns whether the strategy is suspended because its replicas' hashes differed. */
   public boolean differs() {
-    return suspended.startsWith("its replicas differ");
+    return suspension == Suspension.DIFFERED
+        || suspension == Suspension.NOT_DETERMINISTIC
+        || suspension == Suspension.RECHECKING;
   }
 
   /** Returns whether a rebuild has failed to make the replicas agree, or none is possible. */
@@ -52,25 +59,29 @@ public record Agreement(
   }
 
   public boolean differedWhenRebuilt() {
-    return suspended.equals(HOPELESS);
+    return suspension == Suspension.NOT_DETERMINISTIC;
   }
 
   /** Returns whether nothing speaks against the replicas, though trading may await an operator. */
   public boolean settled() {
-    return suspended.isEmpty() || suspended.equals(RECHECKED);
+    return suspension == Suspension.NONE
+        || suspension == Suspension.AGREED_AGAIN
+        || suspension == Suspension.LEFT_ALONE;
   }
 
   /** Rebuilds again, if the rebuild at {@code failed} is the last, and they still differ. */
   public Agreement rechecking(long position, long failed) {
-    return differedWhenRebuilt() && rebuild == failed ? rebuilding(position, RECHECKING) : this;
+    return differedWhenRebuilt() && rebuild == failed
+        ? rebuilding(position, Suspension.RECHECKING)
+        : this;
   }
 
   public boolean isAbandoned() {
-    return suspended.equals(ABANDONED);
+    return suspension == Suspension.ABANDONED;
   }
 
   Agreement abandoned() {
-    return rebuilding(rebuild, ABANDONED);
+    return rebuilding(rebuild, Suspension.ABANDONED);
   }
 
   /** Returns whether the hashes were equal at one of the last three checkpoints. */
@@ -79,16 +90,17 @@ public record Agreement(
   }
 
   /** Suspends the strategy until both replicas are rebuilt from agreed state and agree again. */
-  public Agreement rebuilding(long position, String reason) {
-    return new Agreement(agreed, agreedHash, position, reason, List.of(), alone);
+  public Agreement rebuilding(long position, Suspension reason) {
+    return new Agreement(agreed, agreedHash, position, reason, differedAt, List.of(), alone);
   }
 
   /**
    * Takes in a hash that was logged at {@code position}.
    *
    * @param noTwin whether there is no twin to wait for, as when the other site is declared gone
+   * @param version the cluster's version at that position
    */
-  public Agreement with(long position, Published published, boolean noTwin) {
+  public Agreement with(long position, Published published, boolean noTwin, int version) {
     long checkpoint = published.checkpoint();
     if (checkpoint <= agreed) {
       return this;
@@ -110,7 +122,7 @@ public record Agreement(
         // The oldest stay, so a twin that lags by any amount still reaches one to compare with.
         rest.remove(MAX_WAITING / 2);
       }
-      return new Agreement(agreed, agreedHash, rebuild, suspended, rest, alone);
+      return new Agreement(agreed, agreedHash, rebuild, suspension, differedAt, rest, alone);
     }
     rest.removeIf(other -> other.checkpoint() <= checkpoint);
     if (twin == null || twin.hash() == published.hash()) {
@@ -118,17 +130,26 @@ public record Agreement(
           checkpoint,
           published.hash(),
           rebuild,
-          checkpoint > rebuild ? suspensionOnceAgreed() : suspended,
+          checkpoint > rebuild ? suspensionOnceAgreed(twin == null, version) : suspension,
+          differedAt,
           rest,
           twin == null ? Optional.of(published.site()) : Optional.empty());
     }
-    return suspended.isEmpty()
-        ? rebuilding(position, "its replicas differed at position " + checkpoint)
-        : new Agreement(agreed, agreedHash, rebuild, HOPELESS, rest, alone);
+    return suspension == Suspension.NONE
+        ? new Agreement(
+            agreed, agreedHash, position, Suspension.DIFFERED, checkpoint, List.of(), alone)
+        : new Agreement(
+            agreed, agreedHash, rebuild, Suspension.NOT_DETERMINISTIC, differedAt, rest, alone);
   }
 
-  /** No operator asked for a recheck, so none expects the strategy to trade after it. */
-  private String suspensionOnceAgreed() {
-    return suspended.equals(RECHECKING) || suspended.equals(RECHECKED) ? RECHECKED : "";
+  /** Only an operator's rebuild lets a strategy trade that has once seemed not deterministic. */
+  private Suspension suspensionOnceAgreed(boolean alone, int version) {
+    Suspension doubted = alone ? Suspension.LEFT_ALONE : Suspension.AGREED_AGAIN;
+    return switch (suspension) {
+      case NONE, ASKED, DIFFERED, ABANDONED -> Suspension.NONE;
+      case NOT_DETERMINISTIC -> version < DOUBT_LASTS_SINCE ? Suspension.NONE : doubted;
+      case RECHECKING, AGREED_AGAIN, LEFT_ALONE ->
+          version < DOUBT_LASTS_SINCE ? Suspension.AGREED_AGAIN : doubted;
+    };
   }
 }

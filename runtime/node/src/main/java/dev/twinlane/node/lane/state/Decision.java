@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.state;
 
+import dev.twinlane.io.Formerly;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Entry;
@@ -9,34 +10,52 @@ import java.util.Optional;
  * What an entry settles, for the commands that set something which a later one may set otherwise.
  *
  * @param scope what the {@code topic} is settled for, or {@link #EVERY}
- * @param effect what then holds
+ * @param value what then holds: a worker's number, or else 1 for on and 0 for off
  * @param operator who asked, or empty if the entry does not say
  */
-public record Decision(String topic, String scope, String effect, String operator, long position) {
+@Formerly(as = FormerSummaries.WordedDecision.class, before = 4)
+public record Decision(Topic topic, String scope, int value, String operator, long position) {
   static final String EVERY = Entry.Halt.ALL;
+
+  /** What is settled. Summaries store it, so a new constant goes last. */
+  public enum Topic {
+    REDUCE_ONLY("reduce-only of"),
+    NORTH_HANDOVER("the handover of north worker"),
+    SOUTH_HANDOVER("the handover of south worker"),
+    MAINTENANCE("the maintenance of"),
+    DRAIN("the drain of worker"),
+    PLACE("strategy"),
+    SITE_GONE("site");
+
+    private final String words;
+
+    Topic(String words) {
+      this.words = words;
+    }
+  }
 
   /** Returns what an entry at a position settles, if anything. */
   public static Optional<Decision> of(Entry entry, long at) {
     Decision decision = null;
     if (entry instanceof Entry.ReduceOnly order) {
-      decision = turn("reduce-only of", order.strategy(), order.on(), order.operator(), at);
+      decision = turn(Topic.REDUCE_ONLY, order.strategy(), order.on(), order.operator(), at);
     } else if (entry instanceof Entry.Handover order) {
-      String topic = "the handover of " + order.site().label() + " worker";
+      Topic topic = order.site() == Site.NORTH ? Topic.NORTH_HANDOVER : Topic.SOUTH_HANDOVER;
       String scope = order.worker() == 0 ? EVERY : "" + order.worker();
       decision = turn(topic, scope, order.drained(), order.operator(), at);
     } else if (entry instanceof Entry.Maintenance order) {
       Site site = order.site();
       String node = order.worker() == 0 ? Names.logNode(site) : Names.worker(site, order.worker());
-      decision = turn("the maintenance of", node, order.on(), order.operator(), at);
+      decision = turn(Topic.MAINTENANCE, node, order.on(), order.operator(), at);
     } else if (entry instanceof Entry.DrainWorker order) {
-      decision = turn("the drain of worker", "" + order.worker(), order.retired(), "", at);
+      decision = turn(Topic.DRAIN, "" + order.worker(), order.retired(), "", at);
     } else if (entry instanceof Entry.Move move) {
-      String effect = "was sent to worker " + move.worker();
-      decision = new Decision("strategy", "" + move.strategy(), effect, "", at);
+
+      decision = new Decision(Topic.PLACE, "" + move.strategy(), move.worker(), "", at);
     } else if (entry instanceof Entry.SiteGone gone) {
-      decision = new Decision("site", gone.site().label(), "was declared gone", "", at);
+      decision = turn(Topic.SITE_GONE, gone.site().label(), true, "", at);
     } else if (entry instanceof Entry.SiteBack back) {
-      decision = new Decision("site", back.site().label(), "came back", "", at);
+      decision = turn(Topic.SITE_GONE, back.site().label(), false, "", at);
     }
     return Optional.ofNullable(decision);
   }
@@ -47,15 +66,27 @@ public record Decision(String topic, String scope, String effect, String operato
 
   /** Returns whether both settle one thing, at least in part. */
   boolean overlaps(Decision other) {
-    return topic.equals(other.topic)
+    return topic == other.topic
         && (scope.equals(EVERY) || other.scope.equals(EVERY) || scope.equals(other.scope));
   }
 
   String describe() {
-    return subject() + " " + effect + " meanwhile" + (operator.isEmpty() ? "" : " by " + operator);
+    String effect =
+        switch (topic) {
+          case PLACE -> "was sent to worker " + value;
+          case SITE_GONE -> value == 1 ? "was declared gone" : "came back";
+          default -> value == 1 ? "was begun" : "was ended";
+        };
+    return topic.words
+        + " "
+        + scope
+        + " "
+        + effect
+        + " meanwhile"
+        + (operator.isEmpty() ? "" : " by " + operator);
   }
 
-  private static Decision turn(String topic, String scope, boolean on, String operator, long at) {
-    return new Decision(topic, scope, on ? "was begun" : "was ended", operator, at);
+  private static Decision turn(Topic topic, String scope, boolean on, String operator, long at) {
+    return new Decision(topic, scope, on ? 1 : 0, operator, at);
   }
 }

@@ -59,7 +59,7 @@ public final class Decisions {
             wish ->
                 latest.values().stream()
                     .filter(one -> one.position() > seen && one.overlaps(wish))
-                    .filter(one -> !one.effect().equals(wish.effect()))
+                    .filter(one -> one.value() != wish.value())
                     .findFirst())
         .map(Decision::describe);
   }

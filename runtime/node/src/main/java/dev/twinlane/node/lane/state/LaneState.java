@@ -65,7 +65,8 @@ public final class LaneState {
       @Since(2) Optional<Entry.ReduceOnly> reduceAll,
       @Since(3) Decisions.Saved decisions,
       @Since(3) List<Entry.Maintenance> maintenance,
-      @Since(3) List<Entry.LeaseLimit> holderLimits) {}
+      @Since(3) List<Entry.LeaseLimit> holderLimits,
+      @Since(4) Entry.Rules rules) {}
 
   private final Listener listener;
   private final Report report = new Report();
@@ -80,6 +81,9 @@ public final class LaneState {
 
   /** The names that were claimed for any lane. */
   public final Map<String, Entry.Claim> claims = new TreeMap<>();
+
+  /** The entry that raised the cluster version last. */
+  private Entry.Rules rules = new Entry.Rules(0, 0, "");
 
   public long position;
   public long timeNs;
@@ -101,6 +105,7 @@ public final class LaneState {
     this.listener = listener;
     if (summary.length > 0) {
       Summary saved = CODEC.fromBytes(summary);
+      adopt(saved.rules());
       position = saved.position();
       tell(saved.clock());
       ticks = saved.ticks();
@@ -150,8 +155,24 @@ public final class LaneState {
             reduceAll,
             decisions.save(),
             absences.maintenance(),
-            leaseLimits.ofHolders());
+            leaseLimits.ofHolders(),
+            rules);
     return () -> CODEC.toBytes(summary);
+  }
+
+  /**
+   * Returns the lane's cluster version. Older summaries do not hold it, so any below 3 may read as
+   * 0.
+   */
+  public int version() {
+    return rules.version();
+  }
+
+  private void adopt(Entry.Rules next) {
+    next.requireKnown();
+    if (next.version() > rules.version()) {
+      rules = next;
+    }
   }
 
   public List<StrategyRecord> strategies() {
@@ -249,6 +270,8 @@ public final class LaneState {
     decisions.apply(entry, position);
     if (entry instanceof Entry.Clock clock) {
       tell(clock);
+    } else if (entry instanceof Entry.Rules next) {
+      adopt(next);
     } else if (entry instanceof Entry.Commanded command) {
       decisions.remember(command);
     } else if (entry instanceof Entry.LeaseLimit limit) {
@@ -353,7 +376,7 @@ public final class LaneState {
     } else if (entry instanceof Entry.Rebuild order) {
       change(
           order.strategy(),
-          hosted -> agree(hosted, hosted.agreement.rebuilding(position, "an operator asked")));
+          hosted -> agree(hosted, hosted.agreement.rebuilding(position, Suspension.ASKED)));
     } else if (entry instanceof Entry.Recheck order) {
       change(
           order.strategy(),
@@ -372,7 +395,7 @@ public final class LaneState {
       Agreement before = hosted.agreement;
       var published = new Agreement.Published(hashes.site(), hashes.checkpoint(), hash.hash());
       boolean alone = gone == hashes.site().other() || hosted.trustedAlone(hashes.site());
-      agree(hosted, hosted.agreement.with(position, published, alone));
+      agree(hosted, hosted.agreement.with(position, published, alone, version()));
       if (hosted.agreement.rebuild() != before.rebuild()) {
         hosted.mishaps = hosted.mishaps.withMismatch(timeNs);
       }
