@@ -1,0 +1,141 @@
+package dev.twinlane.gateway.data;
+
+import dev.twinlane.api.TickKind;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.Ticks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** One symbol's bids or offers, as far as the venue shows them, and the quote last told of them. */
+final class BookSide {
+  private static final int MAX_ENTRIES = 10_000;
+
+  private final int symbol;
+  private final TickKind kind;
+
+  /** Shared by all sides, since a change or a deletion may name nothing but its ID. */
+  private final Map<String, BookSide> sideById;
+
+  private final List<DataEntry> entries = new ArrayList<>();
+  private long deepestPosition;
+  private long toldPrice = DataEntry.ABSENT;
+  private long toldSize;
+
+  BookSide(int symbol, TickKind kind, Map<String, BookSide> sideById) {
+    this.symbol = symbol;
+    this.kind = kind;
+    this.sideById = sideById;
+  }
+
+  int depth() {
+    return entries.size();
+  }
+
+  boolean holds(String id) {
+    return !id.isEmpty() && entries.stream().anyMatch(entry -> entry.id.equals(id));
+  }
+
+  void clear() {
+    while (!entries.isEmpty()) {
+      remove(entries.size() - 1);
+    }
+  }
+
+  /** Adds an entry of a snapshot. */
+  void add(DataEntry entry) {
+    replace(-1, entry);
+  }
+
+  /** Applies an entry of a venue that shows only the top, where each quote replaces the last. */
+  void applyToTop(DataEntry entry) {
+    if (!entry.action.equals(DataEntry.DELETE)) {
+      replace(entries.isEmpty() ? -1 : 0, entry);
+    } else if (!entries.isEmpty() && !namesAnother(entry, entries.get(0))) {
+      remove(0);
+    }
+  }
+
+  /** Applies an entry of a venue that shows more, by ID, else by position, else by price. */
+  void applyInDepth(DataEntry entry) {
+    int index = indexOf(entry);
+    if (!entry.action.equals(DataEntry.DELETE)) {
+      replace(index, entry);
+      // What is pushed off the end of a book of fixed depth is never deleted.
+      if (entry.position > 0 && entry.id.isEmpty() && entries.size() > deepestPosition) {
+        remove(entries.size() - 1);
+      }
+    } else if (index >= 0) {
+      remove(index);
+    }
+  }
+
+  /** Tells the best price with all the size there, if it has changed or {@code always}. */
+  void tell(long timeNs, boolean always, MarketData.TickSink ticks) {
+    long price = 0;
+    long size = 0;
+    for (DataEntry entry : entries) {
+      if (entry.price <= 0 || entry.size == 0 || entry.inactive) {
+        continue;
+      } else if (size == 0 || (kind == TickKind.BID ? entry.price > price : entry.price < price)) {
+        price = entry.price;
+        size = 0;
+      }
+      if (entry.price == price) {
+        // A quote that names no size sets no limit.
+        size = entry.size < 0 ? Ticks.MAX_SIZE : Math.min(Ticks.MAX_SIZE, size + entry.size);
+      }
+    }
+    if (always || price != toldPrice || size != toldSize) {
+      toldPrice = price;
+      toldSize = size;
+      ticks.onTick(timeNs, kind, symbol, price, size);
+    }
+  }
+
+  /** A venue may add the new top before it deletes the old. */
+  private static boolean namesAnother(DataEntry deletion, DataEntry top) {
+    return deletion.id.isEmpty() || top.id.isEmpty()
+        ? deletion.price > 0 && deletion.price != top.price
+        : !deletion.id.equals(top.id);
+  }
+
+  private int indexOf(DataEntry entry) {
+    String id = entry.knownId();
+    if (id.isEmpty() && entry.position > 0) {
+      boolean held = entry.position <= entries.size() && !entry.action.equals(DataEntry.NEW);
+      return held ? (int) entry.position - 1 : -1;
+    }
+    for (int i = 0; i < entries.size(); i++) {
+      if (id.isEmpty() ? entries.get(i).price == entry.price : entries.get(i).id.equals(id)) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  /** A change keeps what it does not name. An index of -1 adds the entry. */
+  private void replace(int index, DataEntry entry) {
+    if (index >= 0) {
+      DataEntry old = remove(index);
+      if (!entry.action.equals(DataEntry.NEW)) {
+        entry.price = entry.price == DataEntry.ABSENT ? old.price : entry.price;
+        entry.size = entry.size == DataEntry.ABSENT ? old.size : entry.size;
+      }
+    }
+    MalformedException.check(entries.size() < MAX_ENTRIES, "a book has over 10,000 entries a side");
+    boolean placed = entry.position > 0;
+    entries.add(
+        placed ? (int) Math.min(entry.position - 1, entries.size()) : entries.size(), entry);
+    if (!entry.id.isEmpty()) {
+      sideById.put(entry.id, this);
+    }
+    deepestPosition = Math.max(deepestPosition, entry.position);
+  }
+
+  private DataEntry remove(int index) {
+    DataEntry entry = entries.remove(index);
+    sideById.remove(entry.id, this);
+    return entry;
+  }
+}

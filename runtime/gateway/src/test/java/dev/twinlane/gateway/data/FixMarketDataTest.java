@@ -1,0 +1,142 @@
+package dev.twinlane.gateway.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import dev.twinlane.gateway.fix.FixValues;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.Instrument;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FixMarketDataTest {
+  private static final String SENT = "20270108-00:00:00.500";
+  private static final String TOP = "35=W 55=AAA 268=2 269=0 270=10 271=5 269=1 270=11 271=6";
+
+  private final FixMarketData data =
+      new FixMarketData(List.of(Instrument.named("AAA"), Instrument.named("BBB")));
+  private final List<Long> timesNs = new ArrayList<>();
+
+  @Test
+  void eachSymbolIsAskedForAlone() {
+    byte[] second = data.requests().get(1).frame("US", "VENUE", 1, 0);
+    assertThat(data.requests()).hasSize(2);
+    assertThat(new String(second, StandardCharsets.US_ASCII).replace('\1', ' '))
+        .contains("262=MD1 263=1 264=1 265=1 267=3 269=0 269=1 269=2 146=1 55=BBB ");
+  }
+
+  @Test
+  void firstSnapshotTellsBothSidesAndNoOldTrade() {
+    assertThat(read("35=W 55=BBB 268=2 269=0 270=0.29 271=100.00 269=2 270=0.3 271=1"))
+        .isEqualTo("BID 1 0.29 100, ASK 1 0 0");
+  }
+
+  @Test
+  void laterSnapshotsTellOnlyWhatIsNew() {
+    String withTrade = TOP.replace("268=2", "268=3") + " 269=2 270=10.5 271=1";
+    read(TOP);
+    assertThat(read(withTrade)).isEqualTo("TRADE 0 10.5 1");
+    assertThat(read(withTrade.replace("271=5", "271=7"))).isEqualTo("BID 0 10 7");
+    assertThat(read("35=W 55=AAA 268=1 269=2 270=10.5 271=1")).isEqualTo("TRADE 0 10.5 1");
+    assertThat(read("35=W 55=AAA 268=0")).isEqualTo("BID 0 0 0, ASK 0 0 0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          268=1 279=1 269=0 55=AAA 270=9.99 271=3|BID 0 9.99 3
+          268=1 279=0 269=0 55=AAA 270=9.99 271=3|BID 0 9.99 3
+          268=1 279=1 269=0 55=AAA 271=3.9|BID 0 10 3
+          268=1 279=0 269=1 55=AAA 270=11.00005|ASK 0 11 4294967295
+          268=1 279=2 269=1 55=AAA|ASK 0 0 0
+          268=1 279=1 269=1 55=AAA 270=11 271=0|ASK 0 0 0
+          268=1 279=1 269=1 55=AAA 270=-1 271=4|ASK 0 0 0
+          268=1 279=1 269=1 55=AAA 276=B|ASK 0 0 0
+          268=1 279=0 269=J 55=AAA|BID 0 0 0, ASK 0 0 0
+          268=2 279=2 269=0 55=AAA 270=10 279=0 269=0 270=9 271=1|BID 0 9 1
+          268=2 279=0 269=0 55=AAA 270=9 271=1 279=2 269=0 270=10|BID 0 9 1
+          262=MD1 268=1 279=0 269=2 270=7 271=2|TRADE 1 7 2
+          55=BBB 268=1 279=0 269=2 270=7 271=2|TRADE 1 7 2
+          268=3 279=0 269=2 55=BBB 270=7 271=2 279=0 269=2 55=ZZZ 270=1 271=1 279=0 269=2 270=1 271=1|TRADE 1 7 2
+          268=2 279=2 269=2 55=AAA 270=7 271=2 279=0 269=7 270=12|''
+          """)
+  void refreshOfTheTop(String fields, String ticks) {
+    read(TOP);
+    assertThat(read("35=X " + fields)).isEqualTo(ticks);
+  }
+
+  @Test
+  void venueThatSendsDepthByPriceGivesItsBest() {
+    assertThat(read("35=W 55=AAA 268=2 269=0 270=9 271=1 269=0 270=10 271=2"))
+        .startsWith("BID 0 10 2");
+    assertThat(read("35=X 268=1 279=0 269=0 55=AAA 270=8 271=3")).isEmpty();
+    assertThat(read("35=X 268=1 279=2 269=0 55=AAA 270=10")).isEqualTo("BID 0 9 1");
+  }
+
+  @Test
+  void ordersAtOnePriceAddUpAndAreFoundByTheirIdAlone() {
+    assertThat(read("35=W 55=BBB 268=2 269=1 270=9 271=1 278=a 269=1 270=9 271=2 278=b"))
+        .endsWith("ASK 1 9 3");
+    assertThat(read("35=X 268=1 279=1 278=c 280=b 271=5")).isEqualTo("ASK 1 9 6");
+    assertThat(read("35=X 268=2 279=2 278=a 279=2 278=c")).isEqualTo("ASK 1 0 0");
+  }
+
+  @Test
+  void positionsShiftAndTheLastFallsOff() {
+    read("35=W 55=AAA 268=2 269=0 270=10 271=1 290=1 269=0 270=9 271=2 290=2");
+    assertThat(read("35=X 268=1 279=0 269=0 55=AAA 270=11 271=3 290=1")).isEqualTo("BID 0 11 3");
+    assertThat(read("35=X 268=1 279=2 269=0 55=AAA 290=1")).isEqualTo("BID 0 10 1");
+    assertThat(read("35=X 268=1 279=2 269=0 55=AAA 290=1")).isEqualTo("BID 0 0 0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "272=20270108 273=00:00:00.123456789, 20270108-00:00:00.123456789",
+    "273=23:59:59.900, 20270107-23:59:59.900",
+    "273=20270108-00:00:00.250, 20270108-00:00:00.250",
+    "273=00:00:00, " + SENT,
+    "273=00:00:09.000, " + SENT
+  })
+  void tickBearsTheVenuesTime(String fields, String time) {
+    read("35=X 268=1 279=0 269=2 55=AAA 270=1 271=1 " + fields);
+    assertThat(timesNs).containsExactly(FixValues.timestampNs(time));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          35=Y 262=MD1 281=0 58=unknown|refuses market data for BBB, with MDReqRejReason 0: unknown
+          35=X 268=2 279=0 269=2 55=AAA|announces 2 entries, and has 1
+          35=X 268=1 279=0 269=2 55=AAA 270=1e9|"1e9" is no price
+          """)
+  void refusalOrNonsenseNamesItsCause(String fields, String cause) {
+    assertThatThrownBy(() -> read(fields))
+        .isInstanceOf(MalformedException.class)
+        .hasMessageContaining(cause);
+  }
+
+  private String read(String fields) {
+    FIXMessage message = new FIXMessage(64, 64);
+    for (String field : List.of(("52=" + SENT + " " + fields).split(" "))) {
+      String[] parts = field.split("=", 2);
+      message.addField(Integer.parseInt(parts[0])).setString(parts[1]);
+    }
+    List<String> ticks = new ArrayList<>();
+    data.decode(
+        message,
+        (timeNs, kind, symbol, price, size) -> {
+          timesNs.add(timeNs);
+          ticks.add(kind + " " + symbol + " " + FixValues.priceText(price) + " " + size);
+        });
+    return String.join(", ", ticks);
+  }
+}
