@@ -27,6 +27,17 @@ public interface Context extends Configuration {
   /** Returns whether only must-send orders, and orders that shrink a position, are saved. */
   boolean isReduceOnly();
 
+  /** Returns whether the feed is silent. See {@link Strategy#onFeedSilent}. */
+  boolean isFeedSilent();
+
+  /** Returns the price of a symbol's last quote or trade, or 0 if it has had none. */
+  long lastPrice(int symbol);
+
+  /**
+   * Returns how long ago {@link #lastPrice} was published, or {@code Long.MAX_VALUE} if unknown.
+   */
+  long priceAgeNs(int symbol);
+
   /** Returns the shares held: the last start-of-day position, plus bought, minus sold. */
   long position(int symbol);
 

@@ -97,4 +97,14 @@ public interface Strategy {
 
   /** The feed lost items, so remembered prices may be out of date. */
   default void onFeedGap(Context context, long missedItems) {}
+
+  /**
+   * No market data has come for half a second, not even a heartbeat. This is the place to cancel
+   * quotes. Time and timers go on, but until {@link #onFeedBack} only cancels, must-send orders and
+   * orders that shrink a position are saved.
+   */
+  default void onFeedSilent(Context context) {}
+
+  /** The feed is level with log time again. The ticks of the silence have come before this. */
+  default void onFeedBack(Context context) {}
 }

@@ -10,6 +10,10 @@ public record Callback<T>(String name, Call<T> call) {
   static final Callback<Tick> TICK = new Callback<>("onTick", Strategy::onTick);
   static final Callback<Long> OPEN = new Callback<>("onOpen", (s, c, unused) -> s.onOpen(c));
   static final Callback<Long> CLOSE = new Callback<>("onClose", (s, c, unused) -> s.onClose(c));
+  static final Callback<Long> FEED_SILENT =
+      new Callback<>("onFeedSilent", (s, c, unused) -> s.onFeedSilent(c));
+  static final Callback<Long> FEED_BACK =
+      new Callback<>("onFeedBack", (s, c, unused) -> s.onFeedBack(c));
   static final Callback<Long> FEED_GAP = new Callback<>("onFeedGap", Strategy::onFeedGap);
 
   /** Timer numbers are small, so boxing them makes no garbage. */

@@ -3,6 +3,7 @@ package dev.twinlane.engine;
 import dev.twinlane.engine.ReplicaFields.Field;
 import dev.twinlane.engine.orders.OrderDesk;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Sequences;
@@ -33,14 +34,14 @@ final class LaneEvents {
 
   /** Fires the timers that are due. One that is set again waits for the next clock entry. */
   void clock(long clockNs) {
-    runner.advanceTime(clockNs);
+    runner.advanceToClock(clockNs);
     if (runner.isWaiting()) {
       if (!mayStart(clockNs)) {
         return;
       }
       runner.waitForPrices(0);
       runner.cursor().causedBy(Order.Cause.COMMAND, clockNs);
-      tellSession();
+      tellNews();
       runner.cursor().causedBy(Order.Cause.TIMER, clockNs);
     }
     if (hasChores) {
@@ -80,6 +81,11 @@ final class LaneEvents {
         ledger.noteFeedGap();
       }
       runner.run(Callback.FEED_GAP, gap.to() - gap.from());
+    } else if (entry instanceof FeedSilence silence) {
+      // The strategy hears of it before the next event, such as the clock entry that follows.
+      runner.setFeedSilent(!silence.isOver());
+      runner.mayHaveMissedNews = true;
+      hasChores = true;
     } else if (entry instanceof Entry.LateStart start) {
       runner.waitForPrices(start.pricesByNs());
     } else if (entry instanceof Entry.Rules rules) {
@@ -87,7 +93,7 @@ final class LaneEvents {
       if (!fields.follows(Rule.FEED_TIME)) {
         runner.forgetFeedTime();
       }
-      runner.advanceTime(rules.timeNs());
+      runner.advanceToClock(rules.timeNs());
       ledger.adopt(rules.version(), replica.deployment().carried());
       if (fields.follows(Rule.PRICED_WORK)) {
         runner.countWork(true);
@@ -109,7 +115,7 @@ final class LaneEvents {
     if (fields.follows(Rule.CHORES_ARE_COMMANDS)) {
       runner.cursor().causedBy(Order.Cause.COMMAND, clockNs);
     }
-    tellSession();
+    tellNews();
     hasChores = desk.cancelBelow(fields.get(Field.CANCEL_BELOW_ID));
     runner.announceIntents();
     runner.cursor().causedBy(Order.Cause.TIMER, clockNs);
@@ -130,7 +136,7 @@ final class LaneEvents {
       fields.set(Field.OPENED_NS, session.timeNs());
     }
     carryOverOpen(session);
-    tellSession();
+    tellNews();
   }
 
   /**
@@ -147,9 +153,21 @@ final class LaneEvents {
     }
   }
 
+  /** Tells the strategy how the market and the feed stand, if it believes otherwise. */
+  void tellNews() {
+    runner.mayHaveMissedNews = false;
+    tellSession();
+    long silent = fields.get(Field.FEED_SILENT);
+    if (silent != fields.get(Field.TOLD_SILENT) && !runner.isFaulted() && !runner.isWaiting()) {
+      runner.run(silent != 0 ? Callback.FEED_SILENT : Callback.FEED_BACK, 0L);
+      if (!runner.isFaulted()) {
+        fields.set(Field.TOLD_SILENT, silent);
+      }
+    }
+  }
+
   /** Tells the strategy of an open or a close only once, though the log may repeat an open. */
-  void tellSession() {
-    runner.mayBeDaysBehind = false;
+  private void tellSession() {
     long open = fields.get(Field.MARKET_OPEN) != 0 ? fields.get(Field.DAY) : 0;
     while (!runner.isFaulted() && !runner.isWaiting() && open != fields.get(Field.TOLD_OPEN)) {
       // One that was faulted through a night hears of the close first.

@@ -51,9 +51,10 @@ public final class Ledger {
     Region quotes = takeFromTail(MarketPrices.tailWords(symbols));
     Region legs = takeFromTail(LinkedGroups.words(limits.openOrders()));
     ExactBooks exact = new ExactBooks(takeFromTail(ExactBooks.words(symbols)));
+    Region priceTimes = takeFromTail(symbols);
     positions = new Positions(take(Positions.words(symbols)), positionsTail, exact, fields);
     groups = new LinkedGroups(legs, positions, symbols, fields);
-    prices = new MarketPrices(take(symbols), quotes, positions, fields);
+    prices = new MarketPrices(take(symbols), quotes, priceTimes, positions, fields);
     intents =
         new Intents(take(Intents.words(limits.outboxIntents())), deployment.strategy(), fields);
     orders = new OpenOrders(take(OpenOrders.words(limits.openOrders())), positions);
@@ -72,7 +73,8 @@ public final class Ledger {
             + Positions.tailWords(symbols)
             + MarketPrices.tailWords(symbols)
             + LinkedGroups.words(deployment.limits().openOrders())
-            + ExactBooks.words(symbols));
+            + ExactBooks.words(symbols)
+            + symbols);
   }
 
   static long headBytes(Deployment deployment) {
@@ -97,6 +99,10 @@ public final class Ledger {
   /** Follows a version of the rules from here on, unless it follows a later one. */
   void adopt(int version, List<Deployment.Carried> carried) {
     boolean first = !fields.follows(Rule.DAYS_BOOKS);
+    if (!fields.follows(Rule.PRICE_TIMES)) {
+      // No snapshot holds them so far, so a twin that resumed from one does not know them.
+      prices.forgetTimes();
+    }
     if (fields.raise(ReplicaFields.Field.RULES, version) && first) {
       // No snapshot holds the quotes so far, so a twin that resumed from one does not know them.
       prices.forgetQuotes();

@@ -3,6 +3,7 @@ package dev.twinlane.engine;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Ticks;
@@ -85,6 +86,12 @@ public final class LocalLane {
     }
   }
 
+  /** Has the feed fall silent, or come back, and the strategy hear of it at {@code timeNs}. */
+  public void setFeedSilent(boolean silent, long timeNs) {
+    append(silent ? new FeedSilence(timeNs) : FeedSilence.OVER);
+    append(new Entry.Clock(timeNs, 0, 0));
+  }
+
   /** Appends a tick whose kind, symbol and price are packed as {@link Ticks#firstWord} has it. */
   public void appendTick(long timeNs, long firstWord, long size) {
     replayer.applyTick(timeNs, firstWord, size);
@@ -104,7 +111,7 @@ public final class LocalLane {
 
   private void apply(int bodyLength) {
     // What follows may bear the feed's time, so the clock entry that was left out now counts.
-    replica.runner().advanceTime(nextClockNs - CLOCK_NS);
+    replica.runner().advanceToClock(nextClockNs - CLOCK_NS);
 
     Records.putHeader(record, 0, replayer.position() + 1, bodyLength);
     replayer.apply(record, 0);

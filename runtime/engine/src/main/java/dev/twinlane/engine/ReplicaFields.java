@@ -62,6 +62,10 @@ public final class ReplicaFields {
     RATE_EXCUSED_NS(27),
     /** From version 2 of the rules, how many changes have failed since the one in force. */
     FAILED_CHANGES(28),
+    /** 1 while the feed is silent. */
+    FEED_SILENT(29),
+    /** 1 while the strategy believes so. A faulted one hears nothing. */
+    TOLD_SILENT(30),
     ;
 
     private final int slot;

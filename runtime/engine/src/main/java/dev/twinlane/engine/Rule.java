@@ -53,6 +53,8 @@ public enum Rule {
   EXACT_BOOKS(2),
   /** With no fresh price, what is not being closed yet can be closed, if need be by its cost. */
   CLOSING_WITHOUT_PRICES(2),
+  /** The time of each symbol's last price is part of the state. */
+  PRICE_TIMES(3),
   ;
 
   private final int since;

@@ -8,6 +8,7 @@ import dev.twinlane.api.Ticket;
 import dev.twinlane.engine.insight.StrategyLog;
 import dev.twinlane.engine.orders.OpenOrders;
 import dev.twinlane.engine.orders.OrderDesk;
+import java.util.Objects;
 
 /** A strategy's view of its replica. */
 final class StrategyContext extends Configured implements Context {
@@ -59,6 +60,22 @@ final class StrategyContext extends Configured implements Context {
   @Override
   public boolean isReduceOnly() {
     return ledger.restraints.isReduceOnly();
+  }
+
+  @Override
+  public boolean isFeedSilent() {
+    return runner.isFeedSilent();
+  }
+
+  @Override
+  public long lastPrice(int symbol) {
+    return ledger.prices.last(Objects.checkIndex(symbol, symbolCount()));
+  }
+
+  @Override
+  public long priceAgeNs(int symbol) {
+    long pricedNs = ledger.prices.pricedNs(Objects.checkIndex(symbol, symbolCount()));
+    return pricedNs == 0 ? Long.MAX_VALUE : runner.timeNs() - pricedNs;
   }
 
   @Override

@@ -211,6 +211,16 @@ final class Rig implements Replayer.Listener {
       heard.add("gap " + missedItems);
     }
 
+    @Override
+    public void onFeedSilent(Context context) {
+      heard.add("silent");
+    }
+
+    @Override
+    public void onFeedBack(Context context) {
+      heard.add("back");
+    }
+
     private void hear(String what, Context context, OrderEvent event) {
       heard.add(
           "%s %s %d leaves=%d tag=%d"

@@ -33,6 +33,7 @@ public sealed interface Entry
         Entry.DrainWorker,
         Entry.EndHalts,
         Entry.FeedGap,
+        FeedSilence,
         Entry.Grant,
         Entry.Halt,
         Entry.Handover,

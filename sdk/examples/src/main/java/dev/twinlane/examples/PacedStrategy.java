@@ -67,6 +67,17 @@ abstract class PacedStrategy implements Strategy {
     }
   }
 
+  /** No quote may rest on prices that stand still. Hedges stay. */
+  @Override
+  public void onFeedSilent(Context context) {
+    for (int i = 0; i < context.openOrderCount(); i++) {
+      OpenOrder order = context.openOrder(i);
+      if (order.tag() != HEDGE) {
+        paid(context.cancel(order.orderId()), 1);
+      }
+    }
+  }
+
   private void trade(Context context, int symbol, long firstOpinion) {
     long opinion = firstOpinion;
     while (cancelOldest(context) || (quotes.isPriced(symbol) && decide(context, symbol, opinion))) {

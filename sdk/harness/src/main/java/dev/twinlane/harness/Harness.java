@@ -14,6 +14,7 @@ import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Guards;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Order;
@@ -96,6 +97,21 @@ public final class Harness implements AutoCloseable {
   /** Tells the strategy that the feed lost items. */
   public Harness feedGap(long missedItems) {
     lane.append(new Entry.FeedGap(0, missedItems));
+    return settle();
+  }
+
+  /**
+   * Loses the feed: time moves on by the half second after which a cluster calls it silent. It
+   * stays so until {@link #restoreFeed}, and ticks that come meanwhile stand for its backlog.
+   */
+  public Harness loseFeed() {
+    advance(Duration.ofNanos(FeedSilence.AFTER_NS));
+    lane.setFeedSilent(true, nowNs);
+    return settle();
+  }
+
+  public Harness restoreFeed() {
+    lane.setFeedSilent(false, nowNs);
     return settle();
   }
 

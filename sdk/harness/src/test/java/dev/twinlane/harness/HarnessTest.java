@@ -246,4 +246,28 @@ class HarnessTest {
     assertThatThrownBy(() -> Harness.of(Forgetful.class).start())
         .hasMessageContaining("changes the field count");
   }
+
+  /** Bids at each trade, and pulls its bid when the feed is silent. */
+  public static class Wary implements Strategy {
+    @Override
+    public void onTrade(Context context, Tick trade) {
+      context.buy(0, 1, trade.price());
+    }
+
+    @Override
+    public void onFeedSilent(Context context) {
+      context.log("the price is {} ms old", context.priceAgeNs(0) / 1_000_000);
+      context.cancel(context.openOrder(0).orderId());
+    }
+  }
+
+  @Test
+  void aLostFeedIsHeardAndOpensNoPositionUntilItIsBack() {
+    try (Harness market = Harness.of(Wary.class).symbols("XYZ").start()) {
+      market.trade("XYZ", 10, 1).loseFeed().failover().trade("XYZ", 11, 1);
+      market.expectOrders("BUY 1 XYZ at 10", "CANCEL BUY XYZ");
+      market.restoreFeed().trade("XYZ", 12, 1).expectOrder("BUY 1 XYZ at 12");
+      assertThat(market.loseFeed().log()).containsExactly("the price is 500 ms old");
+    }
+  }
 }

@@ -85,6 +85,19 @@ class LostInputTest {
   }
 
   @Test
+  void withTheFeedLostAtBothSitesAStrategyHearsOfItAndItsTimersCancelGoesOut() {
+    LANES.forEach(lane -> world.network().cut(Names.nodeOf(lane), Names.EXCHANGE));
+    world.runFor(SECOND_NS);
+    long before = ordersSent;
+    world.runFor(SECOND_NS);
+    assertThat(ordersSent - before).as("cancels").isOne();
+
+    world.network().healAll();
+    world.runFor(2 * SECOND_NS);
+    assertThat(trades()).isTrue();
+  }
+
+  @Test
   void exchangeThatLostItsHistoryHaltsTheLaneForGood() {
     FakeNode exchange = world.node(Names.EXCHANGE);
     exchange.crash();
@@ -124,8 +137,20 @@ class LostInputTest {
           @Override
           public void onTick(Context context, Tick tick) {
             if (context.openOrderCount() == 0) {
+              context.buy(tick.symbol(), 1, tick.price() / 2);
+            } else if (context.openOrderCount() == 1) {
               context.order(Side.BUY, tick.symbol(), 1, 2 * tick.price()).send();
             }
+          }
+
+          @Override
+          public void onFeedSilent(Context context) {
+            context.setTimer(0, context.timeNs() + SECOND_NS);
+          }
+
+          @Override
+          public void onTimer(Context context, int timer) {
+            context.cancel(context.openOrder(0).orderId());
           }
 
           @Override

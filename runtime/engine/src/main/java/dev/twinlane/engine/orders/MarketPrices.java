@@ -14,14 +14,16 @@ import java.util.Arrays;
  */
 public final class MarketPrices {
   // A row starts with a price for each kind of tick. That of an empty side is 0, and those of an
-  // earlier day are negated. The last
-  // price follows, and is negated once ticks have been missed.
+  // earlier day are negated. The last price follows, and is negated once ticks have been missed.
+  // Then comes its time.
   private static final int KINDS = TickKind.values().length;
   private static final int LAST = KINDS;
-  private static final int WIDTH = KINDS + 1;
+  private static final int PRICED_NS = KINDS + 1;
+  private static final int WIDTH = KINDS + 2;
 
   private final Region savedLast;
   private final Region savedQuotes;
+  private final Region savedTimes;
   private final Positions positions;
   private final ReplicaFields fields;
   private final long[] rows;
@@ -30,14 +32,20 @@ public final class MarketPrices {
   private boolean changed;
 
   public MarketPrices(
-      Region savedLast, Region savedQuotes, Positions positions, ReplicaFields fields) {
+      Region savedLast,
+      Region savedQuotes,
+      Region savedTimes,
+      Positions positions,
+      ReplicaFields fields) {
     this.positions = positions;
     this.savedLast = savedLast;
     this.savedQuotes = savedQuotes;
+    this.savedTimes = savedTimes;
     this.fields = fields;
     rows = new long[WIDTH * (int) savedLast.length()];
     for (int symbol = 0; symbol < savedLast.length(); symbol++) {
       rows[symbol * WIDTH + LAST] = savedLast.get(symbol);
+      rows[symbol * WIDTH + PRICED_NS] = savedTimes.get(symbol);
       for (int kind = 0; kind < KINDS; kind++) {
         rows[symbol * WIDTH + kind] = savedQuotes.get((long) symbol * KINDS + kind);
       }
@@ -49,7 +57,7 @@ public final class MarketPrices {
   }
 
   /** Notes a tick, whose words are as {@link Ticks} has them. */
-  public void note(int symbol, long firstWord, long secondWord) {
+  public void note(int symbol, long firstWord, long secondWord, long timeNs) {
     long price = Ticks.size(secondWord) == 0 ? 0 : Ticks.price(firstWord);
     for (int at = symbol * WIDTH; at < symbol * WIDTH + KINDS; at++) {
       rows[at] = Math.max(0, rows[at]);
@@ -61,12 +69,18 @@ public final class MarketPrices {
         positions.onFirstPrice(symbol, price);
       }
       rows[symbol * WIDTH + LAST] = price;
+      rows[symbol * WIDTH + PRICED_NS] = timeNs;
     }
   }
 
   /** Returns the price of the last tick of any kind that had one, or 0. */
   public long last(int symbol) {
     return Math.abs(rows[symbol * WIDTH + LAST]);
+  }
+
+  /** Returns the time of the last price, or 0 if that is unknown. */
+  public long pricedNs(int symbol) {
+    return rows[symbol * WIDTH + PRICED_NS];
   }
 
   /** Returns whether it has missed ticks of a symbol since the last price. */
@@ -97,10 +111,17 @@ public final class MarketPrices {
     }
   }
 
+  /** Forgets when the last prices came. */
+  public void forgetTimes() {
+    for (int row = 0; row < rows.length; row += WIDTH) {
+      rows[row + PRICED_NS] = 0;
+    }
+  }
+
   /** Begins a day. Each symbol keeps its quotes and its last trade only until its next tick. */
   public void ageQuotes() {
     for (int at = 0; at < rows.length; at++) {
-      rows[at] = at % WIDTH == LAST ? rows[at] : -Math.abs(rows[at]);
+      rows[at] = at % WIDTH >= LAST ? rows[at] : -Math.abs(rows[at]);
     }
     changed = true;
   }
@@ -119,8 +140,12 @@ public final class MarketPrices {
     }
     changed = false;
     int kinds = fields.follows(Rule.QUOTES_KEPT) ? KINDS : 0;
+    boolean timed = fields.follows(Rule.PRICE_TIMES);
     for (int symbol = 0; symbol < savedLast.length(); symbol++) {
       savedLast.update(symbol, rows[symbol * WIDTH + LAST]);
+      if (timed) {
+        savedTimes.update(symbol, pricedNs(symbol));
+      }
       for (int kind = 0; kind < kinds; kind++) {
         savedQuotes.update((long) symbol * KINDS + kind, rows[symbol * WIDTH + kind]);
       }

@@ -90,11 +90,16 @@ final class RiskLimits {
         : Denial.NONE;
   }
 
-  /** Under reduce-only, these shares and all that work on their side must fit in the position. */
+  /**
+   * Under reduce-only, and while the feed is silent, these shares and all that work on their side
+   * must fit in the position.
+   */
   Denial reduction(int symbol, Side side, long quantity) {
-    return ledger.restraints.isReduceOnly() && quantity > closable(symbol, side)
-        ? Denial.REDUCE_ONLY
-        : Denial.NONE;
+    Denial restraint =
+        ledger.restraints.isReduceOnly()
+            ? Denial.REDUCE_ONLY
+            : runner.isFeedSilent() ? Denial.FEED_SILENT : Denial.NONE;
+    return restraint != Denial.NONE && quantity > closable(symbol, side) ? restraint : Denial.NONE;
   }
 
   private long closable(int symbol, Side side) {

@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.wire.FeedSilence;
 import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -13,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Nothing waits for a feed that stands still. The stream's credit bounds what is held.
  */
 final class EarlyReports {
-  private static final long FEED_STANDS_NS = 500_000_000L;
-
   private record Held(long madeNs, DirectBuffer item) {}
 
   private final long slackNs;
@@ -44,7 +43,7 @@ final class EarlyReports {
     }
     watchedNs = nowNs;
     lastFeedNs = feedNs;
-    feedMoves = !stopped && stoodNs < FEED_STANDS_NS;
+    feedMoves = !stopped && stoodNs < FeedSilence.AFTER_NS;
   }
 
   /** Keeps a copy of an item if it must wait, and returns whether it must. */

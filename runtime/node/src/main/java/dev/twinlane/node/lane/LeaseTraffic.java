@@ -75,6 +75,7 @@ final class LeaseTraffic {
         "a renewal names another worker");
     WorkerHealth.Seat seat = seats.at(renewal.site, renewal.worker);
     seat.renew(buffer, offset, length, nowNs);
+    seats.venueNs = Math.max(seats.venueNs, renewal.venueNs);
     if (worker != 0) {
       log.forward(buffer, offset, length);
     }

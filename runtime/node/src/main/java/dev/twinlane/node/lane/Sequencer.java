@@ -9,6 +9,7 @@ import dev.twinlane.node.lane.stream.Symbols;
 import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The feed moves on to the next trading day once both streams have ended the last one, and the
  * reports follow once that day's open is logged. So the open parts the two days in the log. Within
  * a day, {@link EarlyReports} keeps reports from overtaking a backlog of ticks.
+ *
+ * <p>Log time is the feed's. While that is silent, it goes on as {@link FeedWatch} says.
  */
 final class Sequencer {
   private static final long CLOCK_INTERVAL_NS = 5_000_000L;
@@ -44,6 +47,7 @@ final class Sequencer {
   private final Input feed;
   private final Reports reports;
   private final EarlyReports early;
+  private final FeedWatch watch;
   private final long backlogClockNs;
   private final int version;
   private final Symbols symbols = new Symbols();
@@ -51,11 +55,19 @@ final class Sequencer {
   private Entry.@Nullable Session session;
   private Entry.@Nullable Sources sources;
   private Optional<Entry.ReduceOnly> reduceAll;
-  private boolean started;
+  private FeedSilence silence;
   private boolean halted;
   private boolean deployed;
+
+  /** How far the feed has come. */
   private long timeNs;
+
+  /** The time of the last clock entry. Only in a silence is it ahead of the feed. */
   private long clockNs;
+
+  /** The latest time that the report stream has shown. */
+  private long reportsNs;
+
   private long checkpointAtNs;
 
   Sequencer(
@@ -70,13 +82,16 @@ final class Sequencer {
     this.reports =
         new Reports(inputs.reports(), state.nextReportSequence, Math.max(64, window / 16));
     early = new EarlyReports(settings.readyLagNs());
+    watch = new FeedWatch(settings.readyLagNs());
     backlogClockNs = settings.readyLagNs();
     version = Versions.OWN.toLead(state.version(), state.version() == 0 && state.sources == null);
     session = state.session;
     sources = state.sources;
     reduceAll = state.reduceAll;
     halted = !state.halt.isEmpty();
-    timeNs = state.timeNs;
+    silence = new FeedSilence(state.feedSilentSinceNs);
+    timeNs = silence.isOver() ? state.timeNs : silence.sinceNs();
+    watch.onClock(timeNs);
     clockNs = state.timeNs;
     state.strategies().forEach(hosted -> symbols.add(hosted.current().subscribed()));
     if (!state.strategies().isEmpty()) {
@@ -100,7 +115,7 @@ final class Sequencer {
       symbols.add(deployment.subscribed());
       if (isOpen()) {
         appender.addLeavingOpen(
-            new Entry.LateStart(deployment.strategy(), timeNs + WAIT_FOR_PRICES_NS));
+            new Entry.LateStart(deployment.strategy(), logTimeNs() + WAIT_FOR_PRICES_NS));
       }
       haltOfAll.ifPresent(halt -> appender.addLeavingOpen(halt.repeatedFor(deployment.name())));
       reduceAll.ifPresent(order -> appender.addLeavingOpen(order.repeatedFor(deployment.name())));
@@ -111,11 +126,18 @@ final class Sequencer {
   }
 
   private void addRulesAndOpen() {
-    appender.addLeavingOpen(new Entry.Rules(version, timeNs));
+    if (!silence.isOver()) {
+      appender.addLeavingOpen(silence);
+    }
+    appender.addLeavingOpen(new Entry.Rules(version, logTimeNs()));
     if (isOpen()) {
       appender.addLeavingOpen(Objects.requireNonNull(session));
     }
     appender.flush();
+  }
+
+  private long logTimeNs() {
+    return Math.max(timeNs, clockNs);
   }
 
   private boolean isOpen() {
@@ -136,18 +158,19 @@ final class Sequencer {
     if (!appender.hasRoom()) {
       return;
     }
-    if (!started && !halted) {
+    if (!feed.started && !halted) {
       start(nowNs);
     }
-    if (started && !halted) {
-      boolean stopped = feed.ended || appender.roomForTicks() == 0;
+    if (reports.started && !halted) {
+      boolean stopped = !feed.started || feed.ended || appender.roomForTicks() == 0;
       early.watch(timeNs, stopped, reports.source.delayNs(nowNs), nowNs);
       reports.takeDue();
       feed.allow(appender.roomForTicks());
       reports.allow(appender.resting() ? 0 : Long.MAX_VALUE);
     }
-    if (timeNs >= clockNs + CLOCK_INTERVAL_NS && !appender.resting()) {
-      addClock();
+    watch.look(timeNs + feed.next, Math.max(reportsNs, seats.venueNs), nowNs);
+    if (!appender.resting()) {
+      tellTime();
     }
     if (nowNs >= checkpointAtNs) {
       checkpointAtNs = nowNs + CHECKPOINT_INTERVAL_NS;
@@ -157,9 +180,38 @@ final class Sequencer {
     }
   }
 
-  private void addClock() {
-    clockNs = timeNs;
-    appender.add(new Entry.Clock(timeNs, feed.next, reports.next));
+  private void tellTime() {
+    if (watch.feedStands() && silence.isOver() && timeNs != 0 && !halted) {
+      long venueNs = watch.timeAfter(clockNs, timeNs);
+      if (venueNs > logTimeNs()) {
+        silence = new FeedSilence(timeNs);
+        appender.addLeavingOpen(silence);
+        addClock(venueNs);
+      }
+    } else if (!watch.feedStands()) {
+      endSilenceAt(timeNs);
+    }
+    long nextNs = silence.isOver() ? timeNs : watch.timeAfter(clockNs, timeNs);
+    // Ticks may be paused for lack of room, which clocks must not use up.
+    boolean sparing = !silence.isOver() && appender.roomForTicks() == 0;
+    if (nextNs >= clockNs + (sparing ? backlogClockNs : CLOCK_INTERVAL_NS)) {
+      addClock(nextNs);
+    }
+  }
+
+  /** Ends a silence if the feed has come as far as log time. */
+  private void endSilenceAt(long feedNs) {
+    if (!silence.isOver() && feedNs >= clockNs) {
+      silence = FeedSilence.OVER;
+      timeNs = logTimeNs();
+      appender.add(silence);
+    }
+  }
+
+  private void addClock(long atNs) {
+    clockNs = atNs;
+    watch.onClock(timeNs);
+    appender.add(new Entry.Clock(atNs, feed.next, reports.next));
   }
 
   /**
@@ -175,7 +227,7 @@ final class Sequencer {
     for (; steps > 0; steps--) {
       timeNs += (lastNs - timeNs) / steps;
       reports.takeDue();
-      addClock();
+      addClock(timeNs);
     }
   }
 
@@ -184,21 +236,24 @@ final class Sequencer {
     reports.source.stop();
   }
 
+  /** The reports need no feed: without them no new emitter could cancel. */
   private void start(long nowNs) {
     StreamMessage.Source feedIdentity = feed.source.identity(nowNs);
     StreamMessage.Source reportIdentity = reports.source.identity(nowNs);
-    if (feedIdentity != null && reportIdentity != null) {
+    if (reportIdentity == null) {
+      return;
+    }
+    if (feedIdentity != null) {
       if (sources == null) {
         skipEarlierDays();
         // A lane that has no strategy yet must not seem to be of an earlier release.
         appender.addLeavingOpen(new Entry.Rules(version, timeNs));
         logSources(new Entry.Sources(feedIdentity, reportIdentity, reports.source.life()));
       }
-      started = true;
-      feed.verify(feedIdentity);
-      reports.verify(reportIdentity);
-      feed.source.start(feed.next, feed);
-      reports.source.start(reports.next, reports);
+      feed.start(feedIdentity);
+    }
+    if (sources != null && !reports.started) {
+      reports.start(reportIdentity);
     }
   }
 
@@ -256,6 +311,7 @@ final class Sequencer {
     private final int window;
     private long allowed;
     long next;
+    boolean started;
 
     /** Whether its day has no more items. */
     boolean ended;
@@ -269,6 +325,12 @@ final class Sequencer {
       this.window = window;
     }
 
+    void start(StreamMessage.Source identity) {
+      started = true;
+      verify(identity);
+      source.start(next, this);
+    }
+
     void moveTo(int day) {
       next = Sequences.first(day);
       ended = false;
@@ -277,7 +339,7 @@ final class Sequencer {
     }
 
     void allow(long mostItems) {
-      long ahead = Math.min(window, mostItems);
+      long ahead = started ? Math.min(window, mostItems) : 0;
       if (ahead > 0 && refused) {
         refused = false;
         allowed = next;
@@ -353,6 +415,7 @@ final class Sequencer {
         appender.add(new Entry.FeedGap(next, gap.to()));
         next = gap.to();
       } else if (message instanceof StreamMessage.Session news && news.sequence() == next) {
+        endSilenceAt(news.timeNs());
         if (news.timeNs() - clockNs > CLOCK_INTERVAL_NS) {
           tellTimeUpTo(news.timeNs());
         }
@@ -382,6 +445,7 @@ final class Sequencer {
         return;
       }
       long baseNs = Ticks.baseTimeNs(buffer, run);
+      endSilenceAt(baseNs);
       if (baseNs - clockNs > backlogClockNs) {
         tellTimeUpTo(baseNs);
       }
@@ -410,6 +474,7 @@ final class Sequencer {
     @Override
     public void onHeartbeat(StreamMessage.Source identity, long heartbeatNs, long published) {
       super.onHeartbeat(identity, heartbeatNs, published);
+      reportsNs = Math.max(reportsNs, heartbeatNs);
       // A machine that is put back whole, with its memory or its clock, shows no new life.
       if (published < heardBelow) {
         haltForForgetting(published, heardBelow);
@@ -425,6 +490,7 @@ final class Sequencer {
             report.type != Report.Type.CANCELLED_UNSENT, "only an emitter cancels unsent");
         heardBelow = Math.max(heardBelow, report.sequence + 1);
         madeNs = report.timeNs;
+        reportsNs = Math.max(reportsNs, madeNs);
       } else {
         StreamMessage.CODEC.decode(buffer, offset, length);
       }

@@ -22,6 +22,9 @@ final class WorkerHealth {
   /** By worker, then by site. It grows when a worker joins. */
   private final List<Seat> seats = new ArrayList<>();
 
+  /** The latest time that any worker has heard from the venue's clock. */
+  long venueNs;
+
   WorkerHealth(Topology topology) {
     settings = topology.settings();
     growTo(topology.workersPerSite());

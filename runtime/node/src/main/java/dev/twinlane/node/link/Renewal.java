@@ -15,7 +15,7 @@ import org.agrona.collections.Long2LongHashMap;
 public final class Renewal {
   public static final int TAG = 5;
 
-  private static final int HEADER_BYTES = 72;
+  private static final int HEADER_BYTES = 80;
   private static final int PAIR_BYTES = 2 * Long.BYTES;
 
   /** Far beyond any measurement, and low enough that sums of them cannot overflow. */
@@ -60,6 +60,9 @@ public final class Renewal {
 
   /** The log time that its quickest replica has reached. */
   public long reachedNs;
+
+  /** The latest time that it has heard from the venue's clock, or 0. It is no estimate. */
+  public long venueNs;
 
   public Overload overload = Overload.NONE;
 
@@ -145,6 +148,7 @@ public final class Renewal {
     buffer.putLong(59, reachedNs);
     buffer.putByte(67, (byte) overload.ordinal());
     buffer.putInt(68, early.size());
+    buffer.putLong(72, venueNs);
     int at = HEADER_BYTES;
     for (int i = 0; i < words; i++, at += Long.BYTES) {
       buffer.putLong(at, ready[i]);
@@ -185,6 +189,7 @@ public final class Renewal {
     echoNs = bounded(buffer.getLong(offset + 43));
     delayNs = bounded(buffer.getLong(offset + 51));
     reachedNs = buffer.getLong(offset + 59);
+    venueNs = buffer.getLong(offset + 72);
     int overloadCode = Codec.tag(buffer, offset + 67);
     MalformedException.check(overloadCode < OVERLOADS.length, "a renewal has an unknown overload");
     overload = OVERLOADS[overloadCode];

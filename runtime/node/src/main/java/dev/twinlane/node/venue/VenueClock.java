@@ -26,6 +26,7 @@ public final class VenueClock {
   private long wallReadNs;
   private long offsetNs;
   private long pingedNs;
+  private long lastEchoNs;
   private boolean measured;
   private long doubtedNs;
   private long newestReportedNs;
@@ -53,6 +54,7 @@ public final class VenueClock {
 
   /** A ping that left at {@code sentNs} on this clock arrived at {@code timeNs} on the venue's. */
   public void onEcho(long sentNs, long timeNs) {
+    lastEchoNs = timeNs;
     onReported(timeNs);
     check();
     if (sentNs > doubtedNs) {
@@ -60,6 +62,11 @@ public final class VenueClock {
       pingedNs = sentNs;
       measured = true;
     }
+  }
+
+  /** Returns the time on the venue's clock in its last echo, or 0. */
+  public long lastEchoNs() {
+    return lastEchoNs;
   }
 
   /** The venue's clock is known to have reached a time. */
@@ -74,6 +81,7 @@ public final class VenueClock {
   public void reset() {
     measured = false;
     newestReportedNs = 0;
+    lastEchoNs = 0;
   }
 
   /** Returns whether the estimate holds, and the clock has run without a stop since a reading. */

@@ -40,6 +40,7 @@ final class Renewer {
     renewal.roundTripNs = lease.renewals().lastNs();
     renewal.waitingNs = lease.renewals().presentNs(nowNs);
     renewal.echoNs = venue.echoes().presentNs(nowNs);
+    renewal.venueNs = venue.clock().lastEchoNs();
     measure(slots, nowNs);
     lease.renewals().onSent(nowNs);
     means.proposer().propose(frame, renewal.write(frame));

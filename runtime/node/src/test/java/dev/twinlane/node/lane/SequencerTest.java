@@ -8,6 +8,7 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
@@ -266,6 +267,59 @@ class SequencerTest {
         .allMatch(clock -> clock.timeNs() == (20 + 30 * clock.nextFeedSequence()) * MS - 1);
   }
 
+  @Test
+  void logTimeGoesOnByTheVenuesClockUntilASilentFeedIsLevelAgain() {
+    heartbeat(1000 * MS, 0);
+    hearOnlyReports(1000, 1300);
+    assertThat(log.state.timeNs).as("in a mere delay").isEqualTo(1000 * MS);
+    hearOnlyReports(1300, 3000);
+    assertThat(log.state.timeNs).isEqualTo(3000 * MS);
+
+    sequencer = newLeader();
+    heartbeat(2000 * MS, 0);
+    assertThat(log.state.feedSilentSinceNs).as("in the backlog").isEqualTo(1000 * MS);
+    heartbeat(3010 * MS, 0);
+    assertThat(log.state.feedSilentSinceNs).isZero();
+    assertThat(log.entries(Entry.Clock.class)).extracting(Entry.Clock::timeNs).isSorted();
+  }
+
+  @Test
+  void aFeedThatStaysLateDrawsLevelWhileTimeGoesOn() {
+    heartbeat(1000 * MS, 0);
+    hearOnlyReports(1000, 3000);
+    for (long ms = 3010; ms < 7100; ms += 10) {
+      Objects.requireNonNull(feed.consumer).onHeartbeat(TODAY, (ms - 2000) * MS, 0);
+      hearOnlyReports(ms, ms);
+      assertThat(log.state.timeNs).isGreaterThanOrEqualTo((3000 + (ms - 3000) / 2 - 10) * MS);
+    }
+    assertThat(log.state.feedSilentSinceNs).isZero();
+  }
+
+  @Test
+  void aPauseOfTheLeaderIsNoSilence() {
+    heartbeat(1000 * MS, 0);
+    hearOnlyReports(9000, 9020);
+    assertThat(log.entries(FeedSilence.class)).isEmpty();
+  }
+
+  @Test
+  void aNewLeaderTakesReportsWithoutTheFeed() {
+    heartbeat(1000 * MS, 0);
+    feed.heard = false;
+    sequencer = newLeader();
+    reports.give(fillAt(20_000 * MS));
+    log.commit();
+    assertThat(log.state.nextReportSequence).isOne();
+  }
+
+  private void hearOnlyReports(long fromMs, long toMs) {
+    for (long ms = fromMs; ms <= toMs; ms += 10) {
+      Objects.requireNonNull(reports.consumer).onHeartbeat(TODAY, ms * MS, 0);
+      sequencer.poll(ms * MS);
+    }
+    log.commit();
+  }
+
   private static UnsafeBuffer fillAt(long timeNs) {
     Report report = new Report();
     report.type = Report.Type.FILL;
@@ -329,6 +383,7 @@ class SequencerTest {
     Source.@Nullable Consumer consumer;
     long from;
     int day = 1;
+    boolean heard = true;
     StreamMessage.Life life = new StreamMessage.Life(10, 0);
 
     @Override
@@ -350,8 +405,8 @@ class SequencerTest {
     }
 
     @Override
-    public StreamMessage.Source identity(long nowNs) {
-      return TODAY;
+    public StreamMessage.@Nullable Source identity(long nowNs) {
+      return heard ? TODAY : null;
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
+import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
@@ -66,7 +67,8 @@ public final class LaneState {
       @Since(3) Decisions.Saved decisions,
       @Since(3) List<Entry.Maintenance> maintenance,
       @Since(3) List<Entry.LeaseLimit> holderLimits,
-      @Since(4) Entry.Rules rules) {}
+      @Since(4) Entry.Rules rules,
+      @Since(4) long feedSilentSinceNs) {}
 
   private final Listener listener;
   private final Report report = new Report();
@@ -87,6 +89,10 @@ public final class LaneState {
 
   public long position;
   public long timeNs;
+
+  /** See {@link FeedSilence}. */
+  public long feedSilentSinceNs;
+
   public long nextFeedSequence;
   public long nextReportSequence;
   public final LeaseLimits leaseLimits = new LeaseLimits();
@@ -108,6 +114,7 @@ public final class LaneState {
       adopt(saved.rules());
       position = saved.position();
       tell(saved.clock());
+      feedSilentSinceNs = saved.feedSilentSinceNs();
       ticks = saved.ticks();
       leaseLimits.apply(new Entry.LeaseLimit(saved.leaseLimitNs(), 0));
       saved.holderLimits().forEach(leaseLimits::apply);
@@ -156,7 +163,8 @@ public final class LaneState {
             decisions.save(),
             absences.maintenance(),
             leaseLimits.ofHolders(),
-            rules);
+            rules,
+            feedSilentSinceNs);
     return () -> CODEC.toBytes(summary);
   }
 
@@ -281,6 +289,11 @@ public final class LaneState {
       int day = Sequences.day(news.feedSequence());
       nextReportSequence = Math.max(nextReportSequence, Sequences.first(day));
       nextFeedSequence = Math.max(nextFeedSequence, news.feedSequence() + 1);
+    } else if (entry instanceof FeedSilence silence) {
+      if (feedSilentSinceNs == 0 && !silence.isOver()) {
+        listener.onAlarm("the feed is silent; only cancels, hedges and closing orders pass");
+      }
+      feedSilentSinceNs = silence.sinceNs();
     } else if (entry instanceof Entry.FeedGap gap) {
       nextFeedSequence = gap.to();
       listener.onAlarm("the feed could not supply items " + Sequences.range(gap.from(), gap.to()));

@@ -1,0 +1,58 @@
+package dev.twinlane.node.lane;
+
+import dev.twinlane.wire.FeedSilence;
+
+/**
+ * Notices a feed that stands while the venue's clock runs, and says what time it is without it.
+ *
+ * <p>It goes only by times that the venue has told some node. So log time never passes the venue's
+ * clock, whatever this machine's does. If no node hears the venue, no cancel could reach it either.
+ */
+final class FeedWatch {
+  private final long longestStepNs;
+  private long progress;
+  private long feedNs;
+  private long venueNs;
+  private long steppedNs;
+  private long stoodNs;
+
+  /** A step of the venue's clock counts as {@code longestStepNs} at most. */
+  FeedWatch(long longestStepNs) {
+    this.longestStepNs = longestStepNs;
+  }
+
+  /**
+   * Takes one look. A leap of the venue's clock hardly counts: it ends a pause of this node or of
+   * the venue, and the feed's backlog is yet to come.
+   *
+   * @param newProgress changes whenever the feed moves
+   */
+  void look(long newProgress, long newVenueNs, long nowNs) {
+    if (newProgress != progress) {
+      progress = newProgress;
+      stoodNs = 0;
+      steppedNs = nowNs;
+    } else if (newVenueNs > venueNs) {
+      stoodNs += Math.min(Math.min(newVenueNs - venueNs, nowNs - steppedNs), longestStepNs);
+      steppedNs = nowNs;
+    }
+    venueNs = Math.max(venueNs, newVenueNs);
+  }
+
+  boolean feedStands() {
+    return stoodNs >= FeedSilence.AFTER_NS;
+  }
+
+  /** Notes how far the feed had come when a clock entry was logged. */
+  void onClock(long newFeedNs) {
+    feedNs = newFeedNs;
+  }
+
+  /**
+   * Returns the time for the next clock entry of a silence. While a backlog comes, time goes on at
+   * half its pace at most, so that timers fire and even a feed that stays late draws level.
+   */
+  long timeAfter(long clockNs, long newFeedNs) {
+    return feedStands() ? venueNs : Math.min(venueNs, clockNs + (newFeedNs - feedNs) / 2);
+  }
+}
