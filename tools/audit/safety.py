@@ -11,9 +11,7 @@ from . import days, halts
 from .faults import SITES, members, phases
 from .record import TAKEN, Record, Row, seconds
 
-TERMS = (
-    "strategy", "position", "ordinal", "kind", "symbol", "side", "price", "cause", "cause_time_ns",
-)  # fmt: skip
+TERMS = ("strategy", "position", "ordinal", "kind", "symbol", "side", "cause", "cause_time_ns")
 MAX_ID_CHARACTERS = 20
 # A status is sampled up to this long before or after the time in its row.
 SAMPLE_ERROR_S = 0.5
@@ -39,14 +37,17 @@ def nothing_lost(record: Record) -> Iterator[str]:
         match = saved.get(order["order_id"])
         if match is None:
             yield f"{order['order_id']} was sent, but the log does not hold it"
-        elif any(order[term] != match[term] for term in TERMS) or _resized(record, order, match):
+        elif any(order[t] != match[t] for t in TERMS) or not _has_its_amounts(record, order, match):
             yield f"{order['order_id']} was sent with other terms than the log's"
 
 
-def _resized(record: Record, order: Row, intent: Row) -> bool:
-    """A FIX replace names a total, so a fill on its way leaves less to rest."""
+def _has_its_amounts(record: Record, order: Row, intent: Row) -> bool:
+    """In FIX, a cancel has none. A replace names a total, so a fill on its way leaves less."""
     excess = int(order["quantity"]) - int(intent["quantity"])
-    return excess > 0 if record.fix and intent["kind"] == "replace" else excess != 0
+    priced = order["price"] == intent["price"]
+    if record.fix and intent["kind"] != "new":
+        return intent["kind"] == "cancel" or (priced and excess <= 0)
+    return priced and excess == 0
 
 
 def cut_short(record: Record, intent: Row) -> bool:

@@ -15,6 +15,7 @@ from .operators import Step
 Table = Mapping[str, Any]
 
 KINDS = ("market-maker", "momentum", "pairs-hedger", "twap")
+AT_A_FIX_VENUE = ("kill", "reboot", "pause", "stutter", "isolate", "cut", "delay", "hiccup")
 AMOUNT_KEYS = {
     **dict.fromkeys(("delay", "hiccup", "slow-disk", "stutter"), "add"),
     "clock-jump": "by",
@@ -42,9 +43,11 @@ class Scenario:
         return [f"{label}-{number}" for number, label in enumerate(labels)]
 
     def at_a_fix_venue(self) -> Scenario:
-        """The market stays open for longer, so that trading must resume after a slow takeover."""
+        """Leaves out what that venue cannot play, and adds time to resume after a slow takeover."""
         exchange = {**self.tables.get("exchange", {}), "protocol": "fix"}
-        return replace(self, tables={**self.tables, "exchange": exchange}, grace=self.grace + 4)
+        tables = {**self.tables, "exchange": exchange}
+        faults = [f for f in self.faults if f.target != "exchange" or f.do in AT_A_FIX_VENUE]
+        return replace(self, tables=tables, faults=faults, days=1, grace=self.grace + 4)
 
     def toml(self) -> str:
         top = {"name": self.name, "seed": self.seed, "duration": millis(self.duration + self.grace)}

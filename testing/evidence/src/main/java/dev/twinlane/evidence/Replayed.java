@@ -66,6 +66,7 @@ public final class Replayed {
       String kind,
       long terms,
       long quantity,
+      long price,
       String cause,
       long causeTimeNs,
       long maxAgeNs,
@@ -82,7 +83,7 @@ public final class Replayed {
   private static final List<String> ORDER_ID = List.of("order_id");
   private static final List<String> TERMS =
       List.of(
-          "strategy,order_id,position,ordinal,kind,symbol,side,price,cause,cause_time_ns"
+          "strategy,order_id,position,ordinal,kind,symbol,side,cause,cause_time_ns"
               .split(","));
 
   public final List<Lane> lanes = new ArrayList<>();
@@ -108,7 +109,7 @@ public final class Replayed {
     return row.digest(ORDER_ID);
   }
 
-  /** Returns what stands for all that an intent and its order must share, but the quantity. */
+  /** Returns what stands for all that an intent and its order must share, but quantity and price. */
   public static long terms(Row row) {
     row.choice("kind", Words.KINDS);
     return row.digest(TERMS);
@@ -198,6 +199,7 @@ public final class Replayed {
             row.choice("kind", Words.KINDS),
             terms(row),
             row.number("quantity"),
+            row.number("price"),
             row.choice("cause", Words.CAUSES),
             row.number("cause_time_ns"),
             row.text("max_age_ns").isEmpty() ? Order.NEVER_EXPIRES : row.number("max_age_ns"),

@@ -47,7 +47,7 @@ public final class NothingLostCheck extends Check {
       breach(at, "sent an order that the log never saved");
       return;
     }
-    if (intent.terms() != Replayed.terms(at.row()) || !hasItsQuantity(at, intent)) {
+    if (intent.terms() != Replayed.terms(at.row()) || !hasItsQuantityAndPrice(at, intent)) {
       breach(at, "sent other terms than the log saved at " + intent.place());
     } else if (order.taken() && !at.result().equals(intent.outcome())) {
       breach(
@@ -65,12 +65,14 @@ public final class NothingLostCheck extends Check {
     }
   }
 
-  /** A FIX replace names a total, so a fill on its way leaves less to rest. */
-  private boolean hasItsQuantity(Arrival at, Replayed.Intent intent) {
-    long quantity = at.row().number("quantity");
-    return fix && intent.kind().equals(Words.REPLACE)
-        ? quantity <= intent.quantity()
-        : quantity == intent.quantity();
+  /** In FIX, a cancel has neither. A replace names a total, so a fill on its way leaves less. */
+  private boolean hasItsQuantityAndPrice(Arrival at, Replayed.Intent intent) {
+    long excess = at.row().number("quantity") - intent.quantity();
+    boolean priced = at.row().number("price") == intent.price();
+    if (fix && !intent.kind().equals(Words.NEW)) {
+      return intent.kind().equals(Words.CANCEL) || (priced && excess <= 0);
+    }
+    return priced && excess == 0;
   }
 
   /** The gateway itself rejects a change to an order that is finished. */
