@@ -15,6 +15,7 @@ from . import runner
 from .drawn import drawn
 from .operated import across, maintained, operated, rebuilt
 from .scenario import Scenario
+from .stories import late_reports, sick_leaders
 from .sweep import swept, untimed
 from .systematic import systematic
 
@@ -100,6 +101,7 @@ def _short() -> list[Scenario]:
         scenarios += [s for s in systematic(quick, ticks) if s.name in QUICK_SET]
     scenarios += [s for s in systematic(slow, ticks) if s.name in SHORT_SET]
     scenarios += [drawn(seed, slow, ticks) for seed in SHORT_SEEDS]
+    scenarios += [next(late_reports(slow))]
     return [replace(s, grace=SHORT_GRACE_S) for s in scenarios] + [*untimed(slow, ticks // 5)]
 
 
@@ -119,6 +121,7 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
         scenarios += systematic({"failure_timeout": "40ms"}, PEAK_TICKS_PER_SECOND)
         scenarios += maintained({"failure_timeout": "40ms"}, SHORT_TICKS_PER_SECOND)
         scenarios += rebuilt({"failure_timeout": "40ms"}, SHORT_TICKS_PER_SECOND)
+        scenarios += [*late_reports({"failure_timeout": "40ms"}), *sick_leaders()]
     if options.operated:
         first, last = options.operated
         scenarios += [operated(s, {}, SHORT_TICKS_PER_SECOND) for s in range(first, last + 1)]
@@ -126,7 +129,7 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
         first, last = options.seeds
         scenarios += [drawn(seed, {}, PEAK_TICKS_PER_SECOND) for seed in range(first, last + 1)]
     if options.fix:
-        scenarios = [scenario.at_a_fix_venue() for scenario in scenarios]
+        scenarios = [s for s in map(Scenario.at_a_fix_venue, scenarios) if s.faults]
     named = {s.name: s for s in scenarios if fnmatch.fnmatchcase(s.name, options.only)}
     index, shards = options.shard
     return list(named.values())[index - 1 :: shards]

@@ -20,6 +20,8 @@ OUTAGE_S = 2.0
 # A part that was sick counts as healthy once the cluster has had no fault for this long.
 RECOVERY_S = 7.0
 TIMEOUTS_PER_FAILOVER = 4
+# How the names of the stories begin in which a sound site is always ready to take over.
+SICK_LEADER = "sick-leader"
 # The alerts that say that some strategy's orders do not go out.
 STOP_ALERTS = frozenset({
     "StrategyNotTrading", "StrategyNotStarted", "StrategySuspended", "StrategyFaulted",
@@ -178,6 +180,13 @@ def healthy_way_is_used(record: Record) -> Iterator[str]:
         )
     if 2 * starved > len(owed):
         yield f"this machine had too few cores for {starved} of {len(owed)} intents"
+
+
+def sick_leader_costs_nothing(record: Record) -> Iterator[str]:
+    """These stories get no time for a failover or for catching up: no intent may expire."""
+    if record.name.startswith(SICK_LEADER):
+        for wait in (wait for wait in waits(record) if wait.taken == math.inf):
+            yield f"an intent of {wait.intent['strategy']} from {wait.known:.2f} s expired"
 
 
 def _starved(record: Record, starvation: Starvation, wait: Wait) -> bool:

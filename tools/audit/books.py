@@ -9,13 +9,17 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 from . import halts
-from .faults import ALLOWANCE_S, DISK_BLOCKS
+from .faults import ALLOWANCE_S
 from .record import Record, Row, seconds
 from .starvation import Starvation
 from .watcher import Answer
 
 # A desk answers from a look that it began at most this long before.
 CACHED_S = 1.5
+# An answer that gives its age may be this much older, since nodes learn of lateness over a link.
+AGE_ERROR_S = 0.5
+# The status calls a strategy `waiting` once its orders have been held for this long.
+HELD_S = 0.25
 # A strategy whose orders go out has a fresh one taken in every such span.
 BEAT_S = 0.6
 SENDING = ("trading", "reduce-only", "closed", "unknown")
@@ -60,7 +64,7 @@ def listings_are_true(record: Record) -> Iterator[str]:
     # The exchange does not hear of positions that an operator sets.
     given = {c.words[1] for c in record.commands if c.words[0] == "set-positions"}
     for answer in (a for a in record.answers if "gaps" in a.body):
-        span = _span(record, answer, answer.body["ageMs"] / 1000)
+        span = _span(answer)
         books = {name: histories[name].between(*span) for name in sorted(names)}
         if answer.route == "open-orders":
             untrue = _orders(answer, books)
@@ -73,16 +77,10 @@ def listings_are_true(record: Record) -> Iterator[str]:
             yield f"{said}, {answer.body['ageMs']} ms old, had {what}"
 
 
-def _span(record: Record, answer: Answer, age: float) -> tuple[float, float]:
-    """When the exchange must have been in the state that an answer shows."""
-    start = answer.start - CACHED_S - age - record.report_delay - ALLOWANCE_S
-    # It publishes nothing that is not on its disk, so nobody can know of that yet.
-    for fault in sorted(record.faults, key=lambda fault: -fault.start):
-        if fault.hits("exchange") and fault.do == "slow-disk" and fault.start < answer.end:
-            start -= 2 * fault.amount if start < fault.end else 0
-        elif fault.hits("exchange") and fault.do in DISK_BLOCKS and fault.start < start < fault.end:
-            start = fault.start - ALLOWANCE_S
-    return start, answer.end + ALLOWANCE_S
+def _span(answer: Answer) -> tuple[float, float]:
+    """When the exchange must have been in the state that an answer shows, however late it tells."""
+    age = max(CACHED_S, answer.body["ageMs"] / 1000 + AGE_ERROR_S)
+    return answer.start - age - ALLOWANCE_S, answer.end + ALLOWANCE_S
 
 
 def _rows(answer: Answer, key: str, names: Mapping[str, object]) -> Iterator[tuple[str, list[Row]]]:
@@ -158,9 +156,17 @@ def statuses_are_true(record: Record) -> Iterator[str]:
             site = record.grants.get((name, str(epoch)), "")
             if state == "trading" and shown["emitter"] != site:
                 yield f"{said} trading from {shown['emitter']}, which did not hold epoch {epoch}"
-            # One look can fall between two leases, and many do if the nodes get no core.
+            # One look can fall into a short stop, and many do if the nodes get no core.
             first = repeated or (answer.desk, name) not in waited
-            lapse = first or starved >= record.failure_timeout
+            lapse = starved >= record.failure_timeout or (
+                state == "waiting"
+                and first
+                and (
+                    any(start <= time <= end + BEAT_S for time, _ in fences[name])
+                    or _changed_leader(record, name, start, end + BEAT_S)
+                    or not _flows(fresh[name], start - HELD_S, end + HELD_S, HELD_S)
+                )
+            )
             (waited.add if state == "waiting" else waited.discard)((answer.desk, name))
             stopped = not lapse if state == "waiting" else state not in SENDING
             stopped = stopped and not _restrained(record, name, state, start - BEAT_S, answer.end)
@@ -187,9 +193,17 @@ def _restrained(record: Record, name: str, state: str, start: float, end: float)
     return any(asked <= end and start <= answered for asked, answered in given)
 
 
-def _flows(times: list[float], start: float, end: float) -> bool:
+def _changed_leader(record: Record, name: str, start: float, end: float) -> bool:
+    """Whether the members of a strategy's lane knew of more than one term around a span."""
+    lane = f"/{record.lanes.get(name, 0)}"
+    rows = (row for row in record.status if row["endpoint"].endswith(lane) and row["term"])
+    near = (row for row in rows if start - BEAT_S <= seconds(row["time_ns"]) <= end + BEAT_S)
+    return len({row["term"] for row in near}) > 1
+
+
+def _flows(times: list[float], start: float, end: float, beat: float = BEAT_S) -> bool:
     beats = [start, *times[bisect.bisect(times, start) : bisect.bisect(times, end)], end]
-    return all(later - earlier < BEAT_S for earlier, later in zip(beats, beats[1:]))
+    return all(later - earlier < beat for earlier, later in zip(beats, beats[1:]))
 
 
 def compared(record: Record) -> int:

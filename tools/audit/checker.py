@@ -25,7 +25,11 @@ CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
     "P6": (safety.recovers_first, safety.one_leader, safety.commits_last),
     "P7": (timing.nothing_stale, timing.nothing_late_is_accepted),
     "P8": (safety.fills_count_once,),
-    "P9": (availability.healthy_way_is_used, availability.outages_are_told),
+    "P9": (
+        availability.healthy_way_is_used,
+        availability.sick_leader_costs_nothing,
+        availability.outages_are_told,
+    ),
     "linked": (fates.legs_share_one_fate,),
     "late start": (fates.latecomers_wait_for_an_emitter,),
     "states": (changes.stopped_is_never_shown_trading,),
@@ -52,7 +56,12 @@ CHECKS: dict[str, tuple[Callable[[Record], Iterator[str]], ...]] = {
     ),
     "reduce-only": (reductions.answers_are_true, reductions.only_positions_shrink),
     "days": (days.each_day_in_turn, days.no_order_outlives_its_day),
-    "trail": (trail.exports_agree, trail.fills_add_up, trail.explanations_agree),
+    "trail": (
+        trail.exports_agree,
+        trail.fills_add_up,
+        trail.polls_miss_nothing,
+        trail.explanations_agree,
+    ),
     "actions": (trail.actions_are_recorded,),
     "failover": (timing.trades_through_faults, timing.ready_means_a_site_can_be_lost),
     "resume": (timing.trades_again,),
@@ -114,6 +123,9 @@ def hazards(record: Record) -> dict[str, int]:
         "reductions logged": len(record.reductions),
         "nights": len(days.nights(record)),
         "exports": len(record.trail.exports),
+        "polls of fills that named their end": sum(
+            bool(answer.body.get("until")) for answer in record.answers
+        ),
         "explanations": len(record.trail.stories),
         "strategies moved": len(seats) - len(record.workers),
         "replicas that fell behind alone": record.fell_behind,

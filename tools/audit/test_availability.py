@@ -56,6 +56,14 @@ class AvailabilityTest(unittest.TestCase):
         ):
             self.assertFalse(missed(*faults), faults)
 
+    def test_a_story_of_a_sick_leader_may_cost_no_intent_at_all(self) -> None:
+        split, stall = Fault("cut", "north", 2, 9, "south"), Fault("disk-stall", "north.log", 4, 5)
+        record = sound(split, stall)
+        expire(record, "a", 4, 4)
+        self.assertFalse(any(availability.sick_leader_costs_nothing(record)))
+        record.name = "sick-leader-in-a-split-200ms"
+        self.assertTrue(any(availability.sick_leader_costs_nothing(record)))
+
     def test_a_busy_machine_is_an_excuse_only_if_it_starves_every_way(self) -> None:
         for starved, broken in ((["north.log"], True), (["north.log", "south.worker1"], False)):
             record = sound()

@@ -7,12 +7,12 @@ import unittest
 from dataclasses import replace
 from typing import Any
 
-from . import books, checker, runner
+from . import books, checker, runner, trail
 from .faults import Fault
 from .operators import Command
-from .record import Hold, Record
-from .test_checker import SECOND, expire, member, sound
-from .watcher import Answer
+from .record import Hold, Record, Trail
+from .test_checker import SECOND, expire, find, member, sound
+from .watcher import POLLED, Answer
 
 # When, which order, shares bought, and what rests afterwards.
 CHANGES = ((1, "a1", 0, 10), (2, "a1", 4, 6), (6, "a1", 6, 0), (7, "a2", 0, 5), (15, "a2", -5, 0))
@@ -56,9 +56,33 @@ class BooksTest(unittest.TestCase):
         self.assertFalse(holds(0, gaps=["lane 0 has no leader"]))
         self.assertTrue(holds(4, gaps=["lane 0 has no leader"]))
 
-    def test_nobody_knows_what_the_exchange_could_not_save(self) -> None:
-        self.assertFalse(holds(4, Fault("disk-stall", "exchange", 5.9, 12)))
-        self.assertTrue(holds(4, Fault("disk-stall", "north.log", 5.9, 12)))
+    def test_the_age_counts_whatever_makes_reports_late(self) -> None:
+        stall = Fault("disk-stall", "exchange", 5.9, 12)
+        self.assertTrue(holds(4, stall))
+        self.assertTrue(holds(4, stall, ageMs=3000))
+        self.assertFalse(holds(4, stall, ageMs=4000))
+        rows = [{"strategy": "a", "symbol": "S", "quantity": 4}]
+        record = told("positions", {"positions": rows, "gaps": [], "ageMs": 0})
+        record.report_delay = 5
+        self.assertIn("books", checker.breaches(record))
+
+    def test_a_poll_has_exactly_the_fills_before_the_end_that_it_names(self) -> None:
+        first, second = ({"time": f"1970-01-01T00:00:0{at}Z", "quantity": "1"} for at in (2, 6))
+        for since, until, good, rows, breach in (
+            ("", "6", True, [first], ""),
+            ("2", "7", True, [first, second], ""),
+            ("", "7", False, [first], "lacked 1"),
+            ("3", "7", True, [first, second], "had 1 too many"),
+            ("7", "6", True, [], "come twice"),
+            ("", "", True, [], "named no end"),
+            ("", "", False, [], ""),
+        ):
+            times = (time and f"1970-01-01T00:00:0{time}Z" for time in (since, until))
+            record = told(POLLED, dict(zip(("from", "until"), times), good=good, rows=rows))
+            record.trail = Trail({"final": []}, [first, second])
+            found = " ".join(trail.polls_miss_nothing(record))
+            self.assertEqual(bool(breach), bool(found), found)
+            self.assertIn(breach, found)
 
     def test_the_orders_are_those_that_rest(self) -> None:
         def order(name: str, leaves: int, state: str = "resting") -> dict[str, Any]:
@@ -103,6 +127,20 @@ class BooksTest(unittest.TestCase):
         record.answers.append(replace(record.answers[0], start=10.5, end=10.6))
         self.assertTrue(any(books.statuses_are_true(record)))
         expire(record, "a", 9, 9)
+        self.assertFalse(any(books.statuses_are_true(record)))
+
+    def test_even_one_waiting_needs_a_takeover_or_a_gap_in_the_orders(self) -> None:
+        record = told("status", status(state="waiting"))
+        order = find(record.exchange, "a20")
+        for time in map(str, range(6 * SECOND, 12 * SECOND, SECOND // 10)):
+            record.exchange.append(order | {"time_ns": time, "cause_time_ns": time})
+        self.assertTrue(any(books.statuses_are_true(record)))
+        record.status = [member(9, "north.log/0", "leader"), member(10, "south.log/0", "leader")]
+        self.assertTrue(any(books.statuses_are_true(record)))
+        record.status[1]["term"] = "2"
+        self.assertFalse(any(books.statuses_are_true(record)))
+        record.status = []
+        record.exchange.append(order | {"event": "fence", "epoch": "2"})
         self.assertFalse(any(books.statuses_are_true(record)))
 
     def test_one_look_counts_once_while_it_is_recent(self) -> None:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import math
 from collections import Counter
 from collections.abc import Iterator
 from decimal import Decimal
@@ -11,6 +12,7 @@ from .changes import state_at
 from .faults import phases
 from .operators import CLOSER, DESK_VERBS, READS, VIEWER
 from .record import PRICE_UNIT, Record, Row, seconds
+from .watcher import POLLED
 
 SAME = ("strategy", "position", "ordinal", "kind", "symbol", "side", "quantity", "cause", "outcome")
 # An export that follows this much calm holds all that the exchange answered a while before it.
@@ -65,6 +67,24 @@ def fills_add_up(record: Record) -> Iterator[str]:
         if row["source"] == "exchange":
             held[row["strategy"], row["symbol"]] -= int(row["position"])
     yield from (f"the exported fills of {key} are off by {n}" for key, n in held.items() if n)
+
+
+def polls_miss_nothing(record: Record) -> Iterator[str]:
+    """An answer that names its end has exactly the fills up to there, and never ends earlier."""
+    fills = [(record.trail.seconds(fill["time"]), fill) for fill in record.trail.fills]
+    for poll in (a for a in record.answers if a.route == POLLED and record.trail.exports):
+        said = f"{poll.desk}'s fills at {poll.start:.2f} s"
+        if not poll.body["until"]:
+            yield from [f"{said} passed for whole, and named no end"] * poll.body["good"]
+            continue
+        since = record.trail.seconds(poll.body["from"]) if poll.body["from"] else -math.inf
+        until = record.trail.seconds(poll.body["until"])
+        due = Counter(tuple(fill.items()) for time, fill in fills if since <= time < until)
+        given = Counter(tuple(row.items()) for row in poll.body["rows"])
+        if until < since:
+            yield f"{said} ended {since - until:.3f} s before their start, so fills come twice"
+        elif due != given:
+            yield f"{said} lacked {(due - given).total()} and had {(given - due).total()} too many"
 
 
 def explanations_agree(record: Record) -> Iterator[str]:

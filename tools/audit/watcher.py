@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import base64
 import contextlib
+import csv
 import http.client
+import io
 import itertools
 import json
 import subprocess
@@ -20,7 +22,9 @@ from .operators import await_open
 LOOKS = "looks.jsonl"
 ANSWERS = "answers.jsonl"
 BOOKS = ("positions", "open-orders", "exposure", "status")
+POLLED = "export/fills"
 EVERY_S = 0.25
+POLL_EVERY_S = 0.5
 PATIENCE_S = 1.0
 # A desk shares the fate of its site, and a silent one says nothing false.
 SILENCE = (OSError, http.client.HTTPException, ValueError, KeyError)
@@ -39,7 +43,7 @@ class Look:
 
 @dataclass(frozen=True)
 class Answer:
-    """What a desk said on one of the routes in `BOOKS`, between two times."""
+    """What a desk said on `POLLED` or a route in `BOOKS`, between two times."""
 
     start: float
     end: float
@@ -55,14 +59,18 @@ def watch(lab: subprocess.Popen[bytes], directory: Path, books: bool) -> None:
     desks = json.loads((directory / "cluster.json").read_bytes())["desks"]
     basic = base64.b64encode((directory / "credentials").read_bytes().strip()).decode()
 
-    def get(desk: str, route: str) -> Any:
+    def fetch(desk: str, route: str) -> tuple[http.client.HTTPResponse, bytes]:
         host, port = desks[desk]["host"], desks[desk]["listen"]["port"]
         connection = http.client.HTTPConnection(host, port, PATIENCE_S)
         try:
             connection.request("GET", route, headers={"Authorization": f"Basic {basic}"})
-            return json.load(connection.getresponse())
+            response = connection.getresponse()
+            return response, response.read()
         finally:
             connection.close()
+
+    def get(desk: str, route: str) -> Any:
+        return json.loads(fetch(desk, route)[1])
 
     def follow(desk: str) -> list[Look]:
         looks = []
@@ -88,10 +96,33 @@ def watch(lab: subprocess.Popen[bytes], directory: Path, books: bool) -> None:
             time.sleep(EVERY_S)
         return answers
 
-    with ThreadPoolExecutor(2 * len(desks)) as pool:
+    def poll_fills() -> list[Answer]:
+        """Goes on from each answer's end as a back office would, asking the desks in turn."""
+        answers, cursor = [], ""
+        for desk in itertools.cycle(desks if books else ()):
+            if lab.poll() is not None:
+                break
+            asked = time.monotonic() - opened
+            with contextlib.suppress(*SILENCE):
+                response, text = fetch(desk, f"/api/{POLLED}" + (cursor and f"?from={cursor}"))
+                if response.status == http.HTTPStatus.OK:
+                    until = response.getheader("Twinlane-Until", "")
+                    body = {
+                        "from": cursor,
+                        "until": until,
+                        "good": response.getheader("Twinlane-Good") != "false",
+                        "rows": list(csv.DictReader(io.StringIO(text.decode()))),
+                    }
+                    answers.append(Answer(asked, time.monotonic() - opened, desk, POLLED, body))
+                    cursor = until or cursor
+            time.sleep(POLL_EVERY_S)
+        return answers
+
+    with ThreadPoolExecutor(2 * len(desks) + 1) as pool:
+        polls = pool.submit(poll_fills)
         looks, answers = pool.map(follow, desks), pool.map(take_stock, desks)
         _write(directory / LOOKS, sorted(itertools.chain(*looks), key=lambda look: look.time))
-        _write(directory / ANSWERS, itertools.chain(*answers))
+        _write(directory / ANSWERS, itertools.chain(*answers, polls.result()))
 
 
 def _write(path: Path, items: Iterable[Look | Answer]) -> None:

@@ -82,9 +82,7 @@ public final class Replayed {
 
   private static final List<String> ORDER_ID = List.of("order_id");
   private static final List<String> TERMS =
-      List.of(
-          "strategy,order_id,position,ordinal,kind,symbol,side,cause,cause_time_ns"
-              .split(","));
+      List.of("strategy,order_id,position,ordinal,kind,symbol,side,cause,cause_time_ns".split(","));
 
   public final List<Lane> lanes = new ArrayList<>();
   public final List<Deployed> strategies = new ArrayList<>();
@@ -109,7 +107,9 @@ public final class Replayed {
     return row.digest(ORDER_ID);
   }
 
-  /** Returns what stands for all that an intent and its order must share, but quantity and price. */
+  /**
+   * Returns what stands for all that an intent and its order must share, but quantity and price.
+   */
   public static long terms(Row row) {
     row.choice("kind", Words.KINDS);
     return row.digest(TERMS);

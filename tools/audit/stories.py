@@ -1,0 +1,56 @@
+"""Stories that need settings of their own: late reports, and a chosen site that falls sick."""
+
+from __future__ import annotations
+
+import itertools
+import zlib
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+
+from .availability import SICK_LEADER
+from .faults import SITES, Fault
+from .scenario import Scenario, Table, under_load
+
+AFTER_S = 7.0
+STALL_S = 1.5
+
+
+def late_reports(cluster: Table) -> Iterator[Scenario]:
+    """The feed is thin and keeps up, so log time goes on while the books fall seconds behind."""
+    links = [Fault("delay", f"{site}.log", 3, 15, "exchange", amount=2) for site in SITES]
+    for name, faults, delay, orders in (
+        ("late-reports-on-slow-links", links, "0ms", 1000),
+        ("late-reports-at-the-exchange", [Fault("kill", "north", 8, 11)], "3s", 60),
+    ):
+        story = _story(name, faults, {**cluster, "lanes": 1}, 1000, orders, "5s")
+        yield replace(story, tables={**story.tables, "exchange": {"report_delay": delay}})
+
+
+def sick_leaders() -> Iterator[Scenario]:
+    """The witness may choose either site, so each falls sick in turn."""
+    split = Fault("cut", "north", 3, 19, "south")
+    stalls = [Fault("disk-stall", f"{site}.log", at, at + STALL_S) for site, at in zip(SITES, (7, 14))]
+    healed = [replace(split, start=2, end=5), replace(split, start=7, end=10)]
+    stories = {"in-a-split": [split, *stalls]}
+    for site in SITES:
+        sickness = Fault("disk-stall", f"{site}.log", 10.8, 13.8)
+        stories[f"disk-of-{site}"] = [*healed, sickness]
+        stories[f"feed-of-{site}"] = [*healed, replace(sickness, do="cut", peer="exchange")]
+    for (name, faults), timeout in itertools.product(stories.items(), ("40ms", "200ms")):
+        cluster = {"failure_timeout": timeout}
+        yield _story(f"{SICK_LEADER}-{name}-{timeout}", faults, cluster, 2000, 200, "500ms")
+
+
+def _story(
+    name: str, faults: Sequence[Fault], cluster: Table, ticks: int, orders: int, max_age: str
+) -> Scenario:
+    duration = max(fault.end for fault in faults) + AFTER_S
+    rates = [{"from": "0s", "ticks_per_second": ticks, "orders_per_second": orders}]
+    drawn = under_load(name, zlib.crc32(name.encode()), duration, 1, faults, cluster, ticks)
+    tables = {
+        "cluster": drawn.tables["cluster"],
+        "links": {"spin": False},
+        "market": {"symbols": 4, "rates": rates},
+    }
+    strategies = [{"kind": "momentum", "count": 4, "symbols": 4, "max_age": max_age}]
+    return replace(drawn, tables=tables, strategies=strategies)
