@@ -30,7 +30,7 @@ final class KeptCluster {
   private static final String PLACE = "@DIRECTORY@";
   private static final String MARKET =
       """
-      duration = "30s"
+      duration = "300s"
       [market]
       symbols = 4
       rates = [{ from = "0s", ticks_per_second = 100, orders_per_second = 20 }]
@@ -42,7 +42,7 @@ final class KeptCluster {
 
   private KeptCluster() {}
 
-  /** Trades for a day, halts with no majority, stops every node and packs the files. */
+  /** Trades for two days, halts with no majority, stops every node and packs the files. */
   static void make(Path directory, Path zip) throws Exception {
     Files.writeString(directory.resolve("market.toml"), MARKET);
     try (LocalCluster cluster = new LocalCluster(directory)) {
@@ -53,6 +53,7 @@ final class KeptCluster {
       cluster.run("deploy " + code + " --home north --symbols 0,1 --name " + STRATEGY).succeeded();
       cluster.run("open-market").succeeded();
       cluster.await("orders --recent", "accepted");
+      new KeptHistory(cluster, directory).play();
       for (String site : List.of("north", "south")) {
         // A restart ends a segment, which can then be archived.
         cluster.stop(site + ".log");
@@ -71,9 +72,19 @@ final class KeptCluster {
           .contains("Halted at north.log, north.worker1", "does not hold the halt yet");
     }
     Outcome.of("replay " + STRATEGY + " --cluster DIR --out DIR/known", directory).succeeded();
+    for (String name : KeptHistory.STRATEGIES) {
+      Outcome.of("replay %1$s --cluster DIR --out DIR/known/%1$s".formatted(name), directory)
+          .succeeded();
+    }
     for (String table : List.of("orders", "fills")) {
       String export = "export " + table + " --log DIR/data --log DIR/archive";
       Outcome.of(export + " --out DIR/known/export-" + table + ".csv", directory).succeeded();
+    }
+    for (Path file : files(directory.resolve("data"))) {
+      if (file.toString().endsWith(".reserve")) {
+        // It only holds room, and does not compress.
+        Files.delete(file);
+      }
     }
     replace(directory.resolve(ClusterFiles.CONFIG_FILE), directory.toString(), PLACE);
     Files.createDirectories(zip.getParent());

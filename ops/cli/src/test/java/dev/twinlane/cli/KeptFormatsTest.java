@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class KeptFormatsTest {
   private static final Path KEPT = Outcome.ROOT.resolve("ops/cli/src/test/kept");
 
+  private static final int DAY_COLUMN = 20;
+
   @TempDir Path directory;
 
   static List<Path> kept() throws IOException {
@@ -78,10 +80,15 @@ class KeptFormatsTest {
       cluster.run("lift --all").succeeded();
       cluster.run("open-market").succeeded();
       // The log is trimmed, so replicas can only have come from the snapshots.
-      cluster.awaitStatus("%1$d of %1$d".formatted(1 + moreStrategies().size()));
-      cluster.await("export --day 2", ",accepted,");
+      List<String> sound =
+          moreStrategies().stream().filter(name -> !name.equals(KeptHistory.FAULTED)).toList();
+      cluster.awaitStatus("%d of %d".formatted(1 + sound.size(), 1 + moreStrategies().size()));
+      cluster.await("export --day " + (lastDay() + 1), ",accepted,");
       assertThat(cluster.run("export --day 1").succeeded()).contains(firstOrder());
-      for (String name : moreStrategies()) {
+      if (moreStrategies().contains(KeptHistory.FAULTED)) {
+        assertThat(cluster.run("show " + KeptHistory.FAULTED).out()).contains("a bad fill");
+      }
+      for (String name : sound) {
         // It is under the new rules by itself: these replace its position, whatever it traded
         // before.
         cluster.run("pause --cancel-orders " + name).succeeded();
@@ -112,6 +119,13 @@ class KeptFormatsTest {
 
   private String firstOrder() throws IOException {
     return known("export-orders.csv").get(0).split(",", -1)[0];
+  }
+
+  private int lastDay() throws IOException {
+    return known("export-orders.csv").stream()
+        .mapToInt(row -> Integer.parseInt(row.split(",", -1)[DAY_COLUMN]))
+        .max()
+        .orElseThrow();
   }
 
   private List<String> known(String file) throws IOException {
