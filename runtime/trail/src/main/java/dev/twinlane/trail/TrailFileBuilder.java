@@ -48,8 +48,10 @@ final class TrailFileBuilder {
     return builder;
   }
 
+  /** A clock is not kept either, but gives the entries behind it their time. */
   static boolean isRoutine(int tag) {
-    return tag == Ticks.TAG || (Entry.CODEC.knows(tag) && !EntryKinds.of(tag).audited());
+    return tag == Ticks.TAG
+        || (tag != CLOCK_TAG && Entry.CODEC.knows(tag) && !EntryKinds.of(tag).audited());
   }
 
   /** Empties it, to cover the log from a position on. */
