@@ -74,7 +74,6 @@
       <!-- Gathers the class path that ./twinlane runs. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.11.0</version>
         <executions>
           <execution>
             <phase>package</phase>

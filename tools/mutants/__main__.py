@@ -35,6 +35,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--seeds", type=_seeds, metavar="A..B", help="also try the simulator on each")
     add("--cores", type=_cores, default=os.cpu_count() or 1, help="how many to use (default: all)")
     add("--no-build", action="store_true", help="use the build that the last run made")
+    add("--tests-pass", action="store_true", help="do not first run each test on the real code")
     return parser
 
 
@@ -46,13 +47,13 @@ def _report(mutant: Mutant, verdicts: list[runner.Verdict]) -> None:
         print(f"  {catcher:9} {word}  {text}", flush=True)
 
 
-def _hunt(mutants: list[Mutant], seeds: range | None, cores: int) -> bool:
+def _hunt(mutants: list[Mutant], seeds: range | None, cores: int, tests_pass: bool) -> bool:
     """Returns whether every mutant's test caught it. The simulator's catches are only counted."""
     threads = max(1, cores // len(mutants))
     escaped = {mutant.name for mutant in mutants}
     by_simulator = 0
     with ThreadPoolExecutor(cores) as pool:
-        runs = {pool.submit(runner.judge, mutant, seeds, threads): mutant for mutant in mutants}
+        runs = {pool.submit(runner.judge, m, seeds, threads, tests_pass): m for m in mutants}
         for run in as_completed(runs):
             mutant = runs[run]
             try:
@@ -84,12 +85,11 @@ def main() -> int:
             return 0
         if not options.no_build:
             runner.build()
-        elif not runner.KIT.is_dir():
-            parser.error("--no-build needs an earlier run without it")
+        runner.build_probe()
     except (catalog.CatalogError, runner.RunError) as error:
         print(error, file=sys.stderr)
         return 2
-    return 0 if _hunt(mutants, options.seeds, options.cores) else 1
+    return 0 if _hunt(mutants, options.seeds, options.cores, options.tests_pass) else 1
 
 
 if __name__ == "__main__":

@@ -4,16 +4,17 @@ from __future__ import annotations
 
 import os
 import re
-import shutil
 import subprocess
 import tempfile
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from ..check import java
 from .catalog import HERE, ROOT, Mutant
 
-KIT = ROOT / "target" / "mutants"
+PROBE = ROOT / "target" / "mutants"
+SIMULATOR = ROOT / "testing" / "sim"
 TEST_LIMIT_S = 300
 SEED_LIMIT_S = 5
 MAX_PASSED_OVER = 20
@@ -30,15 +31,17 @@ class Verdict:
 
 
 def build() -> None:
-    """Compiles the product and its tests, and gathers their libraries."""
-    shutil.rmtree(KIT, ignore_errors=True)
-    goals = ["package", "dependency:copy-dependencies", f"-DoutputDirectory={KIT / 'lib'}"]
-    flags = ["-B", "-q", "-Dquick", "-DskipTests", "-DexcludeGroupIds=dev.twinlane"]
-    _run(["mvn", *flags, "-pl", ":twinlane-sim", "-am", *goals], None)
-    _compile([HERE / "Probe.java"], KIT / "probe")
+    """Compiles the product and its tests."""
+    _run(java.build("-Dquick", "-pl", ":twinlane-sim", "-am"), None)
 
 
-def judge(mutant: Mutant, seeds: range | None, threads: int) -> list[Verdict]:
+def build_probe() -> None:
+    if not (SIMULATOR / java.CLASS_PATH_FILE).is_file():
+        raise RunError("--no-build needs an earlier run without it")
+    _compile([HERE / "Probe.java"], PROBE)
+
+
+def judge(mutant: Mutant, seeds: range | None, threads: int, tests_pass: bool) -> list[Verdict]:
     """Returns the test's verdict, and then the simulator's if there are seeds."""
     with tempfile.TemporaryDirectory(prefix="mutant-") as scratch:
         directory = Path(scratch)
@@ -48,15 +51,15 @@ def judge(mutant: Mutant, seeds: range | None, threads: int) -> list[Verdict]:
             files[-1].parent.mkdir()
             files[-1].write_text(text, encoding="utf-8")
         _compile(files, directory)
-        verdicts = [_test(mutant, directory)]
+        verdicts = [_test(mutant, directory, tests_pass)]
         if seeds:
             verdicts.append(_simulate(mutant, directory, seeds, threads))
         return verdicts
 
 
-def _test(mutant: Mutant, classes: Path) -> Verdict:
+def _test(mutant: Mutant, classes: Path, tests_pass: bool) -> Verdict:
     arguments = ["test", f"dev.twinlane.{mutant.test}"]
-    if failure := _probe(arguments, None, 1, TEST_LIMIT_S):
+    if not tests_pass and (failure := _probe(arguments, None, 1, TEST_LIMIT_S)):
         raise RunError(f"{mutant.test} fails unmutated: {failure}")
     failure = _probe(arguments, classes, 1, TEST_LIMIT_S)
     if not failure:
@@ -100,23 +103,18 @@ def _probe(arguments: list[str], mutated: Path | None, threads: int, limit_s: in
     ]
     if arguments[0] == "test":
         options.append("-XX:TieredStopAtLevel=1")
-    command = [_jdk("java"), *options, "-cp", _class_path(mutated), "Probe", *arguments]
+    command = [java.jdk("java"), *options, "-cp", _class_path(mutated), "Probe", *arguments]
     return _run(command, limit_s).splitlines()[-1].removeprefix("result:").strip()
 
 
 def _compile(files: Sequence[Path], into: Path) -> None:
     options = ["-J-XX:TieredStopAtLevel=1", "-proc:none", "-cp", _class_path(None), "-d", str(into)]
-    _run([_jdk("javac"), *options, *map(str, files)], TEST_LIMIT_S)
+    _run([java.jdk("javac"), *options, *map(str, files)], TEST_LIMIT_S)
 
 
 def _class_path(mutated: Path | None) -> str:
-    built = [*sorted(ROOT.glob("*/*/target/*classes")), KIT / "probe", KIT / "lib" / "*"]
+    built = [*sorted(ROOT.glob("*/*/target/*classes")), PROBE, java.libraries(SIMULATOR)]
     return os.pathsep.join(map(str, [mutated, *built] if mutated else built))
-
-
-def _jdk(program: str) -> str:
-    home = os.environ.get("JAVA_HOME")
-    return str(Path(home, "bin", program)) if home else program
 
 
 def _run(command: list[str], limit_s: int | None) -> str:

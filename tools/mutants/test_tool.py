@@ -38,7 +38,7 @@ class VerdictTest(unittest.TestCase):
         with mock.patch.multiple(
             runner, _compile=mock.Mock(), _probe=mock.Mock(side_effect=results)
         ):
-            return runner.judge(self.mutant, seeds, 1)
+            return runner.judge(self.mutant, seeds, 1, tests_pass=False)
 
     def test_only_a_fitting_failure_is_a_catch(self) -> None:
         for failure, caught in (("", False), ("other", False), ("fitting", True)):

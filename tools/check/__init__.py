@@ -1,0 +1,1 @@
+"""Builds once, and runs every check from queues that keep all cores busy."""

@@ -1,0 +1,124 @@
+"""Checks the format, builds with lint, and runs all tests. Exit code 0: all passed. 1: one failed."""
+
+from __future__ import annotations
+
+import argparse
+import fnmatch
+import os
+import shutil
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from . import java, jobs
+from .jobs import OUT, ROOT, Job, Result
+
+PYTHON = sys.executable
+SEEDS = 2000
+SEEDS_PER_JOB = 250
+MUTANTS_FROM_CORES = 16
+RELEASE_CORES = 6
+
+
+def _parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="python3 -m tools.check", description=__doc__)
+    add = parser.add_argument
+    add("--all", action="store_true", help="also the seeds, mutants, release, audit and demo")
+    add("--only", metavar="GLOB", nargs="+", default=["*"], help="just the jobs with such names")
+    add("--quick", action="store_true", help="leave out the format check and lint")
+    add("--record", action="store_true", help="save the times that put the longest jobs first")
+    return parser
+
+
+def _python_tests() -> Iterator[Job]:
+    for tool in ("audit", "check", "mutants"):
+        command = [PYTHON, "-m", "unittest", "discover", "-s", f"tools/{tool}", "-t", "."]
+        yield Job(f"tools.{tool}", command, patient=True)
+    yield Job("tools.soak", [PYTHON, "-m", "unittest", "discover", "tools/soak"], patient=True)
+
+
+def _seeds_and_mutants() -> Iterator[Job]:
+    for first in range(1, SEEDS, SEEDS_PER_JOB):
+        seeds = f"{first}..{first + SEEDS_PER_JOB - 1}"
+        command = ["env", "JDK_JAVA_OPTIONS=-XX:ActiveProcessorCount=2", "./twinlane", "sim"]
+        yield Job(f"seeds.{seeds}", [*command, "--seeds", seeds], patient=True)
+    # The queue runs each mutant's test on the real code, so the tool need not.
+    hunt = ["--no-build", "--tests-pass", "--cores", "4"]
+    many_cores = len(os.sched_getaffinity(0)) >= MUTANTS_FROM_CORES
+    command = [PYTHON, "-m", "tools.mutants", *(hunt if many_cores else ["--check"])]
+    yield Job("mutants", command, patient=True)
+
+
+def _release() -> Iterator[Job]:
+    """These run nodes with the options of production, whose compilers need more cores."""
+    for script in ("check", "tutorial", "late-mount"):
+        yield Job(f"release.{script}", [f"release/{script}"])
+    small = "testing/bench/src/test/resources/small.toml"
+    compare = ["bench", "compare", small, "--runs", "1", "--out", f"{OUT}/bench"]
+    yield Job("bench", ["./twinlane", *compare])
+    yield Job("drill", [PYTHON, "-m", "tools.drill", "--out", f"{OUT}/drill", "witness"])
+
+
+def _timed() -> Iterator[Job]:
+    """These judge delays, so nothing runs beside one."""
+    yield Job("audit", [PYTHON, "-m", "tools.audit", "run", "--short", "--out", f"{OUT}/audit"])
+    yield Job("demo", ["./twinlane", "demo"])
+
+
+@contextmanager
+def _step(name: str) -> Iterator[None]:
+    print(f"== {name}", flush=True)
+    start = time.monotonic()
+    yield
+    print(f"== {name} took {time.monotonic() - start:.0f} s", flush=True)
+
+
+def _build(quick: bool) -> bool:
+    if subprocess.run(java.build(*["-Dquick"] * quick), cwd=ROOT, check=False).returncode:
+        return False
+    # The launcher takes these jars for its own builds, and so runs Maven no more.
+    built = os.environ | {"TWINLANE_PREBUILT": "1"}
+    return not any(
+        subprocess.run(command, cwd=ROOT, env=built, stdout=subprocess.DEVNULL).returncode
+        for command in (["./twinlane", "--version"], ["./twinlane", "bench", "--help"])
+    )
+
+
+def _check(options: argparse.Namespace) -> list[Result]:
+    def chosen(every: Iterator[Job]) -> list[Job]:
+        return [j for j in every if any(fnmatch.fnmatchcase(j.name, g) for g in options.only)]
+
+    with _step("Tests"):
+        queue = chosen(java.test_jobs()) + chosen(_python_tests())
+        results = jobs.run_all(queue + (chosen(_seeds_and_mutants()) if options.all else []))
+    if options.all:
+        with _step("The release"):
+            results += jobs.run_all(chosen(_release()), RELEASE_CORES)
+        with _step("Faults on real processes"):
+            for job in chosen(_timed()):
+                results += jobs.run_all([job], len(os.sched_getaffinity(0)))
+    return results
+
+
+def main() -> int:
+    options = _parser().parse_args()
+    shutil.rmtree(OUT, ignore_errors=True)
+    with _step("All"):
+        with _step("The build"):
+            if not _build(options.quick):
+                return 1
+        results = _check(options)
+    if options.record:
+        jobs.record(results)
+    failed = [result.job.name for result in results if not result.passed]
+    print(f"{len(results) - len(failed)} of {len(results)} jobs passed.", *failed, sep="\nFAIL ")
+    tests = java.count_tests(results)
+    skipped = tests["skipped"] + tests["aborted"]
+    print(f"Java: {tests['successful']} passed, {tests['failed']} failed, {skipped} skipped")
+    return 1 if failed or not results else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

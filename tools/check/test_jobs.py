@@ -1,0 +1,49 @@
+import contextlib
+import io
+import os
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+from unittest import mock
+
+from . import java, jobs
+from .jobs import Job, Result
+
+
+def python(name: str, code: str, patient: bool = False) -> Job:
+    return Job(name, [sys.executable, "-c", code], patient=patient)
+
+
+class JobsTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.out = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.enterContext(mock.patch.object(jobs, "OUT", self.out))
+        self.enterContext(mock.patch.object(jobs, "TIMES", self.out / "seconds.json"))
+        jobs.TIMES.write_text('{"short": 1, "long": 100}', encoding="utf-8")
+        self.printed = self.enterContext(contextlib.redirect_stdout(io.StringIO()))
+
+    def in_turn(self, *queue: Job) -> list[Result]:
+        return jobs.run_all(queue, len(os.sched_getaffinity(0)))
+
+    def test_a_failure_shows_its_output_and_stops_no_other_job(self) -> None:
+        results = self.in_turn(python("long", "exit('the cause')"), python("short", "print('noise')"))
+        self.assertEqual({r.job.name: r.passed for r in results}, {"long": False, "short": True})
+        self.assertIn("the cause", self.printed.getvalue())
+        self.assertNotIn("noise", self.printed.getvalue())
+
+    def test_a_job_that_is_killed_or_hangs_fails(self) -> None:
+        self.assertFalse(jobs.run(python("killed", "import os; os.kill(os.getpid(), 9)")).passed)
+        with mock.patch.object(jobs, "LIMIT_S", 1):
+            self.assertFalse(jobs.run(python("hung", "import time; time.sleep(60)")).passed)
+
+    def test_the_longest_starts_first_and_an_unknown_one_early(self) -> None:
+        order = self.out / "order"
+        note = "print({!r}, file=open({!r}, 'a'))"
+        self.in_turn(*(python(n, note.format(n, str(order))) for n in ("short", "new", "long")))
+        self.assertEqual(order.read_text(encoding="utf-8").split(), ["long", "new", "short"])
+
+    def test_the_launchers_counts_are_summed(self) -> None:
+        says = "print('[    3 tests successful      ]\\n[    1 containers failed ]')"
+        results = self.in_turn(python("a", says), python("b", says))
+        self.assertEqual(java.count_tests(results), {"successful": 6})
