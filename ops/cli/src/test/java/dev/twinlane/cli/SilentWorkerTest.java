@@ -66,6 +66,6 @@ class SilentWorkerTest {
   }
 
   private static Collection<Aged<Inventory>> books(Operator operator, Survey survey) {
-    return Appraisal.inventories(operator, survey, PATIENCE).values();
+    return Appraisal.inventories(operator, survey, PATIENCE, (one, worker) -> one.value()).values();
   }
 }

@@ -19,15 +19,16 @@ public record AuditRoutes(Desk desk) {
     return List.of(
         Route.report("/api/explain/{id}", this::explain),
         Route.get(
-            "/api/export/{what}",
-            this::export,
-            "strategy",
-            "outcome",
-            "day",
-            "from",
-            "to",
-            "since",
-            "partial"));
+                "/api/export/{what}",
+                this::export,
+                "strategy",
+                "outcome",
+                "day",
+                "from",
+                "to",
+                "since",
+                "partial")
+            .asExport());
   }
 
   /** An outcome that is still unknown counts as bad news. */

@@ -11,6 +11,7 @@ import dev.twinlane.desk.http.TextTable;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.Inventory;
 import dev.twinlane.engine.orders.Valuation;
+import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -46,8 +47,8 @@ final class BookRoutes {
             "strategy state lane worker home emitter epoch standbyLagMs hashes openOrders netShares dayPnl pnl denials cancelledUnsent code note",
             stock.gaps());
     for (StrategyHealth one : stock.strategies()) {
-      Inventory inventory = stock.inventories().get(one.number());
-      Valuation value = inventory == null ? null : inventory.valuation();
+      Book book = stock.books().get(one.number());
+      Valuation value = book == null ? null : book.valuation();
       listing.add(
           one.name(),
           one.state().label(),
@@ -81,30 +82,26 @@ final class BookRoutes {
             + " positions is not at the market's price";
   }
 
-  private Reply positions(Request request) {
+  private Reply positions(Request request) throws IOException {
     Stock stock = stock(request);
     SymbolNames symbols = desk.symbols();
     Listing listing =
         new Listing("strategy symbol quantity cost mark realizedPnl unrealizedPnl", stock.gaps());
     Marks marks = stock.marks();
     Set<String> old = new TreeSet<>();
-    for (Inventory inventory : stock.inventories().values()) {
-      for (Inventory.Marked position : inventory.positions()) {
-        Holding held = position.holding();
-        long mark = marks.of(position);
-        boolean priced = mark != 0;
-        if (marks.isOld(position)) {
-          old.add(symbols.name(held.symbolId()));
-        }
-        listing.add(
-            inventory.name(),
-            symbols.name(held.symbolId()),
-            held.quantity(),
-            Listing.money(held.cost()),
-            priced ? Listing.money(mark) : null,
-            Listing.money(held.realizedPnl()),
-            priced ? Listing.money(held.unrealizedPnl(mark)) : null);
+    for (Book book : stock.books().values()) {
+      if (book.valuation().unpriced() > 0) {
+        book.inventory(desk.operator()).positions().stream()
+            .filter(marks::isOld)
+            .forEach(position -> old.add(symbols.name(position.holding().symbolId())));
       }
+      listing
+          .parts()
+          .add(
+              () ->
+                  book.inventory(desk.operator()).positions().stream()
+                      .map(position -> row(book, position.holding(), marks.of(position), symbols))
+                      .toList());
     }
     Map<String, Object> more = Map.of("ageMs", stock.ageMs(), "oldMarks", old);
     return old.isEmpty()
@@ -112,25 +109,44 @@ final class BookRoutes {
         : listing.reply("positions", more, "OLD PRICE: " + Marks.describeOld(old));
   }
 
+  private static @Nullable Object[] row(Book book, Holding held, long mark, SymbolNames symbols) {
+    return Listing.row(
+        book.name(),
+        symbols.name(held.symbolId()),
+        held.quantity(),
+        Listing.money(held.cost()),
+        mark == 0 ? null : Listing.money(mark),
+        Listing.money(held.realizedPnl()),
+        mark == 0 ? null : Listing.money(held.unrealizedPnl(mark)));
+  }
+
   private Reply orders(Request request) {
     Stock stock = stock(request);
-    SymbolNames symbols = desk.symbols();
-    int clusterId = desk.config().topology().clusterId();
     Listing listing =
         new Listing("orderId strategy symbol side leaves price state created", stock.gaps());
-    for (Inventory inventory : stock.inventories().values()) {
-      for (Inventory.Open order : inventory.orders()) {
-        listing.add(
-            inventory.orderId(clusterId, order.id()),
-            inventory.name(),
-            symbols.name(order.symbolId()),
-            order.side().name().toLowerCase(Locale.ROOT),
-            order.leaves(),
-            Listing.money(order.price()),
-            order.cancelling() ? "cancelling" : order.pending() ? "pending" : "resting",
-            TextTable.time(order.createdNs() / 1_000_000));
+    for (Book book : stock.books().values()) {
+      if (book.valuation().openOrders() > 0) {
+        listing.parts().add(() -> openOrders(book.inventory(desk.operator())));
       }
     }
     return listing.reply("orders", Map.of("ageMs", stock.ageMs()));
+  }
+
+  private List<@Nullable Object[]> openOrders(Inventory inventory) {
+    SymbolNames symbols = desk.symbols();
+    int clusterId = desk.config().topology().clusterId();
+    return inventory.orders().stream()
+        .map(
+            order ->
+                Listing.row(
+                    inventory.orderId(clusterId, order.id()),
+                    inventory.name(),
+                    symbols.name(order.symbolId()),
+                    order.side().name().toLowerCase(Locale.ROOT),
+                    order.leaves(),
+                    Listing.money(order.price()),
+                    order.cancelling() ? "cancelling" : order.pending() ? "pending" : "resting",
+                    TextTable.time(order.createdNs() / 1_000_000)))
+        .toList();
   }
 }

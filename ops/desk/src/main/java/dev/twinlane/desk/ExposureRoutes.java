@@ -18,12 +18,14 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** What the firm is exposed to, and the state in which strategies may only shrink that. */
 public final class ExposureRoutes {
@@ -38,8 +40,20 @@ public final class ExposureRoutes {
       List<Long> seen,
       int timeoutSeconds) {}
 
-  /** One strategy's position in a symbol. */
-  private record Share(long quantity, long mark) {}
+  /** The positions of some strategies in one symbol. A mark of 0 is unknown. */
+  private record Shares(long bought, long sold, long mark, int strategies) {
+    static Shares of(long quantity, long mark) {
+      return new Shares(Math.max(0, quantity), Math.max(0, -quantity), mark, 1);
+    }
+
+    Shares plus(Shares more) {
+      return new Shares(
+          bought + more.bought,
+          sold + more.sold,
+          mark == 0 ? more.mark : mark,
+          strategies + more.strategies);
+    }
+  }
 
   private final Desk desk;
   private final Stocktaking stocktaking;
@@ -92,19 +106,19 @@ public final class ExposureRoutes {
     return desk.views().fresh().strategy(strategy, desk.config().topology()).lane();
   }
 
-  private Reply exposure(Request request) {
+  private Reply exposure(Request request) throws IOException {
     Stock stock = stocktaking.of(request.text("strategy"), request.flag("fresh"));
     SymbolNames symbols = desk.symbols();
-    Map<String, List<Share>> bySymbol = new TreeMap<>();
+    Map<String, Shares> bySymbol = new TreeMap<>();
     Marks marks = stock.marks();
     Set<String> old = new TreeSet<>();
-    for (Inventory inventory : stock.inventories().values()) {
+    for (Book book : stock.books().values()) {
+      Inventory inventory = book.inventory(desk.operator());
       for (Inventory.Marked held : inventory.positions()) {
         if (held.holding().quantity() != 0) {
           String symbol = symbols.name(held.holding().symbolId());
-          bySymbol
-              .computeIfAbsent(symbol, unused -> new ArrayList<>())
-              .add(new Share(held.holding().quantity(), marks.of(held)));
+          bySymbol.merge(
+              symbol, Shares.of(held.holding().quantity(), marks.of(held)), Shares::plus);
           if (marks.isOld(held)) {
             old.add(symbol);
           }
@@ -117,30 +131,26 @@ public final class ExposureRoutes {
     if (!old.isEmpty()) {
       listing.gaps().add(Marks.describeOld(old));
     }
-    bySymbol.forEach((symbol, shares) -> addExposure(listing, symbol, shares));
+    bySymbol.forEach(
+        (symbol, shares) ->
+            listing.parts().add(() -> Collections.singletonList(row(symbol, shares))));
     return listing.reply("symbols", Map.of("ageMs", stock.ageMs()));
   }
 
-  private static void addExposure(Listing listing, String symbol, List<Share> shares) {
-    long bought = shares.stream().mapToLong(share -> Math.max(0, share.quantity)).sum();
-    long sold = shares.stream().mapToLong(share -> Math.max(0, -share.quantity)).sum();
-    BigDecimal mark =
-        shares.stream()
-            .filter(share -> share.mark != 0)
-            .findFirst()
-            .map(share -> Listing.money(share.mark))
-            .orElse(null);
-    listing.add(
+  private static @Nullable Object[] row(String symbol, Shares shares) {
+    long net = shares.bought - shares.sold;
+    BigDecimal mark = shares.mark == 0 ? null : Listing.money(shares.mark);
+    return Listing.row(
         symbol,
-        bought - sold,
-        bought,
-        sold,
+        net,
+        shares.bought,
+        shares.sold,
         mark,
-        mark == null ? null : mark.multiply(BigDecimal.valueOf(bought - sold)),
-        shares.size());
+        mark == null ? null : mark.multiply(BigDecimal.valueOf(net)),
+        shares.strategies);
   }
 
-  private Reply unhedged(Request request) {
+  private Reply unhedged(Request request) throws IOException {
     Stock stock = stocktaking.of(request.text("strategy"), request.flag("fresh"));
     SymbolNames symbols = desk.symbols();
     int clusterId = desk.config().topology().clusterId();
@@ -148,7 +158,8 @@ public final class ExposureRoutes {
         new Listing(
             "strategy group orderId symbol side quantity filled open missing created",
             new ArrayList<>(stock.gaps()));
-    for (Inventory inventory : stock.inventories().values()) {
+    for (Book book : stock.books().values()) {
+      Inventory inventory = book.inventory(desk.operator());
       for (UnevenLeg leg : inventory.uneven()) {
         listing.add(
             inventory.name(),

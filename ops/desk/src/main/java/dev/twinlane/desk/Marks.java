@@ -11,9 +11,8 @@ import java.util.Map;
 final class Marks {
   private final Map<Integer, Long> live = new HashMap<>();
 
-  Marks(Collection<Inventory> inventories) {
-    inventories.stream()
-        .flatMap(inventory -> inventory.positions().stream())
+  void add(Inventory inventory) {
+    inventory.positions().stream()
         .filter(held -> !held.frozen() && held.mark() != 0)
         .forEach(held -> live.putIfAbsent(held.holding().symbolId(), held.mark()));
   }

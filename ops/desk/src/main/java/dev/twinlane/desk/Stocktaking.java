@@ -17,16 +17,22 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Every strategy's positions and open orders, gathered at most once for each {@link View}. */
 final class Stocktaking {
   private static final Duration PATIENCE = Duration.ofSeconds(4);
 
+  /** About what a position or an open order takes on the heap. */
+  private static final int ROW_BYTES = 80;
+
+  private static final long ROWS_KEPT = Runtime.getRuntime().maxMemory() / 32 / ROW_BYTES;
+
   /**
    * Some strategies, and what is known of them.
    *
-   * @param inventories in the order of their numbers
+   * @param books in the order of their numbers
    * @param marks the prices that all strategies that are not behind knew at that moment
    * @param ageMs how far the oldest of them is behind the exchange's clock
    * @param stateAgeMs how long ago the nodes were asked for the strategies' states
@@ -34,16 +40,16 @@ final class Stocktaking {
    */
   record Stock(
       List<StrategyHealth> strategies,
-      Map<Integer, Inventory> inventories,
+      Map<Integer, Book> books,
       Marks marks,
       long ageMs,
       long stateAgeMs,
       List<String> gaps) {}
 
-  private record Taken(
-      View view, Map<Integer, Aged<Inventory>> inventories, Marks marks, long atNs) {}
+  private record Taken(View view, Map<Integer, Aged<Book>> books, Marks marks, long atNs) {}
 
   private final Desk desk;
+
   private @Nullable Taken last;
 
   Stocktaking(Desk desk) {
@@ -58,26 +64,25 @@ final class Stocktaking {
             .filter(one -> name.isEmpty() || one.name().equals(name))
             .toList();
     // The workers know their own strategies, though no log node may be there to list them.
-    List<Aged<Inventory>> aged =
-        taken.inventories.values().stream()
+    List<Aged<Book>> aged =
+        taken.books.values().stream()
             .filter(one -> name.isEmpty() || one.value().name().equals(name))
             .toList();
-    Map<Integer, Inventory> inventories = new TreeMap<>();
-    aged.forEach(one -> inventories.put(one.value().valuation().strategy(), one.value()));
+    Map<Integer, Book> books = new TreeMap<>();
+    aged.forEach(one -> books.put(one.value().valuation().strategy(), one.value()));
     Survey survey = taken.view.survey();
     Topology topology = desk.config().topology();
     List<String> gaps = new ArrayList<>();
     long oldestNs = 0;
     for (int lane = 0; lane < topology.lanes(); lane++) {
       int here = lane;
-      boolean held = inventories.values().stream().anyMatch(one -> one.lane() == here);
+      boolean held = books.values().stream().anyMatch(one -> one.lane() == here);
       if (name.isEmpty()
           || held
-          || (inventories.isEmpty() && chosen.stream().allMatch(one -> one.lane() == here))) {
+          || (books.isEmpty() && chosen.stream().allMatch(one -> one.lane() == here))) {
         survey.doubt(lane).ifPresent(gaps::add);
       }
-      List<Aged<Inventory>> inLane =
-          aged.stream().filter(one -> one.value().lane() == here).toList();
+      List<Aged<Book>> inLane = aged.stream().filter(one -> one.value().lane() == here).toList();
       long ageNs = inLane.stream().mapToLong(Aged::ageNs).max().orElse(0);
       oldestNs = Math.max(oldestNs, ageNs);
       if (held && !survey.hasLeader(lane)) {
@@ -95,7 +100,7 @@ final class Stocktaking {
       throw new Refusal(404, "no strategy is named " + name);
     }
     List<StrategyHealth> missing =
-        chosen.stream().filter(one -> !taken.inventories.containsKey(one.number())).toList();
+        chosen.stream().filter(one -> !taken.books.containsKey(one.number())).toList();
     if (!missing.isEmpty()) {
       gaps.add("no replica in reach has caught up with " + StatusText.names(missing));
     }
@@ -106,11 +111,11 @@ final class Stocktaking {
           "the replicas differ, and these may be the wrong one's: " + StatusText.names(disputed));
     }
     long ageMs = (oldestNs + System.nanoTime() - taken.atNs) / 1_000_000;
-    return new Stock(chosen, inventories, taken.marks, ageMs, taken.view.ageMs(), gaps);
+    return new Stock(chosen, books, taken.marks, ageMs, taken.view.ageMs(), gaps);
   }
 
-  private static List<String> behind(List<Aged<Inventory>> all, Settings settings) {
-    List<Aged<Inventory>> old = all.stream().filter(one -> one.isOld(settings)).toList();
+  private static List<String> behind(List<Aged<Book>> all, Settings settings) {
+    List<Aged<Book>> old = all.stream().filter(one -> one.isOld(settings)).toList();
     String names = Alert.some(old.stream().map(one -> one.value().name()).sorted().toList(), ", ");
     return old.stream()
         .max(Comparator.comparingLong(Aged::ageNs))
@@ -120,12 +125,23 @@ final class Stocktaking {
 
   private synchronized Taken take(View view) {
     if (last == null || last.view.askedNs() - view.askedNs() < 0) {
-      Map<Integer, Aged<Inventory>> all =
-          Appraisal.inventories(desk.operator(), view.survey(), PATIENCE);
       Settings settings = desk.config().topology().settings();
-      List<Inventory> current =
-          all.values().stream().filter(one -> !one.isOld(settings)).map(Aged::value).toList();
-      last = new Taken(view, all, new Marks(current), System.nanoTime());
+      Marks marks = new Marks();
+      AtomicLong rows = new AtomicLong();
+      Map<Integer, Aged<Book>> all =
+          Appraisal.inventories(
+              desk.operator(),
+              view.survey(),
+              PATIENCE,
+              (answer, worker) -> {
+                Inventory one = answer.value();
+                if (!answer.isOld(settings)) {
+                  marks.add(one);
+                }
+                int own = one.positions().size() + one.orders().size();
+                return Book.of(one, worker, own == 0 || rows.addAndGet(own) <= ROWS_KEPT);
+              });
+      last = new Taken(view, all, marks, System.nanoTime());
     }
     return last;
   }

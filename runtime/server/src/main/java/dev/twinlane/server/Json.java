@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.annotation.OptBoolean;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -12,6 +13,7 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.MutableConfigOverride;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
@@ -25,6 +27,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -98,6 +101,20 @@ public final class Json {
   /** Returns a value on one line. */
   public static byte[] compact(Object value) throws IOException {
     return MAPPER.writer().without(SerializationFeature.INDENT_OUTPUT).writeValueAsBytes(value);
+  }
+
+  /** Writes a value as it goes, and leaves the stream open. One that fails is left unfinished. */
+  public static void write(Object value, boolean indented, OutputStream out) throws IOException {
+    ObjectWriter writer =
+        MAPPER
+            .writer()
+            .withoutFeatures(
+                JsonGenerator.Feature.AUTO_CLOSE_TARGET,
+                JsonGenerator.Feature.AUTO_CLOSE_JSON_CONTENT);
+    (indented ? writer : writer.without(SerializationFeature.INDENT_OUTPUT)).writeValue(out, value);
+    if (indented) {
+      out.write('\n');
+    }
   }
 
   /**

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
 /** Gathers every strategy's position and profit from the workers. */
@@ -34,15 +35,22 @@ public final class Appraisal {
                     answer instanceof Valuations page
                         ? new Canvass.Page<>(page.valuations(), page.ages(), page.next())
                         : null,
-                Valuation::strategy));
+                Valuation::strategy),
+            (one, worker) -> one.value());
     all.values().removeIf(one -> one.isOld(operator.config().topology().settings()));
     return all.entrySet().stream()
         .collect(Collectors.toMap(Map.Entry::getKey, one -> one.getValue().value()));
   }
 
-  /** Likewise, with each position and open order. Old ones are included. */
-  public static Map<Integer, Aged<Inventory>> inventories(
-      Operator operator, Survey survey, Duration timeout) {
+  /**
+   * Likewise, with each position and open order. Old ones are included. Together they can outgrow
+   * any heap, so only what {@code keep} makes of each, and of its worker's name, is held.
+   */
+  public static <K> Map<Integer, Aged<K>> inventories(
+      Operator operator,
+      Survey survey,
+      Duration timeout,
+      BiFunction<Aged<Inventory>, String, K> keep) {
     return freshest(
         operator,
         survey,
@@ -53,12 +61,17 @@ public final class Appraisal {
                 answer instanceof Inventories page
                     ? new Canvass.Page<>(page.inventories(), page.ages(), page.next())
                     : null,
-            one -> one.valuation().strategy()));
+            one -> one.valuation().strategy()),
+        keep);
   }
 
-  private static <T> Map<Integer, Aged<T>> freshest(
-      Operator operator, Survey survey, Duration timeout, Canvass.Question<T> question) {
-    return new Canvass<>(operator, survey, timeout, question)
+  private static <T, K> Map<Integer, Aged<K>> freshest(
+      Operator operator,
+      Survey survey,
+      Duration timeout,
+      Canvass.Question<T> question,
+      BiFunction<Aged<T>, String, K> keep) {
+    return new Canvass<>(operator, survey, timeout, question, keep)
         .from(sources(operator.config().topology().settings(), survey));
   }
 

@@ -12,13 +12,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Puts one question about every strategy to the workers, and keeps the freshest answers. */
-final class Canvass<T> {
+final class Canvass<T, K> {
   /** A worker that takes longer than this has its twin asked too. */
   private static final long PROMPT_NS = 300_000_000L;
 
@@ -41,12 +42,20 @@ final class Canvass<T> {
   private final Survey survey;
   private final Settings settings;
   private final Question<T> question;
+  private final BiFunction<Aged<T>, String, K> keep;
   private final long deadlineNs;
   private final Set<String> asked = new HashSet<>();
   private final Map<String, Calls.Call> open = new HashMap<>();
-  private final Map<Integer, Found<T>> found = new HashMap<>();
+  private final Map<Integer, Found<K>> found = new HashMap<>();
 
-  Canvass(Operator operator, Survey survey, Duration timeout, Question<T> question) {
+  /** {@code keep} takes an answer and the name of its worker, and returns what to hold of it. */
+  Canvass(
+      Operator operator,
+      Survey survey,
+      Duration timeout,
+      Question<T> question,
+      BiFunction<Aged<T>, String, K> keep) {
+    this.keep = keep;
     this.operator = operator;
     this.survey = survey;
     this.question = question;
@@ -58,7 +67,7 @@ final class Canvass<T> {
    * Asks some workers, and then the others that could make up for an old or a missing replica.
    * Returns the answers by strategy number, each as old as it is at the end.
    */
-  Map<Integer, Aged<T>> from(List<String> first) {
+  Map<Integer, Aged<K>> from(List<String> first) {
     long lateNs = System.nanoTime() + PROMPT_NS;
     first.forEach(worker -> ask(worker, 0));
     while (!open.isEmpty() && System.nanoTime() - lateNs < 0) {
@@ -72,7 +81,7 @@ final class Canvass<T> {
       useful = open.keySet().stream().anyMatch(this::couldHelp) && listenUntil(deadlineNs);
     }
     long nowNs = System.nanoTime();
-    Map<Integer, Aged<T>> answers = new HashMap<>();
+    Map<Integer, Aged<K>> answers = new HashMap<>();
     found.forEach((strategy, one) -> answers.put(strategy, one.at(nowNs)));
     return answers;
   }
@@ -123,9 +132,10 @@ final class Canvass<T> {
     long nowNs = System.nanoTime();
     for (int i = 0; i < page.items.size(); i++) {
       T item = page.items.get(i);
+      Aged<T> aged = Aged.of(item, page.ages.get(i), survey, Names.laneOf(worker));
       found.merge(
           question.strategy.applyAsInt(item),
-          new Found<>(Aged.of(item, page.ages.get(i), survey, Names.laneOf(worker)), nowNs),
+          new Found<>(new Aged<>(keep.apply(aged, worker), aged.ageNs()), nowNs),
           (one, other) -> new Found<>(Aged.fresher(one.at(nowNs), other.aged), nowNs));
     }
     if (page.next != AdminMessage.Valuations.END) {

@@ -228,6 +228,7 @@ public final class Dispatcher extends Handler.Abstract {
       ExecutorService threads =
           switch (route.kind()) {
             case READ -> reads;
+            case EXPORT -> exports;
             case ACTION, UPLOAD -> actions;
             case URGENT -> halts;
           };
@@ -253,6 +254,7 @@ public final class Dispatcher extends Handler.Abstract {
                             threads,
                             () ->
                                 deliver(
+                                    route,
                                     router.answer(
                                         user, request.getMethod(), target(), body, readNs)));
                       })));
@@ -274,12 +276,16 @@ public final class Dispatcher extends Handler.Abstract {
       }
     }
 
-    private void deliver(Response answer) {
-      if (answer.length() == Response.UNKNOWN) {
-        on(exports, () -> stream(answer));
-      } else {
+    private void deliver(Route route, Response answer) throws IOException {
+      if (answer.length() != Response.UNKNOWN) {
         send(answer);
+        return;
       }
+      // Clients that do not read must leave threads for the others. Exports have their own.
+      if (route.kind() != Route.Kind.EXPORT) {
+        undelivered.add(connection);
+      }
+      stream(answer);
     }
 
     /**

@@ -1,21 +1,26 @@
 package dev.twinlane.desk.http;
 
+import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.Json;
+import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /**
  * An answer for programs and for people. The query's {@code format} chooses.
  *
  * @param good false if it is bad news, for which a command exits with 1
  */
-public record Reply(Object value, Supplier<List<String>> lines, boolean good) {
+public record Reply(Object value, Supplier<? extends Iterable<String>> lines, boolean good) {
   static final String FORMAT = "format";
 
   /** JSON on one line, JSON that is indented, or lines of text. */
@@ -45,17 +50,21 @@ public record Reply(Object value, Supplier<List<String>> lines, boolean good) {
   }
 
   public Response as(Format format) throws IOException {
-    byte[] bytes =
-        switch (format) {
-          case JSON -> Json.compact(value);
-          case PRETTY -> Json.write(value).getBytes(StandardCharsets.UTF_8);
-          case TEXT ->
-              lines.get().stream()
-                  .map(line -> TextTable.printable(line) + "\n")
-                  .collect(Collectors.joining())
-                  .getBytes(StandardCharsets.UTF_8);
-        };
-    String type = format == Format.TEXT ? "text/plain; charset=utf-8" : Response.JSON;
-    return Response.of(200, type, bytes, good);
+    return format == Format.TEXT
+        ? Response.ofAnySize("text/plain; charset=utf-8", this::writeLines, good)
+        : Response.ofAnySize(
+            Response.JSON, out -> Json.write(value, format == Format.PRETTY, out), good);
+  }
+
+  private void writeLines(OutputStream out) throws IOException {
+    Writer text = new BufferedWriter(new OutputStreamWriter(out, StandardCharsets.UTF_8));
+    try {
+      for (String line : lines.get()) {
+        text.append(TextTable.printable(line)).append('\n');
+      }
+    } catch (UncheckedIOException e) {
+      throw new IOException(Failures.reason(e), e);
+    }
+    text.flush();
   }
 }

@@ -36,7 +36,21 @@ public record Response(
   public record Problem(String error) {}
 
   public static Response json(Object value) throws IOException {
-    return of(JSON, Json.compact(value));
+    return ofAnySize(JSON, out -> Json.write(value, false, out), true);
+  }
+
+  /** Keeps a small body in memory. A larger one is written again, straight to its reader. */
+  public static Response ofAnySize(String contentType, Body body, boolean good) throws IOException {
+    Start start = new Start();
+    try {
+      body.writeTo(start);
+    } catch (IOException e) {
+      if (!start.overflowed) {
+        throw e;
+      }
+      return new Response(200, contentType, UNKNOWN, body, good, List.of(), "");
+    }
+    return of(200, contentType, start.bytes.toByteArray(), good);
   }
 
   public static Response of(String contentType, byte[] bytes) {
@@ -65,5 +79,27 @@ public record Response(
       throw new UncheckedIOException(e);
     }
     return bytes.toByteArray();
+  }
+
+  /** Takes the start of a body, and breaks off a large one. */
+  private static final class Start extends OutputStream {
+    private static final int MOST_BYTES = 256 << 10;
+
+    private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    private boolean overflowed;
+
+    @Override
+    public void write(int one) throws IOException {
+      write(new byte[] {(byte) one}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] more, int offset, int length) throws IOException {
+      overflowed |= bytes.size() + length > MOST_BYTES;
+      if (overflowed) {
+        throw new IOException("the body is too large to keep");
+      }
+      bytes.write(more, offset, length);
+    }
   }
 }

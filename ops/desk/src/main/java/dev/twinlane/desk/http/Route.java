@@ -36,6 +36,8 @@ public record Route(
   /** How the desk treats a request. Each kind has threads of its own. */
   public enum Kind {
     READ,
+    /** A read that may take hours. */
+    EXPORT,
     ACTION,
     /** An action that never waits for another, and is done even if it cannot be recorded first. */
     URGENT,
@@ -112,6 +114,10 @@ public record Route(
   /** Makes a route under {@link #UPLOADS}, for operators, whose body is raw bytes. */
   public static Route upload(String name, int maxBytes, Handler handler, String... keys) {
     return new Route(POST, UPLOADS + name, List.of(keys), Kind.UPLOAD, maxBytes, handler);
+  }
+
+  public Route asExport() {
+    return new Route(method, path, keys, Kind.EXPORT, maxBodyBytes, handler);
   }
 
   public Route asUrgent() {

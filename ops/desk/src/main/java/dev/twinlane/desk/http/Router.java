@@ -59,7 +59,7 @@ public final class Router {
               : claimed -> sights.apply(readNs).basis(claimed);
       Request request = new Request(user, values, body, sight);
       Reply.Format.of(request);
-      if (route.kind() == Route.Kind.READ || route.kind() == Route.Kind.UPLOAD) {
+      if (method.equals(Route.GET) || route.kind() == Route.Kind.UPLOAD) {
         return route.handler().handle(request);
       }
       String action = path.replaceFirst("^/api/", "").replace('/', ' ');
@@ -95,7 +95,7 @@ public final class Router {
             .filter(route -> route.method().equals(method))
             .findFirst()
             .orElseThrow(() -> new Refusal(405, path + " takes " + here.get(0).method()));
-    if (found.kind() != Route.Kind.READ && user.role() != Users.Role.OPERATOR) {
+    if (!method.equals(Route.GET) && user.role() != Users.Role.OPERATOR) {
       throw new Refusal(403, user.name() + " is a viewer, and can change nothing");
     }
     return found;

@@ -55,6 +55,17 @@ public final class TextTable {
     return rows.stream().map(this::line).toList();
   }
 
+  public int size() {
+    return rows.size();
+  }
+
+  /** Returns the lines so far, and forgets them. The columns keep at least their widths. */
+  public List<String> drain() {
+    List<String> lines = lines();
+    rows.clear();
+    return lines;
+  }
+
   private String line(String[] row) {
     StringBuilder line = new StringBuilder();
     for (int i = 0; i < row.length; i++) {
