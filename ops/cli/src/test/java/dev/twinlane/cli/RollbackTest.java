@@ -110,6 +110,20 @@ class RollbackTest {
   }
 
   @Test
+  void aFailedUpgradeLeavesWhatARollbackReturnsTo() throws Exception {
+    run("set one --param lot=1");
+    run(upgrade + "First --param lot=2");
+    logUnrehearsed(Entry.Change.Action.UPGRADE, draft -> draft.parameters.put("lot", "104"));
+    cluster.await("show one", "which failed");
+
+    run("rollback one");
+    assertThat(run("fleet")).contains("\"lot\" = \"1\"");
+    run("set one --param lot=3");
+    assertThat(run("rollback one")).contains("no earlier code");
+    assertThat(run("fleet")).contains("\"lot\" = \"3\"");
+  }
+
+  @Test
   void aRollbackThatFailedCanBeRepeated() throws Exception {
     run("set one --param lot=1");
     run(upgrade + "First --param lot=2");
@@ -152,23 +166,24 @@ class RollbackTest {
   }
 
   @Test
-  void aChangeThatMayHaveFailedIsNotTakenAsMadeWhileNoReplicaRuns() throws Exception {
-    logUnrehearsed(Entry.Change.Action.REVISE);
-    cluster.await("show one", "FAULTED");
+  void aChangeIsPendingUntilAReplicaHasPassedIt() throws Exception {
     cluster.stop("north.worker1");
     cluster.stop("south.worker1");
+    logUnrehearsed(Entry.Change.Action.REVISE);
 
     Outcome blind = cluster.run("fleet");
     assertThat(blind.exitCode()).as("%s", blind).isOne();
-    assertThat(blind.out()).startsWith("# INCOMPLETE: the last change of one may have failed");
-    assertThat(cluster.run("set one --param lot=1").err()).contains("may have failed");
+    assertThat(blind.out()).startsWith("# INCOMPLETE: the last change of one is pending");
+    assertThat(cluster.run("set one --param lot=1").err()).contains("is pending");
     Files.writeString(directory.resolve("blind.toml"), blind.out());
     Outcome applied = cluster.run("apply DIR/blind.toml --yes");
-    assertThat(applied.err()).contains("may have failed");
+    assertThat(applied.err()).contains("is pending");
     assertThat(applied.out()).doesNotContain("~ one");
 
     cluster.start("node --print-command", "south.worker1");
     cluster.await("fleet", "class = \"First\"");
+    cluster.stop("south.worker1");
+    assertThat(run("fleet")).contains("class = \"First\"");
   }
 
   @Test
@@ -207,6 +222,9 @@ class RollbackTest {
     }
     run("pause one --cancel-orders");
     cluster.await("export orders", ",cancel,");
+    assertThat(cluster.run("strategies  --json").out())
+        .contains(inForce.substring(0, 8))
+        .doesNotContain(failing.substring(0, 8));
     assertThat(run("export orders")).doesNotContain(failing.substring(0, 8));
     String cancel = lastCancel();
     assertThat(cancel).contains(",command,", ",1," + inForce);

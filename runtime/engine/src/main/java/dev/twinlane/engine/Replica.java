@@ -18,6 +18,7 @@ import dev.twinlane.io.Versions;
 import dev.twinlane.state.Memory;
 import dev.twinlane.state.snapshot.Stateful;
 import dev.twinlane.state.snapshot.StoredSnapshot;
+import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
@@ -300,6 +301,15 @@ public final class Replica implements Stateful {
         cursor.listener.onCondition(this);
       }
     }
+  }
+
+  /** Says how the last change that it has passed went. */
+  public ChangeEntry.Outcome outcome() {
+    return new ChangeEntry.Outcome(
+        strategy(),
+        position(),
+        (int) ledger.fields.get(ReplicaFields.Field.FAILED_CHANGES),
+        Optional.of(deployment).filter(any -> !fault().isEmpty()));
   }
 
   /** Returns the deployment in force. After a change that failed, it is not the log's latest. */

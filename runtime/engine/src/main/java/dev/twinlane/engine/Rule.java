@@ -55,6 +55,8 @@ public enum Rule {
   CLOSING_WITHOUT_PRICES(2),
   /** The time of each symbol's last price is part of the state. */
   PRICE_TIMES(3),
+  /** A cancel carries no count of failed changes, since the log holds their outcomes. */
+  OUTCOMES_LOGGED(3),
   ;
 
   private final int since;

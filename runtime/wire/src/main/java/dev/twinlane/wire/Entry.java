@@ -22,7 +22,8 @@ import java.util.Optional;
  * {@link Handling}. A further subject is a sealed interface in a file of its own, permitted here.
  */
 public sealed interface Entry
-    permits Entry.Abandon,
+    permits ChangeEntry,
+        Entry.Abandon,
         Entry.Acknowledge,
         Entry.Change,
         Entry.Checkpoint,
@@ -156,8 +157,8 @@ public sealed interface Entry
    * @param deployment what it is to be from here on
    * @param number counts the strategy's changes from 1. The leader logs only the next, so a repeat
    *     or a change made from old knowledge has no effect
-   * @param replaced for an upgrade or a revision that follows a failed change, the code that is in
-   *     force, which only the replicas know
+   * @param replaced only in a log from before outcomes were logged: the code in force, if the last
+   *     change had failed
    */
   @Tag(37)
   @Handling(from = OPERATOR, replicas = ONE, laneState = true, audited = true)
@@ -192,7 +193,12 @@ public sealed interface Entry
       /** Like {@link #REVISE}, and a rollback will return to what it replaces. */
       UPGRADE,
       /** Like {@link #REVISE}, and leaves no earlier code to return to. */
-      ROLLBACK
+      ROLLBACK;
+
+      /** Returns whether it takes up its deployment, which can fail. The others ignore theirs. */
+      public boolean revises() {
+        return this != PAUSE && this != CANCEL_ORDERS;
+      }
     }
   }
 

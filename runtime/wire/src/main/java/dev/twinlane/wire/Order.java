@@ -67,8 +67,8 @@ public final class Order {
   public boolean immediate;
 
   /**
-   * How many of the strategy's last changes before it had failed, which the log does not show. The
-   * deployment before those was in force. Only the runtime's own cancels are made in that state.
+   * Only under version 2 of the rules: how many of the strategy's last changes before it had
+   * failed. Later logs hold each {@link ChangeEntry.Outcome} instead.
    */
   public int failedChanges;
 

@@ -55,6 +55,7 @@ class ChangeScriptsTest {
 
     script.finish();
     assertThat(script.count("change REVISE")).isEqualTo(5);
+    assertThat(script.count("change took effect")).isEqualTo(5);
     assertThat(script.count("grant")).isEqualTo(ALL);
     assertThat(script.count("cancelled")).isZero();
   }
@@ -146,12 +147,14 @@ class ChangeScriptsTest {
   }
 
   private static long agreedPosition(Script script) {
+    return status(script, MARKET_MAKER).twins().agreedPosition();
+  }
+
+  private static AdminMessage.StrategyStatus status(Script script, int strategy) {
     return script.lane(Script.SOUTH_LOG).strategies().stream()
-        .filter(one -> one.strategy() == MARKET_MAKER)
+        .filter(one -> one.strategy() == strategy)
         .findAny()
-        .orElseThrow()
-        .twins()
-        .agreedPosition();
+        .orElseThrow();
   }
 
   @Seeds
@@ -240,6 +243,31 @@ class ChangeScriptsTest {
         .contains("room for open orders");
     assertThat(script.count("entry Change")).isEqualTo(1);
     script.finish();
+  }
+
+  @Seeds
+  void changeIsPendingThroughABlackoutUntilAReplicaSaysThatItFailed(long seed) {
+    Script script = new Script(Setting.northTrades(seed));
+    byte[] jar = {1};
+    Entry.Change upgrade =
+        script.change(
+            draft -> {
+              draft.jarHash = StrategyCode.hash(jar);
+              draft.className = "juggler";
+              draft.parameters.put(Juggler.BUG, "upgrade");
+            });
+    script.submit(
+        new Entry.TakeSnapshots(Site.SOUTH, 0), new Operator.Files(List.of(jar), List.of()));
+    script.powerOff(3000, Script.NORTH_WORKER, Script.SOUTH_WORKER);
+    script.command(upgrade);
+    script.runMs(100);
+    assertThat(status(script, 0).code()).isEqualTo("pending");
+
+    script.powerOff(300, Script.NORTH_LOG, Script.SOUTH_LOG);
+    script.runUntil(() -> script.count("change failed") > 0);
+    script.runMs(100);
+    assertThat(status(script, 0).code())
+        .isEqualTo(script.stage.plan.deployments().get(0).version());
   }
 
   @Seeds

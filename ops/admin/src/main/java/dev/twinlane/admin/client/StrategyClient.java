@@ -90,7 +90,10 @@ public final class StrategyClient {
     if (views.isEmpty()) {
       throw failure;
     }
-    return Collections.max(views, Comparator.comparingLong(AdminMessage.Description::changes));
+    return Collections.max(
+        views,
+        Comparator.comparingLong(AdminMessage.Description::changes)
+            .thenComparing(one -> !one.pending()));
   }
 
   /**
@@ -112,21 +115,62 @@ public final class StrategyClient {
   }
 
   /**
-   * Likewise, with the deployment in force, which a replica may have to tell. If none does, it
-   * stays in doubt. {@code awaitsLoading} gives a replica the time to load.
+   * Likewise, once no change is pending, or else as it stands. {@code awaitsLoading} gives a
+   * replica the time to load.
    */
-  public AdminMessage.Description inForce(String endpoint, boolean awaitsLoading)
+  public AdminMessage.Description settled(String endpoint, boolean awaitsLoading)
       throws IOException {
-    AdminMessage.Description logged = describe(endpoint);
-    if (!logged.inDoubt()) {
-      return logged;
+    AdminMessage.Description now = describe(endpoint);
+    Duration patience =
+        awaitsLoading && !workersInReach().isEmpty()
+            ? patience(now.deployment().stateBytes())
+            : ATTEMPT;
+    return now.pending()
+        ? poll(() -> describe(endpoint), later -> !later.pending(), patience)
+        : now;
+  }
+
+  /** Like {@link #describe()}, but gives a pending change a moment to settle. */
+  public AdminMessage.Description describeSoon() throws IOException {
+    return poll(this::describe, now -> !now.pending(), ATTEMPT);
+  }
+
+  /**
+   * Waits for the outcome of the change that a description ends with, and returns whether it
+   * failed.
+   */
+  public boolean hasFailed(AdminMessage.Description after) throws IOException {
+    Predicate<AdminMessage.Description> known =
+        one -> one.changes() >= after.changes() && !one.pending();
+    AdminMessage.Description now =
+        poll(this::describe, known, patience(after.deployment().stateBytes()));
+    if (!known.test(now)) {
+      throw new IOException(pendingChange(after.deployment().name()));
     }
-    try {
-      Duration patience = awaitsLoading ? patience(logged.deployment().stateBytes()) : ATTEMPT;
-      return logged.inForce(await(logged, any -> true, patience));
-    } catch (IOException noReplica) {
-      return logged;
+    return now.failedAt() == after.position();
+  }
+
+  private interface Look {
+    AdminMessage.Description take() throws IOException;
+  }
+
+  /** Returns the first description that is good enough, or the last when the time is up. */
+  private static AdminMessage.Description poll(
+      Look look, Predicate<AdminMessage.Description> enough, Duration patience) throws IOException {
+    long endNs = System.nanoTime() + patience.toNanos();
+    AdminMessage.Description now = look.take();
+    while (!enough.test(now) && System.nanoTime() - endNs < 0) {
+      LockSupport.parkNanos(PAUSE_NS);
+      now = look.take();
     }
+    return now;
+  }
+
+  /** Says why it is not known what a strategy runs under. */
+  public static String pendingChange(String name) {
+    return "the last change of "
+        + name
+        + " is pending: no replica has said yet whether it took effect";
   }
 
   /**
@@ -274,10 +318,12 @@ public final class StrategyClient {
    */
   public AdminMessage.Description resume(Basis seen, List<String> shown, String who)
       throws IOException {
-    AdminMessage.Description now = describeLatest();
+    AdminMessage.Description now = settled(provenLeader(), true);
     String name = now.deployment().name();
     if (now.deployment().retired()) {
       throw new BadInputException(name + " is retired");
+    } else if (now.pending()) {
+      throw new IOException("nothing was done, since " + pendingChange(name));
     }
     // A replica that is behind may have yet to meet the fault, and so cannot say that there is
     // none.
@@ -304,7 +350,7 @@ public final class StrategyClient {
       throw new BadInputException(
           name + " was latched off as a runaway meanwhile" + AdminMessage.Command.LOOK_AGAIN);
     }
-    return change(now, Entry.Change.Action.RESUME, now.inForce(books).deployment(), who);
+    return change(now, Entry.Change.Action.RESUME, now.deployment(), who);
   }
 
   /**

@@ -88,7 +88,7 @@ public record Fleet(Roster roster, Basis seen, String who) {
     outcomes.addAll(
         Parallel.map(
             byIdle.getOrDefault(true, List.of()),
-            step -> roster.past(step, Objects.requireNonNull(step.before()), idle)));
+            step -> roster.past(step, Objects.requireNonNull(step.before()), false, idle)));
     return Outcome.join(outcomes);
   }
 

@@ -24,11 +24,12 @@ public record Outcome(List<String> lines, boolean good) {
   }
 
   /** Waits for a replica to get past a change, and says how the strategy then stands. */
-  static Outcome past(StrategyClient client, AdminMessage.Description after, String done)
+  static Outcome past(
+      StrategyClient client, AdminMessage.Description after, boolean failed, String done)
       throws IOException {
     AdminMessage.Books books = client.await(after, any -> true);
     String problem = books.problem();
-    boolean failed = !after.inForce(books).deployment().isSameAs(after.deployment());
+
     String line =
         after.deployment().name()
             + (failed ? " is as it was, since the change failed at" : " " + done + " from")

@@ -57,8 +57,9 @@ final class Rollout {
    */
   Outcome rehearse(long dataBytes) throws IOException {
     for (Step step : steps) {
-      if (step.before() != null && step.before().inDoubt()) {
-        throw new IOException("nothing was done, since " + Step.doubt(step.name()));
+      if (step.before() != null && step.before().pending()) {
+        throw new IOException(
+            "nothing was done, since " + StrategyClient.pendingChange(step.name()));
       }
     }
     if (steps.size() > 1) {
@@ -246,6 +247,7 @@ final class Rollout {
 
   private Outcome changed(Step step, String done) throws IOException {
     StrategyClient client = roster.client(step);
-    return roster.past(step, client.describeAfter(Objects.requireNonNull(step.before())), done);
+    AdminMessage.Description after = client.describeAfter(Objects.requireNonNull(step.before()));
+    return roster.past(step, after, client.hasFailed(after), done);
   }
 }

@@ -100,7 +100,7 @@ public final class Roster {
 
   /**
    * Returns strategies with every change so far that did not fail. Each lane's leader is proven
-   * once. One that no replica can speak for stays in doubt, and is among the {@link #gaps}.
+   * once. One whose change stays pending is among the {@link #gaps}.
    */
   List<AdminMessage.Description> describe(List<Health.StrategyHealth> strategies)
       throws IOException {
@@ -119,14 +119,16 @@ public final class Roster {
             strategies,
             one ->
                 client(one)
-                    .inForce(Objects.requireNonNull(leaders.get(one.lane())), awaitsLoading));
+                    .settled(Objects.requireNonNull(leaders.get(one.lane())), awaitsLoading));
     described.stream()
-        .filter(AdminMessage.Description::inDoubt)
-        .forEach(one -> gaps.add("INCOMPLETE: " + Step.doubt(one.deployment().name())));
+        .filter(AdminMessage.Description::pending)
+        .forEach(
+            one ->
+                gaps.add("INCOMPLETE: " + StrategyClient.pendingChange(one.deployment().name())));
     return described;
   }
 
-  /** Returns a line for each strategy that was described in doubt. */
+  /** Returns a line for each strategy that was described with a pending change. */
   public List<String> gaps() {
     return List.copyOf(gaps);
   }
@@ -139,8 +141,9 @@ public final class Roster {
   }
 
   /** Waits for a replica to get past a step, and says how the strategy then stands. */
-  Outcome past(Step step, AdminMessage.Description after, String done) throws IOException {
-    return Outcome.past(client(step), after, done)
+  Outcome past(Step step, AdminMessage.Description after, boolean failed, String done)
+      throws IOException {
+    return Outcome.past(client(step), after, failed, done)
         .suspendedFor(suspensions.reason(step.next().strategy()));
   }
 

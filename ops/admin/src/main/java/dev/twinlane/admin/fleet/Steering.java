@@ -63,7 +63,8 @@ public record Steering(Roster roster, Basis seen, String who) {
           String suspended = roster.suspensions.reason(one.number());
           String runs =
               now.halt().isEmpty() ? "is running" : "waits only for its halt to be lifted,";
-          return Outcome.past(client, now, suspended.isEmpty() ? runs : "is not paused")
+          return Outcome.past(
+                  client, now, client.hasFailed(now), suspended.isEmpty() ? runs : "is not paused")
               .suspendedFor(suspended);
         });
   }

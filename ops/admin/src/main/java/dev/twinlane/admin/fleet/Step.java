@@ -49,11 +49,6 @@ record Step(
         now, upgrades ? Entry.Change.Action.UPGRADE : asked, next, worker, where, false);
   }
 
-  /** Says why it is not known what a strategy runs under. */
-  static String doubt(String name) {
-    return "the last change of " + name + " may have failed, and no replica in reach can say";
-  }
-
   Scrutiny scrutiny() {
     if (before == null) {
       boolean restores = next.data().containsKey(SavedState.DATA_SET);
@@ -75,7 +70,7 @@ record Step(
   /** The same start-of-day positions mean something new on each day, so they always count. */
   boolean changesNothing() {
     return before != null
-        && !before.inDoubt()
+        && !before.pending()
         && action != Entry.Change.Action.SET_POSITIONS
         && !differsFromLog();
   }
@@ -88,10 +83,7 @@ record Step(
     if (before == null) {
       return new Entry.Deploy(next, who);
     }
-    boolean revises = action == Entry.Change.Action.UPGRADE || action == Entry.Change.Action.REVISE;
-    Optional<Deployment.Code> replaced =
-        revises && before.codeFailed() ? Optional.of(before.deployment().code()) : Optional.empty();
-    return new Entry.Change(action, next, before.changes() + 1, who, replaced);
+    return new Entry.Change(action, next, before.changes() + 1, who);
   }
 
   /** Says in one line what it does. */

@@ -30,10 +30,10 @@ public final class StrategyText {
   private static Outcome show(
       StrategyClient client, Health.StrategyHealth health, SymbolNames symbols) throws IOException {
     RiskHealth risk = health.risk();
-    AdminMessage.Description logged = client.describe();
-    Aged<AdminMessage.Books> freshest = client.freshest(logged);
+    AdminMessage.Description now = client.describeSoon();
+    Aged<AdminMessage.Books> freshest = client.freshest(now);
     AdminMessage.Books books = freshest.value();
-    AdminMessage.Description now = logged.inForce(books);
+
     Deployment deployment = now.deployment();
     List<String> lines = new ArrayList<>();
     String what = now.changes() == 0 ? "deployed" : "change " + now.changes();
@@ -45,7 +45,14 @@ public final class StrategyText {
     if (!doubt.isEmpty()) {
       lines.add(line(LoneState.HASHES, doubt));
     }
-    lines.add(line("last", what + who + " at position " + now.position()));
+    lines.add(
+        line(
+            "last",
+            what
+                + who
+                + " at position "
+                + now.position()
+                + (now.failedAt() == now.position() ? ", which failed" : "")));
     if (!deployment.retired()) {
       lines.add(line("code", deployment.className() + " in jar " + deployment.jarHash()));
       now.formerCode()
@@ -71,7 +78,9 @@ public final class StrategyText {
     lines.add(line("orders", books.openOrders() + " open at position " + books.position()));
     return new Outcome(lines, true)
         .followedBy(books.holdings(), symbols)
-        .lacking(client.gaps(freshest, deployment.name()));
+        .lacking(client.gaps(freshest, deployment.name()))
+        .lacking(
+            now.pending() ? List.of(StrategyClient.pendingChange(deployment.name())) : List.of());
   }
 
   private static String limits(Deployment deployment) {

@@ -177,7 +177,7 @@ class OperatorTest extends ScriptedNodes {
     return request ->
         request instanceof AdminMessage.Describe
             ? new AdminMessage.Description(
-                DEPLOYMENT, changes, 9, "", false, "", Optional.empty(), false)
+                DEPLOYMENT, changes, 9, "", false, "", Optional.empty(), false, 0)
             : toCommands;
   }
 }

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** A worker on a hung disk runs and answers, but could not load its replica again. */
@@ -16,8 +15,7 @@ class RebuildGuardTest extends ScriptedNodes {
   @Test
   void aRebuildIsRefusedWhileAWorkersDiskHangs() throws Exception {
     var age = new AdminMessage.Age(1, 1);
-    var books =
-        new AdminMessage.Books(1, age, "", "", 0, List.of(), Denials.NONE, Optional.empty());
+    var books = new AdminMessage.Books(1, age, "", "", 0, List.of(), Denials.NONE);
     serve("north.worker1/0", request -> request instanceof AdminMessage.ProbeDisk ? null : books);
     Survey survey = new Survey(Map.of(), Map.of(), null, Map.of());
     var client = new StrategyClient(operator, survey, 0, 0, 1, Duration.ofSeconds(1));

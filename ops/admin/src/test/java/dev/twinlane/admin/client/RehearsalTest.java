@@ -62,7 +62,7 @@ class RehearsalTest extends ScriptedNodes {
             null,
             Map.of());
     var last =
-        new AdminMessage.Description(DEPLOYMENT, 1, 9, "", false, "", Optional.empty(), false);
+        new AdminMessage.Description(DEPLOYMENT, 1, 9, "", false, "", Optional.empty(), false, 0);
 
     var tried =
         new StrategyClient(operator, survey, 0, 0, 1, PATIENCE)
@@ -77,8 +77,7 @@ class RehearsalTest extends ScriptedNodes {
         endpoint,
         request ->
             request instanceof AdminMessage.Describe
-                ? new AdminMessage.Books(
-                    position, age, "", "", 0, List.of(), Denials.NONE, Optional.empty())
+                ? new AdminMessage.Books(position, age, "", "", 0, List.of(), Denials.NONE)
                 : new AdminMessage.Rehearsed(
                     new Replica.Rehearsal("", endpoint, List.of(), false), age, 0));
   }

@@ -27,7 +27,7 @@ class GrowthTest {
   @Test
   void aDataSetThatReplacesOneOfItsNameMustLeaveRoomToo() {
     Deployment first = deployment("weights");
-    var now = new AdminMessage.Description(first, 0, 1, "", false, "", Optional.empty(), false);
+    var now = new AdminMessage.Description(first, 0, 1, "", false, "", Optional.empty(), false, 0);
     Deployment next = first.with(draft -> draft.data.put("weights", "b".repeat(64)));
     List<Step> steps = List.of(Step.changing(now, Entry.Change.Action.REVISE, next, 1, ""));
     Layout full =

@@ -7,6 +7,7 @@ import dev.twinlane.api.Ticket;
 import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.ReplayCursor;
 import dev.twinlane.engine.ReplicaFields;
+import dev.twinlane.engine.Rule;
 import dev.twinlane.engine.Runner;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Order;
@@ -231,7 +232,9 @@ public final class OrderDesk implements Ticket, Receipt {
     intent.linked = false;
     intent.immediate = false;
     intent.failedChanges =
-        kind == Order.Kind.CANCEL ? (int) ledger.fields.get(ReplicaFields.Field.FAILED_CHANGES) : 0;
+        kind == Order.Kind.CANCEL && !ledger.fields.follows(Rule.OUTCOMES_LOGGED)
+            ? (int) ledger.fields.get(ReplicaFields.Field.FAILED_CHANGES)
+            : 0;
   }
 
   private void save(long quantity, long price, boolean neverExpires) {

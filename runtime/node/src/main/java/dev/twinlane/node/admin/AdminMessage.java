@@ -98,15 +98,15 @@ public sealed interface AdminMessage {
   record Describe(int strategy) implements AdminMessage {}
 
   /**
-   * A strategy as the log has it.
+   * A strategy as the log has it, with the deployment in force.
    *
    * @param changes the number of its last change, or 0
    * @param position where that change, or else its deployment, stands in the log
    * @param operator who asked for that
    * @param halt who halted it and why, or empty
-   * @param inDoubt whether the last change may have failed. Only a replica can say, through {@link
-   *     #inForce}
-   * @param codeFailed whether the code and settings in force are not those that the log names
+   * @param pending whether the log lacks the outcome of a change, which {@code deployment} is then
+   *     of
+   * @param failedAt the position of the last change that failed, or 0
    */
   @Tag(26)
   record Description(
@@ -117,37 +117,9 @@ public sealed interface AdminMessage {
       boolean paused,
       String halt,
       Optional<Deployment.Code> formerCode,
-      boolean inDoubt,
-      boolean codeFailed)
-      implements AdminMessage {
-    /** Makes one as the log has it. */
-    public Description(
-        Deployment deployment,
-        long changes,
-        long position,
-        String operator,
-        boolean paused,
-        String halt,
-        Optional<Deployment.Code> formerCode,
-        boolean inDoubt) {
-      this(deployment, changes, position, operator, paused, halt, formerCode, inDoubt, false);
-    }
-
-    /**
-     * Returns it with the deployment in force in a replica that is past it, which after a failed
-     * change is an earlier one. Symbols that such a change added keep their indexes, as dropped.
-     */
-    public Description inForce(Books books) {
-      Deployment kept =
-          books
-              .faultedUnder()
-              .map(running -> running.withWorker(deployment.worker()).withIndexesOf(deployment))
-              .orElse(deployment);
-      boolean failed = codeFailed || !kept.code().equals(deployment.code());
-      return new Description(
-          kept, changes, position, operator, paused, halt, formerCode, false, failed);
-    }
-  }
+      boolean pending,
+      long failedAt)
+      implements AdminMessage {}
 
   /**
    * How old a replica's answer is.
@@ -171,7 +143,6 @@ public sealed interface AdminMessage {
    *
    * @param problem its fault or contradiction, or empty
    * @param trace the stack trace of its fault, or empty if this worker has none
-   * @param faultedUnder its deployment, if it is faulted
    */
   @Tag(27)
   record Books(
@@ -181,8 +152,7 @@ public sealed interface AdminMessage {
       String trace,
       int openOrders,
       List<Holding> holdings,
-      Denials denials,
-      Optional<Deployment> faultedUnder)
+      Denials denials)
       implements AdminMessage {}
 
   /** Asks a worker for a page of {@link Valuations}, of the strategies numbered from here on. */
@@ -379,7 +349,7 @@ public sealed interface AdminMessage {
   /**
    * One strategy, as the log knows it.
    *
-   * @param code the first digits of its jar's hash
+   * @param code the first digits of its jar's hash, or "pending" while a change of jar is
    * @param movingTo the worker that it is moving to, or 0
    * @param emitter the site whose grant stands, or empty
    * @param trading whether nothing keeps that site from sending its orders in time

@@ -17,7 +17,6 @@ import java.util.function.BiPredicate;
 
 /** Describes a lane for operators. */
 final class LaneReport {
-  private static final int CODE_DIGITS = 8;
 
   private LaneReport() {}
 
@@ -105,7 +104,7 @@ final class LaneReport {
     return new AdminMessage.StrategyStatus(
         deployment.strategy(),
         deployment.name(),
-        deployment.jarHash().substring(0, Math.min(CODE_DIGITS, deployment.jarHash().length())),
+        hosted.version(),
         deployment.home(),
         hosted.worker(),
         hosted.hosting().target(),

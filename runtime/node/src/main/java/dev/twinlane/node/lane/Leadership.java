@@ -7,6 +7,7 @@ import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Settings;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Leadership {
   private static final int HASHES_TAG = Entry.CODEC.tagOf(Entry.Hashes.class);
   private static final int HELD_TAG = Entry.CODEC.tagOf(Entry.SnapshotsHeld.class);
+  private static final int OUTCOME_TAG = Entry.CODEC.tagOf(ChangeEntry.Outcome.class);
   private static final int UNANSWERED_TAG = Entry.CODEC.tagOf(Entry.Unanswered.class);
   private static final int HALT_TAG = Entry.CODEC.tagOf(Entry.Halt.class);
 
@@ -38,6 +40,9 @@ final class Leadership {
 
   /** By site and strategy, the last snapshots whose unanswered intents this term has logged. */
   private final Map<Map.Entry<Site, Integer>, Entry.SnapshotsHeld> named = new HashMap<>();
+
+  /** By strategy, how far the last outcome of this term reaches. */
+  private final Map<Integer, Long> outcomesThrough = new HashMap<>();
 
   private @Nullable Link commander;
   private long commandPosition;
@@ -81,10 +86,24 @@ final class Leadership {
       if (!due.hashes().isEmpty() && appender.hasRoom()) {
         appender.add(due);
       }
+    } else if (Codec.tag(buffer, offset) == OUTCOME_TAG) {
+      propose((ChangeEntry.Outcome) Entry.CODEC.decode(buffer, offset, length));
     } else if (Codec.tag(buffer, offset) == UNANSWERED_TAG) {
       propose((Entry.Unanswered) Entry.CODEC.decode(buffer, offset, length));
     } else if (appender.hasRoom() && !wastesReserve(buffer, offset, length)) {
       appender.add(buffer, offset, length);
+    }
+  }
+
+  /** Both twins repeat it until it commits, and the first has the word. */
+  private void propose(ChangeEntry.Outcome outcome) {
+    StrategyRecord hosted = state.find(outcome.strategy());
+    if (hosted != null
+        && hosted.changes.awaits(outcome)
+        && appender.hasRoom()
+        && outcomesThrough.getOrDefault(outcome.strategy(), 0L) < hosted.changes.pendingAt()) {
+      outcomesThrough.put(outcome.strategy(), outcome.through());
+      appender.add(outcome);
     }
   }
 

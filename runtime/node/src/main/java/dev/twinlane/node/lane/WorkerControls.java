@@ -182,6 +182,7 @@ final class WorkerControls implements LinkHandler {
             hosting.moving()
                 && state.gone != site.other()
                 && retention.absent(hosted, site.other())),
+        hosted.changes.pendingAt(),
         hosted.hold.position(),
         hosted.hold.stands());
   }

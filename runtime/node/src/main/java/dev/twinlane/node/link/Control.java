@@ -91,6 +91,7 @@ public sealed interface Control {
    * @param snapshotFrom the worker is to hold a snapshot from this position on, or 0
    * @param heldBelow no order from an entry below this position may be sent. It is that of the last
    *     halt or lifting
+   * @param pendingChange the position of the change whose outcome the log lacks, or 0
    */
   @Tag(17)
   record Standing(
@@ -111,6 +112,7 @@ public sealed interface Control {
       long lostBelow,
       long snapshotFrom,
       Part part,
+      long pendingChange,
       long heldBelow,
       boolean halted)
       implements Control {}

@@ -118,6 +118,9 @@ final class ReplicaSlot {
   /** Whether a proposal of {@link #held} waits for the replica. */
   private boolean proposingSnapshots;
 
+  /** Likewise for the outcome of a change. */
+  private boolean proposingOutcome;
+
   /** The position that a snapshot has been asked from since {@link #held} last changed. */
   private long snapshotFor;
 
@@ -370,9 +373,24 @@ final class ReplicaSlot {
     if (awaitsLoneStateEntry()) {
       proposer.propose(new Entry.LoneStateCopied(strategy()));
     }
+    proposeOutcome();
     if (!proposingSnapshots && holdsUnloggedSnapshots()) {
       proposingSnapshots = true;
       whenStill(this::proposeSnapshots);
+    }
+  }
+
+  /** Tells the log how its pending change went, if the replica has passed that. */
+  void proposeOutcome() {
+    if (!proposingOutcome
+        && standing.pendingChange() != 0
+        && position() >= standing.pendingChange()) {
+      proposingOutcome = true;
+      whenStill(
+          () -> {
+            proposingOutcome = false;
+            read(Replica::outcome).ifPresent(proposer::propose);
+          });
     }
   }
 

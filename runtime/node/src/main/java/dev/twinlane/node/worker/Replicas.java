@@ -295,6 +295,7 @@ final class Replicas implements Agent {
       // The snapshot is so that a restart need not repeat the copy.
       reviser.fill(replica.memory(), () -> snapshots.take(slot.strategy()));
     }
+    slot.proposeOutcome();
     replay(slot, replica);
   }
 

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -132,9 +131,7 @@ final class WorkerReport {
                           traces.of(replica),
                           replica.openOrderCount(),
                           replica.holdings(),
-                          replica.denials(),
-                          Optional.of(replica.deployment())
-                              .filter(any -> !replica.fault().isEmpty())))
+                          replica.denials()))
               .orElse(NO_REPLICA));
     }
   }

@@ -301,6 +301,7 @@ final class Surroundings {
             0,
             new Control.Part(role, 1, 0, false, false, false),
             0,
+            0,
             false));
   }
 

@@ -3,11 +3,13 @@ package dev.twinlane.sim.check;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.sim.Events;
 import dev.twinlane.sim.Plan;
+import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -17,6 +19,9 @@ public final class ChangeCheck {
   private final Plan plan;
   private final Events events;
   private final Map<Integer, TreeMap<Long, Terms>> histories = new HashMap<>();
+
+  /** By strategy and the number of changes that it had by then, each logged outcome's failures. */
+  private final Map<List<Long>, Integer> failures = new HashMap<>();
 
   /** How a strategy stands after so many changes. */
   private record Terms(long count, Deployment deployment, boolean paused) {}
@@ -58,8 +63,21 @@ public final class ChangeCheck {
     events.count(change.deployment().retired() ? "strategy retired" : "change " + change.action());
   }
 
+  void logged(ChangeEntry.Outcome outcome) {
+    failures.put(key(outcome), outcome.failures());
+    events.count(outcome.failures() == 0 ? "change took effect" : "change failed");
+  }
+
+  private List<Long> key(ChangeEntry.Outcome outcome) {
+    return List.of((long) outcome.strategy(), at(outcome.strategy(), outcome.through()).count);
+  }
+
   /** A replica is at a checkpoint. Only a fault excuses another deployment than the log's. */
   void reached(String endpoint, Replica replica) {
+    ChangeEntry.Outcome own = replica.outcome();
+    if (failures.getOrDefault(key(own), own.failures()) != own.failures()) {
+      throw Events.violation(endpoint, "has another outcome than the log:", own);
+    }
     if (replica.fault().isEmpty()
         && !replica.deployment().isSameAs(at(replica.strategy(), replica.position()).deployment)) {
       throw Events.violation(

@@ -7,6 +7,7 @@ import dev.twinlane.log.Batch;
 import dev.twinlane.node.lane.state.LeaseLimits;
 import dev.twinlane.sim.Events;
 import dev.twinlane.sim.Plan;
+import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
@@ -192,7 +193,9 @@ public final class LogFacts {
     readMove(endpoint, position, entry);
     halts.logged(lane, position, entry);
     reductions.logged(lane, position, entry);
-    if (entry instanceof Entry.Change change) {
+    if (entry instanceof ChangeEntry.Outcome outcome) {
+      changes.logged(outcome);
+    } else if (entry instanceof Entry.Change change) {
       changes.logged(position, change);
       events.reach(Events.Moment.CHANGE, endpoint);
     }

@@ -174,10 +174,7 @@ public final class Commands {
     checkOperator(change.operator());
     next.checkFollows(hosted.current());
     room.change(hosted, next);
-    if (change.action() == Entry.Change.Action.PAUSE
-        || change.action() == Entry.Change.Action.CANCEL_ORDERS) {
-      require(next.isSameAs(hosted.current()), "that action cannot change the deployment");
-    } else {
+    if (change.action().revises()) {
       check(next);
     }
     return true;

@@ -1,26 +1,29 @@
 package dev.twinlane.node.lane.state;
 
 import dev.twinlane.io.Since;
+import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
-import dev.twinlane.wire.Order;
-import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Entry.Change.Action;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * What operators have done to one strategy since its deployment.
+ * What operators have done to one strategy since its deployment, and what came of it.
  *
  * @param last the latest change, if there has been one
  * @param position where that change, or else the deployment, stands in the log
  * @param operator who asked for it
- * @param formerFiles the jars and data sets of earlier deployments that a replica may still run
- *     under, since a change that fails leaves the old one in force
- * @param formerCode what it ran before its last upgrade, until the change after it has gone back to
- *     that
- * @param rolledBack whether its code and settings are still those that a rollback gave it
+ * @param formerFiles while a change is pending, the jars and data sets that stay in force if it
+ *     fails
+ * @param formerCode what a rollback returns to: the code before the last upgrade that took effect
+ * @param rolledBack only ever true in a summary from before outcomes were logged, which keeps
+ *     {@code formerCode} after a rollback
+ * @param pending the change whose outcome the log lacks
+ * @param kept the deployment in force, if it is not that of the latest change
+ * @param failedAt the position of the last change that failed, or 0
  */
 public record ChangeHistory(
     List<Entry.Change> last,
@@ -29,64 +32,136 @@ public record ChangeHistory(
     boolean paused,
     List<String> formerFiles,
     @Since(2) Optional<Deployment.Code> formerCode,
-    @Since(3) boolean rolledBack) {
+    @Since(3) boolean rolledBack,
+    @Since(4) Optional<Pending> pending,
+    @Since(4) Optional<Deployment> kept,
+    @Since(4) long failedAt) {
+
+  /** A change that runs the strategy's code, and so may fail, and the code that it replaces. */
+  public record Pending(long position, Action action, Deployment.Code before) {}
+
+  /** An older summary shows a pending change only by its {@code formerFiles}. */
+  public ChangeHistory {
+    if (pending.isEmpty() && !formerFiles.isEmpty()) {
+      Action action = rolledBack ? Action.ROLLBACK : Action.REVISE;
+      pending = Optional.of(new Pending(position, action, last.get(0).deployment().code()));
+    } else if (rolledBack) {
+      formerCode = Optional.empty();
+    }
+    rolledBack = false;
+  }
+
   static ChangeHistory none(long deployedAt, String operator) {
     return new ChangeHistory(
-        List.of(), deployedAt, operator, false, List.of(), Optional.empty(), false);
+        List.of(),
+        deployedAt,
+        operator,
+        false,
+        List.of(),
+        Optional.empty(),
+        false,
+        Optional.empty(),
+        Optional.empty(),
+        0);
+  }
+
+  /** Returns the deployment in force or pending, which is {@code first} until there is a change. */
+  Deployment deployment(Deployment first) {
+    return kept.orElse(last.isEmpty() ? first : last.get(0).deployment());
   }
 
   ChangeHistory with(Entry.Change change, long at, Deployment before) {
-    boolean nowPaused =
-        change.action() == Entry.Change.Action.PAUSE
-            || (paused && change.action() != Entry.Change.Action.RESUME);
+    Action action = change.action();
+    Deployment next = change.deployment();
+    boolean nowPaused = action == Action.PAUSE || (paused && action != Action.RESUME);
+    if (!action.revises()) {
+      // Its operator may have copied the deployment from a pending change that has failed since.
+      Optional<Deployment> standing = Optional.of(before).filter(one -> !one.isSameAs(next));
+      return new ChangeHistory(
+          List.of(change),
+          at,
+          change.operator(),
+          nowPaused,
+          formerFiles,
+          formerCode,
+          false,
+          pending,
+          standing,
+          failedAt);
+    }
+    // Commands wait for an outcome, so only an older log has a change right behind a pending one.
+    Optional<Deployment.Code> former =
+        change.replaced().isPresent() ? formerCode : formerCodeOnceInForce(before);
     // Retiring runs none of the strategy's code, so it cannot fail.
-    List<String> former =
-        change.deployment().retired()
-            ? List.of()
-            : Stream.concat(formerFiles.stream(), before.files()).distinct().toList();
+    boolean mayFail = !next.retired();
     return new ChangeHistory(
         List.of(change),
         at,
         change.operator(),
         nowPaused,
-        former,
-        switch (change.action()) {
-          case UPGRADE -> Optional.of(change.replaced().orElse(before.code()));
-          // It may fail, and must then be repeatable. If it does not, a repeat changes nothing.
-          case ROLLBACK -> formerCode;
-          // One that names the code that it replaces shows that the rollback failed.
-          case REVISE ->
-              rolledBack && change.replaced().isEmpty() && change.deployment().hasSameCode(before)
-                  ? Optional.empty()
-                  : codeBefore(change.deployment(), before);
-          default -> codeBefore(change.deployment(), before);
-        },
-        switch (change.action()) {
-          case ROLLBACK -> true;
-          case UPGRADE, REVISE -> false;
-          default -> rolledBack && change.deployment().code().equals(before.code());
-        });
+        Stream.concat(formerFiles.stream(), before.files())
+            .filter(any -> mayFail)
+            .distinct()
+            .toList(),
+        former.filter(any -> mayFail),
+        false,
+        Optional.of(new Pending(at, action, change.replaced().orElse(before.code())))
+            .filter(any -> mayFail),
+        Optional.empty(),
+        failedAt);
   }
 
-  /** An older log does not say which of its changes are upgrades and which are rollbacks. */
-  private Optional<Deployment.Code> codeBefore(Deployment next, Deployment before) {
-    if (!next.retired() && next.hasSameCode(before)) {
+  /** Settles the pending change to {@code asked}, if the outcome is of that one. */
+  ChangeHistory with(ChangeEntry.Outcome outcome, Deployment asked) {
+    if (!awaits(outcome)) {
+      return this;
+    }
+
+    // Symbols that a failed change added keep their indexes, as dropped ones.
+    Optional<Deployment> other =
+        outcome
+            .faultedUnder()
+            .map(running -> running.withWorker(asked.worker()).withIndexesOf(asked))
+            .filter(running -> !running.isSameAs(asked));
+    boolean failed = outcome.failures() > 0 || other.isPresent();
+    Deployment.Code inForce = other.orElse(asked).code();
+    return new ChangeHistory(
+        last,
+        position,
+        operator,
+        paused,
+        List.of(),
+        failed ? formerCode.filter(code -> !code.equals(inForce)) : formerCodeOnceInForce(asked),
+        false,
+        Optional.empty(),
+        other.or(() -> kept),
+        failed ? pendingAt() : failedAt);
+  }
+
+  public boolean awaits(ChangeEntry.Outcome outcome) {
+    return pending.isPresent() && outcome.through() >= pendingAt();
+  }
+
+  /** Returns the position of the pending change, or 0. */
+  public long pendingAt() {
+    return pending.map(Pending::position).orElse(0L);
+  }
+
+  /** Returns what a rollback returns to if the pending change, to {@code next}, takes effect. */
+  private Optional<Deployment.Code> formerCodeOnceInForce(Deployment next) {
+    Pending change = pending.orElse(null);
+    if (change == null) {
+      return formerCode;
+    } else if (change.action == Action.UPGRADE) {
+      return Optional.of(change.before);
+    } else if (change.action == Action.ROLLBACK) {
+      return Optional.empty();
+    } else if (change.before.runsIn(next)) {
       return formerCode;
     }
-    return next.retired() || formerCode.filter(code -> code.runsIn(next)).isPresent()
-        ? Optional.empty()
-        : Optional.of(before.code());
-  }
-
-  /** A failed change faults a strategy, so one that has decided something since took it up. */
-  ChangeHistory withIntent(Order order) {
-    boolean proves =
-        !formerFiles.isEmpty()
-            && order.kind != Order.Kind.CANCEL
-            && OrderIds.position(order.id) > position;
-    return proves
-        ? new ChangeHistory(last, position, operator, paused, List.of(), formerCode, rolledBack)
-        : this;
+    // An older log does not say which of its changes are upgrades and which are rollbacks.
+    boolean wentBack = formerCode.filter(code -> code.runsIn(next)).isPresent();
+    return wentBack ? Optional.empty() : Optional.of(change.before);
   }
 
   public long count() {

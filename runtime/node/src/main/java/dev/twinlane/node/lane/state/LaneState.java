@@ -4,6 +4,7 @@ import dev.twinlane.io.Codec;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;
+import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
 import dev.twinlane.wire.FeedSilence;
@@ -256,7 +257,7 @@ public final class LaneState {
     if (hosted == null) {
       return;
     }
-    hosted.revise(hosted.changes.withIntent(report.order), position);
+
     if (fromExchange && report.epoch > hosted.right.epoch()) {
       halt(
           "history is lost: the exchange knows the epoch "
@@ -380,6 +381,10 @@ public final class LaneState {
           hosted ->
               hosted.revise(hosted.changes.with(order, position, hosted.current()), position));
       listener.onPassing(order);
+    } else if (entry instanceof ChangeEntry.Outcome outcome) {
+      change(
+          outcome.strategy(),
+          hosted -> hosted.revise(hosted.changes.with(outcome, hosted.current()), position));
     } else if (entry instanceof Entry.Acknowledge seen) {
       change(
           seen.strategy(),

@@ -30,7 +30,6 @@ public final class StrategyRecord {
   private Placement hosting;
   private long memoryBytes;
   private int deploymentBytes;
-  private long sizedAtChange = -1;
 
   /** The last word of its hosts, and of the workers that it is moving to. */
   private final List<Entry.SnapshotsHeld> held = new ArrayList<>();
@@ -99,8 +98,16 @@ public final class StrategyRecord {
         reduceOnly);
   }
 
+  /** Returns the deployment in force, or that of a change that is pending. */
   public Deployment current() {
-    return changes.last().isEmpty() ? deployment : changes.last().get(0).deployment();
+    return changes.deployment(deployment);
+  }
+
+  /** Returns the first digits of its jar's hash, unless a pending change leaves that open. */
+  public String version() {
+    String jar = current().jarHash();
+    boolean open = changes.pending().filter(one -> !one.before().jarHash().equals(jar)).isPresent();
+    return open ? "pending" : current().version();
   }
 
   /** Returns the hashes of the jars and data sets that a replica or a snapshot may need. */
@@ -108,18 +115,16 @@ public final class StrategyRecord {
     return Stream.concat(filesInForce(), replaced.stream().map(Replaced::hash));
   }
 
-  @SuppressWarnings("ReferenceEquality") // most reports change nothing, and must cost nothing
   void revise(ChangeHistory next, long position) {
-    if (next != changes) {
-      List<String> before = filesInForce().toList();
-      changes = next;
-      Set<String> after = filesInForce().collect(Collectors.toSet());
-      replaced.removeIf(file -> before.contains(file.hash));
-      before.stream()
-          .distinct()
-          .filter(hash -> !after.contains(hash))
-          .forEach(hash -> replaced.add(new Replaced(hash, position)));
-    }
+    List<String> before = filesInForce().toList();
+    changes = next;
+    memoryBytes = 0;
+    Set<String> after = filesInForce().collect(Collectors.toSet());
+    replaced.removeIf(file -> before.contains(file.hash));
+    before.stream()
+        .distinct()
+        .filter(hash -> !after.contains(hash))
+        .forEach(hash -> replaced.add(new Replaced(hash, position)));
   }
 
   /** Forgets the files that no replay from {@code position} on can need. */
@@ -144,7 +149,8 @@ public final class StrategyRecord {
         changes.paused(),
         hold.describe(),
         changes.formerCode(),
-        !changes.formerFiles().isEmpty());
+        changes.pending().isPresent(),
+        changes.failedAt());
   }
 
   /** Returns how an operator has stopped it, or empty. */
@@ -173,8 +179,7 @@ public final class StrategyRecord {
 
   /** Encoding the deployment is too slow for each status or command. */
   private void measure() {
-    if (sizedAtChange != changes.count()) {
-      sizedAtChange = changes.count();
+    if (memoryBytes == 0) {
       memoryBytes = Replica.memoryBytes(current());
       deploymentBytes = Math.max(deployment.toBytes().length, current().toBytes().length);
     }

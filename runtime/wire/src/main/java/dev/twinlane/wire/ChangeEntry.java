@@ -1,0 +1,23 @@
+package dev.twinlane.wire;
+
+import static dev.twinlane.wire.Handling.Origin.WORKER;
+import static dev.twinlane.wire.Handling.Replicas.NONE;
+
+import dev.twinlane.io.Tag;
+import java.util.Optional;
+
+/** What becomes of a strategy's code and state, beyond an operator's {@link Entry.Change}. */
+public sealed interface ChangeEntry extends Entry {
+  /**
+   * How the last change up to {@code through} went in a replica. Only replicas run a change, so
+   * their workers propose this until it is logged. Until then the change is pending.
+   *
+   * @param failures how many changes had failed since the one in force, or 0 if the last took
+   *     effect
+   * @param faultedUnder the deployment in force, if the strategy is faulted, as after any failure
+   */
+  @Tag(64)
+  @Handling(from = WORKER, replicas = NONE, laneState = true, audited = true)
+  record Outcome(int strategy, long through, int failures, Optional<Deployment> faultedUnder)
+      implements ChangeEntry {}
+}
