@@ -58,8 +58,14 @@ class KeptFormatsTest {
     }
     Path known = directory.resolve("known");
     for (Path file : KeptCluster.files(known)) {
-      assertThat(directory.resolve("read").resolve(known.relativize(file)))
-          .hasSameTextualContentAs(file);
+      List<String> read =
+          Files.readAllLines(directory.resolve("read").resolve(known.relativize(file)));
+      List<String> expected = Files.readAllLines(file);
+      // A table may have gained last columns.
+      int gained = columns(read.get(0)) - columns(expected.get(0));
+      assertThat(read.stream().map(row -> row.replaceFirst("(,[^,]*){" + gained + "}$", "")))
+          .as("%s", file)
+          .containsExactlyElementsOf(expected);
     }
     assertThat(known("hashes.csv")).hasSizeGreaterThan(5);
     assertThat(known("export-fills.csv")).isNotEmpty();
@@ -119,6 +125,10 @@ class KeptFormatsTest {
 
   private String firstOrder() throws IOException {
     return known("export-orders.csv").get(0).split(",", -1)[0];
+  }
+
+  private static int columns(String header) {
+    return header.split(",", -1).length;
   }
 
   private int lastDay() throws IOException {

@@ -42,11 +42,13 @@ final class ExplanationText {
               Locale.ROOT,
               "%s: %s %d %s at %s%s; %s",
               terms.kind(),
-              terms.side(),
+              terms.shortSale() ? "sell short" : terms.side(),
               terms.quantity(),
               terms.symbol(),
               terms.price().signum() == 0 ? "the market" : terms.price(),
-              terms.immediate() ? ", immediate or cancel" : "",
+              terms.fillOrKill()
+                  ? ", fill or kill"
+                  : terms.immediate() ? ", immediate or cancel" : "",
               terms.maxAgeNs() == null
                   ? "must be sent"
                   : "expires after " + millis(terms.maxAgeNs())));
@@ -124,6 +126,11 @@ final class ExplanationText {
     }
     lines.add("");
     lines.addAll(table.lines());
+    for (Explanation.Event event : life.events()) {
+      if (!event.reason().isEmpty()) {
+        lines.add("At position " + event.position() + " the venue said: " + event.reason());
+      }
+    }
   }
 
   private static String origin(Explanation.Origin origin) {

@@ -14,6 +14,15 @@ public interface Ticket {
   /** Has every leg take what it can at once. The exchange cancels the rest. */
   Ticket immediateOrCancel();
 
+  /** Has every leg trade at once and in full, or not at all. Each leg is judged by itself. */
+  Ticket fillOrKill();
+
+  /**
+   * Marks the leg that was added last, which must be a sale, as short. The runtime never sets this
+   * mark, since it depends on the position of the whole firm.
+   */
+  Ticket shortSale();
+
   /** Attaches a number of your own, which comes back with the events of every leg. */
   Ticket tag(long tag);
 

@@ -49,6 +49,8 @@ public enum Rule {
   STRAY_ORDERS_BOOKED(2),
   /** A position with no price at the open counts the day's profit from its first price. */
   FIRST_PRICE_MARKS_THE_OPEN(2),
+  /** What an accepted replace leaves open is taken from its report. */
+  REPLACE_LEAVES_AS_REPORTED(3),
   /** Costs are also kept exactly, so that rounding does not add up. */
   EXACT_BOOKS(2),
   /** With no fresh price, what is not being closed yet can be closed, if need be by its cost. */

@@ -97,6 +97,41 @@ class OutcomeTest {
   }
 
   @Test
+  void aReplaceThatAFillHasCrossedLeavesWhatTheVenueSays() {
+    Order root = rig.buy(100);
+    rig.report(ACCEPTED, root);
+    rig.tick(context -> context.replace(root.id, 50, 510));
+    rig.fill(root, 30, 70);
+    rig.apply(rig.log.report(ACCEPTED, rig.last(), rig.replica.epoch(), 0, 20));
+
+    assertThat(working()).isEqualTo(20);
+    assertThat(rig.heard).endsWith("accepted REPLACE 50 leaves=20 tag=0");
+  }
+
+  @Test
+  void aShortSaleMarksOneLegAndFillOrKillAll() {
+    rig.priceSecond(500);
+    rig.tick(
+        context ->
+            context
+                .order(Side.SELL, 0, 1, 100)
+                .shortSale()
+                .linkedWith(Side.SELL, 1, 1, 500)
+                .fillOrKill()
+                .send());
+    rig.tick(context -> context.sell(0, 1, 100));
+
+    assertThat(rig.outbox())
+        .extracting(order -> order.shortSale)
+        .containsExactly(true, false, false);
+    assertThat(rig.outbox())
+        .extracting(order -> order.fillOrKill && order.immediate)
+        .containsExactly(true, true, false);
+    rig.tick(context -> context.order(Side.BUY, 0, 1, 100).shortSale().send());
+    assertThat(rig.replica.fault()).contains("only a sale can be short");
+  }
+
+  @Test
   void anOrderIsFilledReplacedAndCancelled() {
     rig.tick(context -> context.order(Side.BUY, 0, 100, 500).tag(7).send());
     Order root = rig.last();

@@ -112,7 +112,8 @@ final class Rig implements Replayer.Listener {
   }
 
   void report(Report.Type type, Order order, long epoch) {
-    apply(log.report(type, order, epoch, 0, 0));
+    boolean rests = type == Report.Type.ACCEPTED && order.kind != Order.Kind.CANCEL;
+    apply(log.report(type, order, epoch, 0, rests ? order.quantity : 0));
   }
 
   void fill(Order order, long quantity, long leaves) {

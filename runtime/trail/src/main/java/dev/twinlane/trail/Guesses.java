@@ -109,9 +109,15 @@ final class Guesses {
       last = at;
       at += Long.BYTES + record(at + Long.BYTES);
     }
-    for (; at < TrailFile.indexAt(image); at += TrailFile.REPORT_BYTES) {
+    for (int details = 0; at < TrailFile.indexAt(image); at += TrailFile.REPORT_BYTES) {
       position = field(Column.POSITION, true, at, 8, position);
-      report(at + Long.BYTES);
+      if (details > 0) {
+        bytes(at + Long.BYTES, at + TrailFile.REPORT_BYTES);
+        details--;
+      } else {
+        report(at + Long.BYTES);
+        details = TrailFile.detailSlots(image, at);
+      }
     }
   }
 
@@ -125,11 +131,15 @@ final class Guesses {
     } else if (at + length - body == Ticks.at(0, 1)) {
       tick(body);
     } else {
-      for (int i = body; i < at + length; i++) {
-        field(Column.BYTE, false, i, 1, 0);
-      }
+      bytes(body, at + length);
     }
     return length;
+  }
+
+  private void bytes(int from, int end) {
+    for (int i = from; i < end; i++) {
+      field(Column.BYTE, false, i, 1, 0);
+    }
   }
 
   private void tick(int at) {

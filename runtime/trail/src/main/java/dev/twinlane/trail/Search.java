@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One search of a shelf for the facts about an intent. */
@@ -176,9 +175,7 @@ final class Search {
   }
 
   private static Kept kept(long position, Report report) {
-    byte[] body = new byte[Report.BYTES];
-    report.write(new UnsafeBuffer(body), 0);
-    return new Kept(position, report.timeNs, body);
+    return new Kept(position, report.timeNs, report.toBytes());
   }
 
   private static Kept kept(long timeNs, DirectBuffer buffer, int record) {

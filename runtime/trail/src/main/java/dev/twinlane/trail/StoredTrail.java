@@ -162,8 +162,8 @@ public final class StoredTrail implements Trail {
       tallied++;
     } else if (wanted) {
       gathered.putLong(length, report.timeNs);
-      report.write(gathered, Records.body(length + Long.BYTES));
-      length = Records.putHeader(gathered, length + Long.BYTES, position, Report.BYTES);
+      int bodyLength = report.write(gathered, Records.body(length + Long.BYTES));
+      length = Records.putHeader(gathered, length + Long.BYTES, position, bodyLength);
     }
     return true;
   }

@@ -18,10 +18,11 @@ import org.jspecify.annotations.Nullable;
  * image.
  *
  * <p>After the header come the <em>entries</em>, each a log record behind its log time. Then the
- * <em>reports</em>, each a position and a report, in log order. Last is a hash index of chained
- * nodes: a head for each report, then {@link #LINKS} links for each. A report is chained under its
- * intent's ID, its root order's, and, if the exchange took the intent, its strategy alone. A file
- * may also hold that in its {@link Packing}.
+ * <em>reports</em>, each a position and a report, in log order. A report's details fill the slots
+ * behind its own, which have its position and no tag. Last is a hash index of chained nodes: a head
+ * for each report, then {@link #LINKS} links for each. A report is chained under its intent's ID,
+ * its root order's, and, if the exchange took the intent, its strategy alone. A file may also hold
+ * that in its {@link Packing}.
  */
 final class TrailFile implements Closeable {
   static final int CLUSTER_AT = 0;
@@ -33,6 +34,14 @@ final class TrailFile implements Closeable {
   static final int HEADER_BYTES = 36;
   static final int REPORT_BYTES = Long.BYTES + Report.BYTES;
   static final int LINKS = 3;
+
+  /**
+   * A slot of details has a position, a zero where a report has its tag, a length, and then these.
+   */
+  static final int DETAIL_BYTES = Report.BYTES - 2;
+
+  /** A report's tag holds in its high half how many slots of details follow. */
+  static final int DETAIL_SLOTS_SHIFT = 4;
 
   /** Stands in for the ID under which all that the exchange took of a strategy is chained. */
   static final long TAKEN = -1;
@@ -63,6 +72,15 @@ final class TrailFile implements Closeable {
 
   static int indexAt(DirectBuffer header) {
     return reportsAt(header) + header.getInt(REPORTS_AT) * REPORT_BYTES;
+  }
+
+  /** Returns whether the slot at an offset holds a report, and not details. */
+  static boolean isReport(DirectBuffer slots, int at) {
+    return slots.getByte(at + Long.BYTES) != 0;
+  }
+
+  static int detailSlots(DirectBuffer slots, int at) {
+    return (slots.getByte(at + Long.BYTES) & 0xff) >> DETAIL_SLOTS_SHIFT;
   }
 
   static boolean isTaken(Report report) {
@@ -150,14 +168,15 @@ final class TrailFile implements Closeable {
     int high = reports();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (load(middle) < first) {
+      read(reportAt(middle), scratch, 0, Long.BYTES);
+      if (scratch.getLong(0) < first) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
     while (low < reports() && visitor.visit(load(low), report)) {
-      low++;
+      low += 1 + detailSlots(scratch, 0);
     }
   }
 
@@ -203,7 +222,15 @@ final class TrailFile implements Closeable {
   /** Reads a report, and returns its position. */
   private long load(int index) throws IOException {
     read(reportAt(index), scratch, 0, REPORT_BYTES);
-    report.read(scratch, Long.BYTES, Report.BYTES);
+    int end = REPORT_BYTES;
+    for (int slot = 1; slot <= detailSlots(scratch, 0); slot++) {
+      int at = reportAt(index + slot) + Long.BYTES + 1;
+      read(at, scratch, end, 1);
+      int length = scratch.getByte(end);
+      read(at + 1, scratch, end, length);
+      end += length;
+    }
+    report.readWithDetails(scratch, Long.BYTES, end - Long.BYTES);
     return scratch.getLong(0);
   }
 

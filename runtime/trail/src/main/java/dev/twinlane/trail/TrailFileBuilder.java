@@ -140,7 +140,11 @@ final class TrailFileBuilder {
     int end = links + reportCount * TrailFile.LINKS * Integer.BYTES;
     image.setMemory(heads, end - heads, (byte) -1);
     for (int i = 0; i < reportCount; i++) {
-      report.read(image, reportsAt + i * TrailFile.REPORT_BYTES + Long.BYTES, Report.BYTES);
+      int at = reportsAt + i * TrailFile.REPORT_BYTES;
+      if (!TrailFile.isReport(image, at)) {
+        continue;
+      }
+      report.read(image, at + Long.BYTES, Report.BYTES);
       for (int link = 0; link < TrailFile.LINKS; link++) {
         long key = TrailFile.key(report, link);
         if (key != 0) {
@@ -176,8 +180,9 @@ final class TrailFileBuilder {
     report.read(records, body, length);
     if (report.type != Report.Type.FENCED) {
       addReport(Records.position(records, record));
+      addDetails(records, body + Report.legAt(report.legs(length)), body + length);
     }
-    for (int leg = 0; leg < Report.legs(length); leg++) {
+    for (int leg = 0; leg < report.legs(length); leg++) {
       report.order.read(records, body + Report.legAt(leg));
       addReport(Records.position(records, record));
     }
@@ -193,6 +198,21 @@ final class TrailFileBuilder {
     lowestRoot = Math.min(lowestRoot, Math.min(lowestIntent, causeOf(report.order.rootId)));
     earliestNs = Math.min(earliestNs, TrailFile.timeOf(report));
     latestNs = Math.max(latestNs, Math.max(report.timeNs, TrailFile.timeOf(report)));
+  }
+
+  /** Copies the last report's details, which it need not understand. */
+  private void addDetails(DirectBuffer records, int from, int end) {
+    int owner = (reportCount - 1) * TrailFile.REPORT_BYTES;
+    for (int slots = 1, next = from; next < end; slots++, next += TrailFile.DETAIL_BYTES) {
+      int at = reportCount++ * TrailFile.REPORT_BYTES;
+      int length = Math.min(end - next, TrailFile.DETAIL_BYTES);
+      reports.setMemory(at, TrailFile.REPORT_BYTES, (byte) 0);
+      reports.putLong(at, reports.getLong(owner));
+      reports.putByte(at + Long.BYTES + 1, (byte) length);
+      reports.putBytes(at + Long.BYTES + 2, records, next, length);
+      reports.putByte(
+          owner + Long.BYTES, (byte) (Report.TAG | slots << TrailFile.DETAIL_SLOTS_SHIFT));
+    }
   }
 
   private static long causeOf(long id) {

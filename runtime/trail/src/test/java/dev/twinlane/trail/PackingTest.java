@@ -8,7 +8,12 @@ import dev.twinlane.wire.Ticks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.ExpandableDirectByteBuffer;
@@ -47,6 +52,41 @@ class PackingTest {
     reader.unpack(image);
 
     assertThat(bytes(image, length)).isEqualTo(bytes(draft.image(), length));
+  }
+
+  @Test
+  void reportsKeepTheirDetails() throws IOException {
+    SplittableRandom random = new SplittableRandom(2);
+    Map<Long, Report> logged = new TreeMap<>();
+    for (long position = 1; position <= 300; position++) {
+      Report report = report(random);
+      if (position % 3 != 0) {
+        report.details = new Report.Details("E" + position, "\u20ac".repeat(random.nextInt(161)));
+      }
+      logged.put(position, report);
+      int length = report.write(record, Records.body(0));
+      draft.take(record, 0, Records.putHeader(record, 0, position, length), position);
+    }
+    draft.seal();
+    Packing packing = new Packing();
+    packing.pack(draft.image());
+    MutableDirectBuffer image = new ExpandableDirectByteBuffer();
+    packing.unpack(image);
+
+    List<Long> visited = new ArrayList<>();
+    TrailFile.ReportVisitor check =
+        (position, report) -> {
+          assertThat(report).usingRecursiveComparison().isEqualTo(logged.get(position));
+          return visited.add(position);
+        };
+    try (TrailFile file = new TrailFile().open(image)) {
+      file.reports(101, check);
+      assertThat(visited).hasSize(200).startsWith(101L).isSorted();
+      visited.clear();
+      Report sought = Objects.requireNonNull(logged.get(50L));
+      file.find(sought.order.strategy, sought.order.id, check);
+      assertThat(visited).contains(50L);
+    }
   }
 
   private int fill(SplittableRandom random, int records) {

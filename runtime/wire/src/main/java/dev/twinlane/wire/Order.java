@@ -15,6 +15,9 @@ public final class Order {
   /** The {@link #failedChanges} that stands for any greater number too. */
   public static final int MANY_FAILED_CHANGES = 63;
 
+  /** The bit of {@link #codes} that holds {@link #linked}. */
+  public static final long LINKED = 1L << 56;
+
   /** What is asked of the venue. */
   public enum Kind {
     NEW,
@@ -33,9 +36,19 @@ public final class Order {
   /** Allows for the time from the emitter's check to the socket, and for jitter on the way. */
   private static final long AGE_MARGIN_NS = 5_000_000L;
 
-  private static final int LINKED = 1;
-  private static final int IMMEDIATE = 2;
-  private static final int FAILED_CHANGES_SHIFT = 2;
+  // The word of codes has the symbol in its low half. The bits that no field has must be zero.
+  private static final int KIND_SHIFT = 32;
+  private static final long SHORT_SALE = 1L << 36;
+  private static final long FILL_OR_KILL = 1L << 37;
+  private static final int SIDE_SHIFT = 40;
+  private static final int CAUSE_SHIFT = 48;
+
+  private static final long IMMEDIATE = 1L << 57;
+  private static final int FAILED_CHANGES_SHIFT = 58;
+
+  /** The codes that a venue is told, and so must give back. */
+  private static final long TERMS = ((1L << CAUSE_SHIFT) - 1) | IMMEDIATE;
+
   private static final Kind[] KINDS = Kind.values();
   private static final Cause[] CAUSES = Cause.values();
   private static final Side[] SIDES = Side.values();
@@ -66,6 +79,12 @@ public final class Order {
   /** Whether what does not fill at once is cancelled. A market order is this with a price of 0. */
   public boolean immediate;
 
+  /** Whether an {@link #immediate} order trades only if all of it can. */
+  public boolean fillOrKill;
+
+  /** Whether a sale is marked as short. */
+  public boolean shortSale;
+
   /**
    * Only under version 2 of the rules: how many of the strategy's last changes before it had
    * failed. Later logs hold each {@link ChangeEntry.Outcome} instead.
@@ -81,6 +100,38 @@ public final class Order {
     return immediate && price == 0;
   }
 
+  /**
+   * Returns all its small fields as one word, which the wire, the seal and the outbox share. A new
+   * field takes spare bits of it, with zero meaning what held before.
+   */
+  public long codes() {
+    return Integer.toUnsignedLong(symbol)
+        | (long) kind.ordinal() << KIND_SHIFT
+        | (shortSale ? SHORT_SALE : 0)
+        | (fillOrKill ? FILL_OR_KILL : 0)
+        | (long) side.ordinal() << SIDE_SHIFT
+        | (long) cause.ordinal() << CAUSE_SHIFT
+        | (linked ? LINKED : 0)
+        | (immediate ? IMMEDIATE : 0)
+        | (long) failedChanges << FAILED_CHANGES_SHIFT;
+  }
+
+  /**
+   * Throws {@link MalformedException} at a code that it does not know, since an order must not go
+   * out with a term left off.
+   */
+  public void setCodes(long codes) {
+    symbol = (int) codes;
+    kind = choice(KINDS, (int) ((codes & ~(SHORT_SALE | FILL_OR_KILL)) >>> KIND_SHIFT) & 0xff);
+    shortSale = (codes & SHORT_SALE) != 0;
+    fillOrKill = (codes & FILL_OR_KILL) != 0;
+    side = choice(SIDES, (int) (codes >>> SIDE_SHIFT) & 0xff);
+    cause = choice(CAUSES, (int) (codes >>> CAUSE_SHIFT) & 0xff);
+    linked = (codes & LINKED) != 0;
+    immediate = (codes & IMMEDIATE) != 0;
+    failedChanges = (int) (codes >>> FAILED_CHANGES_SHIFT);
+  }
+
   public void write(MutableDirectBuffer buffer, int offset) {
     buffer.putLong(offset, id);
     buffer.putLong(offset + 8, rootId);
@@ -89,12 +140,7 @@ public final class Order {
     buffer.putLong(offset + 32, causeTimeNs);
     buffer.putLong(offset + 40, maxAgeNs);
     buffer.putInt(offset + 48, strategy);
-    buffer.putInt(offset + 52, symbol);
-    buffer.putByte(offset + 56, (byte) kind.ordinal());
-    buffer.putByte(offset + 57, (byte) side.ordinal());
-    buffer.putByte(offset + 58, (byte) cause.ordinal());
-    int flags = (linked ? LINKED : 0) | (immediate ? IMMEDIATE : 0);
-    buffer.putByte(offset + 59, (byte) (flags | failedChanges << FAILED_CHANGES_SHIFT));
+    buffer.putLong(offset + 52, codes());
   }
 
   public void read(DirectBuffer buffer, int offset) {
@@ -105,13 +151,7 @@ public final class Order {
     causeTimeNs = buffer.getLong(offset + 32);
     maxAgeNs = buffer.getLong(offset + 40);
     strategy = buffer.getInt(offset + 48);
-    symbol = buffer.getInt(offset + 52);
-    kind = choice(KINDS, buffer, offset + 56);
-    side = choice(SIDES, buffer, offset + 57);
-    cause = choice(CAUSES, buffer, offset + 58);
-    linked = (buffer.getByte(offset + 59) & LINKED) != 0;
-    immediate = (buffer.getByte(offset + 59) & IMMEDIATE) != 0;
-    failedChanges = (buffer.getByte(offset + 59) & 0xff) >> FAILED_CHANGES_SHIFT;
+    setCodes(buffer.getLong(offset + 52));
   }
 
   public void copyFrom(Order other) {
@@ -128,6 +168,8 @@ public final class Order {
     cause = other.cause;
     linked = other.linked;
     immediate = other.immediate;
+    fillOrKill = other.fillOrKill;
+    shortSale = other.shortSale;
     failedChanges = other.failedChanges;
   }
 
@@ -135,16 +177,12 @@ public final class Order {
   public boolean sameTerms(Order other) {
     return id == other.id
         && rootId == other.rootId
-        && kind == other.kind
-        && symbol == other.symbol
-        && side == other.side
         && quantity == other.quantity
         && price == other.price
-        && immediate == other.immediate;
+        && ((codes() ^ other.codes()) & TERMS) == 0;
   }
 
-  static <T> T choice(T[] values, DirectBuffer buffer, int offset) {
-    int index = buffer.getByte(offset) & 0xff;
+  static <T> T choice(T[] values, int index) {
     MalformedException.check(index < values.length, "an order has an unknown code");
     return values[index];
   }

@@ -1,15 +1,50 @@
 package dev.twinlane.wire;
 
+import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
+import java.util.Arrays;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 
-/** News of an order, as the report stream and the log both carry it. Mutable and reusable. */
+/**
+ * News of an order, as the report stream and the log both carry it. Mutable and reusable.
+ *
+ * <p>Its first {@link #BYTES} are all that a replica needs, and are read in place. A cancellation's
+ * legs may follow them, or any other report's {@link Details}.
+ */
 public final class Report {
   public static final int TAG = 2;
   public static final int BYTES = 50 + Order.BYTES;
 
-  /** What happened. */
+  /** The most that a report takes with its details. */
+  public static final int MAX_BYTES = BYTES + 1024;
+
+  /**
+   * What a venue says beside the numbers. It gains components by {@link dev.twinlane.io.Since}.
+   *
+   * @param executionId the venue's name for a fill, or empty
+   * @param reason why it rejected or cancelled, in its own words, or empty
+   */
+  public record Details(String executionId, String reason) {
+    public static final Details NONE = new Details("", "");
+
+    private static final Codec<Details> CODEC = Codec.of(Details.class);
+
+    /** Cuts texts that are longer than any venue's should be, so that a report always fits. */
+    public Details {
+      executionId = cut(executionId, 64);
+      reason = cut(reason, 160);
+    }
+
+    private static String cut(String text, int characters) {
+      return text.codePointCount(0, text.length()) <= characters
+          ? text
+          : text.substring(0, text.offsetByCodePoints(0, characters));
+    }
+  }
+
+  /** What happened. It is stored by its place, so a new type goes last. */
   public enum Type {
     /** The outcome of an intent that the exchange took and acted on. */
     ACCEPTED,
@@ -55,14 +90,17 @@ public final class Report {
 
   public final Order order = new Order();
 
+  /** Only {@link #readWithDetails} fills it in, since that makes garbage. */
+  public Details details = Details.NONE;
+
   /** Reads just the strategy of an encoded report. */
   public static int strategy(DirectBuffer buffer, int offset) {
     return buffer.getInt(offset + 50 + 48);
   }
 
-  /** Returns how many linked intents follow the report in a record of {@code length} bytes. */
-  public static int legs(int length) {
-    return (length - BYTES) / Order.BYTES;
+  /** Returns how many linked intents follow this report in its record of {@code length} bytes. */
+  public int legs(int length) {
+    return type == Type.CANCELLED_UNSENT ? (length - BYTES) / Order.BYTES : 0;
   }
 
   /** Returns where in a cancellation's record a linked intent starts. */
@@ -70,7 +108,8 @@ public final class Report {
     return BYTES + leg * Order.BYTES;
   }
 
-  public void write(MutableDirectBuffer buffer, int offset) {
+  /** Writes it, and returns its length, which is {@link #BYTES} unless it has details. */
+  public int write(MutableDirectBuffer buffer, int offset) {
     buffer.putByte(offset, (byte) TAG);
     buffer.putByte(offset + 1, (byte) type.ordinal());
     buffer.putLong(offset + 2, sequence);
@@ -80,14 +119,34 @@ public final class Report {
     buffer.putLong(offset + 34, fillPrice);
     buffer.putLong(offset + 42, leavesQuantity);
     order.write(buffer, offset + 50);
+    return details.equals(Details.NONE)
+        ? BYTES
+        : BYTES + Details.CODEC.encode(details, buffer, offset + BYTES);
+  }
+
+  public byte[] toBytes() {
+    ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+    int length = write(buffer, 0);
+    return Arrays.copyOf(buffer.byteArray(), length);
+  }
+
+  public void readWithDetails(DirectBuffer buffer, int offset, int length) {
+    read(buffer, offset, length);
+    if (length > legAt(legs(length))) {
+      details = Details.CODEC.decode(buffer, offset + BYTES, length - BYTES);
+    }
   }
 
   public void read(DirectBuffer buffer, int offset, int length) {
+    MalformedException.check(length >= BYTES, "a report has the wrong length");
+    type = Order.choice(TYPES, buffer.getByte(offset + 1) & 0xff);
     MalformedException.check(
-        length >= BYTES && length == legAt(legs(length)), "a report has the wrong length");
-    type = Order.choice(TYPES, buffer, offset + 1);
-    MalformedException.check(
-        length == BYTES || type == Type.CANCELLED_UNSENT, "only a cancellation has legs");
+        length == legAt(legs(length))
+            || (type != Type.CANCELLED_UNSENT
+                && length <= MAX_BYTES
+                && Details.CODEC.knows(Codec.tag(buffer, offset + BYTES))),
+        "a report has the wrong length");
+    details = Details.NONE;
     sequence = buffer.getLong(offset + 2);
     timeNs = buffer.getLong(offset + 10);
     epoch = buffer.getLong(offset + 18);

@@ -21,15 +21,8 @@ public final class Submission {
   }
 
   private long checksum(Order of) {
-    long codes =
-        of.kind.ordinal()
-            | of.side.ordinal() << 8
-            | of.cause.ordinal() << 16
-            | (of.linked ? 1 << 24 : 0)
-            | (of.immediate ? 1 << 25 : 0)
-            | (long) of.failedChanges << 26;
     long sum = stir(stir(stir(stir(TAG, epoch), of.strategy), of.id), of.rootId);
-    sum = stir(stir(stir(stir(sum, of.symbol), of.quantity), of.price), codes);
+    sum = stir(stir(stir(sum, of.quantity), of.price), of.codes());
     return stir(stir(sum, of.causeTimeNs), of.maxAgeNs);
   }
 

@@ -15,6 +15,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
 
 /** The fixed layouts of {@link Order}, {@link Submission} and {@link Report}. */
 class OrderTest {
@@ -86,6 +87,9 @@ class OrderTest {
             o -> o.symbol++,
             o -> o.quantity++,
             o -> o.price++,
+            o -> o.immediate = !o.immediate,
+            o -> o.fillOrKill = !o.fillOrKill,
+            o -> o.shortSale = !o.shortSale,
             o -> o.kind = o.kind == Order.Kind.NEW ? Order.Kind.CANCEL : Order.Kind.NEW,
             o -> o.side = o.side == Side.BUY ? Side.SELL : Side.BUY);
     for (Consumer<Order> change : changes) {
@@ -108,7 +112,36 @@ class OrderTest {
       assertThat(extra).isZero();
       assertThat(report.type.ordinal()).isEqualTo(bytes.getByte(1));
     } catch (MalformedException refused) {
-      assertThat(refused).hasMessageContaining(extra == 0 ? "unknown code" : "wrong length");
+      assertThat(refused)
+          .hasMessageMatching(extra == 0 ? ".*unknown code" : ".*(wrong length|unknown code)");
+    }
+  }
+
+  @Test
+  void detailsFollowAReportAndOnlyThoseWhoAskReadThem() {
+    Report report = new Report();
+    report.type = Report.Type.REJECTED;
+    report.details = new Report.Details("\uD83D\uDCC8".repeat(999), "\uD83D\uDCC9".repeat(999));
+    UnsafeBuffer bytes = new UnsafeBuffer(report.toBytes());
+    Report read = new Report();
+
+    read.readWithDetails(bytes, 0, bytes.capacity());
+    assertThat(read).usingRecursiveComparison().isEqualTo(report);
+    assertThat(read.details.reason()).isEqualTo("\uD83D\uDCC9".repeat(160));
+    assertThat(read.legs(bytes.capacity())).isZero();
+    read.read(bytes, 0, bytes.capacity());
+    assertThat(read.toBytes()).hasSize(Report.BYTES);
+  }
+
+  @Test
+  void aCodeOfALaterReleaseIsRefusedAndNeverLeftOff() {
+    for (int bit = 0; bit < Long.SIZE; bit++) {
+      long codes = 1L << bit;
+      Order order = new Order();
+      Throwable refusal = catchThrowable(() -> order.setCodes(codes));
+      assertThat(refusal instanceof MalformedException || order.codes() == codes)
+          .as("bit %d", bit)
+          .isTrue();
     }
   }
 
@@ -125,6 +158,9 @@ class OrderTest {
     order.causeTimeNs = random.nextLong();
     order.maxAgeNs = random.nextLong();
     order.linked = random.nextBoolean();
+    order.immediate = random.nextBoolean();
+    order.fillOrKill = random.nextBoolean();
+    order.shortSale = random.nextBoolean();
   }
 
   private static <T> T pick(T[] values, Random random) {

@@ -180,6 +180,7 @@ final class ToyMarket implements Replayer.Listener {
     Resting resting = book.computeIfAbsent(order.rootId, id -> new Resting());
     resting.price = order.price;
     resting.leaves = order.quantity;
+    report.leavesQuantity = order.kind == Order.Kind.CANCEL ? 0 : order.quantity;
     if (order.kind == Order.Kind.NEW) {
       resting.root.copyFrom(order);
     } else if (order.kind == Order.Kind.CANCEL) {

@@ -56,6 +56,9 @@ final class Counterparty {
       throw new IllegalArgumentException(
           "a fill needs a price above 0 and a quantity from 1 to " + root.leaves);
     }
+    if (root.order.fillOrKill && quantity != root.leaves) {
+      throw new IllegalArgumentException("a fill-or-kill order fills in full or not at all");
+    }
     leave(root, root.leaves - quantity);
     Report fill = report(Report.Type.FILL, root.order, root.leaves);
     fill.fillQuantity = quantity;

@@ -359,7 +359,9 @@ public final class Harness implements AutoCloseable {
         order.quantity,
         symbols.get(order.symbol),
         Prices.toDouble(order.price),
-        order.immediate);
+        order.immediate,
+        order.fillOrKill,
+        order.shortSale);
   }
 
   /** What a strategy is deployed with. The defaults are those of {@code twinlane deploy}. */

@@ -10,7 +10,7 @@ import java.math.BigDecimal;
  *
  * @param orderId the ID that the order got when it was new; its cancels and replaces keep it
  * @param price in the currency, such as 12.34; 0 for a market order
- * @param immediate whether it is a market or immediate-or-cancel order
+ * @param immediate whether it is a market, immediate-or-cancel or fill-or-kill order
  */
 public record SentOrder(
     long orderId,
@@ -19,10 +19,24 @@ public record SentOrder(
     long quantity,
     String symbol,
     double price,
-    boolean immediate) {
+    boolean immediate,
+    boolean fillOrKill,
+    boolean shortSale) {
+  public SentOrder(
+      long orderId,
+      Request request,
+      Side side,
+      long quantity,
+      String symbol,
+      double price,
+      boolean immediate) {
+    this(orderId, request, side, quantity, symbol, price, immediate, false, false);
+  }
+
   /**
    * Returns a form to assert on: {@code BUY 100 AAPL at 12.34}, {@code SELL 5 AAPL at market},
-   * {@code BUY 1 AAPL at 12 IOC}, {@code REPLACE BUY 50 AAPL at 12.3} or {@code CANCEL BUY AAPL}.
+   * {@code BUY 1 AAPL at 12 IOC}, {@code SELL SHORT 1 AAPL at 12 FOK}, {@code REPLACE BUY 50 AAPL
+   * at 12.3} or {@code CANCEL BUY AAPL}.
    */
   @Override
   public String toString() {
@@ -37,9 +51,10 @@ public record SentOrder(
     return "%s%s %s %s at %s"
         .formatted(
             request == Request.REPLACE ? "REPLACE " : "",
-            side,
+            shortSale ? side + " SHORT" : side,
             quantity,
             symbol,
-            price == 0 ? "market" : limit + (immediate ? " IOC" : ""));
+            (price == 0 ? "market" : limit)
+                + (fillOrKill ? " FOK" : immediate && price != 0 ? " IOC" : ""));
   }
 }

@@ -160,7 +160,8 @@ final class Tap implements Observer {
           .add(new Seen(world.nowNs(), site, submission.epoch, submission.order));
     } else if (!malformedExpected && frame.arriving && frame.carriesReport()) {
       reports.add(
-          new Heard(world.nowNs(), frame.route.to(), frame.report(), Report.legs(frame.length)));
+          new Heard(
+              world.nowNs(), frame.route.to(), frame.report(), frame.report().legs(frame.length)));
     } else if (!frame.arriving
         && frame.is(Streaming.SERVICE, Streaming.CODEC.tagOf(Streaming.Subscribe.class))) {
       subscriptions++;

@@ -179,7 +179,9 @@ final class Matcher {
 
   private void onPlaced(RestingOrder placed) {
     int facing = Ledger.slot(placed.root.symbol, placed.root.side.opposite());
-    if (quoteSizes[facing] > 0 && (placed.root.isMarket() || placed.accepts(quotePrices[facing]))) {
+    long least = placed.root.fillOrKill ? placed.leavesQuantity : 1;
+    if (quoteSizes[facing] >= least
+        && (placed.root.isMarket() || placed.accepts(quotePrices[facing]))) {
       fill(placed, quotePrices[facing], quoteSizes[facing]);
     }
     if ((closed || placed.root.immediate) && placed.leavesQuantity > 0) {

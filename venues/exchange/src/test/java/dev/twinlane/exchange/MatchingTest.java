@@ -86,6 +86,19 @@ class MatchingTest {
   }
 
   @Test
+  void aFillOrKillOrderTradesInFullOrNotAtAll() {
+    for (Order order : List.of(order(1, Side.BUY, 31, 101_000), order(2, Side.BUY, 30, 101_000))) {
+      order.immediate = true;
+      order.fillOrKill = true;
+      submit(north, 5, order);
+    }
+    rig.runMs(2100);
+
+    assertThat(fills()).containsExactly("2: 30 at 101000");
+    assertThat(brief(rig.allReports())).contains("CANCELLED 1 0");
+  }
+
+  @Test
   void restingOrdersFillByPriceThenTimeAsTheMarketReachesThem() {
     submit(north, 5, order(1, Side.BUY, 100, 100_000));
     submit(north, 5, order(2, Side.BUY, 10, 100_000));

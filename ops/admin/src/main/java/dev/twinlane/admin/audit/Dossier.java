@@ -124,7 +124,7 @@ final class Dossier {
       }
       for (Kept kept : facts.reports()) {
         Report report = new Report();
-        report.read(new UnsafeBuffer(kept.body()), 0, kept.body().length);
+        report.readWithDetails(new UnsafeBuffer(kept.body()), 0, kept.body().length);
         reports.add(new Logged(kept.position(), report));
       }
       covered.addAll(facts.covered());

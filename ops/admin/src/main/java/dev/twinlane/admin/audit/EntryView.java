@@ -97,7 +97,7 @@ public final class EntryView {
 
   private void putReport(Map<String, Object> values, DirectBuffer buffer, int body, int length) {
     Report report = new Report();
-    report.read(buffer, body, length);
+    report.readWithDetails(buffer, body, length);
     values.put("time", time(report.timeNs));
     values.put("event", Spelling.word(report.type));
     values.put("strategy", report.order.strategy);
@@ -113,8 +113,14 @@ public final class EntryView {
       values.put("leavesQuantity", report.leavesQuantity);
       values.put("sequence", sequence(report.sequence));
     }
+    if (!report.details.executionId().isEmpty()) {
+      values.put("executionId", report.details.executionId());
+    }
+    if (!report.details.reason().isEmpty()) {
+      values.put("reason", report.details.reason());
+    }
     List<Map<String, Object>> legs = new ArrayList<>();
-    for (int leg = 0; leg < Report.legs(length); leg++) {
+    for (int leg = 0; leg < report.legs(length); leg++) {
       report.order.read(buffer, body + Report.legAt(leg));
       legs.add(new LinkedHashMap<>());
       putOrder(legs.get(leg), report.order);

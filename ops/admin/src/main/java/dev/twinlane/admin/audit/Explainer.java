@@ -140,6 +140,8 @@ final class Explainer {
         symbols.apply(order.symbol),
         Spelling.price(order.price),
         order.immediate,
+        order.fillOrKill,
+        order.shortSale,
         order.maxAgeNs == Order.NEVER_EXPIRES ? null : order.maxAgeNs);
   }
 
@@ -224,7 +226,9 @@ final class Explainer {
         Spelling.price(fill ? report.fillPrice : report.order.price),
         report.type == Report.Type.CANCELLED_UNSENT ? null : report.leavesQuantity,
         report.epoch,
-        emitter(report.epoch).site());
+        emitter(report.epoch).site(),
+        report.details.executionId(),
+        report.details.reason());
   }
 
   private List<String> notes(@Nullable Report own) {

@@ -46,6 +46,8 @@ public record Explanation(
       String symbol,
       BigDecimal price,
       boolean immediate,
+      boolean fillOrKill,
+      boolean shortSale,
       @Nullable Long maxAgeNs) {}
 
   /**
@@ -89,6 +91,8 @@ public record Explanation(
    * One report. A fill has its own quantity and price; any other, those of its intent.
    *
    * @param site whose grant stood
+   * @param executionId the venue's name for a fill, or empty
+   * @param reason what the venue said, or empty
    */
   public record Event(
       long position,
@@ -100,5 +104,7 @@ public record Explanation(
       BigDecimal price,
       @Nullable Long leavesQuantity,
       long epoch,
-      @Nullable String site) {}
+      @Nullable String site,
+      String executionId,
+      String reason) {}
 }

@@ -38,7 +38,7 @@ public final class Selection {
               .split(","));
   private static final List<String> FILL_COLUMNS =
       List.of(
-          "order_id,strategy,lane,fill_position,symbol,side,quantity,price,leaves,time,day"
+          "order_id,strategy,lane,fill_position,symbol,side,quantity,price,leaves,time,day,execution_id"
               .split(","));
   private static final int FLUSH_CHARS = 1 << 16;
 
@@ -264,7 +264,7 @@ public final class Selection {
     return (timeNs, buffer, record) -> {
       long position = Records.position(buffer, record);
       Report report = new Report();
-      report.read(buffer, Records.body(record), Records.bodyLength(buffer, record));
+      report.readWithDetails(buffer, Records.body(record), Records.bodyLength(buffer, record));
       StrategyHistory register = lane.register(report.order.strategy);
       if (!register.isVoid(position, report)
           && !repeats(report, register, cancelled)
@@ -349,7 +349,8 @@ public final class Selection {
       Spelling.price(report.fillPrice),
       report.leavesQuantity,
       Spelling.time(report.timeNs),
-      lane.almanac.dayAt(report.timeNs)
+      lane.almanac.dayAt(report.timeNs),
+      report.details.executionId()
     };
   }
 

@@ -55,7 +55,8 @@ public final class Bookkeeper {
     switch (report.type) {
       case FENCED -> fenced(report.epoch);
       case FILL, CANCELLED -> fillOrCancel(report);
-      default -> taken(report);
+      case ACCEPTED, REJECTED -> taken(report);
+      default -> throw new UnsupportedOperationException("nothing books a report " + report.type);
     }
   }
 
@@ -83,7 +84,12 @@ public final class Bookkeeper {
             && fields.follows(Rule.STRAY_ORDERS_BOOKED)
             && !update.order.sameTerms(report.order);
     boolean replaced = strays && !isSameRequest(update.order, report.order);
-    settle(row, accepted && !replaced, update);
+    // A fill may have crossed a replace, and a venue that counts totals then leaves less resting.
+    long rests =
+        fields.follows(Rule.REPLACE_LEAVES_AS_REPORTED)
+            ? report.leavesQuantity
+            : update.order.quantity;
+    settle(row, accepted && !replaced, rests, update);
     if (!update.order.linked) {
       ledger.intents.unlinkFrom(row);
     }
@@ -135,7 +141,7 @@ public final class Bookkeeper {
       if (count == updates.size()) {
         updates.add(new OrderUpdate());
       }
-      settle(row, false, updates.get(count++));
+      settle(row, false, 0, updates.get(count++));
     } while (ledger.intents.isLinked(row));
     compareTerms(report, updates.get(0).order);
     for (int i = 0; i < count; i++) {
@@ -153,8 +159,12 @@ public final class Bookkeeper {
     }
   }
 
-  /** Moves an intent from the outbox into {@code update}, and applies its outcome to its order. */
-  private void settle(int row, boolean accepted, OrderUpdate update) {
+  /**
+   * Moves an intent from the outbox into {@code update}, and applies its outcome to its order.
+   *
+   * @param rests what an accepted replace leaves open
+   */
+  private void settle(int row, boolean accepted, long rests, OrderUpdate update) {
     Order intent = update.order;
     ledger.intents.read(row, intent);
     ledger.intents.remove(row);
@@ -168,7 +178,7 @@ public final class Bookkeeper {
     root.countPending(intent.kind, -1);
     if (accepted && intent.kind == Order.Kind.REPLACE) {
       root.setPrice(intent.price);
-      setLeaves(update, intent.quantity);
+      setLeaves(update, rests);
     } else if (intent.kind == (accepted ? Order.Kind.CANCEL : Order.Kind.NEW)) {
       setLeaves(update, 0);
     }

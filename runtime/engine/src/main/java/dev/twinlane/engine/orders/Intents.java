@@ -1,8 +1,8 @@
 package dev.twinlane.engine.orders;
 
-import dev.twinlane.api.Side;
 import dev.twinlane.engine.Region;
 import dev.twinlane.engine.ReplicaFields;
+import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Order;
 
 /** The outbox, as rows in the replica's memory. */
@@ -14,18 +14,6 @@ public final class Intents implements Outbox {
   private static final int MAX_AGE_NS = 5;
   private static final int CODES = 6;
   private static final int WIDTH = 7;
-
-  // CODES holds the symbol in its low half, then a byte each for these.
-  private static final int KIND_SHIFT = 32;
-  private static final int SIDE_SHIFT = 40;
-  private static final int CAUSE_SHIFT = 48;
-  private static final long LINKED = 1L << 56;
-  private static final long IMMEDIATE = 1L << 57;
-  private static final int FAILED_CHANGES_SHIFT = 58;
-
-  private static final Order.Kind[] KINDS = Order.Kind.values();
-  private static final Order.Cause[] CAUSES = Order.Cause.values();
-  private static final Side[] SIDES = Side.values();
 
   private final SortedRows rows;
   private final int strategy;
@@ -54,7 +42,7 @@ public final class Intents implements Outbox {
         return false;
       }
       read(row, into);
-    } catch (IndexOutOfBoundsException e) {
+    } catch (IndexOutOfBoundsException | MalformedException e) {
       if (!rows.isDamaged()) {
         throw e;
       }
@@ -75,16 +63,7 @@ public final class Intents implements Outbox {
     rows.set(row, PRICE, order.price);
     rows.set(row, CAUSE_TIME_NS, order.causeTimeNs);
     rows.set(row, MAX_AGE_NS, order.maxAgeNs);
-    rows.set(
-        row,
-        CODES,
-        Integer.toUnsignedLong(order.symbol)
-            | (long) order.kind.ordinal() << KIND_SHIFT
-            | (long) order.side.ordinal() << SIDE_SHIFT
-            | (long) order.cause.ordinal() << CAUSE_SHIFT
-            | (long) order.failedChanges << FAILED_CHANGES_SHIFT
-            | (order.linked ? LINKED : 0)
-            | (order.immediate ? IMMEDIATE : 0));
+    rows.set(row, CODES, order.codes());
     fields.set(ReplicaFields.Field.LAST_SAVED_ID, order.id);
   }
 
@@ -94,7 +73,7 @@ public final class Intents implements Outbox {
   }
 
   public void read(int row, Order into) {
-    long codes = rows.get(row, CODES);
+
     into.strategy = strategy;
     into.id = rows.get(row, SortedRows.ID);
     into.rootId = rows.get(row, ROOT_ID);
@@ -102,13 +81,7 @@ public final class Intents implements Outbox {
     into.price = rows.get(row, PRICE);
     into.causeTimeNs = rows.get(row, CAUSE_TIME_NS);
     into.maxAgeNs = rows.get(row, MAX_AGE_NS);
-    into.symbol = (int) codes;
-    into.kind = KINDS[(byte) (codes >>> KIND_SHIFT)];
-    into.side = SIDES[(byte) (codes >>> SIDE_SHIFT)];
-    into.cause = CAUSES[(byte) (codes >>> CAUSE_SHIFT)];
-    into.linked = (codes & LINKED) != 0;
-    into.immediate = (codes & IMMEDIATE) != 0;
-    into.failedChanges = (int) (codes >>> FAILED_CHANGES_SHIFT);
+    into.setCodes(rows.get(row, CODES));
   }
 
   /** Removes a row. The rows behind it move down by one. */
@@ -118,13 +91,13 @@ public final class Intents implements Outbox {
 
   /** Returns whether there is such a row and it shares the fate of the one before. */
   boolean isLinked(int row) {
-    return row < rows.size() && (rows.get(row, CODES) & LINKED) != 0;
+    return row < rows.size() && (rows.get(row, CODES) & Order.LINKED) != 0;
   }
 
   /** Makes the linked rows from {@code first} on stand alone and never expire. */
   void unlinkFrom(int first) {
     for (int row = first; isLinked(row); row++) {
-      rows.set(row, CODES, rows.get(row, CODES) & ~LINKED);
+      rows.set(row, CODES, rows.get(row, CODES) & ~Order.LINKED);
       rows.set(row, MAX_AGE_NS, Order.NEVER_EXPIRES);
     }
   }

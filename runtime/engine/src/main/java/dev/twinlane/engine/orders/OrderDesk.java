@@ -26,6 +26,7 @@ public final class OrderDesk implements Ticket, Receipt {
     int symbol;
     long quantity;
     long price;
+    boolean shortSale;
   }
 
   private final Runner runner;
@@ -39,6 +40,7 @@ public final class OrderDesk implements Ticket, Receipt {
   private int legCount;
   private boolean mustSend;
   private boolean immediate;
+  private boolean fillOrKill;
 
   /** Whether the first leg is a market order. */
   private boolean atMarket;
@@ -59,6 +61,7 @@ public final class OrderDesk implements Ticket, Receipt {
     legCount = 0;
     mustSend = false;
     immediate = false;
+    fillOrKill = false;
     atMarket = false;
     tag = 0;
     return addLeg(side, symbol, quantity, price);
@@ -84,6 +87,23 @@ public final class OrderDesk implements Ticket, Receipt {
   @Override
   public Ticket immediateOrCancel() {
     immediate = true;
+    return this;
+  }
+
+  @Override
+  public Ticket fillOrKill() {
+    fillOrKill = true;
+    return immediateOrCancel();
+  }
+
+  @Override
+  public Ticket shortSale() {
+    requireTicket();
+    Leg leg = legs.get(legCount - 1);
+    if (leg.side != Side.SELL) {
+      throw new IllegalArgumentException("only a sale can be short");
+    }
+    leg.shortSale = true;
     return this;
   }
 
@@ -127,6 +147,8 @@ public final class OrderDesk implements Ticket, Receipt {
       Leg leg = legs.get(i);
       describe(Order.Kind.NEW, firstId + i, leg.symbol, leg.side);
       intent.linked = i > 0;
+      intent.fillOrKill = fillOrKill;
+      intent.shortSale = leg.shortSale;
       intent.immediate = immediate || (atMarket && i == 0);
       save(leg.quantity, leg.price, mustSend);
       ledger.orders.add(intent, leg.symbol, tag, runner.timeNs());
@@ -185,6 +207,7 @@ public final class OrderDesk implements Ticket, Receipt {
     leg.symbol = Objects.checkIndex(symbol, ledger.subscription.symbolCount());
     leg.quantity = quantity;
     leg.price = price;
+    leg.shortSale = false;
     legCount++;
     return this;
   }
@@ -231,6 +254,8 @@ public final class OrderDesk implements Ticket, Receipt {
     intent.side = side;
     intent.linked = false;
     intent.immediate = false;
+    intent.fillOrKill = false;
+    intent.shortSale = false;
     intent.failedChanges =
         kind == Order.Kind.CANCEL && !ledger.fields.follows(Rule.OUTCOMES_LOGGED)
             ? (int) ledger.fields.get(ReplicaFields.Field.FAILED_CHANGES)

@@ -362,7 +362,7 @@ final class Surroundings {
         Report report = new Report();
         report.read(buffer, offset, length);
         cancelled.add(report.order.id);
-        for (int leg = 0; leg < Report.legs(length); leg++) {
+        for (int leg = 0; leg < report.legs(length); leg++) {
           report.order.read(buffer, offset + Report.legAt(leg));
           cancelledLegs.add(report.order.id);
         }

@@ -234,7 +234,7 @@ public final class LaneState {
         }
         case Report.TAG -> {
           report.read(buffer, body, length);
-          applyReport(1 + Report.legs(length));
+          applyReport(1 + report.legs(length));
         }
         default -> {
           if (EntryKinds.of(Records.tag(buffer, record)).laneState()) {
