@@ -155,13 +155,15 @@ public final class Selection {
 
   /**
    * Returns the time before which every lane has all the exchange's reports, if that is known. The
-   * rows end there unless they are partial, so a reader that goes on from there misses none.
+   * rows end there unless they are partial, so a reader that goes on from there misses none. It
+   * lies within the filter's times, since another desk may have been further on.
    */
   public Optional<String> until() {
+    long endNs = Math.max(filter.fromNs(), Math.min(untilNs, filter.toNs()));
     boolean known =
         chosen().stream()
             .allMatch(lane -> lane.reported.beforeNs() > 0 && lane.reported.position() <= lane.end);
-    return known ? Optional.of(Spelling.time(untilNs)) : Optional.empty();
+    return known ? Optional.of(Spelling.time(endNs)) : Optional.empty();
   }
 
   private List<LaneReader> chosen() {

@@ -33,6 +33,12 @@ class SelectionTest extends AuditFixture {
     assertThat(rows(uneven, FILLS)).map(row -> row.get("lane")).containsExactly("0", "0", "1", "1");
     assertThat(rows(lanesUpTo(fasterNs, fasterNs), FILLS.since(until))).hasSize(6);
 
+    String later = Spelling.time(fasterNs);
+    assertThat(uneven.select(FILLS.since(later), false).until()).contains(later);
+    String early = Spelling.time(slowerNs - 1);
+    assertThat(uneven.select(Filter.parse("fills", "", "", "", "", early), false).until())
+        .contains(early);
+
     List<Selection.Row> all = new ArrayList<>();
     uneven.select(FILLS, true).read(all::add);
     assertThat(all).as("a partial export").hasSize(10);
