@@ -367,3 +367,15 @@ Another model read the later changes.
 | `OvertakenCommandsTest`, `AccessTest`, `BooksAfterChangesTest`, `AgreementTest`, `HarnessTest`, `VendorLayoutsTest`, `RetentionScriptsTest`, `SplitScriptsTest` | No | Yes. They only gained cases. |
 
 Nobody else has read how three tests of market files follow the new signatures of NO54. No assertion changed.
+
+## Since `d0432f56`
+
+Each change was read by a model that did not write it, except the first table's, which only tighten.
+
+| Check | Was | Is |
+|---|---|---|
+| The audit's T6 | It allowed 1.5 s on top of the stated age, and also the report delay and a stall of the exchange's disk. No scenario had reports that were seconds late. | 1.5 s, or the stated age and 0.5 s. Both `late-reports-*` stories fail at `d0432f56`, with 26 and 167 false listings. |
+| The audit's T2 | One `waiting` always passed. | It needs a fence, a new term or 250 ms without an order. |
+| The audit's T7 | An export amid faults could lack anything. | A poller asks both desks in turn. It found that the first fix could name an end before the request's start. |
+| P9's story of a healed split | It was played once, outside the repository, with its age limit raised to 1 s. | `SickLeaderStoriesTest` and the audit's `sick-leader-*` keep 500 ms, with a timeout of 40 and of 200 ms. |
+| `KeepsTradingTest` | Its samples of excuses had no fault. | They have a harmless one, since nothing excuses an expiry without. Their assertions are the same. |

@@ -33,6 +33,17 @@ uses a fixed 7 s and believes nobody.
 every such run would say nothing. Skipping P9 there would hide a stall of 10 s. So an intent near a fault's start or end is owed only if
 its age limit leaves four timeouts, and all others are owed as usual. With the defaults nothing is excused.
 
+## An overloaded run passed
+
+With 5,000,000 ticks a second and no fault, half of all intents expired and the last line still read "PASS: every promise held". Each was excused for waits for a core or for slow code,
+and only the sentence under P9 hinted at it. Counting those intents on the last line would be honest, but a script reads the exit code. So the line counts them, and in a run with no fault nothing
+excuses an expiry. Refusing the excuses in every run was rejected: on 2 cores a failover's JVM start starves the others, and P9 would then measure the machine.
+
+## A FIX login
+
+One site has the socket, so its loss stops every way until the other has logged on. Excusing whatever lies between a logout and the next logon would let the product grade itself.
+The excuse has fixed lengths instead, and is given only if the fault struck the site that the venue's record names as the holder.
+
 ## A starved machine
 
 P9 is the first promise about speed, and tests must pass on 2 cores. There `lagging-standby` broke it in 2 of 4 runs, and one of the
