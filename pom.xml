@@ -35,6 +35,7 @@
     <module>sdk/backtest</module>
     <module>venues/market</module>
     <module>venues/exchange</module>
+    <module>venues/fixvenue</module>
     <module>testing/fakes</module>
     <module>testing/sim</module>
     <module>testing/evidence</module>

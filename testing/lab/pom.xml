@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>dev.twinlane</groupId>
-      <artifactId>twinlane-exchange</artifactId>
+      <artifactId>twinlane-fixvenue</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -40,6 +40,7 @@ class ModulesTest {
           output, io
           market, api io wire
           exchange, api io wire market server
+          fixvenue, api io wire market server exchange output
           engine, api io wire state
           harness, api io wire state engine
           trail, api io wire log
@@ -69,7 +70,7 @@ class ModulesTest {
         .resideInAnyPackage(packages("cli"))
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage(packages("exchange fakes sim lab evidence bench"))
+        .resideInAnyPackage(packages("exchange fixvenue fakes sim lab evidence bench"))
         .check(CLASSES);
   }
 

@@ -67,7 +67,8 @@ record Collector(
 
   /** Completes the run from the nodes' files, which lie where {@code layout} has them. */
   Run collect(Ending ending, ClusterConfig layout, Measured measured) throws IOException {
-    if (ending.last.exchange().isPresent()) {
+    // A FIX venue has no archive, and writes straight to the evidence.
+    if (ending.last.exchange().isPresent() && !layout.topology().hasGateway()) {
       ExchangeDesk.takeCsv(layout, space.root());
     }
     return new Run(
@@ -100,7 +101,7 @@ record Collector(
             links.jitterNs()),
         operator.config().topology().settings().failureTimeoutNs(),
         scenario.venue().reportDelayNs(),
-        false,
+        scenario.cluster().gateway(),
         operator.config().topology().logNodes(),
         faults,
         ending.unsettled,

@@ -29,14 +29,23 @@ final class Demo {
         epoch    a number that rises with each change of emitter, so the exchange can refuse an old one
       """;
 
+  private static final String AT_A_FIX_VENUE =
+      """
+      This time the exchange is a FIX 4.4 venue, built on QuickFIX/J. It knows no epochs, and it
+      would trade an order twice if it came twice. The cluster's gateway has to prevent that.
+      """;
+
   private Demo() {}
 
-  static int run(PrintStream console, boolean keepRunning) {
+  static int run(PrintStream console, boolean keepRunning, boolean fix) {
     try (InputStream file = Objects.requireNonNull(Demo.class.getResourceAsStream("/demo.toml"))) {
       String text = new String(file.readAllBytes(), StandardCharsets.UTF_8);
-      Scenario scenario = Scenario.parse(text, Path.of("demo.toml"));
+      Scenario scenario =
+          Scenario.parse(
+              fix ? text.replace("[exchange]", "[exchange]\nprotocol = 'fix'") : text,
+              Path.of("demo.toml"));
       Path directory = Files.createTempDirectory("twinlane-demo-");
-      console.println(INTRODUCTION);
+      console.println(fix ? INTRODUCTION + "\n" + AT_A_FIX_VENUE : INTRODUCTION);
       if (keepRunning) {
         console.println(
             "This time the market stays open until Ctrl-C, so there are no verdicts.\n");

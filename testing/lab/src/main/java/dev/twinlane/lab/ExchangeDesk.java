@@ -6,6 +6,7 @@ import dev.twinlane.exchange.hosted.SimulatedExchange;
 import dev.twinlane.io.Names;
 import dev.twinlane.lab.faults.Timeline;
 import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.server.GatewayVenue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,10 +16,18 @@ import java.util.List;
 import java.util.Optional;
 
 /** The lab's line to the exchange. */
-record ExchangeDesk(Operator operator) {
+final class ExchangeDesk {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration CSV_PATIENCE = Duration.ofMinutes(5);
   private static final int CLOCK_SAMPLES = 8;
+
+  private final Operator operator;
+  private final Optional<GatewayVenue> gateway;
+
+  ExchangeDesk(Operator operator) {
+    this.operator = operator;
+    gateway = operator.config().gateway();
+  }
 
   /** Returns the exchange's status, unless it does not answer in time. */
   Optional<ExchangeControl.Status> status(boolean withPositions, Duration timeout) {
@@ -47,7 +56,7 @@ record ExchangeDesk(Operator operator) {
 
   /** Has the exchange write its record into its archive, with these names of the strategies. */
   void writeCsv(List<String> strategyNames) throws IOException {
-    SimulatedExchange.ask(operator::ask, new ExchangeControl.WriteCsv(strategyNames), CSV_PATIENCE);
+    ask(new ExchangeControl.WriteCsv(strategyNames), CSV_PATIENCE);
   }
 
   /** Moves that record into {@code directory}, from the archive where {@code layout} has it. */
@@ -62,6 +71,12 @@ record ExchangeDesk(Operator operator) {
 
   private ExchangeControl.Status askStatus(ExchangeControl request, Duration timeout)
       throws IOException {
-    return (ExchangeControl.Status) SimulatedExchange.ask(operator::ask, request, timeout);
+    return (ExchangeControl.Status) ask(request, timeout);
+  }
+
+  private ExchangeControl ask(ExchangeControl request, Duration timeout) throws IOException {
+    return gateway.isPresent()
+        ? new FixVenueLine(operator, gateway.get()).ask(request, timeout)
+        : SimulatedExchange.ask(operator::ask, request, timeout);
   }
 }

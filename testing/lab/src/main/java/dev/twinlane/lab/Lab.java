@@ -78,8 +78,8 @@ public final class Lab {
   }
 
   /** Runs the built-in demonstration in a temporary directory. */
-  public static int demo(PrintStream console, boolean keepRunning) {
-    return Demo.run(console, keepRunning);
+  public static int demo(PrintStream console, boolean keepRunning, boolean fix) {
+    return Demo.run(console, keepRunning, fix);
   }
 
   int run(Path out, boolean keep) {

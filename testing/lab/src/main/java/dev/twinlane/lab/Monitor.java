@@ -40,6 +40,7 @@ final class Monitor implements Closeable {
   }
 
   private final Operator operator;
+  private final ExchangeDesk desk;
   private final Timeline timeline;
   private final Console console;
   private final long progressEveryNs;
@@ -55,6 +56,7 @@ final class Monitor implements Closeable {
       Console console,
       long progressEveryNs) {
     this.operator = operator;
+    this.desk = new ExchangeDesk(operator);
     this.timeline = timeline;
     this.console = console;
     this.progressEveryNs = progressEveryNs;
@@ -66,7 +68,7 @@ final class Monitor implements Closeable {
   Look look(long gapNs, Duration patience) throws IOException, InterruptedException {
     timeline.sleepUntil(lookedNs + gapNs);
     lookedNs = timeline.nowNs();
-    Optional<ExchangeControl.Status> exchange = new ExchangeDesk(operator).status(false, patience);
+    Optional<ExchangeControl.Status> exchange = desk.status(false, patience);
     long timeNs = timeline.nowNs();
     Look look = new Look(timeNs, exchange, operator.survey(patience));
     samples.addStatus(look);

@@ -22,11 +22,11 @@ import org.apache.commons.csv.CSVPrinter;
 /**
  * Writes {@code exchange.csv} and {@code book.csv} from the journal. It blocks, and serves once.
  */
-final class ExchangeCsv {
-  private static final String HEADER =
+public final class ExchangeCsv {
+  public static final String HEADER =
       "time_ns,event,strategy,epoch,site,order_id,position,ordinal,kind,symbol,side,quantity,price,"
           + "cause,cause_time_ns,result\n";
-  private static final String BOOK_HEADER = "time_ns,strategy,order_id,symbol,bought,leaves\n";
+  public static final String BOOK_HEADER = "time_ns,strategy,order_id,symbol,bought,leaves\n";
   private static final int ORDER_COLUMNS = 10;
   private static final int FLUSH_CHARS = 1 << 16;
   private static final CSVFormat FORMAT =

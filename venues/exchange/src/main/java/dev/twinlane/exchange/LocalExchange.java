@@ -10,8 +10,7 @@ import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The exchange's matching alone, with no journal, links or clock, for a backtest. It neither
- * rejects nor cancels at random. Times must not go back.
+ * The exchange's matching alone, with no journal, links or clock, for a backtest or another venue.
  */
 public final class LocalExchange {
   private static final ExchangeConfig NO_LUCK =
@@ -20,14 +19,24 @@ public final class LocalExchange {
   private final UnsafeBuffer run = new UnsafeBuffer(new byte[Ticks.at(0, 1)]);
   private final Event intent = new Event();
   private final Consumer<Report> reports;
+  private final Ledger ledger;
   private final Matcher matcher;
   private long nowNs;
   private long nextSequence;
 
-  /** {@code reports} takes each report during the call that causes it, and must not call back. */
+  /**
+   * It neither rejects nor cancels at random. {@code reports} takes each report during the call
+   * that causes it, and must not call back.
+   */
   public LocalExchange(int symbols, Consumer<Report> reports) {
+    this(NO_LUCK, symbols, reports);
+  }
+
+  /** Likewise, but it rejects and cancels at random as {@code luck} says. */
+  public LocalExchange(ExchangeConfig luck, int symbols, Consumer<Report> reports) {
     this.reports = reports;
-    matcher = new Matcher(NO_LUCK, symbols, new Ledger(symbols), this::publish);
+    ledger = new Ledger(symbols);
+    matcher = new Matcher(luck, symbols, ledger, this::publish);
   }
 
   public void onOrder(long timeNs, Order order) {
@@ -39,6 +48,12 @@ public final class LocalExchange {
   public void onTick(long timeNs, long firstWord, long size) {
     nowNs = timeNs;
     matcher.onTicks(run, Ticks.putSingle(run, 0, timeNs, firstWord, size));
+  }
+
+  /** Cancels a strategy's resting orders. */
+  public void cancelAll(long timeNs, int strategy) {
+    nowNs = timeNs;
+    matcher.onCancelAll(ledger.account(strategy));
   }
 
   /** No order fills on the quotes so far. */

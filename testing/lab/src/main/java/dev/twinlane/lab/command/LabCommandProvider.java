@@ -12,6 +12,7 @@ public final class LabCommandProvider implements CommandProvider {
     return List.of(
         new LabCommands.Demo(out),
         new CommandLine(new LabCommands(out))
+            .addSubcommand(new VenueCommand(out))
             .addSubcommand(new AuditCommand(out))
             .addSubcommand(new AuditCommand.Node(out)));
   }

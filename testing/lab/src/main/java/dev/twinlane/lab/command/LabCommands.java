@@ -69,6 +69,11 @@ public final class LabCommands {
         description = "Leaves the cluster and its dashboard up until Ctrl-C, and judges nothing.")
     boolean keepRunning;
 
+    @Option(
+        names = "--fix",
+        description = "Trades through the gateway, at a FIX venue that is built on QuickFIX/J.")
+    boolean fix;
+
     private final PrintStream out;
 
     public Demo(PrintStream out) {
@@ -77,7 +82,7 @@ public final class LabCommands {
 
     @Override
     public Integer call() {
-      return Lab.demo(out, keepRunning);
+      return Lab.demo(out, keepRunning, fix);
     }
   }
 }

@@ -218,7 +218,7 @@ public final class Injector implements AutoCloseable {
 
   private void harmDisk(PlannedFault fault, String name, Path copies, RandomGenerator random)
       throws IOException {
-    ClusterConfig.Node node = rig.config().node(name);
+    ClusterConfig.Node node = rig.directoriesOf(name);
     synchronized (diskLock(name)) {
       switch (fault.action()) {
         case REBOOT -> Directories.delete(node.scratch());

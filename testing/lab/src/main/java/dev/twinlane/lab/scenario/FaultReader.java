@@ -6,6 +6,7 @@ import dev.twinlane.io.Names;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Reads a scenario's {@code [[faults]]} tables. */
@@ -17,6 +18,17 @@ final class FaultReader {
   private static final int MAX_FAULTS = 1000;
   private static final int MAX_LOOKS = 1000;
 
+  /** Its engine has files and a clock of its own, and a venue may not lose its numbers. */
+  private static final Set<Action> NOT_AT_A_FIX_VENUE =
+      Set.of(
+          Action.WIPE,
+          Action.ROLLBACK,
+          Action.CORRUPT,
+          Action.CLOCK_JUMP,
+          Action.DISK_FULL,
+          Action.DISK_STALL,
+          Action.SLOW_DISK);
+
   private FaultReader() {}
 
   /** Returns the faults in order of time. */
@@ -25,12 +37,13 @@ final class FaultReader {
     List<Section> tables = top.tables("faults");
     top.require(tables.size() <= MAX_FAULTS, "faults", "at most " + MAX_FAULTS + " faults fit");
     return tables.stream()
-        .map(table -> fault(table, targets, durationNs))
+        .map(table -> fault(table, targets, durationNs, cluster.gateway()))
         .sorted(Comparator.comparingLong(PlannedFault::atNs))
         .toList();
   }
 
-  private static PlannedFault fault(Section table, List<String> targets, long durationNs) {
+  private static PlannedFault fault(
+      Section table, List<String> targets, long durationNs, boolean fix) {
     table.allow(keys(Action.values()));
     List<String> labels = Arrays.stream(Action.values()).map(Action::label).toList();
     Action action = Action.values()[labels.indexOf(table.choice("do", labels))];
@@ -40,6 +53,10 @@ final class FaultReader {
     }
     long atNs = table.duration("at", 0, durationNs);
     String target = table.choice("target", targetsOf(action, targets));
+    table.require(
+        !fix || !target.equals(Names.EXCHANGE) || !NOT_AT_A_FIX_VENUE.contains(action),
+        "target",
+        "the lab's FIX venue cannot suffer " + action.label());
     String peer = action.keys().contains("peer") ? table.choice("peer", targets) : "";
     table.require(!peer.equals(target), "peer", "peer must differ from target");
     long amountNs =

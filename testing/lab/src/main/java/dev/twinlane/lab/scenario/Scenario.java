@@ -3,6 +3,7 @@ package dev.twinlane.lab.scenario;
 import dev.twinlane.admin.toml.ClusterTable;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Names;
 import dev.twinlane.market.MarketConfig;
 import dev.twinlane.market.Reading;
 import dev.twinlane.server.ClusterConfig;
@@ -11,6 +12,7 @@ import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A checked scenario file. Times count from the open. {@link Workload} turns it into what the
@@ -46,7 +48,8 @@ public record Scenario(
 
   /**
    * The {@code [cluster]} table. {@code crossed} has each lane led from the other site, and {@code
-   * ownCores} lets a heavy run give threads cores of their own.
+   * ownCores} lets a heavy run give threads cores of their own. With a {@code gateway}, the
+   * exchange is a FIX venue.
    */
   public record Cluster(
       int workersPerSite,
@@ -55,15 +58,20 @@ public record Scenario(
       boolean crossed,
       boolean ownCores,
       int workerCores,
-      Settings settings) {
+      Settings settings,
+      boolean gateway) {
     public Topology topology(int clusterId) {
-      return new ClusterTable(lanes, crossed, settings)
-          .topology(clusterId, workersPerSite, logNodesPerSite);
+      Topology direct =
+          new ClusterTable(lanes, crossed, settings)
+              .topology(clusterId, workersPerSite, logNodesPerSite);
+      return gateway ? direct.withGateway() : direct;
     }
 
-    /** Returns the names of all nodes. */
+    /** Returns the names of all nodes, with the exchange even if it is a FIX venue. */
     public List<String> nodes() {
-      return ClusterConfig.nodeNames(topology(0));
+      return Stream.concat(Stream.of(Names.EXCHANGE), ClusterConfig.nodeNames(topology(0)).stream())
+          .distinct()
+          .toList();
     }
   }
 
@@ -147,7 +155,8 @@ public record Scenario(
             real.preferredLeaders().equals(Topology.crossedLanes(real.lanes())),
             false,
             0,
-            real.settings());
+            real.settings(),
+            real.hasGateway());
     for (PlannedFault fault : faults) {
       if (shape.nodes().stream().noneMatch(fault.effect()::hits)) {
         throw new BadInputException(

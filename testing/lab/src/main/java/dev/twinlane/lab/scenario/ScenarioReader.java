@@ -54,7 +54,12 @@ final class ScenarioReader {
     Scenario.Window measure = measure(top.table("measure"), durationNs);
     Scenario.Days days = days(top, durationNs);
     Scenario.Links links = links(top.table("links"));
-    Scenario.Cluster cluster = cluster(top.table("cluster"), links);
+    Section exchange = top.table("exchange").allow("report_delay", "reject_ratio", "protocol");
+    boolean fix =
+        exchange.has("protocol")
+            && exchange.choice("protocol", List.of("direct", "fix")).equals("fix");
+    top.require(!fix || days.count() == 1, "days", "the lab's FIX venue plays one day");
+    Scenario.Cluster cluster = cluster(top.table("cluster"), links, fix);
 
     Section market = top.table("market");
     MarketConfig unlisted = market.has("file") ? recorded(market, reading) : generated(market);
@@ -68,7 +73,6 @@ final class ScenarioReader {
           "listings",
           "the file has no ticks of " + listed.name());
     }
-    Section exchange = top.table("exchange").allow("report_delay", "reject_ratio");
     long reportDelayNs = exchange.duration("report_delay", 0, 30 * SECOND_NS, 0);
     double rejectRatio = exchange.number("reject_ratio", 0, 1, 0);
     List<StrategyGroup> groups = StrategyReader.read(top, ticks.symbols().size());
@@ -117,7 +121,7 @@ final class ScenarioReader {
     return new Scenario.Window(fromNs, toNs);
   }
 
-  private static Scenario.Cluster cluster(Section cluster, Scenario.Links links) {
+  private static Scenario.Cluster cluster(Section cluster, Scenario.Links links, boolean fix) {
     Settings usual = Settings.DEFAULTS.withFailureTimeoutMs(usualTimeoutMs(links));
     ClusterTable table =
         ClusterTable.read(
@@ -129,7 +133,8 @@ final class ScenarioReader {
         table.crossed(),
         cluster.flag("own_cores", Scenario.CORES_TO_SPARE),
         cluster.count("worker_cores", 0, Long.SIZE, 0),
-        table.settings());
+        table.settings(),
+        fix);
   }
 
   /** Returns what an operator would set: the default, unless the cores or the links need more. */

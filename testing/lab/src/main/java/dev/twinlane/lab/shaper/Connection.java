@@ -93,6 +93,9 @@ final class Connection {
     try {
       if (serverKey == null) {
         serverKey = server.register(relay.selector(), SelectionKey.OP_CONNECT, this);
+        if (door.source() != null) {
+          server.bind(door.source());
+        }
         InetSocketAddress target = Shaper.loopback(door.targetPort());
         established = server.connect(target);
       } else {

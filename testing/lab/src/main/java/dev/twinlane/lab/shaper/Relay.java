@@ -3,6 +3,7 @@ package dev.twinlane.lab.shaper;
 import dev.twinlane.host.OwnCores;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
@@ -18,6 +19,7 @@ import java.util.random.RandomGenerator;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SingleWriterRecorder;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
 /** One thread of the shaper, with the connections that it carries. It makes no garbage. */
 final class Relay implements Runnable {
@@ -30,8 +32,13 @@ final class Relay implements Runnable {
   private static final long MILLISECOND_NS = 1_000_000;
   private static final int FIRST_CHUNKS = 64;
 
-  /** A listening port and where it leads. */
-  record Door(ServerSocketChannel listener, int targetPort, Leg forward, Leg backward) {}
+  /** A listening port, where it leads, and from which address if that matters. */
+  record Door(
+      ServerSocketChannel listener,
+      int targetPort,
+      @Nullable InetSocketAddress source,
+      Leg forward,
+      Leg backward) {}
 
   private final boolean spin;
   private final Selector selector = Selector.open();
@@ -52,12 +59,16 @@ final class Relay implements Runnable {
     }
   }
 
-  void listen(int port, int targetPort, Leg forward, Leg backward) throws IOException {
+  void listen(
+      int port, int targetPort, @Nullable InetSocketAddress source, Leg forward, Leg backward)
+      throws IOException {
     ServerSocketChannel listener = ServerSocketChannel.open();
     listener.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(Shaper.loopback(port));
     listener.configureBlocking(false);
     listener.register(
-        selector, SelectionKey.OP_ACCEPT, new Door(listener, targetPort, forward, backward));
+        selector,
+        SelectionKey.OP_ACCEPT,
+        new Door(listener, targetPort, source, forward, backward));
   }
 
   @Override

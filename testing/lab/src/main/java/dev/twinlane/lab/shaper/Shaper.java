@@ -1,6 +1,7 @@
 package dev.twinlane.lab.shaper;
 
 import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Relays TCP connections with delay, jitter, a bandwidth cap and cuts. It is never early. */
 public final class Shaper implements AutoCloseable {
@@ -34,6 +36,7 @@ public final class Shaper implements AutoCloseable {
       relay.listen(
           route.listenPort(),
           route.targetPort(),
+          sourceOf(route.hop()),
           leg(route.hop(), route),
           leg(route.hop().reversed(), route));
     }
@@ -46,6 +49,11 @@ public final class Shaper implements AutoCloseable {
 
   public static InetSocketAddress loopback(int port) {
     return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+  }
+
+  /** Returns the IP address from which a site reaches the exchange, as a venue would know it. */
+  public static String addressOf(Site site) {
+    return "127.0.0." + (2 + site.ordinal());
   }
 
   /** Replaces the trouble on a hop. A hop with no route carries nothing, so it is ignored. */
@@ -75,6 +83,13 @@ public final class Shaper implements AutoCloseable {
   @Override
   public void close() {
     relays.values().forEach(Relay::stop);
+  }
+
+  private static @Nullable InetSocketAddress sourceOf(Hop hop) {
+    return Names.siteOf(hop.from())
+        .filter(site -> hop.to().equals(Names.EXCHANGE))
+        .map(site -> new InetSocketAddress(addressOf(site), 0))
+        .orElse(null);
   }
 
   private Leg leg(Hop hop, ShaperPlan.Route route) {

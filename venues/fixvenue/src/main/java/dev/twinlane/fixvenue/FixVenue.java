@@ -1,0 +1,306 @@
+package dev.twinlane.fixvenue;
+
+import dev.twinlane.fixvenue.Happening.Kind;
+import dev.twinlane.io.Names;
+import dev.twinlane.market.Market;
+import dev.twinlane.output.TableWriter;
+import dev.twinlane.wire.Order;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quickfix.ApplicationAdapter;
+import quickfix.FieldNotFound;
+import quickfix.Message;
+import quickfix.SessionID;
+import quickfix.UnsupportedMessageType;
+import quickfix.field.ClOrdID;
+import quickfix.field.MsgType;
+import quickfix.field.ResetSeqNumFlag;
+
+/**
+ * The running venue. The engine's threads bring requests and a thread of its own plays the market,
+ * each under one lock. A login's orders are cancelled when it disconnects, and all at a restart.
+ */
+public final class FixVenue implements Closeable {
+  /** Beside the simulated exchange's tables: when each login came and went, and from where. */
+  public static final String LOGINS_FILE = "logins.csv";
+
+  private static final int TICKS_PER_MESSAGE = 32;
+  private static final long LEAST_SLEEP_NS = 100_000;
+  private static final long MOST_SLEEP_NS = 5_000_000;
+
+  /** Ticks that it was too slow, or not there, to send within this time are left out. */
+  private static final long LATEST_TICK_NS = 250_000_000;
+
+  /**
+   * The venue's state.
+   *
+   * @param openNs when the market opened, or 0
+   * @param idle whether nothing rests and every reply has been sent
+   */
+  public record Status(long timeNs, long openNs, boolean closed, boolean idle, long ticks) {}
+
+  private final VenueConfig config;
+  private final Market market;
+  private final Sessions sessions;
+  private final VenueJournal journal;
+  private final OrderEntry orders;
+  private final Quotes quotes;
+  private final Thread ticker = new Thread(this::play, "market");
+
+  /** Fair, so that a market that is behind does not keep orders waiting. */
+  private final ReentrantLock lock = new ReentrantLock(true);
+
+  private final ArrayDeque<Happening> unsent;
+  private final Map<String, String> sites;
+  private long openNs;
+  private long nextTick;
+  private long ticksSent;
+  private boolean closed;
+  private volatile boolean stopped;
+
+  /** Starts the venue, where an earlier one in its directory left off. */
+  public FixVenue(VenueConfig config, Consumer<String> log) throws IOException {
+    this.config = config;
+    market = config.exchange().loadMarket();
+    Map<String, Integer> symbols = new HashMap<>();
+    config.symbols().forEach(name -> symbols.put(name, symbols.size()));
+    sessions = new Sessions(config, new Requests(), log);
+    Restart restart = new Restart(sessions, config.logins());
+    journal = new VenueJournal(config.directory(), restart::add);
+    restart.catchUpStores();
+    openNs = restart.openNs;
+    unsent = restart.unsent;
+    sites = restart.connected;
+    orders = new OrderEntry(config, symbols, restart.lastOrderId, this::record);
+    quotes = new Quotes(config.symbols(), symbols);
+    lock.lock();
+    try {
+      sessions.start();
+      List.copyOf(sites.keySet()).forEach(this::onDisconnect);
+      for (Happening last : restart.resting.values()) {
+        record(
+            Kind.CANCELLED, last.login(), null, Objects.requireNonNull(last.order()).ended(), 0, 0);
+      }
+    } finally {
+      lock.unlock();
+    }
+    ticker.start();
+  }
+
+  /** Starts the market's schedule, unless it has been started. */
+  public void open() {
+    lock.lock();
+    try {
+      if (openNs == 0) {
+        openNs = record(Kind.OPEN, "", null, null, 0, 0).timeNs();
+      }
+    } finally {
+      lock.unlock();
+    }
+    LockSupport.unpark(ticker);
+  }
+
+  public Status status() {
+    lock.lock();
+    try {
+      boolean idle = unsent.isEmpty() && orders.restingOrders() == 0;
+      return new Status(Wire.nowNs(), openNs, closed, idle, ticksSent);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns the net of the fills, by the strategy that a ClOrdID names and by ticker. */
+  public Map<Integer, Map<String, Long>> positions() throws IOException {
+    return VenueRecord.positions(journal);
+  }
+
+  /** Writes the tables of all that has happened, and returns how many requests they hold. */
+  public long writeRecord(Path directory, List<String> strategyNames) throws IOException {
+    try (VenueRecord record = new VenueRecord(directory, strategyNames, status().openNs)) {
+      journal.scan(record::add);
+      return record.rows();
+    }
+  }
+
+  /** Writes {@code positions.csv}, in which strategies go by their numbers. */
+  public void writePositions(Path directory) throws IOException {
+    List<String> columns = List.of("strategy", "symbol", "source", "position");
+    try (TableWriter table = new TableWriter(directory.resolve("positions.csv"), columns)) {
+      positions()
+          .forEach(
+              (strategy, held) ->
+                  held.forEach((symbol, net) -> table.row(strategy, symbol, Names.EXCHANGE, net)));
+    }
+  }
+
+  /** Stops trading. The record can still be written. */
+  @Override
+  public void close() throws IOException {
+    stopped = true;
+    // A market thread that holds the lock ends its step first.
+    lock.lock();
+    lock.unlock();
+    sessions.close();
+    journal.close();
+  }
+
+  private void play() {
+    while (true) {
+      long dueNs;
+      lock.lock();
+      try {
+        if (stopped) {
+          return;
+        }
+        long nowNs = Wire.nowNs();
+        dueNs = Math.min(publish(nowNs), reply(nowNs));
+      } finally {
+        lock.unlock();
+      }
+      long sleepNs = dueNs - Wire.nowNs();
+      if (sleepNs > 0) {
+        LockSupport.parkNanos(Math.min(MOST_SLEEP_NS, Math.max(LEAST_SLEEP_NS, sleepNs)));
+      }
+    }
+  }
+
+  /** Sends one message's worth of the ticks that are due, and returns when more are. */
+  private long publish(long nowNs) {
+    if (openNs == 0 || closed) {
+      return Long.MAX_VALUE;
+    }
+    long durationNs = config.exchange().durationNs();
+    long untilNs = Math.min(nowNs - openNs, durationNs);
+    if (market.timeNs(nextTick) < untilNs - LATEST_TICK_NS) {
+      nextTick = market.ticksBefore(untilNs - LATEST_TICK_NS);
+    }
+    for (int i = 0; i < TICKS_PER_MESSAGE && market.timeNs(nextTick) < untilNs; i++, nextTick++) {
+      long sinceOpenNs = market.timeNs(nextTick);
+      long firstWord = market.firstWord(nextTick, sinceOpenNs);
+      quotes.onTick(openNs + sinceOpenNs, firstWord, market.size(nextTick));
+      orders.matcher().onTick(openNs + sinceOpenNs, firstWord, market.size(nextTick));
+      ticksSent++;
+    }
+    quotes.flush();
+    if (untilNs == durationNs && market.timeNs(nextTick) >= durationNs) {
+      closed = true;
+      orders.matcher().close(nowNs);
+    }
+    return openNs + Math.min(durationNs, market.timeNs(nextTick));
+  }
+
+  /** Sends the replies that are due, and returns when the next is. */
+  private long reply(long nowNs) {
+    long delayNs = config.exchange().reportDelayNs();
+    while (!unsent.isEmpty() && unsent.element().timeNs() + delayNs <= nowNs) {
+      Happening next = unsent.remove();
+      sessions.of(next.login()).send(Replies.to(next));
+    }
+    return unsent.isEmpty() ? Long.MAX_VALUE : unsent.element().timeNs() + delayNs;
+  }
+
+  private Happening record(
+      Kind kind,
+      String login,
+      Happening.@Nullable Request request,
+      Happening.@Nullable OrderState order,
+      long fillQuantity,
+      long fillPrice) {
+    String site = sites.getOrDefault(login, "");
+    Happening happening =
+        new Happening(
+            journal.nextNumber(),
+            Wire.nowNs(),
+            kind,
+            login,
+            site,
+            request,
+            order,
+            fillQuantity,
+            fillPrice);
+    journal.append(happening);
+    if (happening.hasReply()) {
+      unsent.add(happening);
+    }
+    return happening;
+  }
+
+  private void onDisconnect(String login) {
+    if (sites.containsKey(login)) {
+      record(Kind.LOGOUT, login, null, null, 0, 0);
+      sites.remove(login);
+    }
+    if (config.logins().contains(login)) {
+      orders.cancelAll(login);
+    }
+  }
+
+  private final class Requests extends ApplicationAdapter {
+    @Override
+    public void fromAdmin(Message message, SessionID id) throws FieldNotFound {
+      if (message.getHeader().getString(MsgType.FIELD).equals(MsgType.LOGON)) {
+        boolean resets =
+            message.isSetField(ResetSeqNumFlag.FIELD) && message.getBoolean(ResetSeqNumFlag.FIELD);
+        String login = id.getTargetCompID();
+        lock.lock();
+        try {
+          onDisconnect(login);
+          sites.put(login, sessions.siteOf(login));
+          record(resets ? Kind.RESET_LOGON : Kind.LOGON, login, null, null, 0, 0);
+        } finally {
+          lock.unlock();
+        }
+      }
+    }
+
+    @Override
+    public void onLogout(SessionID id) {
+      lock.lock();
+      try {
+        quotes.forget(sessions.of(id.getTargetCompID()));
+        onDisconnect(id.getTargetCompID());
+      } finally {
+        lock.unlock();
+      }
+    }
+
+    @Override
+    public void fromApp(Message message, SessionID id)
+        throws FieldNotFound, UnsupportedMessageType {
+      String login = id.getTargetCompID();
+      String type = message.getHeader().getString(MsgType.FIELD);
+      if (config.dataLogins().contains(login) != type.equals(MsgType.MARKET_DATA_REQUEST)) {
+        throw new UnsupportedMessageType();
+      }
+      lock.lock();
+      try {
+        switch (type) {
+          case MsgType.MARKET_DATA_REQUEST -> quotes.onRequest(sessions.of(login), message);
+          case MsgType.ORDER_SINGLE -> orders.onRequest(login, Order.Kind.NEW, message);
+          case MsgType.ORDER_CANCEL_REQUEST -> orders.onRequest(login, Order.Kind.CANCEL, message);
+          case MsgType.ORDER_CANCEL_REPLACE_REQUEST ->
+              orders.onRequest(login, Order.Kind.REPLACE, message);
+          case MsgType.ORDER_STATUS_REQUEST -> {
+            Happening.OrderState order = orders.find(login, message.getString(ClOrdID.FIELD));
+            sessions.of(login).send(Replies.status(message, order));
+          }
+          default -> throw new UnsupportedMessageType();
+        }
+        reply(Wire.nowNs());
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+}

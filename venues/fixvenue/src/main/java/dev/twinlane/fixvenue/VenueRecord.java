@@ -1,0 +1,129 @@
+package dev.twinlane.fixvenue;
+
+import dev.twinlane.exchange.ExchangeControl;
+import dev.twinlane.exchange.ExchangeCsv;
+import dev.twinlane.fixvenue.Happening.OrderState;
+import dev.twinlane.fixvenue.Happening.Request;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.output.Spelling;
+import dev.twinlane.output.TableWriter;
+import dev.twinlane.wire.OrderIds;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Writes the venue's journal as the simulated exchange's tables. A strategy is read off the
+ * ClOrdID. FIX carries no epoch and no cause, so these are 0 and empty.
+ */
+final class VenueRecord implements Closeable {
+  private final List<String> strategies;
+  private final long zeroNs;
+  private final TableWriter orders;
+  private final TableWriter book;
+  private final TableWriter logins;
+  private long rows;
+
+  VenueRecord(Path directory, List<String> strategies, long zeroNs) throws IOException {
+    this.strategies = strategies;
+    this.zeroNs = zeroNs;
+    orders = open(directory, ExchangeControl.CSV_FILE, ExchangeCsv.HEADER);
+    book = open(directory, ExchangeControl.BOOK_FILE, ExchangeCsv.BOOK_HEADER);
+    logins = open(directory, FixVenue.LOGINS_FILE, "time_ns,event,login,site");
+  }
+
+  /** Returns the net of the fills by strategy and ticker. Foreign orders count as strategy -1. */
+  static Map<Integer, Map<String, Long>> positions(VenueJournal journal) throws IOException {
+    Map<Integer, Map<String, Long>> positions = new TreeMap<>();
+    journal.scan(
+        happening -> {
+          OrderState order = happening.order();
+          if (happening.kind() == Happening.Kind.FILL && order != null) {
+            int strategy = parse(order.firstId()).map(OrderIds.Parts::strategy).orElse(-1);
+            positions
+                .computeIfAbsent(strategy, any -> new TreeMap<>())
+                .merge(order.symbol(), order.side().sign() * happening.fillQuantity(), Long::sum);
+          }
+        });
+    return positions;
+  }
+
+  void add(Happening happening) {
+    long timeNs = happening.timeNs() - zeroNs;
+    if (happening.request() != null) {
+      addRequest(timeNs, happening, happening.request());
+    }
+    OrderState order = happening.order();
+    switch (happening.kind()) {
+      case LOGON, RESET_LOGON -> logins.row(timeNs, "logon", happening.login(), happening.site());
+      case LOGOUT -> logins.row(timeNs, "logout", happening.login(), happening.site());
+      default -> {
+        if (order != null && happening.kind() != Happening.Kind.REJECTED) {
+          long bought = order.side().sign() * happening.fillQuantity();
+          String id = order.firstId();
+          book.row(timeNs, strategyOf(id), id, order.symbol(), bought, order.leaves());
+        }
+      }
+    }
+  }
+
+  /** Returns how many requests it has written. */
+  long rows() {
+    return rows;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (orders;
+        book) {
+      logins.close();
+    }
+  }
+
+  /** A cancel under an ID that no strategy made is the gateway's own, for a halt or the close. */
+  private void addRequest(long timeNs, Happening happening, Request request) {
+    Optional<OrderIds.Parts> parts = parse(request.clientId());
+    boolean gatewaysOwn = parts.isEmpty() && !request.formerId().isEmpty();
+    orders.row(
+        timeNs,
+        gatewaysOwn ? "cancel-all" : "order",
+        strategyOf(gatewaysOwn ? request.formerId() : request.clientId()),
+        0,
+        happening.site(),
+        request.clientId(),
+        parts.map(id -> OrderIds.position(id.id())).orElse(null),
+        parts.map(id -> OrderIds.ordinal(id.id())).orElse(null),
+        Spelling.of(request.kind()),
+        request.symbol(),
+        Spelling.of(request.side()),
+        request.quantity(),
+        request.price(),
+        null,
+        null,
+        Spelling.of(happening.kind()));
+    rows++;
+  }
+
+  private String strategyOf(String clientId) {
+    return parse(clientId)
+        .map(OrderIds.Parts::strategy)
+        .map(number -> number < strategies.size() ? strategies.get(number) : number.toString())
+        .orElse("");
+  }
+
+  private static Optional<OrderIds.Parts> parse(String clientId) {
+    try {
+      return Optional.of(OrderIds.parse(clientId));
+    } catch (BadInputException foreign) {
+      return Optional.empty();
+    }
+  }
+
+  private static TableWriter open(Path directory, String name, String header) throws IOException {
+    return new TableWriter(directory.resolve(name), List.of(header.strip().split(",")));
+  }
+}
