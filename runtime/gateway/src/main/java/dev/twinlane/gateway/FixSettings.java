@@ -1,6 +1,7 @@
 package dev.twinlane.gateway;
 
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.ByteStream;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Ticks;
 import java.util.HashSet;
@@ -50,6 +51,10 @@ public record FixSettings(
     checkNames("CompID", List.of(target));
     checkNames("login", Stream.concat(logins.stream(), dataLogins.stream()).toList());
     checkNames("symbol", symbols.stream().map(Instrument::name).toList());
+  }
+
+  public ByteStream.Target address() {
+    return new ByteStream.Target(host, port, tls, "");
   }
 
   /** Returns the same venue as a site that has its own way to it sees it. */

@@ -1,23 +1,133 @@
 package dev.twinlane.gateway;
 
+import dev.twinlane.gateway.log.Replica;
+import dev.twinlane.gateway.serve.FeedServer;
+import dev.twinlane.gateway.serve.OperatorLinks;
+import dev.twinlane.gateway.serve.ReportServer;
+import dev.twinlane.gateway.serve.WorkerLinks;
+import dev.twinlane.gateway.session.Holder;
+import dev.twinlane.gateway.state.Outgoing;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
+import dev.twinlane.io.Event;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Network;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.LogConfig;
+import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Topology;
+import dev.twinlane.wire.VenueMessage;
+import java.util.Optional;
+import java.util.function.Predicate;
 
-/** One site's member of the gateway. */
+/**
+ * One site's member of the gateway. Toward its site's workers and lanes it plays the simulated
+ * exchange, and toward the venue it holds whichever logins the log gives it.
+ */
 public final class Gateway implements Agent {
+  private final Environment environment;
+  private final GatewayClock clock;
+  private final Replica replica;
+  private final Holder holder;
+  private final WorkerLinks workers;
+  private final FeedServer feed;
+  private final ReportServer reports;
+  private final OperatorLinks operators;
+
   public Gateway(
       Environment environment,
       Topology topology,
       LogConfig config,
       Site site,
       FixSettings venue,
-      Passwords passwords) {}
+      Passwords passwords) {
+    this.environment = environment;
+    clock = new GatewayClock(environment);
+    replica = new Replica(environment, topology, config, site, venue.logins(), new Events());
+    Site usualLeader = config.preferredLeaders().get(topology.gatewayLog());
+    holder =
+        new Holder(environment, site, usualLeader, venue, passwords, clock, replica.proposer());
+    workers = new WorkerLinks(replica, clock);
+    feed = new FeedServer(replica, topology.settings());
+    reports = new ReportServer(replica, topology);
+    operators = new OperatorLinks(replica, holder, venue);
 
+    Predicate<String> here = node -> Names.siteOf(node).equals(Optional.of(site));
+    Network network = environment.network();
+    network.listen(VenueMessage.SERVICE, here.and(node -> Names.workerOf(node) > 0), workers);
+    network.listen(StreamMessage.FEED, here.and(Names::isLogNode), feed);
+    network.listen(StreamMessage.REPORTS, here.and(Names::isLogNode), reports);
+    network.listen(GatewayControl.SERVICE, Names::mayOperate, operators);
+  }
+
+  /** One round: apply what is committed, write and serve what that gave, and log what is new. */
   @Override
   public long poll(long nowNs) {
-    return Long.MAX_VALUE;
+    replica.log().setPeerGoneThrough(reports.otherSiteGone() ? replica.state().position() : 0);
+    long deadlineNs = replica.poll(nowNs);
+    clock.onReached(replica.state().timeNs());
+    if (replica.proposer().joined()) {
+      holder.poll(replica.state(), nowNs);
+      workers.poll();
+    }
+    deadlineNs = Math.min(deadlineNs, Math.min(feed.poll(nowNs), reports.poll(nowNs)));
+    return Math.min(deadlineNs, replica.flush(nowNs));
+  }
+
+  public GatewayControl.Status status() {
+    return operators.status();
+  }
+
+  private final class Events implements Replica.Member {
+    @Override
+    public void onNumbered(long connection, Outgoing message) {
+      holder.onNumbered(connection, message);
+    }
+
+    @Override
+    public void onAnswer(VenueMessage.Answer answer) {
+      workers.onAnswer(answer);
+    }
+
+    @Override
+    public void onTicks(byte[] run) {
+      feed.onTicks(run);
+    }
+
+    /** Without a tenure it is replaying what the other site or an earlier life has told. */
+    @Override
+    public void onNote(String text) {
+      if (replica.proposer().joined()) {
+        environment.event(Event.Kind.RESUME, text);
+      }
+    }
+
+    @Override
+    public void onAlarm(String text) {
+      if (replica.proposer().joined()) {
+        environment.alarm(text);
+      }
+    }
+
+    @Override
+    public long timeNs() {
+      return clock.timeNs();
+    }
+
+    @Override
+    public long reportsLogged() {
+      return reports.loggedByAll();
+    }
+
+    @Override
+    public boolean reachesVenue() {
+      return holder.reachesVenue();
+    }
+
+    @Override
+    public void onTenureEnded() {
+      holder.closeAll();
+      workers.closeAll();
+    }
   }
 }

@@ -34,6 +34,14 @@ public sealed interface GatewayControl {
   @Tag(19)
   record Settle(String clientOrderId, boolean accepted) implements GatewayControl {}
 
+  /** Lets an order login connect anew, with other sequence numbers where these are not 0. */
+  @Tag(22)
+  record Restart(String login, long nextOutgoing, long nextIncoming) implements GatewayControl {}
+
+  /** See {@link dev.twinlane.log.ReplicatedLog#vouch}. It concerns the member that is asked. */
+  @Tag(23)
+  record Vouch(boolean moved) implements GatewayControl {}
+
   /**
    * The request had no effect, unless {@code mayRetry}: then ask again, here or at the other site.
    */

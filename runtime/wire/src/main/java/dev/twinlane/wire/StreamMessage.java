@@ -66,4 +66,13 @@ public sealed interface StreamMessage {
   /** A later day has begun, and this day has no item from {@code next} on. It may be repeated. */
   @Tag(22)
   record DayEnd(long next) implements StreamMessage {}
+
+  /**
+   * Tells a gateway what a lane has committed, so that it can let go of what no lane needs.
+   *
+   * @param next every report below this is in the lane's log
+   * @param otherSiteGone whether an operator has declared the other site gone
+   */
+  @Tag(23)
+  record Logged(int lane, long next, boolean otherSiteGone) implements StreamMessage {}
 }

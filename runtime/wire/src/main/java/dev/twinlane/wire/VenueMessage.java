@@ -42,6 +42,13 @@ public sealed interface VenueMessage {
   @Tag(22)
   record TooLate(int strategy, long epoch, long id) implements VenueMessage, Answer {}
 
+  /**
+   * Tells the holder of an epoch that a gateway takes nothing more under it. What is unanswered
+   * once the next grant's {@code FENCED} is read was never taken.
+   */
+  @Tag(23)
+  record Revoked(int strategy, long epoch) implements VenueMessage, Answer {}
+
   /** Cancels all of a strategy's resting orders. It needs no epoch. */
   @Tag(20)
   record CancelAll(int strategy) implements VenueMessage {}

@@ -6,6 +6,7 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Names;
 import dev.twinlane.log.timing.Lag;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
@@ -32,10 +33,13 @@ public final class LinkedSource implements Source, LinkHandler {
   private boolean hasOneCopy;
   private long until;
   private long pingAtNs;
+  private final boolean toGateway;
+  private long acknowledgeAtNs;
 
   public LinkedSource(Environment environment, String endpoint, String service, Settings settings) {
     this.dialer = new Dialer(environment, endpoint, service, this);
     this.settings = settings;
+    toGateway = !endpoint.equals(Names.EXCHANGE);
   }
 
   @Override
@@ -86,6 +90,15 @@ public final class LinkedSource implements Source, LinkHandler {
     consumer = null;
     until = 0;
     subscribe(0);
+  }
+
+  /** The simulated exchange keeps its reports by their age, and needs no word. */
+  @Override
+  public void onLogged(int lane, long next, boolean otherSiteGone) {
+    if (toGateway && dialer.heardNs() >= acknowledgeAtNs) {
+      acknowledgeAtNs = dialer.heardNs() + settings.readyLagNs();
+      StreamMessage.CODEC.send(dialer.link(), new StreamMessage.Logged(lane, next, otherSiteGone));
+    }
   }
 
   private void subscribe(long from) {

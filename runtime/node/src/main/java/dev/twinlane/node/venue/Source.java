@@ -40,6 +40,9 @@ public interface Source extends Agent {
 
   void stop();
 
+  /** Hears at every poll how far its lane has committed the items. */
+  default void onLogged(int lane, long next, boolean otherSiteGone) {}
+
   /** Receives items, encoded as {@link StreamMessage} describes. */
   interface Consumer {
     void onItem(DirectBuffer buffer, int offset, int length);

@@ -1,0 +1,113 @@
+package dev.twinlane.gateway.log;
+
+import dev.twinlane.gateway.state.Input;
+import dev.twinlane.io.Site;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+
+/**
+ * Gets a member's inputs logged once each and in order, for as long as its tenure lasts. When that
+ * ends, some first part of them is logged, and the rest never will be.
+ */
+public final class Proposer {
+  /** A member with this much on its way takes no more from outside. */
+  private static final long BUSY_BYTES = 8 << 20;
+
+  private static final int MOST_REPEATED = 2048;
+
+  private final Site site;
+  private final Consumer<DirectBuffer> toLeader;
+  private final ArrayDeque<Pending> pending = new ArrayDeque<>();
+  private long life;
+  private long next;
+  private long pendingBytes;
+  private long progressNs;
+  private long repeatedNs;
+  private long nowNs;
+
+  /** Hears how an input ended. */
+  public interface Outcome {
+    Outcome IGNORED = refusal -> {};
+
+    /** It is committed and applied, and had no effect unless {@code refusal} is empty. */
+    void onApplied(String refusal);
+
+    /** The tenure has ended, and the input may or may not be in the log. */
+    default void onLost() {}
+  }
+
+  private record Pending(DirectBuffer proposal, Outcome outcome) {}
+
+  Proposer(Site site, Consumer<DirectBuffer> toLeader) {
+    this.site = site;
+    this.toLeader = toLeader;
+  }
+
+  /** Returns whether the member has a tenure, and so has applied all that was logged before it. */
+  public boolean joined() {
+    return life != 0;
+  }
+
+  public boolean busy() {
+    return pendingBytes > BUSY_BYTES;
+  }
+
+  public void propose(Input input) {
+    propose(input, Outcome.IGNORED);
+  }
+
+  /** Without a tenure the input is lost at once. */
+  public void propose(Input input, Outcome outcome) {
+    if (!joined()) {
+      outcome.onLost();
+      return;
+    }
+    DirectBuffer proposal = Proposal.of(site, life, next++, input);
+    progressNs = pending.isEmpty() ? nowNs : progressNs;
+    pending.add(new Pending(proposal, outcome));
+    pendingBytes += proposal.capacity();
+    toLeader.accept(proposal);
+  }
+
+  long life() {
+    return life;
+  }
+
+  /** Returns for how long something has waited and nothing was applied. */
+  long stalledNs() {
+    return pending.isEmpty() ? 0 : nowNs - progressNs;
+  }
+
+  void setTime(long newNowNs) {
+    nowNs = newNowNs;
+  }
+
+  void begin(long newLife) {
+    life = newLife;
+    next = 1;
+  }
+
+  void end() {
+    life = 0;
+    pendingBytes = 0;
+    while (!pending.isEmpty()) {
+      pending.remove().outcome.onLost();
+    }
+  }
+
+  void onApplied(String refusal) {
+    Pending done = pending.remove();
+    pendingBytes -= done.proposal.capacity();
+    progressNs = nowNs;
+    done.outcome.onApplied(refusal);
+  }
+
+  /** Sends the oldest inputs again, unless there was progress or a repeat within a time. */
+  void repeatAfter(long patienceNs) {
+    if (!pending.isEmpty() && nowNs - Math.max(progressNs, repeatedNs) >= patienceNs) {
+      repeatedNs = nowNs;
+      pending.stream().limit(MOST_REPEATED).forEach(one -> toLeader.accept(one.proposal));
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package dev.twinlane.gateway.serve;
+
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.GatewayControl;
+import dev.twinlane.gateway.log.Proposer;
+import dev.twinlane.gateway.log.Replica;
+import dev.twinlane.gateway.session.Holder;
+import dev.twinlane.gateway.state.Feed;
+import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.gateway.state.Holding;
+import dev.twinlane.gateway.state.Input;
+import dev.twinlane.gateway.state.Login;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Site;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+
+/** Answers {@link GatewayControl}. */
+public final class OperatorLinks implements LinkHandler {
+  private static final int MOST_OVERDUE_SHOWN = 100;
+
+  private final Replica replica;
+  private final Holder holder;
+  private final FixSettings venue;
+
+  public OperatorLinks(Replica replica, Holder holder, FixSettings venue) {
+    this.replica = replica;
+    this.holder = holder;
+    this.venue = venue;
+  }
+
+  @Override
+  public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+    GatewayControl request = GatewayControl.CODEC.decode(buffer, offset, length);
+    if (request instanceof GatewayControl.GetStatus) {
+      answer(link, "");
+    } else if (request instanceof GatewayControl.Vouch vouch) {
+      answer(link, replica.log().vouch(vouch.moved()));
+    } else if (request instanceof GatewayControl.Open open) {
+      command(link, new Input.OpenDay(open.day()));
+    } else if (request instanceof GatewayControl.Close close) {
+      command(link, new Input.CloseDay(close.day()));
+    } else if (request instanceof GatewayControl.Settle settle) {
+      checkLength(settle.clientOrderId());
+      command(link, new Input.Settle(settle.clientOrderId(), settle.accepted()));
+    } else if (request instanceof GatewayControl.Restart restart) {
+      checkLength(restart.login());
+      command(
+          link, new Input.Restart(restart.login(), restart.nextOutgoing(), restart.nextIncoming()));
+    } else {
+      throw new MalformedException("only the gateway sends an answer");
+    }
+  }
+
+  private static void checkLength(String name) {
+    MalformedException.check(name.length() <= FixSettings.MAX_NAME_LENGTH, "a name is too long");
+  }
+
+  private void command(Link link, Input input) {
+    replica
+        .proposer()
+        .propose(
+            input,
+            new Proposer.Outcome() {
+              @Override
+              public void onApplied(String refusal) {
+                answer(link, refusal);
+              }
+
+              @Override
+              public void onLost() {
+                GatewayControl.CODEC.send(
+                    link,
+                    new GatewayControl.Refused(
+                        "the gateway here is not in touch with a majority", true));
+              }
+            });
+  }
+
+  private void answer(Link link, String refusal) {
+    GatewayControl.CODEC.send(
+        link, refusal.isEmpty() ? status() : new GatewayControl.Refused(refusal, false));
+  }
+
+  public GatewayControl.Status status() {
+    GatewayState state = replica.state();
+    Feed feed = state.feed();
+    List<GatewayControl.LoginStatus> logins = new ArrayList<>();
+    for (Login login : state.logins()) {
+      if (login.listed() || login.unansweredCount() > 0) {
+        logins.add(status(login));
+      }
+    }
+    venue.dataLogins().forEach(name -> logins.add(status(name, feed)));
+    return new GatewayControl.Status(
+        replica.log().status(),
+        replica.current(),
+        state.timeNs(),
+        feed.today(),
+        feed.isOpen(),
+        feed.today() == 0 ? 0 : feed.day(feed.today()).openNs(),
+        !feed.isOpen() && state.isIdle(),
+        feed.ticks(),
+        feed.next(),
+        state.reports().next(),
+        state.restingOrders(),
+        logins,
+        state
+            .overdue()
+            .limit(MOST_OVERDUE_SHOWN)
+            .map(
+                one ->
+                    new GatewayControl.Overdue(
+                        one.clientOrderId(), one.strategy(), one.login(), one.sentNs()))
+            .toList());
+  }
+
+  private GatewayControl.LoginStatus status(Login login) {
+    Holding holding = login.holding();
+    return new GatewayControl.LoginStatus(
+        login.name(),
+        false,
+        stage(holding),
+        holding.holder().map(Site::label).orElse(""),
+        problem(holding, holder.problem(login.name())),
+        login.nextOutgoing(),
+        login.nextIncoming(),
+        login.unansweredCount());
+  }
+
+  private GatewayControl.LoginStatus status(String name, Feed feed) {
+    Holding holding = feed.holding();
+    String inUse =
+        venue.dataLogins().contains(holding.login()) ? holding.login() : venue.dataLogins().get(0);
+    if (!feed.isOpen() || !name.equals(inUse)) {
+      return new GatewayControl.LoginStatus(
+          name, true, GatewayControl.LoginStage.IDLE, "", "", 0, 0, 0);
+    }
+    String site = holding.holder().map(Site::label).orElse("");
+    return new GatewayControl.LoginStatus(
+        name, true, stage(holding), site, problem(holding, holder.dataProblem()), 0, 0, 0);
+  }
+
+  /** A failure to dial never gets into the log, so only this site knows of it. */
+  private static String problem(Holding holding, String local) {
+    return holding.isFree() && !local.isEmpty() ? local : holding.problem();
+  }
+
+  private static GatewayControl.LoginStage stage(Holding holding) {
+    return switch (holding.stage()) {
+      case FREE, LOGGING_ON, CUT -> GatewayControl.LoginStage.CONNECTING;
+      case OPEN -> GatewayControl.LoginStage.OPEN;
+      case STOPPED -> GatewayControl.LoginStage.STOPPED;
+    };
+  }
+}

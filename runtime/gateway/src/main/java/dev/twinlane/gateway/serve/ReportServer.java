@@ -1,0 +1,71 @@
+package dev.twinlane.gateway.serve;
+
+import dev.twinlane.gateway.log.Replica;
+import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.io.Link;
+import dev.twinlane.wire.Sequences;
+import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.Topology;
+import java.util.Arrays;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Serves the reports, and hears how far each lane has logged them. */
+public final class ReportServer extends StreamServer {
+  private final long[] logged;
+  private boolean otherSiteGone;
+
+  public ReportServer(Replica replica, Topology topology) {
+    super(replica, topology.settings());
+    logged = new long[topology.lanes()];
+  }
+
+  /** Returns the number below which every lane has committed the reports. */
+  public long loggedByAll() {
+    return Arrays.stream(logged).min().orElseThrow();
+  }
+
+  /** Returns whether an operator has declared the other site gone. */
+  public boolean otherSiteGone() {
+    return otherSiteGone;
+  }
+
+  @Override
+  void onOther(StreamMessage message) {
+    if (!(message instanceof StreamMessage.Logged news)
+        || news.lane() < 0
+        || news.lane() >= logged.length) {
+      super.onOther(message);
+      return;
+    }
+    logged[news.lane()] = Math.max(logged[news.lane()], news.next());
+    // The last lane shares the gateway's process, and so its view of the other site.
+    otherSiteGone = news.lane() == logged.length - 1 ? news.otherSiteGone() : otherSiteGone;
+  }
+
+  @Override
+  long published(GatewayState state) {
+    return state.reports().next();
+  }
+
+  @Override
+  long timeNs(GatewayState state) {
+    return state.reports().completeUpToNs();
+  }
+
+  @Override
+  long endOf(int day, GatewayState state) {
+    return state.reports().endOf(day);
+  }
+
+  @Override
+  long send(Link link, long sequence, GatewayState state) {
+    byte[] report = state.reports().report(sequence);
+    if (report != null) {
+      link.send(new UnsafeBuffer(report), 0, report.length);
+      return sequence + 1;
+    }
+    long end = Math.min(state.reports().firstKept(), endOf(Sequences.day(sequence), state));
+    StreamMessage.CODEC.send(link, new StreamMessage.Gap(sequence, end));
+    return end;
+  }
+}

@@ -1,0 +1,147 @@
+package dev.twinlane.gateway.serve;
+
+import dev.twinlane.gateway.GatewayClock;
+import dev.twinlane.gateway.log.Proposer;
+import dev.twinlane.gateway.log.Replica;
+import dev.twinlane.gateway.state.Input;
+import dev.twinlane.gateway.state.OrderBytes;
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Submission;
+import dev.twinlane.wire.VenueMessage;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.agrona.DirectBuffer;
+
+/**
+ * The order connections of a site's workers. An emitter lives no longer than its link, so closing
+ * the links makes good whatever input or answer was lost.
+ */
+public final class WorkerLinks implements LinkHandler {
+  private final Replica replica;
+  private final GatewayClock clock;
+  private final Map<Link, VenueMessage.Login> logins = new LinkedHashMap<>();
+
+  /** By strategy, the link that brought its highest fence. */
+  private final Map<Integer, Fenced> emitters = new HashMap<>();
+
+  /** The strategies whose resting orders are to be cancelled, and that are not on their way. */
+  private final TreeSet<Integer> cancelsDue = new TreeSet<>();
+
+  private final Submission submission = new Submission();
+
+  private record Fenced(Link link, long epoch) {}
+
+  public WorkerLinks(Replica replica, GatewayClock clock) {
+    this.replica = replica;
+    this.clock = clock;
+  }
+
+  @Override
+  public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
+    if (Codec.tag(buffer, offset) == Submission.TAG) {
+      submission.read(buffer, offset, length);
+      MalformedException.check(submission.order.id >= 0, "an order's ID is negative");
+      checkStrategy(link, submission.order.strategy);
+      propose(link, new Input.Submit(submission.epoch, OrderBytes.of(submission.order)));
+      return;
+    }
+    VenueMessage message = VenueMessage.CODEC.decode(buffer, offset, length);
+    if (message instanceof VenueMessage.Ping ping) {
+      if (replica.current() && !replica.proposer().busy()) {
+        long dayEndedNs = replica.state().feed().dayEndedNs();
+        VenueMessage.CODEC.send(
+            link, new VenueMessage.Echo(ping.sentNs(), clock.timeNs(), dayEndedNs));
+      }
+    } else if (message instanceof VenueMessage.Fence fence) {
+      onFence(link, fence);
+    } else if (message instanceof VenueMessage.CancelAll all) {
+      checkStrategy(link, all.strategy());
+      cancelsDue.add(all.strategy());
+    } else if (message instanceof VenueMessage.Login login) {
+      checkRange(login.clusterId(), OrderIds.CLUSTER_IDS, "a login's cluster is out of range");
+      checkRange(login.lane(), OrderIds.MAX_LANES, "a login's lane is out of range");
+      MalformedException.check(logins.put(link, login) == null, "a second login on one link");
+    } else {
+      throw new MalformedException("only the gateway sends an answer");
+    }
+  }
+
+  @Override
+  public void onClose(Link link) {
+    logins.remove(link);
+    emitters.values().removeIf(fenced -> fenced.link.equals(link));
+  }
+
+  /** A halt is told only once, so its cancel outlasts a tenure. */
+  public void poll() {
+    while (replica.proposer().joined() && !cancelsDue.isEmpty()) {
+      int strategy = Objects.requireNonNull(cancelsDue.pollFirst());
+      replica
+          .proposer()
+          .propose(
+              new Input.CancelAll(strategy),
+              new Proposer.Outcome() {
+                @Override
+                public void onApplied(String refusal) {}
+
+                @Override
+                public void onLost() {
+                  cancelsDue.add(strategy);
+                }
+              });
+    }
+  }
+
+  public void onAnswer(VenueMessage.Answer answer) {
+    Fenced emitter = emitters.get(answer.strategy());
+    if (emitter != null && emitter.epoch == answer.epoch()) {
+      VenueMessage.CODEC.send(emitter.link, (VenueMessage) answer);
+    }
+  }
+
+  public void closeAll() {
+    logins.keySet().forEach(Link::close);
+    logins.clear();
+    emitters.clear();
+  }
+
+  private void onFence(Link link, VenueMessage.Fence fence) {
+    VenueMessage.Login login = checkStrategy(link, fence.strategy());
+    checkRange(fence.series(), OrderIds.CLUSTER_IDS, "a fence's series is out of range");
+    emitters.merge(
+        fence.strategy(),
+        new Fenced(link, fence.epoch()),
+        (old, next) -> next.epoch > old.epoch ? next : old);
+    int series = OrderIds.series(login.clusterId(), fence.series());
+    propose(link, new Input.Fence(login.lane(), fence.strategy(), fence.epoch(), series));
+  }
+
+  private void propose(Link link, Input input) {
+    if (replica.proposer().joined()) {
+      replica.proposer().propose(input);
+    } else {
+      link.close();
+      onClose(link);
+    }
+  }
+
+  private VenueMessage.Login checkStrategy(Link link, int strategy) {
+    checkRange(strategy, OrderIds.MAX_STRATEGIES, "no such strategy number");
+    VenueMessage.Login login = logins.get(link);
+    if (login == null) {
+      throw new MalformedException("a fence or an order came before the login");
+    }
+    return login;
+  }
+
+  private static void checkRange(int value, int bound, String cause) {
+    MalformedException.check(value >= 0 && value < bound, cause);
+  }
+}

@@ -1,0 +1,243 @@
+package dev.twinlane.gateway.session;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.GatewayClock;
+import dev.twinlane.gateway.Passwords;
+import dev.twinlane.gateway.fix.Fields;
+import dev.twinlane.gateway.fix.FixReader;
+import dev.twinlane.gateway.fix.FixWriter;
+import dev.twinlane.gateway.fix.MsgTypes;
+import dev.twinlane.gateway.fix.Tags;
+import dev.twinlane.gateway.log.Proposer;
+import dev.twinlane.gateway.state.Input;
+import dev.twinlane.gateway.state.Outgoing;
+import dev.twinlane.io.ByteStream;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.MalformedException;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One socket to the venue. It dials first and claims its login second, so that a site which cannot
+ * reach the venue takes no login. What arrives after its end is never read.
+ */
+abstract class Connection implements ByteStream.Handler {
+  static final long SECOND_NS = 1_000_000_000L;
+
+  /** How long the venue may take over one step of logging on. */
+  static final long STEP_LIMIT_NS = 3 * SECOND_NS;
+
+  final Means means;
+  final String login;
+  final long id;
+  private final ByteStream stream;
+  private final long heartbeatNs;
+  private @Nullable FixReader reader;
+  private boolean claiming;
+  private boolean claimed;
+  private boolean loggedOn;
+  private @Nullable Ending ending;
+  private long heardNs;
+  private long spokenNs;
+  private boolean tested;
+
+  /** What all of a site's connections share. */
+  record Means(
+      Environment environment,
+      FixSettings venue,
+      Passwords passwords,
+      GatewayClock clock,
+      Proposer proposer) {}
+
+  /** Why a connection ended, which decides how soon the next is tried. */
+  enum Cause {
+    /** The log gave the login to another, or wants it no more. */
+    RELEASED,
+    UNREACHABLE,
+    BROKEN,
+    /** The venue answered the Logon with a Logout. */
+    REFUSED,
+    /** The next connection would meet the same, so an operator must decide. */
+    NEEDS_OPERATOR
+  }
+
+  record Ending(Cause cause, String problem) {}
+
+  Connection(Means means, String login) {
+    this.means = means;
+    this.login = login;
+    id = means.environment.random().nextLong() | 1;
+    heartbeatNs = means.venue.heartbeatSeconds() * SECOND_NS;
+    heardNs = means.environment.nowNs();
+    stream = means.environment.openStream(means.venue.address(), this);
+  }
+
+  /** Returns the input that asks for the login. */
+  abstract Input claim();
+
+  abstract FixReader newReader();
+
+  /** The log has given it the login. */
+  abstract void onClaimed();
+
+  /** Hears each message, of which the first is the venue's Logon. */
+  abstract void onMessage(Fields message);
+
+  /** Has a message of the session written, as soon as it may be. */
+  abstract void say(Outgoing.Word word, String argument);
+
+  /** Does what is due while it holds the login. */
+  abstract void work(long nowNs);
+
+  /** Receives a message that the log has numbered for this connection. */
+  void onNumbered(Outgoing message) {}
+
+  final @Nullable Ending ending() {
+    return ending;
+  }
+
+  final boolean ended() {
+    return ending != null;
+  }
+
+  /** Returns whether the log has told it that it holds the login. */
+  final boolean claimed() {
+    return claimed;
+  }
+
+  final boolean loggedOn() {
+    return loggedOn;
+  }
+
+  final void poll(long nowNs) {
+    if (claimed && !ended()) {
+      work(nowNs);
+    }
+    long silentNs = nowNs - heardNs;
+    if (!loggedOn) {
+      // While the claim is on its way to the log, the tenure's own limit applies.
+      if (silentNs > STEP_LIMIT_NS && claiming == claimed) {
+        end(
+            Cause.UNREACHABLE,
+            means.venue.address() + (claimed ? " did not answer the Logon" : " did not answer"));
+      }
+    } else if (silentNs > heartbeatNs * 3) {
+      end(Cause.UNREACHABLE, "the venue was silent for " + silentNs / SECOND_NS + " s");
+    } else if (silentNs > heartbeatNs * 3 / 2 && !tested) {
+      tested = true;
+      say(Outgoing.Word.TEST_REQUEST, "silence");
+    } else if (nowNs - spokenNs >= heartbeatNs * 9 / 10) {
+      spokenNs = nowNs;
+      say(Outgoing.Word.HEARTBEAT, "");
+    }
+  }
+
+  @Override
+  public final void onOpen(ByteStream opened) {
+    claiming = true;
+    means.proposer.propose(
+        claim(),
+        refusal -> {
+          claimed = refusal.isEmpty();
+          heardNs = means.environment.nowNs();
+          if (!claimed) {
+            end(Cause.RELEASED, "");
+          } else if (!ended()) {
+            onClaimed();
+          }
+        });
+  }
+
+  @Override
+  public final void onBytes(ByteStream from, DirectBuffer buffer, int offset, int length) {
+    reader = reader == null ? newReader() : reader;
+    try {
+      MalformedException.check(claimed, "the venue spoke before our Logon");
+      reader.read(buffer, offset, length, this::read);
+    } catch (MalformedException e) {
+      end(Cause.BROKEN, "the venue's message is malformed: " + e.getMessage());
+    }
+  }
+
+  private boolean read(FIXMessage message) {
+    Fields fields = new Fields(message);
+    heardNs = means.environment.nowNs();
+    tested = false;
+    if (!fields.text(Tags.SENDER_COMP_ID).equals(means.venue.target())
+        || !fields.text(Tags.TARGET_COMP_ID).equals(login)) {
+      throw new MalformedException("it is not from " + means.venue.target() + " to " + login);
+    }
+    if (loggedOn || fields.type().equals(MsgTypes.LOGON)) {
+      onMessage(fields);
+      loggedOn = true;
+    } else {
+      end(Cause.REFUSED, "the venue refused the Logon: " + fields.remark());
+    }
+    return !ended();
+  }
+
+  @Override
+  public final void onClose(ByteStream closed, String reason) {
+    end(claiming ? Cause.BROKEN : Cause.UNREACHABLE, reason);
+  }
+
+  final void end(Cause cause, String problem) {
+    if (ended()) {
+      return;
+    }
+    // A venue may quote the Logon that it refuses.
+    String told =
+        means.passwords.of(login).map(secret -> problem.replace(secret, "***")).orElse(problem);
+    ending = new Ending(cause, told);
+    stream.flush();
+    stream.close();
+    if (claiming) {
+      means.proposer.propose(new Input.Disconnect(id, told, cause == Cause.NEEDS_OPERATOR));
+    }
+  }
+
+  /** Returns the bytes of the message that is being heard. */
+  final byte[] raw() {
+    return Objects.requireNonNull(reader).raw();
+  }
+
+  final void write(FixWriter message, long number) {
+    byte[] bytes = message.frame(login, means.venue.target(), number, means.clock.timeNs());
+    stream.write(new UnsafeBuffer(bytes), 0, bytes.length);
+    spokenNs = means.environment.nowNs();
+  }
+
+  final void flush() {
+    stream.flush();
+  }
+
+  final FixWriter logon() {
+    FixWriter out =
+        MsgTypes.begin(MsgTypes.LOGON)
+            .add(Tags.ENCRYPT_METHOD, 0L)
+            .add(Tags.HEART_BT_INT, (long) means.venue.heartbeatSeconds());
+    means
+        .passwords
+        .of(login)
+        .ifPresent(secret -> out.add(Tags.USERNAME, login).add(Tags.PASSWORD, secret));
+    return out;
+  }
+
+  static FixWriter encode(Outgoing.Word word, String argument) {
+    return switch (word) {
+      case HEARTBEAT -> {
+        FixWriter out = MsgTypes.begin(MsgTypes.HEARTBEAT);
+        yield argument.isEmpty() ? out : out.add(Tags.TEST_REQ_ID, argument);
+      }
+      case TEST_REQUEST -> MsgTypes.begin(MsgTypes.TEST_REQUEST).add(Tags.TEST_REQ_ID, argument);
+      case RESEND_REQUEST ->
+          MsgTypes.begin(MsgTypes.RESEND_REQUEST)
+              .add(Tags.BEGIN_SEQ_NO, argument)
+              .add(Tags.END_SEQ_NO, 0L);
+      case LOGOUT -> MsgTypes.begin(MsgTypes.LOGOUT);
+    };
+  }
+}

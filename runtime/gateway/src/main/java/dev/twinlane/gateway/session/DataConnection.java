@@ -1,0 +1,110 @@
+package dev.twinlane.gateway.session;
+
+import dev.twinlane.api.TickKind;
+import dev.twinlane.gateway.data.MarketData;
+import dev.twinlane.gateway.fix.Fields;
+import dev.twinlane.gateway.fix.FixReader;
+import dev.twinlane.gateway.fix.MsgTypes;
+import dev.twinlane.gateway.fix.Tags;
+import dev.twinlane.gateway.state.Input;
+import dev.twinlane.gateway.state.Outgoing;
+import dev.twinlane.wire.Ticks;
+import java.util.Arrays;
+import org.agrona.ExpandableArrayBuffer;
+
+/**
+ * One connection of a data login. It starts its numbers at 1 and takes a fresh snapshot, so it
+ * needs no replay, and the log holds only its ticks.
+ */
+final class DataConnection extends Connection implements MarketData.TickSink {
+  private static final int MAX_FIELDS = 8192;
+  private static final int MAX_VALUE_BYTES = 512;
+
+  private final MarketData mapping;
+  private final ExpandableArrayBuffer run = new ExpandableArrayBuffer();
+  private long nextOutgoing = 1;
+  private long nextIncoming = 1;
+  private long runNs;
+  private int ticks;
+
+  DataConnection(Means means, String login, MarketData mapping) {
+    super(means, login);
+    this.mapping = mapping;
+  }
+
+  @Override
+  Input claim() {
+    return new Input.ConnectData(login, id);
+  }
+
+  @Override
+  FixReader newReader() {
+    return new FixReader(MAX_FIELDS, MAX_VALUE_BYTES);
+  }
+
+  @Override
+  void onClaimed() {
+    write(logon().add(Tags.RESET_SEQ_NUM_FLAG, 'Y'), nextOutgoing++);
+  }
+
+  @Override
+  void say(Outgoing.Word word, String argument) {
+    write(encode(word, argument), nextOutgoing++);
+  }
+
+  @Override
+  void work(long nowNs) {
+    proposeRun();
+    if (means.proposer().busy()) {
+      end(Cause.BROKEN, "market data comes faster than the gateway's log commits it");
+    }
+  }
+
+  @Override
+  void onMessage(Fields message) {
+    long number = message.count(Tags.MSG_SEQ_NUM);
+    if (number != nextIncoming++) {
+      end(Cause.BROKEN, "the venue sent " + number + " where " + (nextIncoming - 1) + " was next");
+      return;
+    }
+    switch (message.type()) {
+      case MsgTypes.LOGON -> {
+        mapping.requests().forEach(request -> write(request, nextOutgoing++));
+        means.proposer().propose(new Input.Opened(id));
+      }
+      case MsgTypes.HEARTBEAT -> {}
+      case MsgTypes.TEST_REQUEST -> say(Outgoing.Word.HEARTBEAT, message.text(Tags.TEST_REQ_ID));
+      case MsgTypes.LOGOUT -> {
+        say(Outgoing.Word.LOGOUT, "");
+        end(Cause.BROKEN, "the venue logged out: " + message.remark());
+      }
+      case MsgTypes.RESEND_REQUEST, MsgTypes.SEQUENCE_RESET ->
+          end(Cause.BROKEN, "the venue has lost track of the numbers");
+      case MsgTypes.REJECT, MsgTypes.BUSINESS_REJECT ->
+          end(Cause.REFUSED, "the venue refused a request for data: " + message.remark());
+      default -> mapping.decode(message.message(), this);
+    }
+  }
+
+  @Override
+  public void onTick(long venueNs, TickKind kind, int symbol, long price, long size) {
+    long timeNs = means.clock().believe(venueNs);
+    if (ticks == Ticks.MAX_COUNT || timeNs < runNs || timeNs - runNs > Ticks.MAX_SPAN_NS) {
+      proposeRun();
+    }
+    runNs = ticks == 0 ? timeNs : runNs;
+    int at = Ticks.at(0, ticks);
+    run.putLong(at, Ticks.firstWord(kind, symbol, price));
+    run.putLong(at + Long.BYTES, Ticks.secondWord(size, (int) (timeNs - runNs), ticks++));
+  }
+
+  private void proposeRun() {
+    if (ticks > 0) {
+      Ticks.putHeader(run, 0, runNs, 0, ticks);
+      means
+          .proposer()
+          .propose(new Input.Ticked(id, Arrays.copyOf(run.byteArray(), Ticks.at(0, ticks))));
+      ticks = 0;
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package dev.twinlane.gateway.session;
+
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.GatewayClock;
+import dev.twinlane.gateway.Passwords;
+import dev.twinlane.gateway.data.FixMarketData;
+import dev.twinlane.gateway.log.Proposer;
+import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.gateway.state.Holding;
+import dev.twinlane.gateway.state.Outgoing;
+import dev.twinlane.gateway.state.Tenure;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Site;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Dials each login that the log shows free. Both sites do, and the log gives it to the first that
+ * claims it. A login's home has a head start, and a site that has just failed gives way.
+ */
+public final class Holder {
+  private static final long HEAD_START_NS = 200_000_000L;
+  private static final long RETRY_NS = 400_000_000L;
+
+  /** Venues lock a login that is refused too often. */
+  private static final long LONGEST_RETRY_NS = 30 * Connection.SECOND_NS;
+
+  private static final long FAILURE_REMEMBERED_NS = 10 * Connection.SECOND_NS;
+
+  private final Connection.Means means;
+  private final Site site;
+  private final Map<String, Slot> orderSlots = new LinkedHashMap<>();
+  private final Slot dataSlot;
+  private final List<Slot> slots = new ArrayList<>();
+  private long unreachableUntilNs;
+
+  /**
+   * The follower learns of a commit first, so the first order login is at home there. The data is
+   * at home where it is logged.
+   */
+  public Holder(
+      Environment environment,
+      Site site,
+      Site usualLeader,
+      FixSettings venue,
+      Passwords passwords,
+      GatewayClock clock,
+      Proposer proposer) {
+    this.site = site;
+    means = new Connection.Means(environment, venue, passwords, clock, proposer);
+    Site home = usualLeader;
+    for (String login : new TreeSet<>(venue.logins())) {
+      home = home.other();
+      orderSlots.put(
+          login,
+          new Slot(home, state -> state.holding(login), last -> new OrderConnection(means, login)));
+    }
+    dataSlot = new Slot(usualLeader, state -> state.feed().holding(), this::dialData);
+    slots.addAll(orderSlots.values());
+    slots.add(dataSlot);
+  }
+
+  /** The data logins take turns, since the venue may still count the last one as connected. */
+  private Connection dialData(Holding last) {
+    List<String> logins = means.venue().dataLogins();
+    String login = logins.get((logins.indexOf(last.login()) + 1) % logins.size());
+    return new DataConnection(means, login, new FixMarketData(means.venue().symbols()));
+  }
+
+  public void onNumbered(long connection, Outgoing message) {
+    for (Slot slot : slots) {
+      if (slot.connection != null && slot.connection.id == connection) {
+        slot.connection.onNumbered(message);
+      }
+    }
+  }
+
+  /** Call it only during a tenure. It needs no deadline, since the pulses come often enough. */
+  public void poll(GatewayState state, long nowNs) {
+    for (Slot slot : slots) {
+      slot.poll(state, slot != dataSlot || state.feed().isOpen(), nowNs);
+    }
+  }
+
+  public void closeAll() {
+    for (Slot slot : slots) {
+      if (slot.connection != null) {
+        slot.connection.end(Connection.Cause.RELEASED, "");
+      }
+    }
+  }
+
+  public boolean reachesVenue() {
+    return means.environment().nowNs() >= unreachableUntilNs;
+  }
+
+  /** Returns why this site's last attempt at an order login failed, or empty. */
+  public String problem(String login) {
+    Slot slot = orderSlots.get(login);
+    return slot == null ? "" : slot.problem;
+  }
+
+  /** Like {@link #problem}, for the data. */
+  public String dataProblem() {
+    return dataSlot.problem;
+  }
+
+  private final class Slot {
+    private final Site home;
+    private final Function<GatewayState, Holding> holdingIn;
+    private final Function<Holding, Connection> dial;
+    private @Nullable Connection connection;
+    private long takenNs;
+    private long retryAtNs;
+    private long refusedRetryNs = RETRY_NS;
+    private String problem = "";
+
+    Slot(Site home, Function<GatewayState, Holding> holdingIn, Function<Holding, Connection> dial) {
+      this.home = home;
+      this.holdingIn = holdingIn;
+      this.dial = dial;
+    }
+
+    void poll(GatewayState state, boolean wanted, long nowNs) {
+      Holding holding = holdingIn.apply(state);
+      boolean free = wanted && holding.isFree();
+      takenNs = free && takenNs > 0 ? takenNs : nowNs;
+      if (holding.isOpen()) {
+        problem = "";
+        refusedRetryNs = RETRY_NS;
+      }
+      if (connection != null) {
+        tend(connection, holding, nowNs);
+      } else if (free && nowNs >= retryAtNs) {
+        // At a cluster's start, home may be a moment behind.
+        Tenure atHome = state.tenure(home);
+        boolean homeIsGone = !atHome.present() && atHome.generation() > 0;
+        if (site == home || homeIsGone || nowNs - takenNs >= HEAD_START_NS) {
+          connection = dial.apply(holding);
+        }
+      }
+    }
+
+    private void tend(Connection present, Holding holding, long nowNs) {
+      if (present.claimed() && holding.connection() != present.id) {
+        present.end(Connection.Cause.RELEASED, "");
+      }
+      if (!present.ended()) {
+        present.poll(nowNs);
+      }
+      Connection.Ending ending = present.ending();
+      if (ending == null) {
+        unreachableUntilNs = present.loggedOn() ? 0 : unreachableUntilNs;
+        return;
+      }
+      connection = null;
+      switch (ending.cause()) {
+        case RELEASED, NEEDS_OPERATOR -> {
+          return;
+        }
+        case REFUSED -> refusedRetryNs = Math.min(2 * refusedRetryNs, LONGEST_RETRY_NS);
+        case UNREACHABLE -> unreachableUntilNs = nowNs + FAILURE_REMEMBERED_NS;
+        case BROKEN -> {}
+      }
+      retryAtNs = nowNs + (ending.cause() == Connection.Cause.REFUSED ? refusedRetryNs : RETRY_NS);
+      if (!ending.problem().equals(problem)) {
+        problem = ending.problem();
+        means.environment().alarm("the login " + present.login + " is not connected: " + problem);
+      }
+    }
+  }
+}

@@ -1,0 +1,293 @@
+package dev.twinlane.gateway.session;
+
+import dev.twinlane.gateway.fix.Fields;
+import dev.twinlane.gateway.fix.FixReader;
+import dev.twinlane.gateway.fix.FixValues;
+import dev.twinlane.gateway.fix.FixWriter;
+import dev.twinlane.gateway.fix.MsgTypes;
+import dev.twinlane.gateway.fix.Tags;
+import dev.twinlane.gateway.state.Execution;
+import dev.twinlane.gateway.state.Input;
+import dev.twinlane.gateway.state.Outgoing;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.Order;
+import java.util.ArrayDeque;
+import java.util.Optional;
+
+/**
+ * One connection of an order login. It writes only what the log has numbered for it, in that order,
+ * and passes the venue's messages to the log in theirs.
+ */
+final class OrderConnection extends Connection implements Arrivals.Taker<OrderConnection.Arrival> {
+  private static final int MAX_FIELDS = 512;
+  private static final int MAX_VALUE_BYTES = 4096;
+  private static final byte[] NO_BYTES = {};
+
+  private final OrderMapping mapping;
+  private final ArrayDeque<Outgoing> numbered = new ArrayDeque<>();
+  private Arrivals<Arrival> arrivals = new Arrivals<>(1, this);
+  private long logonNumber;
+  private Stage stage = Stage.AWAITING_CUT;
+  private long progressNs;
+
+  /** The highest of the venue's numbers that a ResendRequest of this connection has covered. */
+  private long askedThrough;
+
+  private boolean withdrawing;
+  private String farewell = "";
+
+  private enum Stage {
+    AWAITING_CUT,
+    AWAITING_ECHO,
+    OPEN
+  }
+
+  /**
+   * A message that has been read, and waits for its turn.
+   *
+   * @param flaw why the books cannot use it, or empty
+   */
+  record Arrival(
+      long sentNs, Optional<Execution> execution, byte[] raw, boolean isEcho, String flaw) {}
+
+  OrderConnection(Means means, String login) {
+    super(means, login);
+    mapping = new OrderMapping(means.venue().symbols());
+  }
+
+  @Override
+  Input claim() {
+    return new Input.Connect(login, id);
+  }
+
+  @Override
+  FixReader newReader() {
+    return new FixReader(MAX_FIELDS, MAX_VALUE_BYTES);
+  }
+
+  @Override
+  void onClaimed() {
+    progressNs = means.environment().nowNs();
+  }
+
+  @Override
+  void onNumbered(Outgoing message) {
+    if (message instanceof Outgoing.Withdrawal withdrawal) {
+      blank(withdrawal.strategy());
+      return;
+    } else if (message instanceof Outgoing.Logon logon) {
+      logonNumber = logon.number();
+      arrivals = new Arrivals<>(logon.nextIncoming(), this);
+    }
+    numbered.add(message);
+  }
+
+  /** Before the cut nothing may take the number that the GapFill is to name. */
+  @Override
+  void say(Outgoing.Word word, String argument) {
+    if (stage != Stage.AWAITING_CUT && !ended()) {
+      means.proposer().propose(new Input.Say(id, word, argument));
+    }
+  }
+
+  @Override
+  void work(long nowNs) {
+    boolean wrote = false;
+    while (!withdrawing && !ended() && !numbered.isEmpty() && mayWrite(numbered.element())) {
+      write(numbered.remove());
+      wrote = true;
+    }
+    if (wrote) {
+      flush();
+    }
+    if (!loggedOn() || nowNs - progressNs <= STEP_LIMIT_NS) {
+      return;
+    } else if (arrivals.hasGap()) {
+      end(Cause.BROKEN, "the venue did not send its message " + arrivals.expected() + " again");
+    } else if (stage == Stage.AWAITING_CUT) {
+      end(Cause.BROKEN, "the venue did not answer a Logon that was too high with a ResendRequest");
+    } else if (stage == Stage.AWAITING_ECHO) {
+      end(Cause.BROKEN, "the venue did not answer a TestRequest");
+    }
+  }
+
+  /**
+   * An order that has grown too old since it was numbered must first be declared dead in the log.
+   */
+  private boolean mayWrite(Outgoing message) {
+    if (!(message instanceof Outgoing.Request request)) {
+      return true;
+    }
+    Order intent = request.intent();
+    withdrawing =
+        !intent.linked
+            && Order.tooOldToSend(means.clock().timeNs() - intent.causeTimeNs, intent.maxAgeNs);
+    if (withdrawing) {
+      means.proposer().propose(new Input.Withdraw(id, intent.strategy, request.number()));
+    }
+    return !withdrawing;
+  }
+
+  /** Exactly the requests that are queued now were numbered before the withdrawal. */
+  private void blank(int strategy) {
+    withdrawing = false;
+    for (int left = numbered.size(); left > 0; left--) {
+      Outgoing message = numbered.remove();
+      boolean dead =
+          message instanceof Outgoing.Request request && request.intent().strategy == strategy;
+      numbered.add(
+          dead ? new Outgoing.Said(message.number(), Outgoing.Word.HEARTBEAT, "") : message);
+    }
+  }
+
+  private void write(Outgoing message) {
+    write(encode(message), message.number());
+    if (message instanceof Outgoing.Said said && said.word() == Outgoing.Word.LOGOUT) {
+      end(Cause.BROKEN, farewell);
+    }
+  }
+
+  private FixWriter encode(Outgoing message) {
+    if (message instanceof Outgoing.Request request) {
+      return mapping.encode(request, means.clock().timeNs());
+    } else if (message instanceof Outgoing.Said said) {
+      return encode(said.word(), said.argument());
+    } else if (message instanceof Outgoing.StatusRequest request) {
+      return mapping.encode(request);
+    } else if (message instanceof Outgoing.GapFill fill) {
+      return MsgTypes.begin(MsgTypes.SEQUENCE_RESET)
+          .add(Tags.POSS_DUP_FLAG, 'Y')
+          .add(Tags.ORIG_SENDING_TIME, FixValues.timestampText(means.clock().timeNs()))
+          .add(Tags.GAP_FILL_FLAG, 'Y')
+          .add(Tags.NEW_SEQ_NO, fill.next());
+    }
+    return logon();
+  }
+
+  @Override
+  void onMessage(Fields message) {
+    long number = message.count(Tags.MSG_SEQ_NUM);
+    long expected = arrivals.expected();
+    boolean hadGap = arrivals.hasGap();
+    String type = message.type();
+    if (type.equals(MsgTypes.SEQUENCE_RESET)) {
+      onSequenceReset(message, number);
+    } else if (number >= expected) {
+      arrivals.add(number, read(message));
+      respond(type, message);
+    } else if (!message.flag(Tags.POSS_DUP_FLAG)) {
+      end(
+          loggedOn() ? Cause.BROKEN : Cause.NEEDS_OPERATOR,
+          "the venue has lost its numbers: it sent " + number + " where " + expected + " was next");
+    }
+    // Heartbeats that come in turn are no sign that a takeover gets anywhere.
+    if (hadGap ? arrivals.expected() > expected : arrivals.hasGap()) {
+      progressNs = means.environment().nowNs();
+    }
+    askForGap();
+  }
+
+  private void onSequenceReset(Fields message, long number) {
+    long next = message.count(Tags.NEW_SEQ_NO);
+    if (message.flag(Tags.GAP_FILL_FLAG)) {
+      arrivals.fillGap(number, next);
+    } else if (next != arrivals.expected()) {
+      end(
+          Cause.NEEDS_OPERATOR,
+          "the venue reset its numbers from "
+              + arrivals.expected()
+              + " to "
+              + next
+              + ", so reports may be lost");
+    }
+  }
+
+  /**
+   * What the venue asks is served at once, even beyond a gap, or each end would wait for the other.
+   */
+  private void respond(String type, Fields message) {
+    if (ended()) {
+      return;
+    }
+    switch (type) {
+      case MsgTypes.RESEND_REQUEST -> cut(message.count(Tags.BEGIN_SEQ_NO));
+      case MsgTypes.TEST_REQUEST -> say(Outgoing.Word.HEARTBEAT, message.text(Tags.TEST_REQ_ID));
+      case MsgTypes.LOGOUT -> {
+        farewell = "the venue logged out: " + message.remark();
+        // To confirm it would tell the venue that the reports in a gap have arrived.
+        if (arrivals.hasGap() || stage == Stage.AWAITING_CUT) {
+          end(Cause.BROKEN, farewell);
+        }
+        say(Outgoing.Word.LOGOUT, "");
+      }
+      default -> {}
+    }
+  }
+
+  /** Nothing is ever sent again, so only a takeover can answer a ResendRequest. */
+  private void cut(long firstUnconsumed) {
+    if (stage != Stage.AWAITING_CUT || firstUnconsumed >= logonNumber) {
+      end(Cause.BROKEN, "the venue asked for our messages from " + firstUnconsumed + " again");
+      return;
+    }
+    stage = Stage.AWAITING_ECHO;
+    progressNs = means.environment().nowNs();
+    means.proposer().propose(new Input.Cut(id, firstUnconsumed));
+    askForGap();
+    say(Outgoing.Word.TEST_REQUEST, echoId());
+  }
+
+  private void askForGap() {
+    if (stage != Stage.AWAITING_CUT && arrivals.hasGap() && arrivals.expected() > askedThrough) {
+      askedThrough = arrivals.highest();
+      say(Outgoing.Word.RESEND_REQUEST, Long.toString(arrivals.expected()));
+    }
+  }
+
+  private String echoId() {
+    return "open-" + logonNumber;
+  }
+
+  private Arrival read(Fields message) {
+    try {
+      boolean repeated = message.flag(Tags.POSS_DUP_FLAG);
+      long sentNs = time(message, repeated ? Tags.ORIG_SENDING_TIME : Tags.SENDING_TIME, 0);
+      long timeNs = time(message, Tags.TRANSACT_TIME, sentNs);
+      Optional<Execution> execution = mapping.decode(message, timeNs);
+      boolean isEcho =
+          message.type().equals(MsgTypes.HEARTBEAT)
+              && message.text(Tags.TEST_REQ_ID).equals(echoId());
+      return new Arrival(sentNs, execution, execution.isPresent() ? raw() : NO_BYTES, isEcho, "");
+    } catch (MalformedException e) {
+      return new Arrival(0, Optional.empty(), NO_BYTES, false, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private long time(Fields message, int tag, long otherwiseNs) {
+    String text = message.text(tag);
+    return text.isEmpty() ? otherwiseNs : means.clock().believe(FixValues.timestampNs(text));
+  }
+
+  @Override
+  public boolean take(long number, Arrival arrival) {
+    if (!arrival.flaw.isEmpty()) {
+      end(Cause.NEEDS_OPERATOR, "the venue's message " + number + " is malformed: " + arrival.flaw);
+      return false;
+    }
+    means
+        .proposer()
+        .propose(
+            new Input.Received(
+                id, number, number + 1, arrival.sentNs, arrival.execution, arrival.raw));
+    if (arrival.isEcho && stage == Stage.AWAITING_ECHO) {
+      stage = Stage.OPEN;
+      means.proposer().propose(new Input.Opened(id));
+    }
+    return true;
+  }
+
+  @Override
+  public void skip(long from, long to) {
+    means.proposer().propose(new Input.Received(id, from, to, 0, Optional.empty(), NO_BYTES));
+  }
+}

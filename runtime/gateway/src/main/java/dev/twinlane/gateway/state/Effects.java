@@ -1,0 +1,17 @@
+package dev.twinlane.gateway.state;
+
+import dev.twinlane.wire.VenueMessage;
+
+/** What applying an input asks of a member. Both sites hear the same, and act on what is theirs. */
+public interface Effects {
+  void onNumbered(long connection, Outgoing message);
+
+  void onAnswer(VenueMessage.Answer answer);
+
+  /** A run of {@link Ticks} is published. The state keeps none. */
+  void onTicks(byte[] run);
+
+  void onNote(String text);
+
+  void onAlarm(String text);
+}

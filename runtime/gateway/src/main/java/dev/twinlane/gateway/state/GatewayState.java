@@ -1,0 +1,363 @@
+package dev.twinlane.gateway.state;
+
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Sequences;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** All that the gateway knows, as of one position of its log. */
+public final class GatewayState {
+  /** New orders avoid a login whose holder has been silent for this long, if another is open. */
+  private static final long LIVELY_NS = 100_000_000L;
+
+  private static final String VOID = "it names a connection that has ended";
+  private static final Codec<Summary> SUMMARY = Codec.of(Summary.class);
+
+  private final Effects effects;
+  private final Tenure[] tenures;
+  private final TreeMap<String, Login> logins = new TreeMap<>();
+  private final Feed feed;
+  private final ReportStream reports;
+  private final Book book;
+  private final Router router;
+  private final Answers answers;
+  private long position;
+  private long timeNs;
+  private long identity;
+
+  /** A request whose fate is unknown. */
+  public record Unanswered(String clientOrderId, int strategy, String login, long sentNs) {}
+
+  record Summary(
+      long position,
+      long timeNs,
+      long identity,
+      List<Tenure> tenures,
+      List<Login.Saved> logins,
+      Feed.Saved feed,
+      ReportStream.Saved reports,
+      Book.Saved book,
+      long ownCancels) {
+    static final Summary EMPTY =
+        new Summary(
+            0,
+            0,
+            0,
+            List.of(Tenure.NONE, Tenure.NONE),
+            List.of(),
+            Feed.Saved.EMPTY,
+            ReportStream.Saved.EMPTY,
+            Book.Saved.EMPTY,
+            0);
+  }
+
+  /** Starts from a {@link #summary}, or from nothing if that is empty. */
+  public GatewayState(byte[] summary, Effects effects) {
+    Summary saved = summary.length == 0 ? Summary.EMPTY : SUMMARY.fromBytes(summary);
+    this.effects = effects;
+    position = saved.position;
+    timeNs = saved.timeNs;
+    identity = saved.identity;
+    tenures = saved.tenures.toArray(Tenure[]::new);
+    saved.logins.forEach(login -> logins.put(login.holding().login(), new Login(login, effects)));
+    feed = new Feed(saved.feed, effects);
+    reports = new ReportStream(saved.reports);
+    book = new Book(saved.book, logins);
+    router = new Router(this, book, saved.ownCancels, effects);
+    answers = new Answers(this, book, router, effects);
+  }
+
+  /** Throws {@link MalformedException} if a summary cannot be read. */
+  public static void check(byte[] summary) {
+    if (summary.length > 0) {
+      SUMMARY.fromBytes(summary);
+    }
+  }
+
+  /** Copies the state now. Any thread may then encode the copy. */
+  public Supplier<byte[]> summary() {
+    Summary copy =
+        new Summary(
+            position,
+            timeNs,
+            identity,
+            List.of(tenures),
+            logins.values().stream().map(Login::saved).toList(),
+            feed.saved(),
+            reports.saved(),
+            book.saved(),
+            router.ownCancels());
+    return () -> SUMMARY.toBytes(copy);
+  }
+
+  public long position() {
+    return position;
+  }
+
+  /** Returns the latest time that a leader or the venue has named. */
+  public long timeNs() {
+    return timeNs;
+  }
+
+  ReportStream.Occasion now(String reason) {
+    return new ReportStream.Occasion(timeNs, reason);
+  }
+
+  /** Returns a number that only this log has. */
+  public long identity() {
+    return identity;
+  }
+
+  public Tenure tenure(Site site) {
+    return tenures[site.ordinal()];
+  }
+
+  public Collection<Login> logins() {
+    return logins.values();
+  }
+
+  /** Returns the holding of an order login, which is free if it was never heard of. */
+  public Holding holding(String login) {
+    Login known = logins.get(login);
+    return known == null ? Holding.free(login) : known.holding();
+  }
+
+  public Feed feed() {
+    return feed;
+  }
+
+  public ReportStream reports() {
+    return reports;
+  }
+
+  public long restingOrders() {
+    return book.unfinished().filter(LiveOrder::rests).count();
+  }
+
+  /** Returns whether no intent is queued, unanswered or resting. */
+  public boolean isIdle() {
+    return book.accounts().stream().allMatch(one -> one.queue.isEmpty() && one.orders.isEmpty());
+  }
+
+  /** Returns the requests that the venue should have answered by now. */
+  public Stream<Unanswered> overdue() {
+    return logins.values().stream()
+        .flatMap(answers::overdue)
+        .map(
+            order -> {
+              LiveOrder.Request request = Objects.requireNonNull(order.request);
+              return new Unanswered(
+                  request.id(), order.root.strategy, order.login.name(), request.sentNs());
+            });
+  }
+
+  /** Moves on to a position of the log. What stands there is applied next, if anything. */
+  public void moveTo(long newPosition, long leadersTimeNs) {
+    position = newPosition;
+    timeNs = Math.max(timeNs, leadersTimeNs);
+  }
+
+  /** Takes an input's number if it is the next of its site's tenure. If not, the input is void. */
+  public boolean admit(Site site, long life, long number) {
+    Tenure tenure = tenure(site);
+    boolean isNext = tenure.present() && tenure.life() == life && tenure.next() == number;
+    if (isNext) {
+      tenures[site.ordinal()] = tenure.heard(timeNs);
+    }
+    return isNext;
+  }
+
+  /** Begins a tenure, unless the request is out of date. */
+  public void join(Site site, long life, Input.Join join) {
+    if (join.generation() != tenure(site).generation()) {
+      return;
+    }
+    identity = identity == 0 ? life : identity;
+    free(site, "its holder, " + site.label() + ", began anew");
+    tenures[site.ordinal()] = tenure(site).begun(life, timeNs);
+    join.logins().forEach(name -> logins.putIfAbsent(name, new Login(name, effects)));
+    logins.values().forEach(login -> login.listed = join.logins().contains(login.name()));
+  }
+
+  /** Applies an input that was {@linkplain #admit admitted}. Returns a refusal, or empty. */
+  public String apply(Site site, Input input) {
+    if (input instanceof Input.OnConnection news) {
+      return onConnection(news);
+    } else if (input instanceof Input.Submit submit) {
+      router.submit(submit);
+    } else if (input instanceof Input.Pulse pulse) {
+      reports.dropBelow(pulse.reportsLogged());
+      logins.values().forEach(answers::query);
+      router.advanceAll();
+    } else if (input instanceof Input.Fence fence) {
+      router.fence(fence);
+    } else if (input instanceof Input.CancelAll all) {
+      router.cancelAll(all.strategy());
+    } else if (input instanceof Input.Evict evict) {
+      evict(site.other(), evict.generation());
+    } else if (input instanceof Input.Connect connect) {
+      Login login = logins.get(connect.login());
+      if (login == null || !login.holding().isFree()) {
+        return "the login is not free";
+      }
+      login.connect(site, connect.connection());
+    } else if (input instanceof Input.ConnectData connect) {
+      return feed.connect(connect.login(), site, connect.connection()) ? "" : "no data is wanted";
+    } else {
+      return command(input);
+    }
+    return "";
+  }
+
+  private String command(Input input) {
+    if (input instanceof Input.OpenDay open) {
+      return openDay(open.day());
+    } else if (input instanceof Input.CloseDay close) {
+      return closeDay(close.day());
+    } else if (input instanceof Input.Settle settle) {
+      return answers.settle(settle.clientOrderId(), settle.accepted());
+    } else if (input instanceof Input.Restart restart) {
+      Login login = logins.get(restart.login());
+      return login == null
+          ? "no order login is named " + restart.login()
+          : login.restart(restart.nextOutgoing(), restart.nextIncoming());
+    }
+    throw new IllegalArgumentException("no rule applies " + input);
+  }
+
+  private String openDay(int day) {
+    if (day > feed.today()) {
+      if (day > Math.min(feed.today() + 1, Sequences.MAX_DAYS) || feed.isOpen()) {
+        return "day "
+            + day
+            + " cannot open after day "
+            + feed.today()
+            + (feed.isOpen() ? ", which is open" : "");
+      }
+      feed.open(timeNs);
+      reports.beginDay(day);
+      effects.onNote("day " + day + " is open");
+    }
+    return "";
+  }
+
+  private String closeDay(int day) {
+    if (day > feed.today()) {
+      return "day " + day + " has not opened";
+    } else if (day == feed.today() && feed.isOpen()) {
+      feed.close(timeNs);
+      book.unfinished().forEach(router::doom);
+      effects.onNote("day " + day + " has closed");
+    }
+    return "";
+  }
+
+  private void evict(Site site, long generation) {
+    if (tenure(site).present() && tenure(site).generation() == generation) {
+      tenures[site.ordinal()] = tenure(site).ended();
+      free(site, "its holder, " + site.label() + ", fell silent");
+      effects.onNote(site.label() + " has fallen silent, and holds no login now");
+    }
+  }
+
+  private void free(Site site, String why) {
+    logins.values().stream()
+        .filter(login -> login.holding().isAt(site))
+        .forEach(login -> login.disconnect(why));
+    if (feed.holding().isAt(site)) {
+      feed.disconnect(why);
+    }
+  }
+
+  private String onConnection(Input.OnConnection news) {
+    if (feed.holding().connection() == news.connection()) {
+      onDataConnection(news);
+      return "";
+    }
+    for (Login login : logins.values()) {
+      if (login.holding().connection() == news.connection()) {
+        onOrderConnection(login, news);
+        return "";
+      }
+    }
+    return VOID;
+  }
+
+  private void onDataConnection(Input.OnConnection news) {
+    if (news instanceof Input.Ticked ticked) {
+      timeNs = Math.max(timeNs, feed.publish(ticked.run()));
+    } else if (news instanceof Input.Opened) {
+      feed.onOpened();
+      noteOpen(feed.holding());
+    } else if (news instanceof Input.Disconnect end) {
+      feed.disconnect(end.problem());
+    }
+  }
+
+  private void onOrderConnection(Login login, Input.OnConnection news) {
+    if (news instanceof Input.Received received) {
+      receive(login, received);
+    } else if (news instanceof Input.Say say) {
+      login.say(say.word(), say.argument());
+    } else if (news instanceof Input.Cut cut) {
+      login.cut(cut.firstUnconsumed());
+    } else if (news instanceof Input.Opened && login.holding().stage() == Holding.Stage.CUT) {
+      router.giveBack(login.open(timeNs));
+      router.onOpened();
+      noteOpen(login.holding());
+    } else if (news instanceof Input.Withdraw withdraw) {
+      router.giveBack(login.withdraw(withdraw.strategy(), withdraw.number()));
+    } else if (news instanceof Input.Disconnect end && end.stop()) {
+      login.stop(end.problem());
+    } else if (news instanceof Input.Disconnect end) {
+      login.disconnect(end.problem());
+    }
+  }
+
+  private void receive(Login login, Input.Received received) {
+    if (!login.receive(received.number(), received.next())) {
+      login.disconnect("its holder passed on message " + received.number() + " out of turn");
+      return;
+    }
+    timeNs = Math.max(timeNs, received.sentNs());
+    if (received.execution().isPresent()) {
+      timeNs = Math.max(timeNs, received.execution().get().timeNs());
+      answers.apply(login, received.execution().get());
+    }
+    login.onReadUpTo(received.sentNs());
+    reports.onCompleteUpTo(
+        logins.values().stream()
+            .filter(Login::listed)
+            .mapToLong(Login::readUpToNs)
+            .min()
+            .orElse(0));
+  }
+
+  private void noteOpen(Holding holding) {
+    effects.onNote(
+        "the login " + holding.login() + " is open at " + holding.holder().orElseThrow().label());
+  }
+
+  /** Returns the login for a strategy that has nothing unanswered, or null if none may be used. */
+  @Nullable Login loginForNewOrders() {
+    if (reports.isFull()) {
+      return null;
+    }
+    Login silent = null;
+    for (Login login : logins.values()) {
+      if (login.holding().isOpen()) {
+        if (timeNs - tenure(login.holding().holder().orElseThrow()).heardNs() <= LIVELY_NS) {
+          return login;
+        }
+        silent = silent == null ? login : silent;
+      }
+    }
+    return silent;
+  }
+}

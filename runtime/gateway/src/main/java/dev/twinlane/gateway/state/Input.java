@@ -1,0 +1,115 @@
+package dev.twinlane.gateway.state;
+
+import dev.twinlane.io.Codec;
+import dev.twinlane.io.Tag;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One entry of the gateway's log. It is a wish, which the state checks when it is applied, so the
+ * leader needs no knowledge of what is uncommitted. A {@code connection} is a number that its
+ * holder drew. An input that names any but a login's present connection is void.
+ */
+public sealed interface Input {
+  Codec<Input> CODEC = Codec.of(Input.class);
+
+  /**
+   * Begins a site's tenure and ends its last one, unless the site has left that generation.
+   *
+   * @param logins the order logins that are configured
+   */
+  @Tag(1)
+  record Join(long generation, List<String> logins) implements Input {}
+
+  /** Ends the other site's tenure, which frees its logins. */
+  @Tag(2)
+  record Evict(long generation) implements Input {}
+
+  /**
+   * Shows that a site lives, and moves time on. Every lane has logged the reports below a number.
+   */
+  @Tag(3)
+  record Pulse(long reportsLogged) implements Input {}
+
+  /** See {@link VenueMessage.Fence}. */
+  @Tag(10)
+  record Fence(int lane, int strategy, long epoch, int series) implements Input {}
+
+  /** An intent, as {@link OrderBytes} writes it. */
+  @Tag(11)
+  record Submit(long epoch, byte[] order) implements Input {}
+
+  /** See {@link VenueMessage.CancelAll}. */
+  @Tag(12)
+  record CancelAll(int strategy) implements Input {}
+
+  /** Claims a free order login, which leaves a hole and numbers the Logon. */
+  @Tag(20)
+  record Connect(String login, long connection) implements Input {}
+
+  /** Claims the market data, if nobody holds it. */
+  @Tag(21)
+  record ConnectData(String login, long connection) implements Input {}
+
+  /** What a holder says of a connection that it has claimed. */
+  sealed interface OnConnection extends Input {
+    long connection();
+  }
+
+  /** The venue has named the first number that it has not consumed. */
+  @Tag(22)
+  record Cut(long connection, long firstUnconsumed) implements OnConnection {}
+
+  /** Asks for a number for a message of the session. */
+  @Tag(23)
+  record Say(long connection, Outgoing.Word word, String argument) implements OnConnection {}
+
+  /**
+   * The venue's messages from {@code number} up to but excluding {@code next}. All but the first
+   * are skipped on the venue's word.
+   *
+   * @param sentNs the venue has sent nothing later that is older than this; or 0
+   * @param raw the message, if it concerns orders
+   */
+  @Tag(24)
+  record Received(
+      long connection,
+      long number,
+      long next,
+      long sentNs,
+      Optional<Execution> execution,
+      byte[] raw)
+      implements OnConnection {}
+
+  /** The venue has echoed, and all that it sent before that is logged. */
+  @Tag(25)
+  record Opened(long connection) implements OnConnection {}
+
+  /** A strategy's requests from a number on are not written, and Heartbeats take their numbers. */
+  @Tag(26)
+  record Withdraw(long connection, int strategy, long number) implements OnConnection {}
+
+  /** Frees the login, or with {@code stop} leaves it to an operator. */
+  @Tag(27)
+  record Disconnect(long connection, String problem, boolean stop) implements OnConnection {}
+
+  /** One run of {@link Ticks}, which gets its numbers when it is applied. */
+  @Tag(28)
+  record Ticked(long connection, byte[] run) implements OnConnection {}
+
+  /** Opens the market. */
+  @Tag(40)
+  record OpenDay(int day) implements Input {}
+
+  /** Closes the market, and cancels what rests. */
+  @Tag(41)
+  record CloseDay(int day) implements Input {}
+
+  /** An operator's word on a request that the venue has not answered. */
+  @Tag(42)
+  record Settle(String clientOrderId, boolean accepted) implements Input {}
+
+  /** Lets a login connect anew, with other numbers where these are not 0. */
+  @Tag(43)
+  record Restart(String login, long nextOutgoing, long nextIncoming) implements Input {}
+}

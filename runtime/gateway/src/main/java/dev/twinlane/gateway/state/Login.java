@@ -1,0 +1,226 @@
+package dev.twinlane.gateway.state;
+
+import dev.twinlane.io.Site;
+import java.util.List;
+import java.util.TreeMap;
+
+/** One order login's numbers, and the takeover that each of its connections goes through. */
+public final class Login {
+  private static final long NONE = 0;
+
+  /** The orders whose request has a number and no answer, by that number. */
+  final TreeMap<Long, LiveOrder> unanswered = new TreeMap<>();
+
+  private final Effects effects;
+  private Holding holding;
+
+  /** Whether the last site to join has it in its settings. */
+  boolean listed = true;
+
+  private long nextOutgoing = 1;
+  private long nextIncoming = 1;
+
+  /** Every number below this is known to be consumed or skipped. */
+  private long consumedBelow = 1;
+
+  /** The first number left unused since the login was last open. */
+  private long hole = NONE;
+
+  /** The last cut that was not above the hole. */
+  private long cut = NONE;
+
+  private long openedNs;
+  private long readUpToNs;
+
+  record Saved(
+      Holding holding,
+      boolean listed,
+      long nextOutgoing,
+      long nextIncoming,
+      long consumedBelow,
+      long hole,
+      long cut,
+      long openedNs,
+      long readUpToNs) {}
+
+  Login(String name, Effects effects) {
+    this.effects = effects;
+    holding = Holding.free(name);
+  }
+
+  Login(Saved saved, Effects effects) {
+    this.effects = effects;
+    holding = saved.holding;
+    listed = saved.listed;
+    nextOutgoing = saved.nextOutgoing;
+    nextIncoming = saved.nextIncoming;
+    consumedBelow = saved.consumedBelow;
+    hole = saved.hole;
+    cut = saved.cut;
+    openedNs = saved.openedNs;
+    readUpToNs = saved.readUpToNs;
+  }
+
+  Saved saved() {
+    return new Saved(
+        holding,
+        listed,
+        nextOutgoing,
+        nextIncoming,
+        consumedBelow,
+        hole,
+        cut,
+        openedNs,
+        readUpToNs);
+  }
+
+  public String name() {
+    return holding.login();
+  }
+
+  public Holding holding() {
+    return holding;
+  }
+
+  public boolean listed() {
+    return listed;
+  }
+
+  public long nextOutgoing() {
+    return nextOutgoing;
+  }
+
+  public long nextIncoming() {
+    return nextIncoming;
+  }
+
+  public int unansweredCount() {
+    return unanswered.size();
+  }
+
+  long openedNs() {
+    return openedNs;
+  }
+
+  /** Returns the venue's time up to which all that it sent on this login is logged. */
+  long readUpToNs() {
+    return readUpToNs;
+  }
+
+  /**
+   * The unused number makes the Logon too high whatever the venue has consumed, so the venue must
+   * say how far it got.
+   */
+  void connect(Site site, long connection) {
+    holding = holding.claimed(name(), site, connection);
+    hole = hole == NONE ? nextOutgoing : hole;
+    nextOutgoing++;
+    send(number -> new Outgoing.Logon(number, nextIncoming));
+  }
+
+  /**
+   * A cut above the hole only shows that an earlier GapFill took effect. That one's cut still says
+   * which orders it skipped.
+   */
+  void cut(long firstUnconsumed) {
+    if (holding.stage() != Holding.Stage.LOGGING_ON) {
+      return;
+    }
+    if (firstUnconsumed < consumedBelow) {
+      stop(
+          "the venue has lost its numbers: it asks for our message "
+              + firstUnconsumed
+              + ", but has consumed all below "
+              + consumedBelow);
+      return;
+    }
+    cut = firstUnconsumed <= hole ? firstUnconsumed : cut;
+    holding = holding.at(Holding.Stage.CUT);
+    effects.onNumbered(holding.connection(), new Outgoing.GapFill(firstUnconsumed, nextOutgoing));
+  }
+
+  void say(Outgoing.Word word, String argument) {
+    if (holding.stage() != Holding.Stage.LOGGING_ON) {
+      send(number -> new Outgoing.Said(number, word, argument));
+    }
+  }
+
+  /** Ends a takeover. Returns the orders whose request the venue can no longer consume. */
+  List<LiveOrder> open(long timeNs) {
+    List<LiveOrder> dead =
+        cut == NONE
+            ? List.of()
+            : List.copyOf(unanswered.tailMap(Math.max(cut, consumedBelow)).values());
+    consumedBelow = Math.max(consumedBelow, hole + 1);
+    hole = NONE;
+    cut = NONE;
+    openedNs = timeNs;
+    holding = holding.at(Holding.Stage.OPEN);
+    return dead;
+  }
+
+  /** Returns the orders of a strategy whose requests, from a number on, will not be written. */
+  List<LiveOrder> withdraw(int strategy, long number) {
+    effects.onNumbered(holding.connection(), new Outgoing.Withdrawal(number, strategy));
+    return unanswered.tailMap(number).values().stream()
+        .filter(order -> order.root.strategy == strategy)
+        .toList();
+  }
+
+  /** Gives a message the next number, and returns that. */
+  long send(Numbering message) {
+    effects.onNumbered(holding.connection(), message.with(nextOutgoing));
+    return nextOutgoing++;
+  }
+
+  /** Takes the venue's messages if they are the next. */
+  boolean receive(long number, long next) {
+    boolean isNext = number == nextIncoming && next > number;
+    nextIncoming = isNext ? next : nextIncoming;
+    return isNext;
+  }
+
+  void onReadUpTo(long venueNs) {
+    readUpToNs = Math.max(readUpToNs, venueNs);
+  }
+
+  /** The venue has shown that it has one of our messages. */
+  void onConsumed(long number) {
+    consumedBelow = Math.max(consumedBelow, number + 1);
+  }
+
+  void disconnect(String problem) {
+    holding = holding.ended(problem, false);
+  }
+
+  void stop(String problem) {
+    holding = holding.ended(problem, true);
+    effects.onAlarm("the login " + name() + " has stopped, and needs an operator: " + problem);
+  }
+
+  /** Returns a refusal, or empty. */
+  String restart(long newOutgoing, long newIncoming) {
+    if (newOutgoing < 0 || newIncoming < 0) {
+      return "a sequence number is at least 1";
+    } else if (newOutgoing > 0 && !unanswered.isEmpty()) {
+      return "only the present numbers can show what became of the "
+          + unanswered.size()
+          + " unanswered requests of "
+          + name()
+          + "; settle them first";
+    } else if (newOutgoing > 0) {
+      nextOutgoing = newOutgoing;
+      consumedBelow = 1;
+      hole = NONE;
+      cut = NONE;
+    }
+    nextIncoming = newIncoming > 0 ? newIncoming : nextIncoming;
+    disconnect("an operator restarted it");
+    return "";
+  }
+
+  /** A message that lacks only its number. */
+  interface Numbering {
+    Outgoing with(long number);
+  }
+}

@@ -1,0 +1,102 @@
+package dev.twinlane.gateway.state;
+
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Sequences;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The reports of all strategies, numbered without holes. Each is kept until every lane has it. */
+public final class ReportStream {
+  /** With so many that some lane has not logged, no new order gets a number. */
+  static final int MOST_KEPT = 100_000;
+
+  private final TreeMap<Long, byte[]> kept = new TreeMap<>();
+
+  /** For each day that is over, the number after its last report. */
+  private final List<Long> dayEnds = new ArrayList<>();
+
+  private long next;
+  private long completeUpToNs;
+
+  record Saved(long next, long completeUpToNs, List<Long> dayEnds, Map<Long, byte[]> kept) {
+    static final Saved EMPTY = new Saved(0, 0, List.of(), Map.of());
+  }
+
+  ReportStream(Saved saved) {
+    next = saved.next;
+    completeUpToNs = saved.completeUpToNs;
+    dayEnds.addAll(saved.dayEnds);
+    kept.putAll(saved.kept);
+  }
+
+  Saved saved() {
+    return new Saved(next, completeUpToNs, List.copyOf(dayEnds), new TreeMap<>(kept));
+  }
+
+  public long next() {
+    return next;
+  }
+
+  /** Returns a time that no later report precedes. */
+  public long completeUpToNs() {
+    return completeUpToNs;
+  }
+
+  public byte @Nullable [] report(long sequence) {
+    return kept.get(sequence);
+  }
+
+  /** Returns the number of the oldest report that it still has, or else of the next. */
+  public long firstKept() {
+    return kept.isEmpty() ? next : kept.firstKey();
+  }
+
+  /** Returns the number after the last report of a day so far. */
+  public long endOf(int day) {
+    return day <= dayEnds.size() ? dayEnds.get(day - 1) : next;
+  }
+
+  boolean isFull() {
+    return kept.size() >= MOST_KEPT;
+  }
+
+  /** When something happened, and why, in the words of whoever did it or in none. */
+  record Occasion(long timeNs, String reason) {}
+
+  void add(Report.Type type, Order order, long epoch, long leavesQuantity, Occasion occasion) {
+    Report report = new Report();
+    report.type = type;
+    report.order.copyFrom(order);
+    report.epoch = epoch;
+    report.leavesQuantity = leavesQuantity;
+    if (type != Report.Type.ACCEPTED) {
+      report.details = new Report.Details("", occasion.reason);
+    }
+    add(report, occasion.timeNs);
+  }
+
+  void add(Report report, long timeNs) {
+    report.sequence = next;
+    report.timeNs = Math.max(timeNs, completeUpToNs);
+    kept.put(next++, report.toBytes());
+  }
+
+  void onCompleteUpTo(long timeNs) {
+    completeUpToNs = Math.max(completeUpToNs, timeNs);
+  }
+
+  void dropBelow(long sequence) {
+    kept.headMap(sequence).clear();
+  }
+
+  void beginDay(int day) {
+    if (day > Sequences.day(next)) {
+      dayEnds.add(next);
+      next = Sequences.first(day);
+    }
+  }
+}

@@ -1,0 +1,227 @@
+package dev.twinlane.gateway.state;
+
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.VenueMessage;
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * Takes strategies' fences and intents, and gives each intent a number, a refusal, or back.
+ *
+ * <p>An intent goes back to its emitter only if it never had a number or the venue can no longer
+ * consume it. It does so by way of a new epoch, whose {@code FENCED} follows every earlier answer.
+ */
+final class Router {
+  /** After this a queue goes back to its emitter, where halts and leases can reach it. */
+  private static final long LONGEST_WAIT_NS = 1_000_000_000L;
+
+  private static final byte[] OWN_CANCEL = {};
+
+  private final GatewayState state;
+  private final Book book;
+  private final Effects effects;
+  private final TreeSet<Integer> waiting = new TreeSet<>();
+  private long ownCancels;
+
+  Router(GatewayState state, Book book, long ownCancels, Effects effects) {
+    this.state = state;
+    this.book = book;
+    this.ownCancels = ownCancels;
+    this.effects = effects;
+    book.accounts().stream().filter(Account::waits).forEach(one -> waiting.add(one.strategy));
+  }
+
+  long ownCancels() {
+    return ownCancels;
+  }
+
+  void fence(Input.Fence fence) {
+    Account account = book.account(fence.strategy());
+    if (fence.epoch() > account.epoch) {
+      account.answeredId = account.series == fence.series() ? account.answeredId : -1;
+      account.lane = fence.lane();
+      account.series = fence.series();
+      account.epoch = fence.epoch();
+      account.right = Account.Right.FENCING;
+      account.lastWasLate = false;
+      account.queue.clear();
+      advance(account);
+    }
+  }
+
+  void submit(Input.Submit submit) {
+    Order intent = OrderBytes.read(submit.order());
+    Account account = book.account(intent.strategy);
+    if (submit.epoch() != account.epoch || account.right != Account.Right.TRADING) {
+      return;
+    } else if (intent.id <= account.seenId) {
+      effects.onAlarm(
+          "dropped " + account.clientOrderId(intent) + ", which is not its strategy's newest ID");
+      return;
+    }
+    account.seenId = intent.id;
+    account.queue.add(new Account.Queued(submit.order(), state.timeNs()));
+    advance(account);
+  }
+
+  /** What is queued could come to rest afterwards, so it goes back to the halted emitter. */
+  void cancelAll(int strategy) {
+    Account account = book.account(strategy);
+    if (!account.queue.isEmpty()) {
+      revoke(account);
+    }
+    account.orders.values().forEach(this::doom);
+  }
+
+  void doom(LiveOrder order) {
+    order.doomed = true;
+    cancelIfDoomed(order);
+  }
+
+  /** Does what the end of an order's request has made possible. */
+  void onSettled(LiveOrder order) {
+    cancelIfDoomed(order);
+    book.retireIfFinished(order);
+    advance(book.accountOf(order));
+  }
+
+  /** Takes back requests that the venue will never consume. Their IDs stay unused. */
+  void giveBack(List<LiveOrder> dead) {
+    for (LiveOrder order : dead) {
+      LiveOrder.Request request = book.stopAwaiting(order);
+      if (request.kind() == Order.Kind.NEW) {
+        order.leavesQuantity = 0;
+        book.forget(order);
+      }
+      if (!request.isOwn()) {
+        revoke(book.accountOf(order));
+      }
+    }
+    dead.forEach(this::onSettled);
+  }
+
+  void onOpened() {
+    book.unfinished().forEach(this::cancelIfDoomed);
+    advanceAll();
+  }
+
+  void advanceAll() {
+    if (!waiting.isEmpty()) {
+      List.copyOf(waiting).forEach(strategy -> advance(book.account(strategy)));
+    }
+  }
+
+  private void advance(Account account) {
+    while (!account.queue.isEmpty() && handle(account, account.queue.element().intent())) {
+      account.queue.remove();
+    }
+    if (!account.queue.isEmpty()
+        && state.timeNs() - account.queue.element().sinceNs() > LONGEST_WAIT_NS) {
+      revoke(account);
+    }
+    // While no login is open the intents are best left with the emitter.
+    if (account.right == Account.Right.FENCING
+        && account.unanswered == 0
+        && state.loginForNewOrders() != null) {
+      account.right = Account.Right.TRADING;
+      account.seenId = account.answeredId;
+      Order named = new Order();
+      named.strategy = account.strategy;
+      state.reports().add(Report.Type.FENCED, named, account.epoch, 0, state.now(""));
+    }
+    if (account.waits()) {
+      waiting.add(account.strategy);
+    } else {
+      waiting.remove(account.strategy);
+    }
+  }
+
+  /** Deals with the head of a queue, or returns false if that must wait. */
+  private boolean handle(Account account, byte[] bytes) {
+    Order intent = OrderBytes.read(bytes);
+    boolean bygone = intent.causeTimeNs < state.feed().dayEndedNs();
+    if (!intent.linked) {
+      long ageNs = state.timeNs() - intent.causeTimeNs;
+      account.lastWasLate = !bygone && Order.tooOldToSend(ageNs, intent.maxAgeNs);
+      if (account.lastWasLate) {
+        effects.onAnswer(new VenueMessage.TooLate(account.strategy, account.epoch, intent.id));
+      }
+    }
+    if (account.lastWasLate) {
+      return true;
+    }
+    boolean isNew = intent.kind == Order.Kind.NEW;
+    LiveOrder order = account.orders.get(intent.rootId);
+    if (order != null && order.request != null) {
+      return false;
+    } else if (bygone || isNew != (order == null)) {
+      long leaves = isNew || order == null ? 0 : order.leavesQuantity;
+      return refuse(
+          account, intent, leaves, bygone ? "its trading day is over" : "no such order rests");
+    }
+    Login login =
+        order != null
+            ? order.login
+            : account.unanswered > 0 ? account.login : state.loginForNewOrders();
+    // Two logins share no order of arrival.
+    if (login == null
+        || !login.holding().isOpen()
+        || (account.unanswered > 0 && login != account.login)) {
+      return false;
+    }
+    String id = account.clientOrderId(intent);
+    if (order == null) {
+      order = new LiveOrder(intent, id, login);
+      order.doomed = !state.feed().isOpen();
+      book.add(order);
+    }
+    send(order, id, intent, bytes, account.epoch);
+    return true;
+  }
+
+  /** A refusal counts as taken. An earlier request that then died would be sent behind it. */
+  private boolean refuse(Account account, Order intent, long leavesQuantity, String reason) {
+    if (account.unanswered > 0) {
+      return false;
+    }
+    account.answeredId = intent.id;
+    state
+        .reports()
+        .add(Report.Type.REJECTED, intent, account.epoch, leavesQuantity, state.now(reason));
+    return true;
+  }
+
+  private void cancelIfDoomed(LiveOrder order) {
+    if (order.doomed && order.rests() && order.request == null && order.login.holding().isOpen()) {
+      Order cancel = new Order();
+      cancel.strategy = order.root.strategy;
+      cancel.kind = Order.Kind.CANCEL;
+      cancel.maxAgeNs = Order.NEVER_EXPIRES;
+      // It is shorter than any strategy's ID, and the time sets it apart from another log's.
+      String id =
+          "X"
+              + Long.toString(state.timeNs() / 1_000_000, Character.MAX_RADIX)
+              + Long.toString(ownCancels++, Character.MAX_RADIX);
+      send(order, id, cancel, OWN_CANCEL, 0);
+    }
+  }
+
+  private void send(LiveOrder order, String id, Order intent, byte[] bytes, long epoch) {
+    long total =
+        order.filledQuantity
+            + (intent.kind == Order.Kind.CANCEL ? order.leavesQuantity : intent.quantity);
+    long number =
+        order.login.send(next -> new Outgoing.Request(next, id, order.subject(), intent, total));
+    book.await(order, new LiveOrder.Request(number, id, bytes, epoch, state.timeNs(), false));
+  }
+
+  /** An epoch that awaits {@code FENCED} has sent nothing, and will find all in its outbox. */
+  private void revoke(Account account) {
+    if (account.right == Account.Right.TRADING) {
+      account.right = Account.Right.REVOKED;
+      account.queue.clear();
+      effects.onAnswer(new VenueMessage.Revoked(account.strategy, account.epoch));
+    }
+  }
+}
