@@ -7,8 +7,9 @@ package dev.twinlane.api;
  * the state that {@link #declare} asks for, and take the time from the {@link Context}. Callbacks
  * run one at a time. Their arguments are reused, and are valid only during the call.
  *
- * <p>If a callback throws, all that it wrote or sent is discarded and the strategy gets no more
- * events until an operator upgrades or resumes it.
+ * <p>If a callback throws, all that it wrote or sent is discarded, its open orders are cancelled,
+ * and it gets no more events until an operator upgrades or resumes it. Then it first hears the
+ * order events that it has missed.
  */
 public interface Strategy {
   /**

@@ -1,6 +1,7 @@
 package dev.twinlane.engine;
 
 import dev.twinlane.engine.ReplicaFields.Field;
+import dev.twinlane.engine.orders.MissedReports;
 import dev.twinlane.engine.orders.OrderDesk;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
@@ -14,6 +15,9 @@ import dev.twinlane.wire.Sequences;
  */
 final class LaneEvents {
   private static final long DAY_OF_ANOTHER_CLUSTER = -1;
+
+  /** Once an entry has caused this many requests, further missed reports wait for the next. */
+  private static final int REQUESTS_IN_CATCHING_UP = 32;
 
   private final Replica replica;
   private final Runner runner;
@@ -46,6 +50,9 @@ final class LaneEvents {
     }
     if (hasChores) {
       doChores(clockNs);
+    }
+    if (runner.catchingUp) {
+      return;
     }
     Timers timers = ledger.timers;
     for (long due = timers.due(clockNs); due != 0; due &= timers.due(clockNs)) {
@@ -95,6 +102,7 @@ final class LaneEvents {
       }
       runner.advanceToClock(rules.timeNs());
       ledger.adopt(rules.version(), replica.deployment().carried());
+      cancelIfFaulted();
       if (fields.follows(Rule.PRICED_WORK)) {
         runner.countWork(true);
       }
@@ -106,8 +114,16 @@ final class LaneEvents {
 
   /** Has the orders that are open now cancelled, from the next clock entry on. */
   void cancelOrders() {
-    fields.set(Field.CANCEL_BELOW_ID, OrderIds.of(runner.cursor().position, 0));
+    fields.raise(Field.CANCEL_BELOW_ID, OrderIds.of(runner.cursor().position, 0));
     hasChores = true;
+  }
+
+  /** Nobody looks after a faulted strategy's orders, even those that this entry has caused. */
+  void cancelIfFaulted() {
+    if (runner.isFaulted() && fields.follows(Rule.FAULT_CANCELS_AND_KEEPS_REPORTS)) {
+      fields.set(Field.CANCEL_BELOW_ID, OrderIds.of(runner.cursor().position + 1, 0));
+      hasChores = true;
+    }
   }
 
   /** They wait for a clock entry, but no timer asks for them. */
@@ -116,7 +132,7 @@ final class LaneEvents {
       runner.cursor().causedBy(Order.Cause.COMMAND, clockNs);
     }
     tellNews();
-    hasChores = desk.cancelBelow(fields.get(Field.CANCEL_BELOW_ID));
+    hasChores = desk.cancelBelow(fields.get(Field.CANCEL_BELOW_ID)) || runner.catchingUp;
     runner.announceIntents();
     runner.cursor().causedBy(Order.Cause.TIMER, clockNs);
   }
@@ -153,9 +169,17 @@ final class LaneEvents {
     }
   }
 
-  /** Tells the strategy how the market and the feed stand, if it believes otherwise. */
+  /**
+   * Tells the strategy the reports that it has missed. Then it hears how the market and the feed
+   * stand, if it believes otherwise.
+   */
   void tellNews() {
-    runner.mayHaveMissedNews = false;
+    runner.catchingUp = tellMissedReports();
+    runner.mayHaveMissedNews = runner.catchingUp;
+    if (runner.catchingUp) {
+      hasChores = true;
+      return;
+    }
     tellSession();
     long silent = fields.get(Field.FEED_SILENT);
     if (silent != fields.get(Field.TOLD_SILENT) && !runner.isFaulted() && !runner.isWaiting()) {
@@ -164,6 +188,20 @@ final class LaneEvents {
         fields.set(Field.TOLD_SILENT, silent);
       }
     }
+  }
+
+  /** Returns whether some must wait for a later entry, so that each has room for its hedges. */
+  private boolean tellMissedReports() {
+    MissedReports missed = ledger.missed;
+    long lastId = OrderIds.of(runner.cursor().position, REQUESTS_IN_CATCHING_UP - 1);
+    while (!runner.isFaulted() && !runner.isWaiting() && !missed.isEmpty()) {
+      if (fields.get(Field.LAST_SAVED_ID) >= lastId) {
+        return true;
+      }
+      runner.call(missed.oldestCallback(), missed.oldest());
+      missed.onOldestTold(runner.isFaulted());
+    }
+    return false;
   }
 
   /** Tells the strategy of an open or a close only once, though the log may repeat an open. */

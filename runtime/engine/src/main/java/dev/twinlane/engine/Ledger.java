@@ -4,6 +4,7 @@ import dev.twinlane.engine.orders.ExactBooks;
 import dev.twinlane.engine.orders.Intents;
 import dev.twinlane.engine.orders.LinkedGroups;
 import dev.twinlane.engine.orders.MarketPrices;
+import dev.twinlane.engine.orders.MissedReports;
 import dev.twinlane.engine.orders.OpenOrders;
 import dev.twinlane.engine.orders.Positions;
 import dev.twinlane.state.Memory;
@@ -32,6 +33,7 @@ public final class Ledger {
   public final Intents intents;
   public final OpenOrders orders;
   public final LinkedGroups groups;
+  public final MissedReports missed;
   public final Restraints restraints;
 
   private final List<Region> regions = new ArrayList<>();
@@ -52,6 +54,7 @@ public final class Ledger {
     Region legs = takeFromTail(LinkedGroups.words(limits.openOrders()));
     ExactBooks exact = new ExactBooks(takeFromTail(ExactBooks.words(symbols)));
     Region priceTimes = takeFromTail(symbols);
+    missed = new MissedReports(takeFromTail(MissedReports.words(limits)));
     positions = new Positions(take(Positions.words(symbols)), positionsTail, exact, fields);
     groups = new LinkedGroups(legs, positions, symbols, fields);
     prices = new MarketPrices(take(symbols), quotes, priceTimes, positions, fields);
@@ -74,7 +77,8 @@ public final class Ledger {
             + MarketPrices.tailWords(symbols)
             + LinkedGroups.words(deployment.limits().openOrders())
             + ExactBooks.words(symbols)
-            + symbols);
+            + symbols
+            + MissedReports.words(deployment.limits()));
   }
 
   static long headBytes(Deployment deployment) {

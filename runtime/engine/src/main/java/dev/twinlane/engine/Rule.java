@@ -59,6 +59,8 @@ public enum Rule {
   PRICE_TIMES(3),
   /** A cancel carries no count of failed changes, since the log holds their outcomes. */
   OUTCOMES_LOGGED(3),
+  /** A fault cancels the open orders, and reports are kept until the strategy can hear them. */
+  FAULT_CANCELS_AND_KEEPS_REPORTS(3),
   ;
 
   private final int since;

@@ -9,14 +9,17 @@ import dev.twinlane.api.Setup;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Tick;
 import dev.twinlane.api.TickKind;
+import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Guards;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -31,8 +34,8 @@ final class Rig implements Replayer.Listener {
   final List<Order> intents = new ArrayList<>();
   final List<String> outcomes = new ArrayList<>();
   final List<String> heard = new ArrayList<>();
-  final Replica replica;
-  final Replayer replayer;
+  Replica replica;
+  Replayer replayer;
   int standingChanges;
   LongArray state;
   Consumer<Context> afterEvent = context -> {};
@@ -56,12 +59,16 @@ final class Rig implements Replayer.Listener {
 
   /** The symbols must begin with {@link #SYMBOL_IDS}. */
   Rig(Deployment.Limits limits, Guards guards, int[] symbolIds) {
+    this(limits, guards, symbolIds, Entry.Rules.LATEST);
+  }
+
+  Rig(Deployment.Limits limits, Guards guards, int[] symbolIds, int rules) {
     replica =
         Replica.start(
             TestLog.deployment(STRATEGY, limits.with(guards), symbolIds), 0, new Scripted());
     replayer = new Replayer(List.of(replica), this);
     log.position = 0;
-    apply(log.entry(new Entry.Rules(Entry.Rules.LATEST, 0)));
+    apply(log.entry(new Entry.Rules(rules, 0)));
   }
 
   /** Runs some code in the strategy's next tick. A failed assertion there shows as a fault. */
@@ -101,6 +108,12 @@ final class Rig implements Replayer.Listener {
   long grant() {
     apply(log.entry(new Entry.Grant(STRATEGY, Site.NORTH, 9)));
     return log.position;
+  }
+
+  void change(Entry.Change.Action action, Consumer<Draft> edit) {
+    apply(log.entry(new Entry.Change(action, replica.deployment().with(edit), 1, "")));
+    replica = replica.revise(new Artifacts(Scripted::new, Map.of()));
+    replayer = new Replayer(List.of(replica), this);
   }
 
   void clock(long timeNs) {

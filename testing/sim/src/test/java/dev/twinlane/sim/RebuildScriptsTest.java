@@ -9,7 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Report;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** A rebuild never discards the last state from which a strategy could run. */
 class RebuildScriptsTest {
@@ -52,6 +57,35 @@ class RebuildScriptsTest {
     script.stage.checks.replicas().starve(Site.NORTH, false);
 
     script.finish();
+  }
+
+  @Seeds
+  void aSuspensionCancelsWhatRestsThoughOneWorkerIsDown(long seed) {
+    int maker = Setting.KINDS.indexOf("market-maker");
+    Script script = new Script(Setting.northTrades(seed));
+    script.runUntil(() -> resting(script, maker).size() > 5);
+    script.powerOff(2000, SOUTH_WORKER);
+    script.command(new Entry.Rebuild(maker));
+    script.runMs(500);
+    assertThat(resting(script, maker)).isEmpty();
+    script.finish();
+  }
+
+  private static Set<Long> resting(Script script, int strategy) {
+    Set<Long> open = new HashSet<>();
+    Stream.of(Report.Type.ACCEPTED, Report.Type.FILL, Report.Type.CANCELLED)
+        .flatMap(type -> script.tap.reports(type).stream())
+        .map(Tap.Heard::report)
+        .filter(report -> report.order.strategy == strategy)
+        .sorted(Comparator.comparingLong(report -> report.sequence))
+        .forEach(
+            report -> {
+              open.add(report.order.rootId);
+              if (report.leavesQuantity == 0) {
+                open.remove(report.order.rootId);
+              }
+            });
+    return open;
   }
 
   @Seeds

@@ -41,7 +41,8 @@ public record Steering(Roster roster, Basis seen, String who) {
                 client.changeFurther(now, Entry.Change.Action.CANCEL_ORDERS, now.deployment(), who);
             String suspended = roster.suspensions.reason(one.number());
             if (!suspended.isEmpty()) {
-              lines.add("Its orders may be open still. Give halt --cancel-orders.");
+              lines.add(
+                  "Its workers have the exchange cancel its orders, but its books may be wrong.");
               return new Outcome(lines, false).suspendedFor(suspended);
             }
             client.await(now, books -> books.openOrders() == 0);

@@ -1,5 +1,6 @@
 package dev.twinlane.engine.orders;
 
+import dev.twinlane.api.OrderEvent;
 import dev.twinlane.engine.Callback;
 import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.Replayer;
@@ -99,11 +100,11 @@ public final class Bookkeeper {
       bookAsReported(report, replaced ? new OrderUpdate() : update, update.tag);
     }
     if (!accepted || replaced) {
-      runner.run(Callback.REJECTED, update);
+      tell(Callback.REJECTED, update);
     } else if (update.order.kind == Order.Kind.CANCEL) {
-      runner.run(Callback.CANCELLED, update);
+      tell(Callback.CANCELLED, update);
     } else {
-      runner.run(Callback.ACCEPTED, update);
+      tell(Callback.ACCEPTED, update);
     }
   }
 
@@ -155,7 +156,7 @@ public final class Bookkeeper {
             : Math.max(report.timeNs, runner.timeNs());
     runner.cursor().causedBy(Order.Cause.REPORT, causeNs);
     for (int i = 0; i < count; i++) {
-      runner.run(Callback.CANCELLED_UNSENT, updates.get(i));
+      tell(Callback.CANCELLED_UNSENT, updates.get(i));
     }
   }
 
@@ -206,7 +207,15 @@ public final class Bookkeeper {
       contradict(report, "gives order " + report.order.rootId + " another symbol or side");
     } else {
       setLeaves(update, fill ? report.leavesQuantity : 0);
-      runner.run(fill ? Callback.FILL : Callback.CANCELLED, update);
+      tell(fill ? Callback.FILL : Callback.CANCELLED, update);
+    }
+  }
+
+  /** Gives the strategy an event, or keeps it for when the strategy can hear it. */
+  private void tell(Callback<OrderEvent> callback, OrderUpdate update) {
+    boolean called = runner.run(callback, update);
+    if ((!called || runner.isFaulted()) && fields.follows(Rule.FAULT_CANCELS_AND_KEEPS_REPORTS)) {
+      ledger.missed.add(callback, update, called);
     }
   }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class EmissionRight {
   private final ReplicaSlot slot;
   private final Emitter.Means means;
+  private final SuspensionCancels suspensionCancels;
   private @Nullable Emitter emitter;
   private boolean repeatDue;
 
@@ -19,6 +20,7 @@ final class EmissionRight {
   EmissionRight(ReplicaSlot slot, Emitter.Means means) {
     this.slot = slot;
     this.means = means;
+    suspensionCancels = new SuspensionCancels(means);
   }
 
   /** Returns whether the log names this worker's present exchange connection as the holder. */
@@ -53,6 +55,7 @@ final class EmissionRight {
         release();
       }
       spentEpoch = standing.epoch();
+      suspensionCancels.look(standing);
     }
     repeatCancellations();
     return emitter == null || slot.busy() || emitter.emit(standing.heldBelow(), slot.halted());
@@ -81,6 +84,7 @@ final class EmissionRight {
 
   /** Proposes again whatever the log does not show yet. */
   void repeatProposals() {
+    suspensionCancels.look(slot.standing);
     repeatDue = emitter != null;
     repeatCancellations();
     if (emitter == null && spentEpoch == slot.standing.epoch()) {

@@ -1,0 +1,142 @@
+package dev.twinlane.engine.orders;
+
+import dev.twinlane.api.OrderEvent;
+import dev.twinlane.api.Side;
+import dev.twinlane.engine.Callback;
+import dev.twinlane.engine.Region;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Order;
+import java.math.BigInteger;
+import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * The order events that a faulted strategy has yet to hear, oldest first. There is room for every
+ * request's outcome, and for one fill and the end of every order. Beyond that an order's fills are
+ * joined, at their average price.
+ */
+public final class MissedReports {
+  private static final int TAG = 1;
+  private static final int QUANTITY = 2;
+  private static final int PRICE = 3;
+  private static final int LEAVES = 4;
+  private static final int CODES = 5;
+  private static final int WIDTH = 6;
+
+  // CODES holds the symbol in its low half, then a byte each for these.
+  private static final int KIND_SHIFT = 32;
+  private static final int SIDE_SHIFT = 40;
+  private static final int CALLBACK_SHIFT = 48;
+  private static final long THREW = 1L << 56;
+
+  /** Replicas store the index, so new ones go last. */
+  private static final List<Callback<OrderEvent>> CALLBACKS =
+      List.of(
+          Callback.FILL,
+          Callback.ACCEPTED,
+          Callback.REJECTED,
+          Callback.CANCELLED,
+          Callback.CANCELLED_UNSENT);
+
+  private final SortedRows rows;
+  private final OrderUpdate oldest = new OrderUpdate();
+
+  public MissedReports(Region words) {
+    rows = new SortedRows(words, WIDTH);
+  }
+
+  public static long words(Deployment.Limits limits) {
+    return SortedRows.words(limits.outboxIntents() + 2 * limits.openOrders(), WIDTH);
+  }
+
+  public boolean isEmpty() {
+    return rows.size() == 0;
+  }
+
+  /** {@code threw} says that the strategy got this one, and faulted on it. */
+  void add(Callback<OrderEvent> callback, OrderUpdate event, boolean threw) {
+    if (rows.isFull()) {
+      makeRoom();
+    }
+    int row = rows.append(event.orderId());
+    rows.set(row, TAG, event.tag);
+    rows.set(row, QUANTITY, event.quantity());
+    rows.set(row, PRICE, event.price());
+    rows.set(row, LEAVES, event.leavesQuantity);
+    rows.set(
+        row,
+        CODES,
+        Integer.toUnsignedLong(event.symbol)
+            | (long) event.order.kind.ordinal() << KIND_SHIFT
+            | (long) event.side().ordinal() << SIDE_SHIFT
+            | (long) CALLBACKS.indexOf(callback) << CALLBACK_SHIFT
+            | (threw ? THREW : 0));
+  }
+
+  public Callback<OrderEvent> oldestCallback() {
+    return callback(0);
+  }
+
+  /** The next call reuses the object. */
+  public OrderEvent oldest() {
+    long codes = rows.get(0, CODES);
+    oldest.order.rootId = rows.get(0, SortedRows.ID);
+    oldest.order.quantity = rows.get(0, QUANTITY);
+    oldest.order.price = rows.get(0, PRICE);
+    oldest.order.kind = Order.Kind.values()[(byte) (codes >>> KIND_SHIFT)];
+    oldest.order.side = Side.values()[(byte) (codes >>> SIDE_SHIFT)];
+    oldest.symbol = (int) codes;
+    oldest.tag = rows.get(0, TAG);
+    oldest.leavesQuantity = rows.get(0, LEAVES);
+    return oldest;
+  }
+
+  /**
+   * Notes that the strategy got the oldest. One that faults it twice is given up, or code that
+   * cannot take it could never be resumed.
+   */
+  public void onOldestTold(boolean threw) {
+    long codes = rows.get(0, CODES);
+    if (threw && (codes & THREW) == 0) {
+      rows.set(0, CODES, codes | THREW);
+    } else {
+      rows.remove(0);
+    }
+  }
+
+  private Callback<OrderEvent> callback(int row) {
+    return CALLBACKS.get((byte) (rows.get(row, CODES) >>> CALLBACK_SHIFT));
+  }
+
+  /** Only a venue that refuses cancels over and over, or repeated faults, can cost an event. */
+  private void makeRoom() {
+    Long2LongHashMap laterFills = new Long2LongHashMap(-1);
+    int leastMissed = 0;
+    for (int row = rows.size() - 1; row >= 0; row--) {
+      Callback<OrderEvent> callback = callback(row);
+      if (callback.equals(Callback.FILL)) {
+        long later = laterFills.put(rows.get(row, SortedRows.ID), row);
+        if (later >= 0) {
+          joinFills(row, (int) later);
+          return;
+        }
+      } else if (leastMissed == 0 && rows.get(row, LEAVES) > 0) {
+        leastMissed = row;
+      }
+    }
+    rows.remove(leastMissed);
+  }
+
+  private void joinFills(int earlier, int later) {
+    long quantity = rows.get(earlier, QUANTITY) + rows.get(later, QUANTITY);
+    BigInteger cost = cost(earlier).add(cost(later));
+    rows.set(later, PRICE, cost.divide(BigInteger.valueOf(Math.max(1, quantity))).longValue());
+    rows.set(later, QUANTITY, quantity);
+    rows.remove(earlier);
+  }
+
+  private BigInteger cost(int row) {
+    return BigInteger.valueOf(rows.get(row, QUANTITY))
+        .multiply(BigInteger.valueOf(rows.get(row, PRICE)));
+  }
+}
