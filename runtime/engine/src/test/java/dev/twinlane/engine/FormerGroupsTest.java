@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Logs of earlier rules must replay to the hashes that their releases gave. */
 class FormerGroupsTest {
   @ParameterizedTest
-  @CsvSource({"1, 0", "2, 0"})
+  @CsvSource({"1, 1562979647820670094", "2, 3856869094113965989"})
   void legsAndHedgesThatEndInAnyOrderGiveTheSameHashes(int rules, long expected) {
     Rig rig =
         new Rig(
