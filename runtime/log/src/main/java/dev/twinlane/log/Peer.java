@@ -132,6 +132,11 @@ public final class Peer implements LinkHandler {
     return active() ? roundTripNs() + diskNs : Timings.NEVER_NS;
   }
 
+  /** Like {@link #copyNs}, but by the last answer, so it does not grow while none comes. */
+  long lastCopyNs() {
+    return roundTrip.lastNs(member.nowNs) + diskNs;
+  }
+
   /** Returns a site's time from tick to commit. News that is overdue makes it longer. */
   long deliveryNs() {
     return active() && has(Flags.FIT) ? deliveryNs + overdueNs() : Timings.NEVER_NS;

@@ -45,8 +45,13 @@ public final class RoundTrip {
     echoes.excuse(pauseNs);
   }
 
+  /** Returns the round trip of the last stamp that came back. */
+  public long lastNs(long nowNs) {
+    return echoes.tookNs(nowNs);
+  }
+
   /** Returns the round trip now. A stamp may have to wait for the other end's next heartbeat. */
   public long ns(long nowNs) {
-    return Math.max(echoes.tookNs(nowNs), echoes.waitNs(nowNs) - heartbeatNs);
+    return Math.max(lastNs(nowNs), echoes.waitNs(nowNs) - heartbeatNs);
   }
 }

@@ -1,6 +1,7 @@
 package dev.twinlane.node.lane;
 
 import dev.twinlane.io.Site;
+import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.link.Confirmation;
 import dev.twinlane.node.link.Renewal;
@@ -29,6 +30,7 @@ final class Leases {
   /** How often limits are lowered to what is still needed. */
   private static final long PERIOD_NS = 100_000_000;
 
+  private final ReplicatedLog log;
   private final LaneState state;
   private final WorkerHealth seats;
   private final Appender appender;
@@ -64,6 +66,7 @@ final class Leases {
    * @param inheritedNs a time by which all that earlier leaders wrote was here
    */
   Leases(
+      ReplicatedLog log,
       LaneState state,
       WorkerHealth seats,
       Appender appender,
@@ -71,6 +74,7 @@ final class Leases {
       BiConsumer<Site, Confirmation> output,
       long inheritedNs,
       long nowNs) {
+    this.log = log;
     this.state = state;
     this.seats = seats;
     this.appender = appender;
@@ -165,17 +169,25 @@ final class Leases {
     if (twin.outdoes(seat, nowNs)) {
       roundTripNs = Math.min(roundTripNs, 2 * twin.latest().roundTripNs + settings.leaseNs() / 2);
     }
-    long guessNs = commitWaitNs(nowNs);
+    roundTripNs = Math.max(roundTripNs, Math.min(guessNs(seat, twin, nowNs), LONGEST_GUESS_NS));
+    long beyondUsualNs = Math.max(0, roundTripNs - settings.leaseNs() * 2 / 5);
+    return Math.min(settings.leaseNs() + beyondUsualNs * 3 / 2, settings.longestLeaseNs());
+  }
+
+  /** Returns how long the next commit may take, which no worker has timed yet. */
+  private long guessNs(WorkerHealth.Seat seat, WorkerHealth.Seat twin, long nowNs) {
+    long waitNs = commitWaitNs(nowNs);
+    boolean stalled = Math.max(waitNs, seat.latest().waitingNs) > settings.leaseNs() / 2;
+    if (log.peerMayTakeOverUnheard()) {
+      // The stall may be this node's own sickness, and its successor must wait out every limit
+      // that is logged meanwhile. So only what has been measured counts.
+      return Math.max(lastCommitNs, stalled ? log.lastWitnessCopyNs() : 0);
+    }
     // After a pause of this node every worker looks silent, until its own renewals are read.
     boolean twinLost =
         !twin.fresh(nowNs) && seat.heardTwiceSince(twin.heardNs() + settings.leaseNs() / 2);
-    if (twinLost && Math.max(guessNs, renewal.waitingNs) > settings.leaseNs() / 2) {
-      // The other site may be lost and the witness far, and there is no takeover to delay.
-      guessNs = LONGEST_GUESS_NS;
-    }
-    roundTripNs = Math.max(roundTripNs, Math.min(guessNs, LONGEST_GUESS_NS));
-    long beyondUsualNs = Math.max(0, roundTripNs - settings.leaseNs() * 2 / 5);
-    return Math.min(settings.leaseNs() + beyondUsualNs * 3 / 2, settings.longestLeaseNs());
+    // With no twin there is no takeover to delay, and the witness may be far.
+    return twinLost && stalled ? LONGEST_GUESS_NS : waitNs;
   }
 
   private void await(long position, long nowNs) {

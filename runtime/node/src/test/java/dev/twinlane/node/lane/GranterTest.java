@@ -451,6 +451,7 @@ class GranterTest {
   private void newLeader(long inheritedNs) {
     leases =
         new Leases(
+            log,
             log.state,
             seats,
             log.appender,
