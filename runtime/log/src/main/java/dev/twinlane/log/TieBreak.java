@@ -154,14 +154,15 @@ final class TieBreak {
     if (lanesLed(current) == lanes.size()) {
       lapsedNs = 0;
     }
-    if (reason != Reason.HEALED
-        || !able(current.other())
-        || fitness(current.other()) <= fitness(current)) {
-      matchedNs = nowNs;
-    } else if (fitness(current) == 0 || nowNs - matchedNs >= UNFIT_TIMEOUTS * timeoutNs) {
-      backOffNs = 0; // It must not shut out the only site that can trade.
-    }
-    if (reason == Reason.NONE || nowNs - settledNs < patienceNs(reason, current)) {
+    boolean outdone =
+        reason == Reason.HEALED
+            && able(current.other())
+            && fitness(current.other()) > fitness(current);
+    matchedNs = outdone ? matchedNs : nowNs;
+    // The wait for a healed link to prove itself must not shut out the only site that can trade.
+    boolean shutsOut =
+        outdone && (fitness(current) == 0 || nowNs - matchedNs >= UNFIT_TIMEOUTS * timeoutNs);
+    if (reason == Reason.NONE || (!shutsOut && nowNs - settledNs < patienceNs(reason, current))) {
       return;
     }
     environment.event(
