@@ -11,8 +11,16 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The end of a channel's pipeline. It shows its link each frame in place, without a copy. */
 final class FrameReader extends ByteToMessageDecoder {
-  private final TlsLink link;
+  /** In the place of a length, it ends a connection whose link goes on in another. */
+  static final int END = Integer.MIN_VALUE;
+
   private final UnsafeBuffer frame = new UnsafeBuffer(0, 0);
+  TlsLink link;
+
+  /** Whether the link has yet to read its last connection to the end. */
+  boolean held;
+
+  boolean ended;
 
   FrameReader(TlsLink link) {
     this.link = link;
@@ -20,10 +28,18 @@ final class FrameReader extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    if (held) {
+      return;
+    }
     link.onBytes();
     try {
-      while (link.wantsFrames() && input.readableBytes() >= Integer.BYTES) {
+      while (!held && !ended && link.wantsFrames() && input.readableBytes() >= Integer.BYTES) {
         int length = input.getIntLE(input.readerIndex());
+        if (length == END && !link.isGreeting()) {
+          ended = true;
+          link.onEnd();
+          break;
+        }
         if (length < 0 || length > link.maxFrameBytes()) {
           throw new MalformedException(
               "a frame of "
@@ -43,7 +59,7 @@ final class FrameReader extends ByteToMessageDecoder {
     } catch (RuntimeException | Error e) {
       link.onReadFailure(e);
     }
-    if (!link.wantsFrames()) {
+    if (ended || !link.wantsFrames()) {
       input.skipBytes(input.readableBytes());
     }
   }
@@ -62,11 +78,15 @@ final class FrameReader extends ByteToMessageDecoder {
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
-    link.lose("the other end closed the link");
+    if (!ended) {
+      link.lose("the other end closed the link");
+    }
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    link.onChannelFailure(cause);
+    if (!ended) {
+      link.onChannelFailure(cause);
+    }
   }
 }

@@ -26,9 +26,7 @@ final class FrameWriter {
   }
 
   void append(DirectBuffer buffer, int offset, int length) {
-    makeRoom(Integer.BYTES);
-    view.putInt(usedBytes, length);
-    usedBytes += Integer.BYTES;
+    appendLength(length);
     for (int copied = 0; copied < length; ) {
       makeRoom(1);
       int count = Math.min(length - copied, CHUNK_BYTES - usedBytes);
@@ -36,6 +34,12 @@ final class FrameWriter {
       usedBytes += count;
       copied += count;
     }
+  }
+
+  /** Says that the link's further frames come on its next connection. */
+  void end() {
+    appendLength(FrameReader.END);
+    flush();
   }
 
   void flush() {
@@ -53,6 +57,12 @@ final class FrameWriter {
       chunk.release();
       chunk = null;
     }
+  }
+
+  private void appendLength(int length) {
+    makeRoom(Integer.BYTES);
+    view.putInt(usedBytes, length);
+    usedBytes += Integer.BYTES;
   }
 
   private void makeRoom(int bytes) {

@@ -30,9 +30,13 @@ sealed interface Greeting {
     }
   }
 
-  /** The listener's answer. An empty refusal admits the dialer. */
+  /** The listener's answer. An empty refusal admits the dialer, and the link then has that number. */
   @Tag(2)
-  record Verdict(String refusal) implements Greeting {}
+  record Verdict(String refusal, long link) implements Greeting {}
+
+  /** In the place of a {@link Hello}: this connection is to take over from an open link's. */
+  @Tag(3)
+  record Renewal(long link) implements Greeting {}
 
   default byte[] toFrame() {
     byte[] body = CODEC.toBytes(this);

@@ -5,13 +5,13 @@ import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Names;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslClosedEngineException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -20,8 +20,12 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection: a TLS handshake, a {@link Greeting} each way, then the agent's frames. An empty
- * frame is a keep-alive. Only the host's thread touches it.
+ * A TLS handshake, a {@link Greeting} each way, then the agent's frames. An empty frame is a
+ * keep-alive. Only the host's thread touches it.
+ *
+ * <p>One key may encrypt only so much, and the native TLS library cannot be asked for a new one. So
+ * the dialer opens a second connection in time, and each end goes on there once it is greeted. The
+ * agent notices nothing, as the old connection is read to its end first.
  */
 public final class TlsLink implements Link {
   /** With the network's sweep, short enough that a pause of 9 s stays within the silence limit. */
@@ -39,9 +43,18 @@ public final class TlsLink implements Link {
   }
 
   private final TlsNetwork network;
-  private final Channel channel;
-  private final SslHandler tls;
-  private final FrameWriter writer;
+  private TlsConnection connection;
+
+  /** The connection before that one, until it has been read to its end. */
+  private @Nullable TlsConnection former;
+
+  /** At the dialer, the two halves of a renewal that is being greeted. */
+  private @Nullable TlsLink successor;
+
+  private @Nullable TlsLink predecessor;
+
+  /** What a renewal calls this link. The listener draws it. */
+  private long number;
 
   /** What this side asks for, or null if it accepted the connection. */
   private final Greeting.@Nullable Hello hello;
@@ -69,12 +82,11 @@ public final class TlsLink implements Link {
       Greeting.@Nullable Hello hello,
       @Nullable LinkHandler handler) {
     this.network = network;
-    this.channel = channel;
     this.address = address;
     this.hello = hello;
     this.handler = handler;
-    this.tls = network.identity().newHandler(channel.alloc(), hello != null);
-    this.writer = new FrameWriter(channel);
+    SslHandler tls = network.identity().newHandler(channel.alloc(), hello != null);
+    connection = new TlsConnection(channel, tls, this);
     if (hello != null) {
       peer = Names.nodeOf(hello.endpoint());
     }
@@ -95,10 +107,10 @@ public final class TlsLink implements Link {
     if (length <= 0 || length > MAX_FRAME_BYTES) {
       throw new IllegalArgumentException("cannot send a frame of " + length + " bytes");
     }
-    if (state != State.OPEN || !channel.isActive()) {
+    if (state != State.OPEN || !connection.channel.isActive()) {
       return;
     }
-    if (writer.backlogBytes() + length > MAX_BACKLOG_BYTES) {
+    if (connection.writer.backlogBytes() + length > MAX_BACKLOG_BYTES) {
       loseWithAlarm("it fell " + (MAX_BACKLOG_BYTES >> 20) + " MiB behind");
       return;
     }
@@ -110,13 +122,13 @@ public final class TlsLink implements Link {
     if (dirty && state != State.CLOSED) {
       dirty = false;
       sentNs = Host.nowNs();
-      writer.flush();
+      connection.writer.flush();
     }
   }
 
   @Override
   public long backlogBytes() {
-    long backlog = state == State.OPEN && channel.isActive() ? writer.backlogBytes() : 0;
+    long backlog = state == State.OPEN && connection.channel.isActive() ? connection.writer.backlogBytes() : 0;
     backlogWatched |= backlog >= WATCHED_BACKLOG_BYTES;
     return backlog;
   }
@@ -126,11 +138,6 @@ public final class TlsLink implements Link {
     handler = null;
     flush();
     lose("closed here");
-  }
-
-  /** Joins the link to its channel, before the channel is active. */
-  void attach() {
-    channel.pipeline().addLast(tls, new FrameReader(this));
   }
 
   /** Flushes at the end of a round. Returns whether the agent may be waiting for that. */
@@ -156,6 +163,29 @@ public final class TlsLink implements Link {
     } else if (state == State.OPEN && readNs - sentNs >= KEEP_ALIVE_NS) {
       queue(EMPTY, 0, 0);
     }
+    boolean renewing = former != null || (successor != null && successor.isGreeting());
+    if (state == State.OPEN
+        && hello != null
+        && !renewing
+        && connection.carriedBytes >= network.bytesPerKey) {
+      successor = network.dial(hello, null);
+      successor.predecessor = this;
+    }
+  }
+
+  /** Returns whether a peer's renewal names this link, and may go ahead. */
+  boolean isRenewedBy(String dialer, Greeting.Renewal renewal) {
+    return state == State.OPEN && former == null && number == renewal.link() && peer.equals(dialer);
+  }
+
+  /** The other end has written its last on a connection. */
+  void onEnd() {
+    TlsConnection ended = former;
+    if (ended != null) {
+      former = null;
+      ended.closeOnceWritten();
+      connection.resumeReading();
+    }
   }
 
   boolean isGreeting() {
@@ -179,13 +209,13 @@ public final class TlsLink implements Link {
   void onHandshake() {
     try {
       X509Certificate certificate =
-          (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
+          (X509Certificate) connection.tls.engine().getSession().getPeerCertificates()[0];
       String certified = Identity.nameIn(certificate);
       peerSerial = CertificateFiles.serial(certificate);
       if (hello == null) {
         peer = certified;
       } else if (certified.equals(peer)) {
-        greet(hello);
+        greet(predecessor == null ? hello : new Greeting.Renewal(predecessor.number));
       } else {
         loseWithAlarm("the certificate there names " + certified);
       }
@@ -195,6 +225,7 @@ public final class TlsLink implements Link {
   }
 
   void onFrame(DirectBuffer frame) {
+    connection.carriedBytes += Integer.BYTES + frame.capacity();
     if (state == State.GREETING) {
       onGreeting(frame);
     } else if (handler != null && frame.capacity() > 0) {
@@ -210,7 +241,7 @@ public final class TlsLink implements Link {
     }
     String reason = String.valueOf(failure.getMessage());
     if (state == State.GREETING && hello == null) {
-      greet(new Greeting.Verdict(reason));
+      greet(new Greeting.Verdict(reason, 0));
       flush();
     }
     loseWithAlarm(reason);
@@ -238,17 +269,15 @@ public final class TlsLink implements Link {
     if (state != State.CLOSED) {
       state = State.CLOSED;
       closeReason = reason;
-      writer.discard();
+      connection.writer.discard();
       network.onClosed(this);
     }
   }
 
-  /** Closes beneath TLS, whose farewell would wait for a peer that may be gone. */
-  @SuppressWarnings("FutureReturnValueIgnored")
   void closeSocket() {
-    ChannelHandlerContext beneathTls = channel.pipeline().context(tls);
-    if (beneathTls != null) {
-      beneathTls.close();
+    connection.close();
+    if (former != null) {
+      former.close();
     }
   }
 
@@ -277,17 +306,50 @@ public final class TlsLink implements Link {
 
   private void onGreeting(DirectBuffer frame) {
     MalformedException.check(!network.identity().isRevoked(peerSerial), revocation());
-    if (hello == null) {
-      handler = network.admit(peer, Greeting.read(frame, Greeting.Hello.class));
-      greet(new Greeting.Verdict(""));
+    if (hello != null) {
+      Greeting.Verdict verdict = Greeting.read(frame, Greeting.Verdict.class);
+      MalformedException.check(verdict.refusal().isEmpty(), "refused: " + verdict.refusal());
+      number = verdict.link();
     } else {
-      String refusal = Greeting.read(frame, Greeting.Verdict.class).refusal();
-      MalformedException.check(refusal.isEmpty(), "refused: " + refusal);
+      if (Greeting.read(frame, Greeting.class) instanceof Greeting.Renewal renewal) {
+        predecessor = network.renewedBy(peer, renewal);
+      } else {
+        handler = network.admit(peer, Greeting.read(frame, Greeting.Hello.class));
+      }
+      number = ThreadLocalRandom.current().nextLong();
+      greet(new Greeting.Verdict("", number));
+    }
+    if (predecessor != null) {
+      handOverTo(predecessor);
+      return;
     }
     state = State.OPEN;
     sentBytes = network.counterFor(peer);
     heardNs = Host.nowNs();
     Objects.requireNonNull(handler).onOpen(this);
+  }
+
+  /** Gives this greeted connection to the link that it renews. */
+  private void handOverTo(TlsLink link) {
+    if (link.state != State.OPEN) {
+      lose("the link that it was to renew has closed");
+      return;
+    }
+    flush();
+    state = State.CLOSED;
+    network.forget(this);
+    TlsConnection old = link.connection;
+    old.writer.end();
+    link.former = old;
+    link.connection = connection;
+    link.peerSerial = peerSerial;
+    connection.reader.link = link;
+    if (old.reader.ended) {
+      link.former = null;
+      old.closeOnceWritten();
+    } else {
+      connection.reader.held = true;
+    }
   }
 
   private void greet(Greeting greeting) {
@@ -299,8 +361,9 @@ public final class TlsLink implements Link {
     if (state == State.CLOSED) {
       return;
     }
-    writer.append(buffer, offset, length);
+    connection.writer.append(buffer, offset, length);
     sentBytes.add(Integer.BYTES + length);
+    connection.carriedBytes += Integer.BYTES + length;
     dirty = true;
     if (!listedDirty) {
       listedDirty = true;

@@ -50,6 +50,9 @@ final class TlsNetwork implements Network {
   private @Nullable Channel listener;
   private long sweepAtNs;
 
+  /** RFC 8446 advises at most about 360 GiB for one key of AES-GCM. */
+  long bytesPerKey = 64L << 30;
+
   TlsNetwork(Host host, HostConfig config, EventLoop loop) {
     this.host = host;
     this.config = config;
@@ -66,8 +69,11 @@ final class TlsNetwork implements Network {
 
   @Override
   public Link connect(String endpoint, String service, LinkHandler handler) {
-    Address address = config.addresses().apply(endpoint);
-    Greeting.Hello hello = new Greeting.Hello(identity().clusterId(), endpoint, service);
+    return dial(new Greeting.Hello(identity().clusterId(), endpoint, service), handler);
+  }
+
+  TlsLink dial(Greeting.Hello hello, @Nullable LinkHandler handler) {
+    Address address = config.addresses().apply(hello.endpoint());
     Channel channel = sockets.newConnection();
     TlsLink link = open(channel, Objects.toString(address, "no address"), hello, handler);
     if (address == null) {
@@ -77,7 +83,7 @@ final class TlsNetwork implements Network {
     if (resolver == null) {
       resolver = host.background("names");
     }
-    resolver.submit(() -> resolve(address), resolved -> dial(link, channel, resolved));
+    resolver.submit(() -> resolve(address), resolved -> connect(link, channel, resolved));
     return link;
   }
 
@@ -172,6 +178,19 @@ final class TlsNetwork implements Network {
     return service.handler;
   }
 
+  /** Returns the link that a dialer renews, or throws {@link MalformedException}. */
+  TlsLink renewedBy(String peer, Greeting.Renewal renewal) {
+    return links.stream()
+        .filter(link -> link.isRenewedBy(peer, renewal))
+        .findAny()
+        .orElseThrow(() -> new MalformedException("it renews a link that is not open"));
+  }
+
+  /** Drops a link whose socket lives on in another. */
+  void forget(TlsLink link) {
+    links.remove(link);
+  }
+
   Identity identity() {
     return config.identity();
   }
@@ -203,12 +222,11 @@ final class TlsNetwork implements Network {
       @Nullable LinkHandler handler) {
     TlsLink link = new TlsLink(this, channel, address, hello, handler);
     links.add(link);
-    link.attach();
     loop.register(channel);
     return link;
   }
 
-  private static void dial(TlsLink link, Channel channel, InetSocketAddress address) {
+  private static void connect(TlsLink link, Channel channel, InetSocketAddress address) {
     if (address.isUnresolved()) {
       link.loseWithAlarm("the host name is unknown");
     } else if (link.isGreeting()) {

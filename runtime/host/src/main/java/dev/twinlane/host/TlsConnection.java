@@ -1,0 +1,47 @@
+package dev.twinlane.host;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.SslHandler;
+
+/** One socket with one set of TLS keys. It carries a {@link TlsLink} until those have done enough. */
+@SuppressWarnings("FutureReturnValueIgnored") // failures arrive through the pipeline
+final class TlsConnection {
+  final Channel channel;
+  final SslHandler tls;
+  final FrameWriter writer;
+  final FrameReader reader;
+
+  /** What its frames have held, both ways. */
+  long carriedBytes;
+
+  TlsConnection(Channel channel, SslHandler tls, TlsLink link) {
+    this.channel = channel;
+    this.tls = tls;
+    writer = new FrameWriter(channel);
+    reader = new FrameReader(link);
+    channel.pipeline().addLast(tls, reader);
+  }
+
+  /** Shows the link the frames that the reader has held back. */
+  void resumeReading() {
+    reader.held = false;
+    ChannelHandlerContext beneathReader = channel.pipeline().context(tls);
+    if (beneathReader != null) {
+      beneathReader.fireChannelRead(Unpooled.EMPTY_BUFFER);
+    }
+  }
+
+  void closeOnceWritten() {
+    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> close());
+  }
+
+  /** Closes beneath TLS, whose farewell would wait for a peer that may be gone. */
+  void close() {
+    ChannelHandlerContext beneathTls = channel.pipeline().context(tls);
+    if (beneathTls != null) {
+      beneathTls.close();
+    }
+  }
+}
