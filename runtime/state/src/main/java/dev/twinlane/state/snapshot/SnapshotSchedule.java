@@ -33,10 +33,10 @@ final class SnapshotSchedule {
     phase = context.environment.random().nextDouble();
   }
 
-  /** Gives a newly tracked strategy its place in the interval. */
+  /** Gives a newly tracked strategy its place in the interval, unless an operator waits. */
   void enroll(SnapshotAccount account) {
     phase = (phase + GOLDEN_RATIO) % 1;
-    account.dueNs = after(context.nowNs(), (long) (phase * intervalNs));
+    account.dueNs = after(context.nowNs(), account.demanded ? 0 : (long) (phase * intervalNs));
     account.scanDueNs = account.dueNs;
   }
 

@@ -144,6 +144,22 @@ final class SnapshotsTest {
   }
 
   @Test
+  void takesTheSnapshotThatAnOperatorAskedForWhileTheStrategyWasLoading() {
+    FakeEndpoint<Owner> north = twins.start(NORTH);
+    twins.beginRestore(north, 0, false, false);
+    north.call(owner -> owner.snapshots.takeAll());
+    world.runUntil(() -> !north.agent().restored.isEmpty(), LIMIT_NS);
+    north.call(
+        owner -> {
+          owner.advance(100);
+          owner.snapshots.track(owner);
+        });
+    world.runFor(LIMIT_NS);
+
+    assertThat(north.agent().lastHeld()).contains(100L);
+  }
+
+  @Test
   void keepsTheOlderUntilTheNewerIsTrustedIfNoLogRunsOnFromIt() {
     FakeEndpoint<Owner> north = twins.startWith(NORTH, 100, 200);
     north.call(
