@@ -101,6 +101,12 @@ class AccessTest {
 
   @Test
   void aViewerMayReadEveryRouteAndTakeNoAction() throws Exception {
+    // These come first: after the long wait below, a connection may be closing as it is used again.
+    for (Route route : desk.routes()) {
+      if (!route.method().equals(Route.GET)) {
+        assertThat(send(ann, "GET", path(route), "").statusCode()).isEqualTo(405);
+      }
+    }
     // All are asked at once, since some wait long for the cluster that is not there.
     Map<Route, Future<HttpResponse<String>>> answers = new LinkedHashMap<>();
     for (Route route : desk.routes()) {
@@ -114,7 +120,6 @@ class AccessTest {
         assertThat(status).as(route.path()).isNotIn(401, 403, 500);
       } else {
         assertThat(status).as(route.path()).isEqualTo(403);
-        assertThat(send(ann, "GET", path(route), "").statusCode()).isEqualTo(405);
       }
     }
     assertThat(actions()).isEmpty();
