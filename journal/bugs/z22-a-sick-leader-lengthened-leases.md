@@ -20,5 +20,8 @@ The longest wait of an order in `SickLeaderTest`, in ms, with a limit of 500. Se
 | The leader hears no other member | 97 | 140 | 294 |
 | Its whole site hears nothing | 74 | 130 | 364 |
 
+**A healed split.** The same story failed at a timeout of 200 ms for two other reasons. A chosen leader reported its time to commit as if the other site and the witness could commit without it,
+though the witness shuns that site, so its stalled disk did not show. And the choice then still waited five timeouts for the link to prove itself. Both are mended.
+
 **Open (FAR).** The one case that still fails owes at most 55 ms to a lease. The witness keeps its choice for 240 ms, so that one lost packet does not move the trading. The election, the term's first commit,
-the grant and the way to the workers then take five round trips to the witness. The case is kept, and marked as expected to fail.
+the grant and the way to the workers then take five round trips to the witness. A timeout of 200 ms fails likewise, since the witness waits for three and the next leader for one. The case is kept, and marked as expected to fail.

@@ -1,5 +1,6 @@
 package dev.twinlane.log;
 
+import dev.twinlane.log.frame.Flags;
 import dev.twinlane.log.store.LogStore;
 import dev.twinlane.log.timing.Delay;
 import dev.twinlane.log.timing.DelayWindow;
@@ -72,6 +73,10 @@ final class Timings {
     long here = diskNs();
     long first = member.peers[0].copyNs();
     long second = member.peers[1].copyNs();
+    if (member.peers[1].has(Flags.CHOSEN)) {
+      // The witness shuns the other site, so those two commit nothing without this disk.
+      return Math.max(here, Math.min(first, second));
+    }
     return Math.max(Math.min(here, first), Math.min(Math.max(here, first), second));
   }
 
