@@ -30,7 +30,9 @@ sealed interface Greeting {
     }
   }
 
-  /** The listener's answer. An empty refusal admits the dialer, and the link then has that number. */
+  /**
+   * The listener's answer. An empty refusal admits the dialer, and the link then has that number.
+   */
   @Tag(2)
   record Verdict(String refusal, long link) implements Greeting {}
 

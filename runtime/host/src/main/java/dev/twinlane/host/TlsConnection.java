@@ -5,7 +5,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandler;
 
-/** One socket with one set of TLS keys. It carries a {@link TlsLink} until those have done enough. */
+/**
+ * One socket with one set of TLS keys. It carries a {@link TlsLink} until those have done enough.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // failures arrive through the pipeline
 final class TlsConnection {
   final Channel channel;

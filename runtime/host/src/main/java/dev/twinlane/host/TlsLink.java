@@ -128,7 +128,8 @@ public final class TlsLink implements Link {
 
   @Override
   public long backlogBytes() {
-    long backlog = state == State.OPEN && connection.channel.isActive() ? connection.writer.backlogBytes() : 0;
+    long backlog =
+        state == State.OPEN && connection.channel.isActive() ? connection.writer.backlogBytes() : 0;
     backlogWatched |= backlog >= WATCHED_BACKLOG_BYTES;
     return backlog;
   }

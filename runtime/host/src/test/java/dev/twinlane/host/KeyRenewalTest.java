@@ -4,10 +4,10 @@ import static dev.twinlane.host.Peer.next;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Link;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.ExecutorService;

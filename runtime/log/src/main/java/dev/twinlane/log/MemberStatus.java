@@ -37,8 +37,14 @@ public record MemberStatus(
    * @param roomBytes how much more the member's lanes may store together
    * @param bytesPerSecond what this member has lately appended as the leader, as the witness would
    *     store it
+   * @param witnessBytesPerSecond the most that this site's link to the witness has lately been seen
+   *     to carry, or 0 if it has shown no limit
    */
-  public record Growth(long roomBytes, long bytesPerSecond, long busiestBytesPerSecond) {}
+  public record Growth(
+      long roomBytes,
+      long bytesPerSecond,
+      long busiestBytesPerSecond,
+      long witnessBytesPerSecond) {}
 
   static MemberStatus of(Member member, List<Trouble> moreTroubles) {
     LogStore store = member.store;
@@ -87,7 +93,8 @@ public record MemberStatus(
         new Growth(
             Math.min(member.seat.quotaRoomBytes(), store.reserve.roomBytes()),
             store.growth.bytesPerSecond(),
-            store.growth.busiestBytesPerSecond()),
+            store.growth.busiestBytesPerSecond(),
+            member.linkProbe.limitBytesPerSecond()),
         member.timings.report());
   }
 

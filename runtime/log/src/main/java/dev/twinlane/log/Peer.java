@@ -33,6 +33,7 @@ public final class Peer implements LinkHandler {
   long last;
   long diskNs;
   long life;
+  long growthBytesPerSecond;
   PeerMessage.Lineage generations = PeerMessage.Lineage.NONE;
   final DelayWindow roundTrips = new DelayWindow();
 
@@ -195,7 +196,7 @@ public final class Peer implements LinkHandler {
       frame.put(roundTrip.heldNs(member.nowNs)).put(member.timings.diskNs());
       frame.put(member.timings.deliveryNs());
       frame.put(member.relay.outOfReach(third) ? Timings.NEVER_NS : third.deliveryNs());
-      send(frame.put(member.life));
+      send(frame.put(member.life).put(member.store.growth.bytesPerSecond()));
     }
   }
 
@@ -216,7 +217,7 @@ public final class Peer implements LinkHandler {
     return frame.clear().put(tag).put(member.ballot.term());
   }
 
-  private void send(VarintWriter written) {
+  void send(VarintWriter written) {
     Link link = session.link();
     if (link != null) {
       link.send(written.buffer(), 0, written.length());
@@ -249,6 +250,7 @@ public final class Peer implements LinkHandler {
     deliveryNs = span(in);
     thirdDeliveryNs = span(in);
     life = in.get();
+    growthBytesPerSecond = Frames.number(in);
     Frames.checkEnd(in);
   }
 

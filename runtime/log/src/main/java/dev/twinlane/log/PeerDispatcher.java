@@ -32,6 +32,8 @@ final class PeerDispatcher {
       }
       case Frames.APPEND, Frames.PULLED, Frames.MENDING ->
           onShipment(peer, tag, member.coder.read(in));
+      case Frames.BURST -> member.linkProbe.onBurst(peer, in);
+      case Frames.BURST_TAKEN -> member.linkProbe.onTaken(in);
       case Frames.FORWARD -> member.forwarder.onFrame(peer, buffer, offset, length);
       default -> onControl(peer, PeerMessage.CODEC.decode(buffer, offset, length));
     }

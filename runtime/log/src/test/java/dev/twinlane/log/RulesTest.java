@@ -210,7 +210,7 @@ class RulesTest implements ReplicatedLog.Owner {
     assertThat(south.agent().term()).isEqualTo(2);
 
     long diskNs = 700 * World.MILLISECOND_NS;
-    act(north, puppet -> puppet.send(Frames.TIMES, 2, 0, 0, 0, diskNs, 0, 0, 0));
+    act(north, puppet -> puppet.send(Frames.TIMES, 2, 0, 0, 0, diskNs, 0, 0, 0, 0));
 
     assertThat(south.agent().status().role()).isEqualTo("candidate");
   }

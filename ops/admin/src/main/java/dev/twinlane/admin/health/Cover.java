@@ -83,6 +83,10 @@ public record Cover(Topology topology, String node, Survey survey) {
         trouble -> !trouble.peer().equals(node) && (planned || stopsTakeover(trouble));
     List<String> obstacles = new ArrayList<>();
     Site other = Names.siteOf(node).map(Site::other).orElse(null);
+    if (other != null && Names.isLogNode(node)) {
+      RemainingWay.thinLink(other, survey).ifPresent(obstacles::add);
+    }
+    RunningReplicas running = new RunningReplicas(survey);
     for (int lane : lanes(topology, node)) {
       Map<String, MemberStatus> others = new TreeMap<>();
       for (String member : members(lane)) {
@@ -102,7 +106,10 @@ public record Cover(Topology topology, String node, Survey survey) {
               topology.logNodes().endpoint(other, lane)
                   + " may lack log that the witness no longer has");
         }
-        view.strategies().forEach(strategy -> checkRuns(other, lane, strategy, obstacles));
+        view.strategies().stream()
+            .flatMap(strategy -> notRunning(running, other, lane, strategy).stream())
+            .distinct()
+            .forEach(obstacles::add);
         for (StrategyStatus strategy : strategies(view)) {
           String twin = Names.worker(other, strategy.worker());
           if (planned && view.drainedWorkers().contains(twin)) {
@@ -204,21 +211,21 @@ public record Cover(Topology topology, String node, Survey survey) {
     }
   }
 
-  /** The log cannot tell: for one lease a worker that has just lost its disk still looks ready. */
-  private void checkRuns(Site site, int lane, StrategyStatus strategy, List<String> obstacles) {
+  private Optional<String> notRunning(
+      RunningReplicas running, Site site, int lane, StrategyStatus strategy) {
     int own = Names.workerOf(node);
     boolean givenUp = strategy.stopped().equals("retired") && !strategy.suspended().isEmpty();
     if (givenUp || (own != 0 && own != strategy.worker())) {
-      return;
+      return Optional.empty();
     }
     String twin = Names.worker(site, strategy.worker());
     String endpoint = Names.endpoint(twin, lane);
-    WorkerStatus status = survey.workers().get(endpoint);
-    if (status == null
-        ? survey.unreachable().containsKey(endpoint)
-        : status.replicas().stream().noneMatch(r -> r.strategy() == strategy.strategy())) {
-      obstacles.add(strategy.name() + " is not ready on " + twin);
+    if (survey.unreachable().containsKey(endpoint)) {
+      return Optional.of(silence(endpoint));
     }
+    return running.lacks(site, lane, strategy)
+        ? Optional.of(strategy.name() + " is not ready on " + twin)
+        : Optional.empty();
   }
 
   private boolean holdsOnlyCopy(int lane) {

@@ -1,13 +1,39 @@
 package dev.twinlane.admin.health;
 
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.timing.Delay;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 
 /** Whether orders would still be in time if a lane had to commit without one of its members. */
 final class RemainingWay {
   private RemainingWay() {}
+
+  /** Returns why a site's link to the witness could not carry the log, if it has shown a limit. */
+  static Optional<String> thinLink(Site site, Survey survey) {
+    long needed = WitnessRoom.pace(survey, MemberStatus.Growth::bytesPerSecond);
+    long carried =
+        survey.lanes().entrySet().stream()
+            .filter(lane -> Names.siteOf(Names.nodeOf(lane.getKey())).equals(Optional.of(site)))
+            .mapToLong(lane -> lane.getValue().member().growth().witnessBytesPerSecond())
+            .max()
+            .orElse(0);
+    // A link that is nearly full cannot also clear what piles up during the failover.
+    if (carried == 0 || needed <= carried / 5 * 4) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        String.format(
+            Locale.ROOT,
+            "the link from %s to the witness carries %.1f Mbit/s, too little for a log of %.1f Mbit/s",
+            site.label(),
+            carried * 8e-6,
+            needed * 8e-6));
+  }
 
   /**
    * Returns why they would not, going by the delays that the two other members measure.

@@ -24,6 +24,7 @@ final class StrategyDiagnosis {
   private final Topology topology;
   private final Survey survey;
   private final RiskHealth.Index risks;
+  private final RunningReplicas running;
   private final Map<Integer, String> problems = new HashMap<>();
 
   private record Verdict(StrategyState state, String detail) {}
@@ -32,6 +33,7 @@ final class StrategyDiagnosis {
     this.topology = topology;
     this.survey = survey;
     risks = new RiskHealth.Index(survey);
+    running = new RunningReplicas(survey);
     survey.workers().values().stream()
         .flatMap(worker -> worker.replicas().stream())
         .filter(replica -> !replica.problem().isEmpty())
@@ -57,7 +59,7 @@ final class StrategyDiagnosis {
         status.epoch(),
         verdict.state == StrategyState.TRADING,
         status.trading(),
-        status.standbyReady(),
+        standbyReady(status, lane),
         status.twins().standbyLagNs(),
         hashes(status),
         status.twins().agreedPosition(),
@@ -68,6 +70,15 @@ final class StrategyDiagnosis {
         stopped,
         waiting,
         risk);
+  }
+
+  private boolean standbyReady(StrategyStatus status, int lane) {
+    return status.standbyReady() && !running.lacks(emitter(status).other(), lane, status);
+  }
+
+  private static Site emitter(StrategyStatus status) {
+    Site away = status.home().other();
+    return status.emitter().equals(away.label()) ? away : status.home();
   }
 
   private static boolean isCopied(StrategyStatus status) {
@@ -123,8 +134,7 @@ final class StrategyDiagnosis {
   }
 
   private String waiting(StrategyStatus status, int lane) {
-    Site away = status.home().other();
-    Site emitter = status.emitter().equals(away.label()) ? away : status.home();
+    Site emitter = emitter(status);
     if (!status.suspended().isEmpty()) {
       return Health.SUSPENDED + status.suspended();
     }
@@ -143,7 +153,10 @@ final class StrategyDiagnosis {
     if (!status.trading()) {
       return held + status.emission().obstacle();
     }
-    return status.standbyReady()
+    if (running.lacks(emitter, lane, status)) {
+      return held + obstacle(emitter, status, lane);
+    }
+    return standbyReady(status, lane)
         ? Copies.single(topology, survey, lane, status)
         : "no standby: " + obstacle(emitter.other(), status, lane);
   }

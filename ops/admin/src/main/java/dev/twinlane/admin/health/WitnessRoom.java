@@ -69,7 +69,7 @@ public record WitnessRoom(
         .formatted(room, roughly(lastsSeconds), roughly(lastsAtBusiestSeconds), limit);
   }
 
-  private static long pace(Survey survey, ToLongFunction<MemberStatus.Growth> rate) {
+  static long pace(Survey survey, ToLongFunction<MemberStatus.Growth> rate) {
     Map<Integer, Long> byLane = new HashMap<>();
     for (var lane : survey.lanes().values()) {
       byLane.merge(lane.member().lane(), rate.applyAsLong(lane.member().growth()), Math::max);

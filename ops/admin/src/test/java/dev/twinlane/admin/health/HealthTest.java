@@ -262,6 +262,29 @@ class HealthTest {
                     && line.contains("needs 130% of a core"));
   }
 
+  @Test
+  void isNotReadyWhileAWorkerSaysThatItLacksAReplicaWhichTheLogCallsReady() {
+    lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
+    var empty = new WorkerStatus(9, 0, 0, 0, 0, 0, 0, null, List.of(), 0);
+    for (String worker : List.of("north.worker1/0", "south.worker1/0")) {
+      Health health = Health.of(ONE_LANE, new Survey(lanes, Map.of(worker, empty), null, Map.of()));
+
+      assertThat(health.ready()).isFalse();
+      assertThat(health.strategies().get(0).waiting()).isNotEmpty();
+    }
+  }
+
+  @Test
+  void callsNoReplicaUnreadyOnlyBecauseItsWorkerDidNotAnswer() {
+    lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
+    Survey survey = new Survey(lanes, Map.of(), null, Map.of("south.worker1/0", "it timed out"));
+
+    assertThat(Health.of(ONE_LANE, survey).ready()).isTrue();
+    assertThat(SiteLoss.obstacles(ONE_LANE, Site.NORTH, survey))
+        .contains("south.worker1/0 is unreachable: it timed out")
+        .noneMatch(obstacle -> obstacle.contains("not ready"));
+  }
+
   private void assertOnly(StrategyState state, Map<String, WorkerStatus> workers) {
     Health health = Health.of(ONE_LANE, new Survey(lanes, workers, null, Map.of()));
     assertThat(health.strategies())
@@ -348,7 +371,7 @@ class HealthTest {
         false,
         0,
         0,
-        new MemberStatus.Growth(6L << 30, 1 << 20, 10 << 20),
+        new MemberStatus.Growth(6L << 30, 1 << 20, 10 << 20, 0),
         List.of());
   }
 }

@@ -35,9 +35,18 @@ public final class Frames {
 
   /**
    * Follows each periodic heartbeat. Term, stamp, the receiver's last stamp, how long that was
-   * held, the sender's disk time, its time from tick to commit, the third member's, and its life.
+   * held, the sender's disk time, its time from tick to commit, the third member's, its life, and
+   * the bytes a second that it appends as the leader.
    */
   public static final int TIMES = 8;
+
+  /**
+   * Times the link to the witness. It has no term: the sender's time, a length, and that filler.
+   */
+  public static final int BURST = 9;
+
+  /** The witness's answer: that time and that length. */
+  public static final int BURST_TAKEN = 10;
 
   public static final int FIRST_CONTROL = 16;
 

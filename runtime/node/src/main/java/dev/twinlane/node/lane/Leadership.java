@@ -64,7 +64,8 @@ final class Leadership {
     WorkerHealth seats = traffic.seats;
     sequencer = new Sequencer(state, seats, appender, inputs, settings);
     thinner = new HashThinner(state);
-    leases = new Leases(log, state, seats, appender, settings, traffic::route, log.inheritedNs(), nowNs);
+    leases =
+        new Leases(log, state, seats, appender, settings, traffic::route, log.inheritedNs(), nowNs);
     leases.confirmRecent(nowNs);
     EmitterChoice choice = new EmitterChoice(state, seats, traffic.comparisons, settings, nowNs);
     granter = new Granter(state, choice, leases, appender, settings, grantEvents);

@@ -1,0 +1,45 @@
+package dev.twinlane.sim;
+
+import static dev.twinlane.sim.Script.NORTH_LOG;
+import static dev.twinlane.sim.Script.SOUTH_LOG;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.admin.health.Alert;
+import dev.twinlane.admin.health.AlertKind;
+import dev.twinlane.io.Names;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ThinWitnessLinkTest {
+  @Test
+  void statusForeseesThatAnIdleLinkCouldNotCarryTheLog() {
+    Setting setting = new Setting(1);
+    setting.ticksPerSecond = 20_000;
+    setting.sitesAlike = true;
+    setting.logMemoryBytes = 4 << 20;
+    setting.marketNs *= 2;
+    Script script = new Script(setting);
+    script.network.throttle(NORTH_LOG, Names.WITNESS, 20_000_000);
+    script.network.throttle(SOUTH_LOG, Names.WITNESS, 1_250_000);
+    script.runMs(5000);
+
+    assertThat(sitesThatCannotBeLost(script))
+        .singleElement()
+        .satisfies(
+            alert -> {
+              assertThat(alert.subject()).isEqualTo("north");
+              assertThat(alert.text()).contains("from south to the witness carries");
+            });
+    assertThat(script.stage.checks.orders().waits().cancelled()).isZero();
+
+    script.network.throttle(SOUTH_LOG, Names.WITNESS, 0);
+    script.runMs(3000);
+    assertThat(sitesThatCannotBeLost(script)).isEmpty();
+  }
+
+  private static List<Alert> sitesThatCannotBeLost(Script script) {
+    return script.health().alerts().stream()
+        .filter(alert -> alert.name() == AlertKind.SITE_CANNOT_BE_LOST)
+        .toList();
+  }
+}
