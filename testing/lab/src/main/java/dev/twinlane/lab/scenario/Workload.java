@@ -36,10 +36,17 @@ public record Workload(Scenario scenario, List<Deployment> deployments, Map<Stri
   /** What a strategy may declare beyond its {@code state}. */
   private static final long SPARE_STATE_BYTES = 256 << 10;
 
+  /** And for each of its symbols. The examples keep at most 40 bytes for one. */
+  private static final long SPARE_BYTES_PER_SYMBOL = 64;
+
   /** Roughly what a tick costs an example strategy that has no extra {@code work}. */
   private static final double TICK_NS = 200;
 
-  private record Draft(StrategyGroup group, String jarHash, int[] symbols) {}
+  private record Draft(StrategyGroup group, String jarHash, int[] symbols) {
+    long stateBytes() {
+      return group.stateBytes() + SPARE_STATE_BYTES + SPARE_BYTES_PER_SYMBOL * symbols.length;
+    }
+  }
 
   /** Draws and places the strategies. The same scenario always gives the same workload. */
   public static Workload of(Scenario scenario) {
@@ -95,7 +102,7 @@ public record Workload(Scenario scenario, List<Deployment> deployments, Map<Stri
     return new Placement.Need(
         draft.group.home(),
         ticks * (TICK_NS + (double) draft.group.workNs()),
-        draft.group.stateBytes() + SPARE_STATE_BYTES);
+        draft.stateBytes());
   }
 
   private static Deployment deployment(
@@ -120,7 +127,7 @@ public record Workload(Scenario scenario, List<Deployment> deployments, Map<Stri
         group.className(),
         parameters,
         draft.symbols,
-        group.stateBytes() + SPARE_STATE_BYTES,
+        draft.stateBytes(),
         new Deployment.Limits(
             group.maxAgeNs(),
             usual.maxOrderQuantity(),

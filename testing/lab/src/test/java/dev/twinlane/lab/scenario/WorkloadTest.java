@@ -1,5 +1,7 @@
 package dev.twinlane.lab.scenario;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.io.Site;
@@ -68,6 +70,27 @@ class WorkloadTest {
     assertThat(both)
         .extracting(d -> d.parameters().get("orders_per_second"))
         .containsExactly("0:2,5000:6", "0:8,5000:24");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"market-maker", "momentum", "pairs-hedger", "twap"})
+  void anExampleWithManySymbolsHasRoomToStart(String kind) {
+    // A parameter makes the reader try the start.
+    String text =
+        """
+        duration = "1s"
+        [market]
+        symbols = 12000
+        rates = [{ from = "0s", ticks_per_second = 1, orders_per_second = 1 }]
+        [[strategies]]
+        kind = "%s"
+        symbols = 12000
+        parameters = { seed = 1 }
+        """;
+
+    Scenario scenario = Scenario.parse(text.formatted(kind), ScenarioTest.FILE);
+
+    assertThat(Workload.of(scenario).deployments().get(0).symbols()).hasSize(12_000);
   }
 
   @Test
