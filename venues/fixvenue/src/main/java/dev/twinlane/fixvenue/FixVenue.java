@@ -61,6 +61,7 @@ public final class FixVenue implements Closeable {
   private final ReentrantLock lock = new ReentrantLock(true);
 
   private final ArrayDeque<Happening> unsent;
+  private final EndedOrders ended;
   private final Map<String, String> sites;
   private long openNs;
   private long nextTick;
@@ -80,8 +81,9 @@ public final class FixVenue implements Closeable {
     restart.catchUpStores();
     openNs = restart.openNs;
     unsent = restart.unsent;
+    ended = restart.ended;
     sites = restart.connected;
-    orders = new OrderEntry(config, symbols, restart.lastOrderId, this::record);
+    orders = new OrderEntry(config, symbols, restart.lastOrderId, ended, this::record);
     quotes = new Quotes(config.symbols(), symbols);
     lock.lock();
     try {
@@ -230,6 +232,7 @@ public final class FixVenue implements Closeable {
             fillQuantity,
             fillPrice);
     journal.append(happening);
+    ended.add(happening);
     if (happening.hasReply()) {
       unsent.add(happening);
     }

@@ -41,6 +41,7 @@ final class OrderEntry {
 
   private final List<String> logins;
   private final Map<String, Integer> symbols;
+  private final EndedOrders ended;
   private final Outcomes outcomes;
   private final LocalExchange matcher;
   private final Map<Long, OrderState> resting = new HashMap<>();
@@ -53,10 +54,16 @@ final class OrderEntry {
   private long lastId;
 
   /** {@code lastId} is at least the highest order number of earlier lives. */
-  OrderEntry(VenueConfig config, Map<String, Integer> symbols, long lastId, Outcomes outcomes) {
+  OrderEntry(
+      VenueConfig config,
+      Map<String, Integer> symbols,
+      long lastId,
+      EndedOrders ended,
+      Outcomes outcomes) {
     this.logins = config.logins();
     this.symbols = symbols;
     this.lastId = lastId;
+    this.ended = ended;
     this.outcomes = outcomes;
     matcher = new LocalExchange(config.exchange(), symbols.size(), this::onReport);
   }
@@ -87,7 +94,7 @@ final class OrderEntry {
   void onRequest(String login, Order.Kind kind, Message message) throws FieldNotFound {
     String formerId = kind == Order.Kind.NEW ? "" : message.getString(OrigClOrdID.FIELD);
     OrderState target = find(login, formerId);
-    Request request = read(kind, message, formerId, target);
+    Request request = read(login, kind, message, formerId, target);
     char type = message.isSetField(OrdType.FIELD) ? message.getChar(OrdType.FIELD) : OrdType.LIMIT;
     char life =
         message.isSetField(TimeInForce.FIELD)
@@ -118,14 +125,15 @@ final class OrderEntry {
     matcher.onOrder(Wire.nowNs(), intent);
   }
 
-  private static Request read(
-      Order.Kind kind, Message message, String formerId, @Nullable OrderState target)
+  private Request read(
+      String login, Order.Kind kind, Message message, String formerId, @Nullable OrderState target)
       throws FieldNotFound {
     long quantity = target == null ? 0 : target.leaves();
     long price = target == null ? 0 : target.price();
     if (kind != Order.Kind.CANCEL) {
       long total = Wire.whole(message.getDecimal(OrderQty.FIELD));
-      quantity = target == null || total <= 0 ? total : Math.max(0, total - target.filled());
+      long filled = target == null ? ended.filled(login, formerId) : target.filled();
+      quantity = total <= 0 ? total : Math.max(0, total - filled);
       price = message.isSetField(Price.FIELD) ? Wire.price(message.getDecimal(Price.FIELD)) : 0;
     }
     return new Request(

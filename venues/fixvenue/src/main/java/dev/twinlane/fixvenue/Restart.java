@@ -28,6 +28,7 @@ final class Restart {
   /** The last word on each order that still rests. */
   final Map<Long, Happening> resting = new TreeMap<>();
 
+  final EndedOrders ended = new EndedOrders();
   final ArrayDeque<Happening> unsent = new ArrayDeque<>();
 
   /** The site of each login that was connected. */
@@ -81,6 +82,7 @@ final class Restart {
     if (happening.request() != null) {
       lastConsumed.put(happening.login(), happening.request().messageNumber());
     }
+    ended.add(happening);
     Happening.OrderState order = happening.order();
     if (order != null) {
       lastOrderId = Math.max(lastOrderId, order.id());

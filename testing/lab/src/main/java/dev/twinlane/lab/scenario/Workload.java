@@ -100,9 +100,7 @@ public record Workload(Scenario scenario, List<Deployment> deployments, Map<Stri
     double zipf = scenario.venue().market().zipf();
     double ticks = Arrays.stream(draft.symbols).mapToDouble(s -> Math.pow(s + 1, -zipf)).sum();
     return new Placement.Need(
-        draft.group.home(),
-        ticks * (TICK_NS + (double) draft.group.workNs()),
-        draft.stateBytes());
+        draft.group.home(), ticks * (TICK_NS + (double) draft.group.workNs()), draft.stateBytes());
   }
 
   private static Deployment deployment(
