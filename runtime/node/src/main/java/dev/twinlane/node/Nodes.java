@@ -22,7 +22,6 @@ import dev.twinlane.node.venue.Venue;
 import dev.twinlane.node.worker.WorkerLane;
 import dev.twinlane.node.worker.WorkerLoad;
 import dev.twinlane.wire.Settings;
-import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,8 +47,7 @@ public final class Nodes {
     String venue = topology.venueEndpoint(site);
     Inputs inputs =
         new Inputs(
-            new LinkedSource(environment, venue, StreamMessage.FEED, topology.settings()),
-            new LinkedSource(environment, venue, StreamMessage.REPORTS, topology.settings()),
+            input -> new LinkedSource(environment, venue, input.service(), topology.settings()),
             recent);
     return new LogLane(environment, topology, logConfig(topology), site, lane, inputs, hooks);
   }

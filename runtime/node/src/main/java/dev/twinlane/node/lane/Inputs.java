@@ -3,24 +3,59 @@ package dev.twinlane.node.lane;
 import dev.twinlane.io.Agent;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.venue.Source;
+import dev.twinlane.wire.Input;
+import java.util.function.Function;
 
-/** A lane's two inputs, and the ticks that it shares with the node's other lanes. */
-public record Inputs(Source feed, Source reports, RecentFeed recent) implements Agent {
+/**
+ * A lane's source of each {@link Input}, and the ticks that it shares with the node's other lanes.
+ */
+public final class Inputs implements Agent {
+  private final Source[] sources;
+  private final RecentFeed recent;
+
+  public Inputs(Function<Input, Source> open, RecentFeed recent) {
+    this.sources = Input.ALL.stream().map(open).toArray(Source[]::new);
+    this.recent = recent;
+  }
+
+  Source source(Input input) {
+    return sources[input.ordinal()];
+  }
+
+  RecentFeed recent() {
+    return recent;
+  }
+
+  /** Returns whether none is silent. A site that lacks one lets the other site lead. */
   boolean heard(long nowNs) {
-    return feed.identity(nowNs) != null && reports.identity(nowNs) != null;
+    for (Source source : sources) {
+      if (source.identity(nowNs) == null) {
+        return false;
+      }
+    }
+    return true;
   }
 
   boolean venueHasOneCopy(long nowNs) {
+    Source reports = source(Input.REPORTS);
     return reports.identity(nowNs) != null && reports.hasOneCopy();
   }
 
-  /** Returns how late the slower of the two is. */
+  /** Returns how late the slowest is. */
   long delayNs(long nowNs) {
-    return Math.max(feed.delayNs(nowNs), reports.delayNs(nowNs));
+    long delayNs = Long.MIN_VALUE;
+    for (Source source : sources) {
+      delayNs = Math.max(delayNs, source.delayNs(nowNs));
+    }
+    return delayNs;
   }
 
   @Override
   public long poll(long nowNs) {
-    return Math.min(feed.poll(nowNs), reports.poll(nowNs));
+    long deadlineNs = Long.MAX_VALUE;
+    for (Source source : sources) {
+      deadlineNs = Math.min(deadlineNs, source.poll(nowNs));
+    }
+    return deadlineNs;
   }
 }

@@ -11,6 +11,7 @@ import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Input;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -45,8 +46,8 @@ final class LaneReport {
             state.session != null && state.session.open(),
             state.position,
             state.timeNs,
-            state.nextFeedSequence,
-            state.nextReportSequence,
+            state.cursors.next(Input.FEED),
+            state.cursors.next(Input.REPORTS),
             reported,
             state.ticks,
             state.bytes,

@@ -37,6 +37,7 @@ import dev.twinlane.node.link.Streaming;
 import dev.twinlane.trail.TrailKeeper;
 import dev.twinlane.trail.TrailMirror;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Input;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.util.Objects;
@@ -184,7 +185,7 @@ public final class LogLane implements Agent {
     }
     if (applying) {
       retention.measure(state, nowNs);
-      reportWatch.poll(inputs.reports(), state);
+      reportWatch.poll(inputs.source(Input.REPORTS), state);
       trimmer.poll(state, nowNs);
       deadlineNs = Math.min(deadlineNs, trail.poll(log, state.position, nowNs));
       deadlineNs = Math.min(deadlineNs, mirror.poll(nowNs));

@@ -3,6 +3,7 @@ package dev.twinlane.node.lane;
 import dev.twinlane.node.admin.Reported;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.venue.Source;
+import dev.twinlane.wire.Input;
 import dev.twinlane.wire.StreamMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +15,8 @@ final class ReportWatch {
   private long position;
 
   void poll(Source reports, LaneState state) {
-    if (state.nextReportSequence != nextSequence) {
-      nextSequence = state.nextReportSequence;
+    if (state.cursors.next(Input.REPORTS) != nextSequence) {
+      nextSequence = state.cursors.next(Input.REPORTS);
       position = state.position;
     }
     if (awaited == null || reach(awaited)) {

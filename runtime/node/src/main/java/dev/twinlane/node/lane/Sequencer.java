@@ -6,10 +6,10 @@ import dev.twinlane.io.Versions;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.stream.Symbols;
-import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
+import dev.twinlane.wire.Input;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
@@ -44,7 +44,7 @@ final class Sequencer {
   private final WorkerHealth seats;
   private final Appender appender;
   private final RecentFeed recent;
-  private final Input feed;
+  private final Feed feed;
   private final Reports reports;
   private final EarlyReports early;
   private final FeedWatch watch;
@@ -78,9 +78,8 @@ final class Sequencer {
     this.recent = inputs.recent();
     // At the default, a quarter of a second of 2,000,000 ticks: a far feed keeps up too.
     int window = Math.max(256, settings.logMemoryBytes() / Ticks.TICK_BYTES / 8);
-    this.feed = new Feed(inputs.feed(), state.nextFeedSequence, window);
-    this.reports =
-        new Reports(inputs.reports(), state.nextReportSequence, Math.max(64, window / 16));
+    this.feed = new Feed(inputs, window);
+    this.reports = new Reports(inputs, Math.max(64, window / 16));
     early = new EarlyReports(settings.readyLagNs());
     watch = new FeedWatch(settings.readyLagNs());
     backlogClockNs = settings.readyLagNs();
@@ -306,62 +305,23 @@ final class Sequencer {
     }
   }
 
-  private abstract class Input implements Source.Consumer {
-    final Source source;
-    private final int window;
-    private long allowed;
-    long next;
-    boolean started;
-
-    /** Whether its day has no more items. */
-    boolean ended;
-
-    /** Whether it has passed over items, which the source must send again. */
-    boolean refused;
-
-    Input(Source source, long next, int window) {
-      this.source = source;
-      this.next = next;
-      this.window = window;
+  /** An input that the venue numbers by trading day. */
+  private abstract class VenueIntake extends Intake {
+    VenueIntake(Input input, Inputs inputs, int window) {
+      super(input, inputs, state.cursors, window);
     }
 
     void start(StreamMessage.Source identity) {
-      started = true;
       verify(identity);
-      source.start(next, this);
-    }
-
-    void moveTo(int day) {
-      next = Sequences.first(day);
-      ended = false;
-      allowed = next;
-      source.start(next, this);
-    }
-
-    void allow(long mostItems) {
-      long ahead = started ? Math.min(window, mostItems) : 0;
-      if (ahead > 0 && refused) {
-        refused = false;
-        allowed = next;
-        source.start(next, this);
-      }
-      if (ahead > 0 && allowed - next <= ahead * 3 / 4) {
-        allowed = next + ahead;
-        source.allow(allowed);
-      }
+      start();
     }
 
     void verify(StreamMessage.Source heard) {
       Entry.Sources logged = Objects.requireNonNull(sources);
-      if (!heard.equals(this == feed ? logged.feed() : logged.reports())) {
+      if (!heard.equals(input == Input.FEED ? logged.feed() : logged.reports())) {
         halt("the exchange numbers its streams anew, so the log cannot continue them");
       }
       onLife(logged, source.life());
-    }
-
-    @Override
-    public long next() {
-      return next;
     }
 
     @Override
@@ -384,15 +344,11 @@ final class Sequencer {
         onDayEnd();
       }
     }
-
-    boolean reaches(StreamMessage.Gap gap) {
-      return gap.from() <= next && next < gap.to();
-    }
   }
 
-  private final class Feed extends Input {
-    Feed(Source source, long next, int window) {
-      super(source, next, window);
+  private final class Feed extends VenueIntake {
+    Feed(Inputs inputs, int window) {
+      super(Input.FEED, inputs, window);
     }
 
     @Override
@@ -411,9 +367,8 @@ final class Sequencer {
         return;
       }
       StreamMessage message = StreamMessage.CODEC.decode(buffer, offset, length);
-      if (message instanceof StreamMessage.Gap gap && reaches(gap)) {
-        appender.add(new Entry.FeedGap(next, gap.to()));
-        next = gap.to();
+      if (message instanceof StreamMessage.Gap gap) {
+        take(gap);
       } else if (message instanceof StreamMessage.Session news && news.sequence() == next) {
         endSilenceAt(news.timeNs());
         if (news.timeNs() - clockNs > CLOCK_INTERVAL_NS) {
@@ -428,6 +383,12 @@ final class Sequencer {
       } else if (message instanceof StreamMessage.DayEnd end) {
         take(end);
       }
+    }
+
+    @Override
+    void onGap(long to) {
+      appender.add(new Entry.FeedGap(next, to));
+      next = to;
     }
 
     private void takeTicks(DirectBuffer buffer, int run, int length) {
@@ -463,12 +424,12 @@ final class Sequencer {
     }
   }
 
-  private final class Reports extends Input {
+  private final class Reports extends VenueIntake {
     /** The number after the last report heard in this term. No later heartbeat can show less. */
     private long heardBelow;
 
-    Reports(Source source, long next, int window) {
-      super(source, next, window);
+    Reports(Inputs inputs, int window) {
+      super(Input.REPORTS, inputs, window);
     }
 
     @Override
@@ -499,6 +460,11 @@ final class Sequencer {
       }
     }
 
+    @Override
+    void onGap(long to) {
+      halt("the exchange cannot supply reports " + Sequences.range(next, to));
+    }
+
     /** Logs the reports that the feed has caught up with. */
     void takeDue() {
       DirectBuffer item;
@@ -519,8 +485,8 @@ final class Sequencer {
         return;
       }
       StreamMessage message = StreamMessage.CODEC.decode(buffer, offset, length);
-      if (message instanceof StreamMessage.Gap gap && reaches(gap)) {
-        halt("the exchange cannot supply reports " + Sequences.range(next, gap.to()));
+      if (message instanceof StreamMessage.Gap gap) {
+        take(gap);
       } else if (message instanceof StreamMessage.DayEnd end) {
         take(end);
       }

@@ -26,7 +26,7 @@ class DeployUnderHaltTest {
             log.state,
             SoloLog.seats(),
             log.appender,
-            SoloLog.inputs(new SequencerTest.Input(), new SequencerTest.Input()),
+            SoloLog.inputs(new SequencerTest.Played(), new SequencerTest.Played()),
             SoloLog.SETTINGS);
   }
 

@@ -9,6 +9,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
+import dev.twinlane.wire.Input;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
@@ -26,8 +27,8 @@ class SequencerTest {
   private static final StreamMessage.Source TODAY = new StreamMessage.Source(1);
 
   private final SoloLog log = new SoloLog();
-  private final Input feed = new Input();
-  private final Input reports = new Input();
+  private final Played feed = new Played();
+  private final Played reports = new Played();
   private Sequencer sequencer;
 
   SequencerTest() {
@@ -43,7 +44,7 @@ class SequencerTest {
     log.commit();
 
     assertThat(log.state.ticks).isEqualTo(3);
-    assertThat(log.state.nextFeedSequence).isEqualTo(4);
+    assertThat(log.state.cursors.next(Input.FEED)).isEqualTo(4);
   }
 
   @Test
@@ -87,7 +88,7 @@ class SequencerTest {
     assertThat(log.commit()).isEqualTo(before);
 
     heartbeat(10_000_000, 0);
-    assertThat(log.state.nextReportSequence).isOne();
+    assertThat(log.state.cursors.next(Input.REPORTS)).isOne();
   }
 
   @Test
@@ -152,7 +153,7 @@ class SequencerTest {
             SoloLog.SETTINGS)
         .poll(1);
     empty.commit();
-    assertThat(List.of(feed.from, reports.from, empty.state.nextReportSequence))
+    assertThat(List.of(feed.from, reports.from, empty.state.cursors.next(Input.REPORTS)))
         .containsOnly(Sequences.first(9));
 
     sequencer = newLeader();
@@ -173,7 +174,8 @@ class SequencerTest {
     first.deploy(List.of(SoloLog.deploy(0)), Optional.empty());
     first.poll(1);
     empty.commit();
-    assertThat(List.of(feed.from, reports.from, empty.state.nextReportSequence)).containsOnly(0L);
+    assertThat(List.of(feed.from, reports.from, empty.state.cursors.next(Input.REPORTS)))
+        .containsOnly(0L);
   }
 
   @Test
@@ -215,10 +217,10 @@ class SequencerTest {
     for (long ms = 0; ms < 20_000; ms += 50) {
       heartbeat(ms * MS, 0);
     }
-    assertThat(log.state.nextReportSequence).isZero();
+    assertThat(log.state.cursors.next(Input.REPORTS)).isZero();
 
     heartbeat(20_000 * MS, 0);
-    assertThat(log.state.nextReportSequence).isOne();
+    assertThat(log.state.cursors.next(Input.REPORTS)).isOne();
   }
 
   @Test
@@ -226,13 +228,13 @@ class SequencerTest {
     reports.give(fillAt(20_000 * MS));
     sequencer.poll(60_000 * MS);
     log.commit();
-    assertThat(log.state.nextReportSequence).as("after a pause of the leader").isZero();
+    assertThat(log.state.cursors.next(Input.REPORTS)).as("after a pause of the leader").isZero();
 
     for (long ms = 0; ms <= 500; ms += 10) {
       sequencer.poll((60_000 + ms) * MS);
     }
     log.commit();
-    assertThat(log.state.nextReportSequence).isOne();
+    assertThat(log.state.cursors.next(Input.REPORTS)).isOne();
   }
 
   @Test
@@ -309,7 +311,7 @@ class SequencerTest {
     sequencer = newLeader();
     reports.give(fillAt(20_000 * MS));
     log.commit();
-    assertThat(log.state.nextReportSequence).isOne();
+    assertThat(log.state.cursors.next(Input.REPORTS)).isOne();
   }
 
   private void hearOnlyReports(long fromMs, long toMs) {
@@ -379,7 +381,7 @@ class SequencerTest {
     return run;
   }
 
-  static final class Input implements Source {
+  static final class Played implements Source {
     Source.@Nullable Consumer consumer;
     long from;
     int day = 1;

@@ -11,6 +11,7 @@ import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Input;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Settings;
@@ -119,7 +120,7 @@ final class SoloLog implements ReplicatedLog {
   }
 
   static Inputs inputs(Source feed, Source reports) {
-    return new Inputs(feed, reports, new RecentFeed(SETTINGS));
+    return new Inputs(input -> input == Input.FEED ? feed : reports, new RecentFeed(SETTINGS));
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
 import dev.twinlane.wire.FeedSilence;
+import dev.twinlane.wire.Input;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
@@ -69,6 +70,7 @@ public final class LaneState {
       @Since(3) List<Entry.Maintenance> maintenance,
       @Since(3) List<Entry.LeaseLimit> holderLimits,
       @Since(4) Entry.Rules rules,
+      @Since(4) List<Long> cursors,
       @Since(4) long feedSilentSinceNs) {}
 
   private final Listener listener;
@@ -94,8 +96,7 @@ public final class LaneState {
   /** See {@link FeedSilence}. */
   public long feedSilentSinceNs;
 
-  public long nextFeedSequence;
-  public long nextReportSequence;
+  public final Cursors cursors = new Cursors();
   public final LeaseLimits leaseLimits = new LeaseLimits();
   public long ticks;
   public long bytes;
@@ -115,6 +116,7 @@ public final class LaneState {
       adopt(saved.rules());
       position = saved.position();
       tell(saved.clock());
+      cursors.load(saved.cursors());
       feedSilentSinceNs = saved.feedSilentSinceNs();
       ticks = saved.ticks();
       leaseLimits.apply(new Entry.LeaseLimit(saved.leaseLimitNs(), 0));
@@ -147,7 +149,7 @@ public final class LaneState {
     Summary summary =
         new Summary(
             position,
-            new Entry.Clock(timeNs, nextFeedSequence, nextReportSequence),
+            new Entry.Clock(timeNs, cursors.next(Input.FEED), cursors.next(Input.REPORTS)),
             ticks,
             bytes,
             halt,
@@ -165,6 +167,7 @@ public final class LaneState {
             absences.maintenance(),
             leaseLimits.ofHolders(),
             rules,
+            cursors.save(),
             feedSilentSinceNs);
     return () -> CODEC.toBytes(summary);
   }
@@ -230,7 +233,7 @@ public final class LaneState {
       switch (Records.tag(buffer, record)) {
         case Ticks.TAG -> {
           ticks += Ticks.count(length);
-          nextFeedSequence = Ticks.nextSequence(buffer, body);
+          cursors.set(Input.FEED, Ticks.nextSequence(buffer, body));
         }
         case Report.TAG -> {
           report.read(buffer, body, length);
@@ -251,7 +254,7 @@ public final class LaneState {
   private void applyReport(int intents) {
     boolean fromExchange = report.type != Report.Type.CANCELLED_UNSENT;
     if (fromExchange) {
-      nextReportSequence = report.sequence + 1;
+      cursors.set(Input.REPORTS, report.sequence + 1);
     }
     StrategyRecord hosted = find(report.order.strategy);
     if (hosted == null) {
@@ -288,15 +291,15 @@ public final class LaneState {
     } else if (entry instanceof Entry.Session news) {
       session = news;
       int day = Sequences.day(news.feedSequence());
-      nextReportSequence = Math.max(nextReportSequence, Sequences.first(day));
-      nextFeedSequence = Math.max(nextFeedSequence, news.feedSequence() + 1);
+      cursors.raise(Input.REPORTS, Sequences.first(day));
+      cursors.raise(Input.FEED, news.feedSequence() + 1);
     } else if (entry instanceof FeedSilence silence) {
       if (feedSilentSinceNs == 0 && !silence.isOver()) {
         listener.onAlarm("the feed is silent; only cancels, hedges and closing orders pass");
       }
       feedSilentSinceNs = silence.sinceNs();
     } else if (entry instanceof Entry.FeedGap gap) {
-      nextFeedSequence = gap.to();
+      cursors.set(Input.FEED, gap.to());
       listener.onAlarm("the feed could not supply items " + Sequences.range(gap.from(), gap.to()));
     } else if (entry instanceof Entry.Sources named) {
       sources = named;
@@ -458,8 +461,8 @@ public final class LaneState {
 
   private void tell(Entry.Clock clock) {
     timeNs = clock.timeNs();
-    nextFeedSequence = clock.nextFeedSequence();
-    nextReportSequence = clock.nextReportSequence();
+    cursors.set(Input.FEED, clock.nextFeedSequence());
+    cursors.set(Input.REPORTS, clock.nextReportSequence());
   }
 
   private void add(StrategyRecord hosted) {
