@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * types.
  *
  * <p>A record gains components by {@link Since}. Its tag then has the high bit set, and the version
- * of its format follows in one byte. Records that have gained nothing keep the bytes of version 1.
+ * of its format follows in one byte. Each value is written in the oldest version that holds it, so
+ * the former release can read it for as long as the new components are zero.
  */
 public final class Codec<T> {
   private static final ThreadLocal<ExpandableArrayBuffer> SCRATCH =
@@ -31,12 +32,20 @@ public final class Codec<T> {
 
   private static final int TAG_OF_A_LONE_RECORD = 1;
 
-  private record Format<T>(int tag, Class<? extends T> type, Shape shape, int version) {}
+  /** {@code shapes} writes each version from 1 on. */
+  private record Format<T>(int tag, Class<? extends T> type, List<Shape> shapes) {
+    int version() {
+      return shapes.size();
+    }
+
+    Shape shape(int version) {
+      return shapes.get(version - 1);
+    }
+  }
 
   private final Class<T> family;
   private final Map<Class<?>, Format<T>> byType = new HashMap<>();
   private final Int2ObjectHashMap<Format<T>> byTag = new Int2ObjectHashMap<>();
-  private final Map<List<Integer>, Shape> olderShapes = new ConcurrentHashMap<>();
 
   private Codec(Class<T> family) {
     this.family = family;
@@ -58,8 +67,9 @@ public final class Codec<T> {
     if (!type.isRecord() || tag < 0 || tag >= VERSION_FOLLOWS) {
       throw new IllegalArgumentException(type + " must be a record with a @Tag from 0 to 127");
     }
-    Format<T> format =
-        new Format<>(tag, type.asSubclass(family), Shape.of(type), Shape.versionOf(type));
+    List<Shape> shapes =
+        IntStream.rangeClosed(1, Shape.versionOf(type)).mapToObj(v -> Shape.of(type, v)).toList();
+    Format<T> format = new Format<>(tag, type.asSubclass(family), shapes);
     Format<T> other = byTag.put(tag, format);
     if (other != null) {
       throw new IllegalArgumentException(type + " and " + other.type + " share the tag " + tag);
@@ -107,8 +117,11 @@ public final class Codec<T> {
    * example's.
    */
   public int offsetOf(T example, String component) {
-    int version = formatOf(example.getClass()).version;
-    return (version == 1 ? 1 : 2) + Shape.bytesBefore(example, component);
+    if (formatOf(example.getClass()).version() > 1) {
+      throw new IllegalArgumentException(
+          example.getClass() + " has versions, so its parts have no fixed place");
+    }
+    return 1 + Shape.bytesBefore(example, component);
   }
 
   /** Returns the type of a tag that it {@link #knows}. */
@@ -123,8 +136,9 @@ public final class Codec<T> {
   /** Writes a message and returns its length. */
   public int encode(T message, MutableDirectBuffer buffer, int offset) {
     Format<T> format = formatOf(message.getClass());
-    int body = putHead(format.tag, format.version, buffer, offset);
-    return format.shape.write(message, buffer, body) - offset;
+    int version = format.shape(format.version()).versionFor(message);
+    int body = putHead(format.tag, version, buffer, offset);
+    return format.shape(version).write(message, buffer, body) - offset;
   }
 
   private static int putHead(int tag, int version, MutableDirectBuffer buffer, int offset) {
@@ -144,17 +158,6 @@ public final class Codec<T> {
     return Arrays.copyOf(scratch.byteArray(), length);
   }
 
-  /** Encodes a record as an older version did. All that it has gained since must lie at its end. */
-  public byte[] toVersion(int version, T message) {
-    int tag = tagOf(message.getClass());
-    Shape shape =
-        olderShapes.computeIfAbsent(
-            List.of(tag, version), first -> Shape.upToVersion(typeOf(tag), version));
-    ExpandableArrayBuffer scratch = SCRATCH.get();
-    int length = shape.write(message, scratch, putHead(tag, version, scratch, 0));
-    return Arrays.copyOf(scratch.byteArray(), length);
-  }
-
   /** Sends a message, unless there is no link. */
   public void send(@Nullable Link link, T message) {
     if (link != null) {
@@ -169,12 +172,12 @@ public final class Codec<T> {
     Format<T> format = formatOf(tag(buffer, head.take(1)));
     boolean versioned = (buffer.getByte(offset) & VERSION_FOLLOWS) != 0;
     int version = versioned ? buffer.getByte(head.take(1)) & 0xff : 1;
-    if (version > format.version || (versioned && version < 2)) {
+    if (version > format.version() || (versioned && version < 2)) {
       throw new MalformedException(
           "this release cannot read version " + version + " of " + format.type.getSimpleName());
     }
     Shape.Input input = new Shape.Input(buffer, head.take(0), offset + length, version);
-    Object message = format.shape.read(input);
+    Object message = format.shape(version).read(input);
     MalformedException.check(input.remaining() == 0, "a message has bytes left over");
     return family.cast(message);
   }

@@ -9,17 +9,21 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one Java type is laid out for a {@link Codec}: {@code int}, {@code long}, {@code double},
@@ -32,9 +36,40 @@ final class Shape {
   private final Writer writer;
   private final Function<Input, Object> reader;
 
+  /** Gives the oldest version of the format that can hold a value. Null if any version can. */
+  private final @Nullable ToIntFunction<Object> versions;
+
   private Shape(Writer writer, Function<Input, Object> reader) {
+    this(writer, reader, null);
+  }
+
+  private Shape(
+      Writer writer, Function<Input, Object> reader, @Nullable ToIntFunction<Object> versions) {
     this.writer = writer;
     this.reader = reader;
+    this.versions = versions;
+  }
+
+  /** Returns the oldest version of the format that can hold a value. */
+  int versionFor(Object value) {
+    return versions == null ? 1 : versions.applyAsInt(value);
+  }
+
+  /** Returns this shape, needing for a value whatever version its parts need. */
+  private Shape holding(Shape part, Function<Object, Collection<?>> parts) {
+    return part.versions == null
+        ? this
+        : new Shape(
+            writer,
+            reader,
+            value -> parts.apply(value).stream().mapToInt(part::versionFor).max().orElse(1));
+  }
+
+  /** Returns whether it is the value that older bytes give to a component which they lack. */
+  private boolean isZero(Object value) {
+    ExpandableArrayBuffer bytes = new ExpandableArrayBuffer();
+    int length = write(value, bytes, 0);
+    return IntStream.range(0, length).allMatch(i -> bytes.getByte(i) == 0);
   }
 
   /** Writes a value and returns the offset after it. */
@@ -90,12 +125,17 @@ final class Shape {
   }
 
   static Shape of(Type type) {
+    return of(type, Integer.MAX_VALUE);
+  }
+
+  /** Returns a shape that writes no component, at any depth, that is newer than a version. */
+  static Shape of(Type type, int version) {
     if (type instanceof ParameterizedType generic) {
       Type[] arguments = generic.getActualTypeArguments();
       if (generic.getRawType() == Optional.class) {
-        return optional(of(arguments[0]));
+        return optional(of(arguments[0], version));
       }
-      return arguments.length == 1 ? list(of(arguments[0])) : map(arguments);
+      return arguments.length == 1 ? list(of(arguments[0], version)) : map(arguments, version);
     }
     Class<?> raw = (Class<?>) type;
     if (raw == int.class || raw == Integer.class) {
@@ -128,9 +168,9 @@ final class Shape {
               text -> ((String) text).getBytes(StandardCharsets.UTF_8),
               bytes -> new String((byte[]) bytes, StandardCharsets.UTF_8));
     } else if (raw.isArray()) {
-      return array(raw.getComponentType(), of(raw.getComponentType()));
+      return array(raw.getComponentType(), of(raw.getComponentType(), version));
     } else if (raw.isRecord()) {
-      Shape present = record(raw, Integer.MAX_VALUE);
+      Shape present = record(raw, version);
       Formerly former = raw.getAnnotation(Formerly.class);
       return former == null ? present : present.replacing(former);
     }
@@ -140,7 +180,8 @@ final class Shape {
   private Shape as(UnaryOperator<Object> toStored, UnaryOperator<Object> fromStored) {
     return new Shape(
         (value, buffer, at) -> write(toStored.apply(value), buffer, at),
-        input -> fromStored.apply(read(input)));
+        input -> fromStored.apply(read(input)),
+        versions == null ? null : value -> versionFor(toStored.apply(value)));
   }
 
   private static Shape choice(List<?> values) {
@@ -191,22 +232,23 @@ final class Shape {
 
   private static Shape array(Class<?> elementType, Shape element) {
     return new Shape(
-        (value, buffer, at) -> {
-          int length = Array.getLength(value);
-          int next = putInt(buffer, at, length);
-          for (int i = 0; i < length; i++) {
-            next = element.write(Array.get(value, i), buffer, next);
-          }
-          return next;
-        },
-        input -> {
-          int length = input.count();
-          Object array = Array.newInstance(elementType, length);
-          for (int i = 0; i < length; i++) {
-            Array.set(array, i, element.read(input));
-          }
-          return array;
-        });
+            (value, buffer, at) -> {
+              int length = Array.getLength(value);
+              int next = putInt(buffer, at, length);
+              for (int i = 0; i < length; i++) {
+                next = element.write(Array.get(value, i), buffer, next);
+              }
+              return next;
+            },
+            input -> {
+              int length = input.count();
+              Object array = Array.newInstance(elementType, length);
+              for (int i = 0; i < length; i++) {
+                Array.set(array, i, element.read(input));
+              }
+              return array;
+            })
+        .holding(element, array -> Arrays.asList((Object[]) array));
   }
 
   private static Shape list(Shape element) {
@@ -226,7 +268,10 @@ final class Shape {
   private Shape addedIn(int version) {
     return version == 1
         ? this
-        : new Shape(writer, input -> read(input.version < version ? Input.zeros() : input));
+        : new Shape(
+            writer,
+            input -> read(input.version < version ? Input.zeros() : input),
+            value -> isZero(value) ? 1 : Math.max(version, versionFor(value)));
   }
 
   /** Reads the former record from an input of its time. */
@@ -235,53 +280,65 @@ final class Shape {
     return new Shape(
         writer,
         input ->
-            input.version < former.before() ? ((Supplier<?>) old.read(input)).get() : read(input));
+            input.version < former.before() ? ((Supplier<?>) old.read(input)).get() : read(input),
+        value -> Math.max(former.before(), versionFor(value)));
   }
 
-  private static Shape map(Type[] arguments) {
+  private static Shape map(Type[] arguments, int version) {
     Shape key = of(arguments[0]);
-    Shape value = of(arguments[1]);
+    Shape value = of(arguments[1], version);
     return new Shape(
-        (map, buffer, at) -> {
-          Map<?, ?> sorted = new TreeMap<>((Map<?, ?>) map);
-          int next = putInt(buffer, at, sorted.size());
-          for (Map.Entry<?, ?> entry : sorted.entrySet()) {
-            next = value.write(entry.getValue(), buffer, key.write(entry.getKey(), buffer, next));
-          }
-          return next;
-        },
-        input -> {
-          Map<Object, Object> map = new TreeMap<>();
-          for (int i = input.count(); i > 0; i--) {
-            map.put(key.read(input), value.read(input));
-          }
-          return map;
-        });
-  }
-
-  /** Returns a shape that writes a record without the components that it has gained since. */
-  static Shape upToVersion(Class<?> type, int version) {
-    return record(type, version);
+            (map, buffer, at) -> {
+              Map<?, ?> sorted = new TreeMap<>((Map<?, ?>) map);
+              int next = putInt(buffer, at, sorted.size());
+              for (Map.Entry<?, ?> entry : sorted.entrySet()) {
+                next =
+                    value.write(entry.getValue(), buffer, key.write(entry.getKey(), buffer, next));
+              }
+              return next;
+            },
+            input -> {
+              Map<Object, Object> map = new TreeMap<>();
+              for (int i = input.count(); i > 0; i--) {
+                map.put(key.read(input), value.read(input));
+              }
+              return map;
+            })
+        .holding(value, map -> ((Map<?, ?>) map).values());
   }
 
   private static Shape record(Class<?> type, int writtenVersion) {
     RecordComponent[] components = type.getRecordComponents();
-    long written = Arrays.stream(components).filter(one -> since(one) <= writtenVersion).count();
+    int[] written =
+        IntStream.range(0, components.length)
+            .filter(i -> since(components[i]) <= writtenVersion)
+            .toArray();
     Method[] accessors = new Method[components.length];
     Shape[] shapes = new Shape[components.length];
     Class<?>[] types = new Class<?>[components.length];
     for (int i = 0; i < components.length; i++) {
       accessors[i] = components[i].getAccessor();
       accessors[i].setAccessible(true);
-      shapes[i] = of(components[i].getGenericType()).addedIn(since(components[i]));
+      shapes[i] = of(components[i].getGenericType(), writtenVersion).addedIn(since(components[i]));
       types[i] = components[i].getType();
     }
     Constructor<?> constructor = reflect(() -> type.getDeclaredConstructor(types));
     constructor.setAccessible(true);
+    int[] versioned =
+        IntStream.range(0, shapes.length).filter(i -> shapes[i].versions != null).toArray();
+    ToIntFunction<Object> versions =
+        value ->
+            Arrays.stream(versioned)
+                .map(
+                    i ->
+                        shapes[i].versionFor(
+                            reflect(() -> accessors[i].invoke(value, NO_ARGUMENTS))))
+                .max()
+                .orElse(1);
     return new Shape(
         (value, buffer, at) -> {
           int next = at;
-          for (int i = 0; i < written; i++) {
+          for (int i : written) {
             Method accessor = accessors[i];
             next =
                 shapes[i].write(reflect(() -> accessor.invoke(value, NO_ARGUMENTS)), buffer, next);
@@ -292,7 +349,8 @@ final class Shape {
           Object[] values = new Object[shapes.length];
           Arrays.setAll(values, i -> shapes[i].read(input));
           return reflect(() -> constructor.newInstance(values));
-        });
+        },
+        versioned.length == 0 ? null : versions);
   }
 
   private static <T> T reflect(Reflection<T> call) {

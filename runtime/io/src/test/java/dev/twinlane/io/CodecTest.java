@@ -178,6 +178,22 @@ class CodecTest {
   }
 
   @Test
+  void aValueIsWrittenInTheOldestVersionThatHoldsIt() {
+    Pair none = new Pair(0, "");
+    After asBefore = new After(List.of(new GrownPair(7, Optional.empty(), "a")), none, 9);
+    After second =
+        new After(
+            List.of(asBefore.pairs().get(0), new GrownPair(1, Optional.of(Site.NORTH), "")),
+            none,
+            9);
+
+    assertThat(BEFORE.fromBytes(AFTER.toBytes(asBefore)))
+        .isEqualTo(new Before(List.of(new Pair(7, "a")), 9));
+    assertThat(AFTER.toBytes(second)[1]).isEqualTo((byte) 2);
+    assertThat(AFTER.fromBytes(AFTER.toBytes(second))).isEqualTo(second);
+  }
+
+  @Test
   void newerBytesKeepAddedComponentsAndAnOlderReaderRefusesThem() {
     After grown =
         new After(List.of(new GrownPair(7, Optional.of(Site.SOUTH), "a")), new Pair(1, "b"), 9);

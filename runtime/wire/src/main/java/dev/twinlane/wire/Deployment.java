@@ -113,9 +113,9 @@ public record Deployment(
     return CODEC.fromBytes(bytes);
   }
 
-  /** These bytes are hashed, so they are in the oldest version that can hold it. */
+  /** These bytes are hashed. A new component leaves them as they are while it is zero. */
   public byte[] toBytes() {
-    return series != 0 ? CODEC.toBytes(this) : CODEC.toVersion(instruments.isEmpty() ? 1 : 2, this);
+    return CODEC.toBytes(this);
   }
 
   /** Compares by content, which {@code equals} does not do for arrays. */
