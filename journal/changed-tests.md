@@ -379,3 +379,9 @@ Each change was read by a model that did not write it, except the first table's,
 | The audit's T7 | An export amid faults could lack anything. | A poller asks both desks in turn. It found that the first fix could name an end before the request's start. |
 | P9's story of a healed split | It was played once, outside the repository, with its age limit raised to 1 s. | `SickLeaderStoriesTest` and the audit's `sick-leader-*` keep 500 ms, with a timeout of 40 and of 200 ms. |
 | `KeepsTradingTest` | Its samples of excuses had no fault. | They have a harmless one, since nothing excuses an expiry without. Their assertions are the same. |
+
+| Change | Old test wrong? | New one as strict? |
+|---|---|---|
+| `RollbackTest` stops the workers before the change that stays pending | Yes. The log now knows an outcome that a replica has seen. | Yes. The refusals are the same, and `fleet` must also be right once the workers are gone again. |
+| `RestoreTest` has a checked and an unchecked snapshot | No | Stricter. The copy with only an unchecked one is still in it. |
+| `AccessTest` asks for its 405s first | Yes. It reused a connection that the desk was closing as idle. | Yes. The same routes get the same request. |
