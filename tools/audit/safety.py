@@ -46,7 +46,9 @@ def _has_its_amounts(record: Record, order: Row, intent: Row) -> bool:
     excess = int(order["quantity"]) - int(intent["quantity"])
     priced = order["price"] == intent["price"]
     if record.fix and intent["kind"] != "new":
-        return intent["kind"] == "cancel" or (priced and excess <= 0)
+        # The venue cannot tell what a replace that it rejects would have left.
+        fits = excess <= 0 or order["result"] == "rejected"
+        return intent["kind"] == "cancel" or (priced and fits)
     return priced and excess == 0
 
 

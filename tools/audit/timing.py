@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from . import changes, days, halts, logins, reductions
 from .faults import ALLOWANCE_S, KILLS, SITES, STOP_LIMIT_S, Fault, Phase, merged, phases
 from .record import Record, Row, seconds
+from .starvation import Starvation
 
 # Under faults that spare a site and a majority, every strategy trades again within this time.
 FAILOVER_LIMIT_S = 5.0
@@ -77,10 +78,14 @@ def one_site_in_a_split(record: Record) -> Iterator[str]:
 
 def nothing_stale(record: Record) -> Iterator[str]:
     limits = {i["order_id"]: seconds(i["max_age_ns"]) for i in record.intents if i["max_age_ns"]}
+    starvation = Starvation(record)
     for order in record.orders():
         cause = seconds(order["cause_time_ns"])
         deadline = cause + limits.get(order["order_id"], math.inf) + ALLOWANCE_S
         arrival = seconds(order["time_ns"])
+        if record.fix and arrival > deadline:
+            # That venue notes an order when it reads it, and a wait for a core holds that up.
+            deadline += sum(starvation.of(p, deadline, arrival) for p in ("shaper", "exchange"))
         if arrival > deadline and record.earliest_send(order) > deadline:
             yield f"{order['order_id']} came {arrival - cause:.3f} s after its cause"
 

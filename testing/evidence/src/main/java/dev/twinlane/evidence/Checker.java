@@ -71,7 +71,9 @@ final class Checker {
     ReplayHashes replayHashes = new ReplayHashes(directory, log);
     SameStateCheck sameState = new SameStateCheck(directory, run, log, replayHashes);
     OneSiteCheck oneSite = new OneSiteCheck(log, reach, run.fix());
-    FreshnessCheck freshness = new FreshnessCheck(run, log.days);
+    Optional<HealthLog> health =
+        run.failureTimeoutNs() == 0 ? Optional.empty() : Optional.of(new HealthLog(directory));
+    FreshnessCheck freshness = new FreshnessCheck(run, log.days, health);
     HaltCheck halts = new HaltCheck(run.faults(), reach);
     List<Check> checks =
         new ArrayList<>(
@@ -84,12 +86,9 @@ final class Checker {
                 new CatchUpCheck(directory, run, log, replayHashes, sameState),
                 freshness,
                 new PositionsCheck(directory, log, reach)));
+    List<Span> takeovers = Takeovers.of(directory, run, reach);
     Optional<KeepsTradingCheck> keepsTrading =
-        run.failureTimeoutNs() == 0
-            ? Optional.empty()
-            : Optional.of(
-                new KeepsTradingCheck(
-                    run, log, new HealthLog(directory), Takeovers.of(directory, run, reach)));
+        health.map(looks -> new KeepsTradingCheck(run, log, looks, takeovers));
     keepsTrading.ifPresent(checks::add);
     if (halts.applies()) {
       checks.add(halts);

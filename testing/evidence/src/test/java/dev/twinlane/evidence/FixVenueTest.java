@@ -94,6 +94,16 @@ class FixVenueTest {
   }
 
   @Test
+  void onlyTheVenuesOwnWaitsForACoreExcuseALateOrder() throws IOException {
+    s.failureTimeoutMs = 40;
+    s.starved("north.worker1", 200, 1000, 2000).trade("maker", 0, "north", 1000, 1800);
+    assertThat(broken()).containsExactly("P7");
+
+    s.starved("exchange", 150, 1400, 2000);
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
   void intentsMayExpireOnlyForAWhileAfterTheHolderFails() throws IOException {
     s.failureTimeoutMs = 40;
     s.fault("kill", "south", 1000, 2000).save(1100, "cancelled-unsent");

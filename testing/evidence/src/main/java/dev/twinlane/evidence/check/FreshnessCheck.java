@@ -2,12 +2,16 @@ package dev.twinlane.evidence.check;
 
 import dev.twinlane.evidence.Arrival;
 import dev.twinlane.evidence.Conditions;
+import dev.twinlane.evidence.HealthLog;
 import dev.twinlane.evidence.Replayed;
+import dev.twinlane.evidence.Span;
 import dev.twinlane.evidence.TradingDays;
 import dev.twinlane.evidence.Words;
+import dev.twinlane.io.Names;
 import dev.twinlane.output.Spelling;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -18,11 +22,13 @@ public final class FreshnessCheck extends Check {
   private final long allowanceNs;
   private final TradingDays days;
   private final boolean fix;
+  private final Optional<HealthLog> health;
   private long checked;
   private long worstOvershootNs = Long.MIN_VALUE;
 
-  public FreshnessCheck(Conditions run, TradingDays days) {
+  public FreshnessCheck(Conditions run, TradingDays days, Optional<HealthLog> health) {
     super(Promise.P7);
+    this.health = health;
     Conditions.RoundTrips links = run.roundTrips();
     fix = run.fix();
     this.days = days;
@@ -64,6 +70,9 @@ public final class FreshnessCheck extends Check {
     }
     checked++;
     long ageNs = order.sentNs() - intent.causeTimeNs();
+    if (fix && ageNs > intent.maxAgeNs() && health.isPresent()) {
+      ageNs -= starvedNs(health.get(), order, intent);
+    }
     worstOvershootNs = Math.max(worstOvershootNs, ageNs - intent.maxAgeNs());
     if (ageNs - intent.maxAgeNs() > allowanceNs) {
       breach(
@@ -73,6 +82,12 @@ public final class FreshnessCheck extends Check {
               + " old, past its limit of "
               + Words.millis(intent.maxAgeNs()));
     }
+  }
+
+  /** A FIX venue notes an order when it reads it, and a wait for a core holds that up. */
+  private static long starvedNs(HealthLog health, Arrival.OfOrder order, Replayed.Intent intent) {
+    Span late = new Span(intent.causeTimeNs() + intent.maxAgeNs(), order.at().timeNs());
+    return health.starvedNs(HealthLog.SHAPER, late) + health.starvedNs(Names.EXCHANGE, late);
   }
 
   /** The exchange has one clock for cause and arrival, so this needs no allowance. */
