@@ -35,6 +35,30 @@ final class ControlCommands {
   }
 
   @Command(
+      name = "adopt",
+      description =
+          "Halts a strategy that is suspended for good, and has both replicas go on from one.")
+  static final class Adopt extends DeskAction {
+    @Parameters(index = "0", paramLabel = "STRATEGY", description = "The strategy's name.")
+    String name = "";
+
+    @Parameters(
+        index = "1",
+        paramLabel = "SITE",
+        description = "Whose replica to keep: north or south.")
+    Site site = Site.NORTH;
+
+    Adopt(PrintStream out) {
+      super(out, 30);
+    }
+
+    @Override
+    protected int run(ApiClients api) throws IOException {
+      return act(api, "/api/adopt", new RepairRoutes.Adopt(name, site.label(), timeoutSeconds));
+    }
+  }
+
+  @Command(
       name = "vouch",
       description = {
         "Tells a recovering log node or the witness that its disk is current.",

@@ -122,6 +122,7 @@ public final class Main {
                 new PlacementCommands.Rebalance(out),
                 new EmitterCommands.Snapshot(out),
                 new ControlCommands.Rebuild(out),
+                new ControlCommands.Adopt(out),
                 new ControlCommands.Vouch(out),
                 new ControlCommands.SiteGone(out),
                 new RestoreCommand(out))

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A strategy that keeps state where no snapshot sees it cannot repeat its past after a restart. */
+/** A strategy that keeps state where no snapshot sees it is halted, and can be mended. */
 @Timeout(300)
 class HiddenCounterTest {
   /** The check admits it. A replica that starts from a snapshot counts from 0 again. */
@@ -32,6 +32,9 @@ class HiddenCounterTest {
         }
         public static class Mended implements Strategy {
           public void declare(Setup setup) { setup.cell("seen"); }
+          public void onQuote(Context context, Tick quote) {
+            if (context.position(0) == 7 && context.openOrderCount() == 0) { context.marketOrder(Side.BUY, 0, 3).send(); }
+          }
         }
       }
       """;
@@ -41,12 +44,15 @@ class HiddenCounterTest {
   @TempDir Path directory;
 
   @Test
-  void itsBooksStayInReachWhenBothWorkersRestart() throws Exception {
+  void itIsHaltedAtOnceAndTradesAgainOnceAReplicaIsAdopted() throws Exception {
     try (LocalCluster cluster = new LocalCluster(directory)) {
       cluster.startOnDemoMarket();
       String jar = cluster.jar("hidden", "Hidden", CODE);
       cluster.run("deploy --name one --class Hidden --home north --symbols 0" + jar).succeeded();
       cluster.run("open-market").succeeded();
+      cluster.await("show one", "by twinlane: it changes what its field all holds");
+      cluster.run("adopt one north").refused("is not suspended");
+      cluster.run("lift one").succeeded();
       cluster.await("positions", " 7 ");
       for (String site : List.of("north", "south")) {
         cluster.run("snapshot " + site).succeeded();
@@ -60,9 +66,21 @@ class HiddenCounterTest {
       cluster.await("positions", " 7 ");
       Outcome upgrade = cluster.run("upgrade one --class Hidden$Mended" + jar);
       assertThat(upgrade.out()).contains("one runs the new code");
-      // The log may or may not have found by now that the replicas differ.
-      assertThat(upgrade.exitCode()).isEqualTo(upgrade.out().contains("It is suspended") ? 1 : 0);
-      cluster.run("retire one --keep-positions").succeeded();
+      cluster.await("status", "not deterministic");
+      assertThat(cluster.run("show one").out()).doesNotContain("by twinlane");
+
+      cluster.run("adopt one north").succeeded();
+      cluster.await("strategies one", "halted");
+      awaitAgreedCheckpoints(4);
+      cluster.run("lift one").succeeded();
+      cluster.run("resume one").succeeded();
+      cluster.await("positions", " 10 ");
+      WORKERS.forEach(cluster::stop);
+      for (String worker : WORKERS) {
+        cluster.start("node --print-command", worker);
+      }
+      awaitAgreedCheckpoints(2);
+      cluster.await("strategies one", " trading ");
     }
   }
 

@@ -147,7 +147,8 @@ class RestoreTest {
     try (LocalCluster cluster = start(old)) {
       String jar = cluster.jar("wild", "Wild", WILD);
       for (String terms :
-          List.of("free", "halted", "late", "paused", "reducing", "wild --param size=0")) {
+          List.of(
+              "free", "halted", "latched", "late", "paused", "reducing", "wild --param size=0")) {
         cluster
             .run(
                 "deploy --class Wild --home north --symbols 0 --runaway-denials 1"
@@ -171,6 +172,9 @@ class RestoreTest {
       cluster.run("halt late --reason after-the-snapshot").succeeded();
       cluster.await(restore + " --dry-run", "after-the-snapshot");
       assertRefused(cluster.run(restore), "the copy is of this very cluster");
+      List.of("south.log", "witness").forEach(cluster::stop);
+      assertThat(cluster.run("halt latched --reason no-majority").out())
+          .contains("does not hold the halt yet");
     }
 
     try (LocalCluster cluster = start(fresh)) {
@@ -181,6 +185,7 @@ class RestoreTest {
       assertThat(cluster.run("show halted").out())
           .contains("HALTED", "bad-model")
           .doesNotContain("restored from");
+      assertThat(cluster.run("show latched").out()).contains("no-majority");
       assertThat(cluster.run("show late").out()).contains("halted, paused", "after-the-snapshot");
       cluster.await("strategies reducing", "reduce-only");
       assertThat(cluster.run("strategies paused").out()).containsPattern("paused +paused");

@@ -6,10 +6,13 @@ import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Route;
 import dev.twinlane.desk.http.Sight;
+import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The actions by which one node or one strategy is mended, or taken out of use and put back. */
 public record RepairRoutes(Desk desk) {
@@ -23,9 +26,13 @@ public record RepairRoutes(Desk desk) {
 
   public record Rebuild(String strategy, int timeoutSeconds) {}
 
+  /** {@code site} is where the replica runs whose state both are to have. */
+  public record Adopt(String strategy, String site, int timeoutSeconds) {}
+
   List<Route> routes() {
     return List.of(
         Route.action("/api/rebuild", Rebuild.class, this::rebuild),
+        Route.action("/api/adopt", Adopt.class, this::adopt),
         Route.action("/api/vouch", Vouch.class, this::vouch),
         Route.action("/api/maintenance/begin", OfNode.class, this::begin),
         Route.based("/api/maintenance/end", End.class, this::end));
@@ -36,6 +43,21 @@ public record RepairRoutes(Desk desk) {
     StrategyClient.named(desk.operator(), desk.survey(), body.strategy, timeout).rebuild();
     return Reply.message(
         body.strategy + " is being rebuilt, and trades again once its replicas agree.");
+  }
+
+  private Reply adopt(Adopt body, String user) throws IOException {
+    Duration timeout = Timeouts.of(body.timeoutSeconds, 30);
+    Site site =
+        Stream.of(Site.values())
+            .filter(one -> one.label().equals(body.site))
+            .findAny()
+            .orElseThrow(() -> new BadInputException("site must be north or south"));
+    StrategyClient.named(desk.operator(), desk.views().fresh().survey(), body.strategy, timeout)
+        .adopt(site, user);
+    return Reply.message(
+        ("%1$s is halted, and both replicas go on from the one at %2$s. Once it is no longer suspended,"
+                + " check its positions against the venue's, and then give twinlane lift %1$s.")
+            .formatted(body.strategy, body.site));
   }
 
   private Reply vouch(Vouch body, String user) throws IOException {

@@ -11,7 +11,7 @@ import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.Outbox;
 import dev.twinlane.engine.orders.Positions;
-import dev.twinlane.engine.sandbox.HeapWeight;
+import dev.twinlane.engine.sandbox.SetUpObjects;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Versions;
@@ -22,6 +22,7 @@ import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,10 @@ public final class Replica implements Stateful {
   private List<NamedState> state = List.of();
   private List<LoadedData> loadedData = List.of();
   private final Strategy code;
+
+  /** What the code's fields held once it was set up. */
+  private Map<Field, Long> setUp = Map.of();
+
   private final StrategyLog log = new StrategyLog();
   private final Gauges gauges = new Gauges();
 
@@ -184,6 +189,7 @@ public final class Replica implements Stateful {
     StateAllocator allocator = new StateAllocator(deployment, ledger, data, gauges);
     Optional<Throwable> bug = runner.declare(allocator);
     state = allocator.seal();
+    setUp = SetUpObjects.digests(code);
     return bug;
   }
 
@@ -341,7 +347,26 @@ public final class Replica implements Stateful {
 
   /** Returns about how much heap its code's fields take. Slow; any thread may call it. */
   public long heapBytes() {
-    return HeapWeight.of(code);
+    return SetUpObjects.bytes(code);
+  }
+
+  /** Returns whether its code has any field for {@link #hiddenState} to look at. */
+  public boolean hasSetUpObjects() {
+    return !setUp.isEmpty();
+  }
+
+  /**
+   * Says, after a subject, what its code has changed that no snapshot holds. The check of a jar
+   * cannot see every such change. Slow; any thread may call it.
+   */
+  public Optional<String> hiddenState() {
+    return SetUpObjects.changedSince(setUp, code)
+        .filter(any -> hasSetUpObjects())
+        .map(
+            field ->
+                "changes what its field "
+                    + field.getName()
+                    + " holds; keep what changes in state from declare()");
   }
 
   /** Returns whether a change is still copying its state. {@link #hash} would wait for that. */

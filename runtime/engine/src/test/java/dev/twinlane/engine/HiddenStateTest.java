@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No state lies outside the snapshot, or is shared between strategies. */
 class HiddenStateTest extends CompiledStrategies {
@@ -195,14 +194,29 @@ class HiddenStateTest extends CompiledStrategies {
     assertThat(code.admit("Mine")).isNotNull();
   }
 
-  @Test
-  @ExpectedToFail("W37: the check cannot tell which row a computed index means")
-  void stateThatIsChangedAtAComputedIndexIsNotAdmitted() throws IOException {
+  /** The check cannot tell which row a computed index means. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          final long[] kept = {0}; | long[] | new long[1] | [0]++
+          final double[] kept = {0}; | double[] | new double[1] | [0] = -0.0
+          static final int[] kept = {0}; | int[] | new int[1] | [0]++
+          final boolean[] kept = {false}; | boolean[] | new boolean[1] | [0] = true
+          final String[] kept = {"a"}; | String[] | new String[1] | [0] = "b"
+          final Long[] kept = {1L}; | Long[] | new Long[1] | [0] = 2L
+          """)
+  void stateThatTheCheckMissesIsFoundOnceItChanges(
+      String member, String type, String fresh, String change) throws IOException {
     StrategyCode code =
         code(
-            "final long[][] all = {{0}, {0}};",
-            "long[][] copy = all.clone(); copy[0] = copy[0].clone(); copy[all.length - 1][0]++;");
-    assertThatThrownBy(() -> code.admit("Mine")).hasMessageContaining("keep what changes in state");
+            member + " final Object[] all = {null, kept};",
+            "Object[] rows = all.clone(); rows[0] = %s; ((%s) rows[all.length - 1])%s;"
+                .formatted(fresh, type, change));
+
+    assertThat(afterTicks(code.admit("Mine")).hiddenState()).isEmpty();
+    assertThat(afterOneTick(code.admit("Mine"), 3).hiddenState()).isPresent();
   }
 
   @Test
@@ -222,6 +236,8 @@ class HiddenStateTest extends CompiledStrategies {
         code(
             "long n; public void declare(Setup s) { " + sum + " n = sum[0]; }",
             sum + "if (sum[0] != n) throw new IllegalStateException();");
-    assertThat(afterOneTick(code.admit("Mine"), 2).fault()).isEmpty();
+    Replica replica = afterOneTick(code.admit("Mine"), 2);
+    assertThat(replica.fault()).isEmpty();
+    assertThat(replica.hiddenState()).isEmpty();
   }
 }

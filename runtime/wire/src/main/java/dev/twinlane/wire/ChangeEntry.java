@@ -1,8 +1,10 @@
 package dev.twinlane.wire;
 
+import static dev.twinlane.wire.Handling.Origin.OPERATOR;
 import static dev.twinlane.wire.Handling.Origin.WORKER;
 import static dev.twinlane.wire.Handling.Replicas.NONE;
 
+import dev.twinlane.io.Site;
 import dev.twinlane.io.Tag;
 import java.util.Optional;
 
@@ -20,4 +22,13 @@ public sealed interface ChangeEntry extends Entry {
   @Handling(from = WORKER, replicas = NONE, laneState = true, audited = true)
   record Outcome(int strategy, long through, int failures, Optional<Deployment> faultedUnder)
       implements ChangeEntry {}
+
+  /**
+   * An operator makes the state of one replica of a suspended strategy that of both. Its hashes
+   * alone count until it holds a trusted snapshot from here on. Both are then rebuilt from that,
+   * and no replica starts earlier while such a snapshot is left.
+   */
+  @Tag(65)
+  @Handling(from = OPERATOR, replicas = NONE, laneState = true, audited = true)
+  record Adopt(int strategy, Site site, String operator) implements ChangeEntry {}
 }

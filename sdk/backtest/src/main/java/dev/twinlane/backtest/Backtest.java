@@ -4,6 +4,7 @@ import dev.twinlane.engine.LocalLane;
 import dev.twinlane.engine.Replayer;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.exchange.LocalExchange;
+import dev.twinlane.io.BadInputException;
 import dev.twinlane.market.RecordedMarket;
 import dev.twinlane.output.TableWriter;
 import dev.twinlane.wire.Entry;
@@ -57,6 +58,12 @@ public final class Backtest {
         TableWriter log = new TableWriter(directory.resolve("log.csv"), List.of("time", "text"))) {
       replica.log().follow(line -> log.row(Instant.EPOCH.plusNanos(line.timeNs()), line.text()));
       new Backtest(market, replica, latencyNs, blotter).play();
+      replica
+          .hiddenState()
+          .ifPresent(
+              problem -> {
+                throw new BadInputException(replica.deployment().className() + " " + problem);
+              });
       return blotter.finish(replica);
     }
   }

@@ -51,6 +51,9 @@ import java.util.stream.Stream;
 public final class Harness implements AutoCloseable {
   private static final int MAX_REQUESTS_AT_ONCE = 100_000;
 
+  /** Larger fields are searched for hidden state only every few steps, so that tests stay quick. */
+  private static final long SET_UP_BYTES_A_STEP = 256 << 10;
+
   private final Class<? extends Strategy> type;
   private final List<String> symbols;
   private final Map<String, DataSet> data;
@@ -58,6 +61,8 @@ public final class Harness implements AutoCloseable {
   private final List<SentOrder> unread = new ArrayList<>();
   private Replica replica;
   private LocalLane lane;
+  private final long stepsALook;
+  private long steps;
   private int day;
   private boolean open;
   private long nowNs;
@@ -73,6 +78,7 @@ public final class Harness implements AutoCloseable {
     if (replica.fault().isEmpty()) {
       replica.checkParameters();
     }
+    stepsALook = 1 + replica.heapBytes() / SET_UP_BYTES_A_STEP;
     lane = new LocalLane(replica, new Replayer.Listener() {}, nowNs);
   }
 
@@ -342,6 +348,14 @@ public final class Harness implements AutoCloseable {
     }
     if (!replica.fault().isEmpty()) {
       throw new AssertionError(replica.fault(), replica.faultCause().orElse(null));
+    }
+    if (++steps % stepsALook == 0) {
+      replica
+          .hiddenState()
+          .ifPresent(
+              problem -> {
+                throw new AssertionError("the strategy " + problem);
+              });
     }
     return this;
   }

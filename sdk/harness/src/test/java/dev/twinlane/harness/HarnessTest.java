@@ -270,4 +270,24 @@ class HarnessTest {
       assertThat(market.loseFeed().log()).containsExactly("the price is 500 ms old");
     }
   }
+
+  /** The check of a jar cannot tell which row it changes. */
+  public static final class Counting implements Strategy {
+    private final long[][] counts = {{0}, {0}};
+
+    @Override
+    public void onTrade(Context context, Tick trade) {
+      long[][] rows = counts.clone();
+      rows[0] = rows[0].clone();
+      rows[counts.length - 1][0]++;
+    }
+  }
+
+  @Test
+  void stateThatNoSnapshotHoldsFailsTheStepThatChangesIt() {
+    try (Harness market = Harness.of(Counting.class).symbols("XYZ").start()) {
+      market.bid("XYZ", 10, 1);
+      assertThatThrownBy(() -> market.trade("XYZ", 10, 1)).hasMessageContaining("its field counts");
+    }
+  }
 }

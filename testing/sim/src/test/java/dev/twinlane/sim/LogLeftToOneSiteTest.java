@@ -85,7 +85,7 @@ class LogLeftToOneSiteTest {
   }
 
   /** It goes wrong at the first checkpoint after the rebuild, so it waits for an operator. */
-  private static void spoilDuringARebuild(Script script) {
+  static void spoilDuringARebuild(Script script) {
     long compared = script.count("hashes compared");
     script.runUntil(() -> script.count("hashes compared") > compared);
     script.command(new Entry.Rebuild(0));

@@ -11,6 +11,7 @@ import dev.twinlane.host.ReadOnlyDisk;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.SmallFiles;
+import dev.twinlane.node.admin.PendingHalts;
 import dev.twinlane.state.Memory;
 import dev.twinlane.state.snapshot.StoredSnapshot;
 import dev.twinlane.wire.Deployment;
@@ -135,8 +136,13 @@ public final class ClusterCopy {
   }
 
   /** Reads the audit trail. A copy whose trail is missing or damaged can still be restored. */
-  public LoggedRestraints loggedRestraints() {
+  public LoggedRestraints loggedRestraints() throws IOException {
     LoggedRestraints restraints = new LoggedRestraints();
+    for (Path directory : directories) {
+      if (Files.isRegularFile(directory.resolve(PendingHalts.FILE))) {
+        restraints.addLatched(PendingHalts.storedOn(new ReadOnlyDisk(directory)));
+      }
+    }
     try {
       restraints.read(new LogDirectories(directories), clusterId());
     } catch (IOException | BadInputException | MalformedException e) {

@@ -11,10 +11,12 @@ import dev.twinlane.wire.Records;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The restraints that operators had left standing where a copy's audit trail ends. A snapshot is
@@ -27,6 +29,13 @@ public final class LoggedRestraints {
   private final Map<Integer, Map<Long, Entry>> orders = new HashMap<>();
 
   private final Set<String> stopped = new HashSet<>();
+
+  /** By ID, the halts that nodes obeyed without a log, as they do once the majority is lost. */
+  private final Map<Long, Entry.Halt> latched = new LinkedHashMap<>();
+
+  void addLatched(List<Entry.Halt> halts) {
+    halts.forEach(halt -> latched.put(halt.id(), halt));
+  }
 
   void read(LogDirectories directories, int clusterId) throws IOException {
     for (Map.Entry<Integer, List<Disk>> lane : directories.lanes().entrySet()) {
@@ -65,11 +74,17 @@ public final class LoggedRestraints {
 
   /** Returns the halts over a strategy of a lane, the oldest first. */
   public List<Entry.Halt> halts(int lane, String name) {
+    Map<Long, Entry.Halt> unlogged = new LinkedHashMap<>(latched);
     HaltState state = HaltState.NONE;
     for (Map.Entry<Long, Entry> order : ordersOf(lane).entrySet()) {
       state = state.with(order.getValue(), name, order.getKey());
+      if (order.getValue() instanceof Entry.Halt logged) {
+        unlogged.remove(logged.id());
+      }
     }
-    return state.halt();
+    return Stream.concat(
+            state.halt().stream(), unlogged.values().stream().filter(halt -> halt.covers(name)))
+        .toList();
   }
 
   /**

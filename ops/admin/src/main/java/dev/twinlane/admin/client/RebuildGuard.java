@@ -1,5 +1,6 @@
 package dev.twinlane.admin.client;
 
+import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Trouble;
@@ -19,28 +20,53 @@ record RebuildGuard(
   void check() throws IOException {
     Optional<AdminMessage.LaneStatus> view = survey.lane(lane);
     String gone = view.map(AdminMessage.LaneStatus::goneSite).orElse("");
-    boolean suspended =
-        view.stream()
-            .flatMap(known -> known.strategies().stream())
-            .anyMatch(status -> status.strategy() == strategy && !status.suspended().isEmpty());
     for (Site site : Site.values()) {
-      if (!suspended && !gone.equals(site.label())) {
+      if (!isSuspended() && !gone.equals(site.label())) {
         requireReplica(site);
         requireLog(site);
       }
     }
   }
 
-  private void requireReplica(Site site) throws IOException {
-    List<String> endpoint = List.of(Names.endpoint(Names.worker(site, worker), lane));
+  /**
+   * Throws unless the strategy is suspended, and the replica at {@code site} can save its state.
+   */
+  void checkAdoption(String name, Site site) throws IOException {
+    if (!isSuspended()) {
+      throw new BadInputException(name + " is not suspended, so there is nothing to adopt");
+    }
     try {
-      operator.insist(
-          endpoint,
-          new AdminMessage.Describe(strategy),
-          AdminMessage.Books.class,
-          StrategyClient.ATTEMPT,
-          Duration.ZERO);
-      operator.insist(endpoint, new AdminMessage.ProbeDisk(), timeout, Duration.ZERO);
+      probe(site);
+    } catch (IOException e) {
+      throw new IOException(
+          "nothing was done, since the replica at "
+              + site.label()
+              + " does not answer: "
+              + e.getMessage(),
+          e);
+    }
+  }
+
+  private boolean isSuspended() {
+    return survey.lane(lane).stream()
+        .flatMap(known -> known.strategies().stream())
+        .anyMatch(status -> status.strategy() == strategy && !status.suspended().isEmpty());
+  }
+
+  private void probe(Site site) throws IOException {
+    List<String> endpoint = List.of(Names.endpoint(Names.worker(site, worker), lane));
+    operator.insist(
+        endpoint,
+        new AdminMessage.Describe(strategy),
+        AdminMessage.Books.class,
+        StrategyClient.ATTEMPT,
+        Duration.ZERO);
+    operator.insist(endpoint, new AdminMessage.ProbeDisk(), timeout, Duration.ZERO);
+  }
+
+  private void requireReplica(Site site) throws IOException {
+    try {
+      probe(site);
     } catch (IOException e) {
       String until = "the replica at " + site.label() + " runs, and its disk answers: ";
       throw new IOException(refusal(until + e.getMessage()), e);

@@ -9,6 +9,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.Prepare.Scrutiny;
 import dev.twinlane.node.lane.command.LaneRoom;
+import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
@@ -304,6 +305,22 @@ public final class StrategyClient {
       throw new IOException("the change is committed, but the log node that knows where has gone");
     }
     return after;
+  }
+
+  /** Halts a suspended strategy, and has both replicas go on from the one at {@code site}. */
+  public void adopt(Site site, String who) throws IOException {
+    String name = describeLatest().deployment().name();
+    new RebuildGuard(operator, survey, strategy, lane, worker, timeout).checkAdoption(name, site);
+    if (!operator
+        .halt(name, true, who, "adopted the replica at " + site.label(), timeout)
+        .logged()) {
+      throw new IOException("nothing was adopted, since the halt of " + name + " is not logged");
+    }
+    try {
+      commit(new ChangeEntry.Adopt(strategy, site, who));
+    } catch (BadInputException refused) {
+      throw new IOException(name + " is halted, but " + refused.getMessage(), refused);
+    }
   }
 
   /** Has both replicas rebuilt, unless {@link RebuildGuard} objects. */

@@ -48,6 +48,13 @@ public final class PendingHalts {
     }
   }
 
+  /** Returns the halts that a lane of a node had latched, by a copy of its directory. */
+  public static List<Halt> storedOn(Disk disk) throws IOException {
+    return SmallFiles.read(disk, FILE)
+        .map(bytes -> CODEC.fromBytes(bytes).halts())
+        .orElse(List.of());
+  }
+
   /** Throws {@link BadInputException} unless a halt's texts are fit for the log. */
   public static void check(Halt halt) {
     if (halt.operator().isBlank() || !OPERATOR.matcher(halt.operator()).matches()) {

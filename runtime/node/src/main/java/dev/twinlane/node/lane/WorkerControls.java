@@ -181,7 +181,8 @@ final class WorkerControls implements LinkHandler {
             hosting.moving() && retention.absent(hosted, site),
             hosting.moving()
                 && state.gone != site.other()
-                && retention.absent(hosted, site.other())),
+                && retention.absent(hosted, site.other()),
+            hosted.adoptedAt()),
         hosted.changes.pendingAt(),
         hosted.hold.position(),
         hosted.hold.stands());

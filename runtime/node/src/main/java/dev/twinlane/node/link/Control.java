@@ -39,6 +39,7 @@ public sealed interface Control {
    * @param hostHasSnapshot whether this site's host has a trusted snapshot from there on
    * @param hostAbsent whether a move is under way and this site's host runs no replica
    * @param twinAbsent the same of the other site's host
+   * @param adoptedAt where a replica was last adopted, or 0. An earlier start would undo that
    */
   record Part(
       Role role,
@@ -46,7 +47,8 @@ public sealed interface Control {
       long movingSince,
       boolean hostHasSnapshot,
       boolean hostAbsent,
-      boolean twinAbsent) {
+      boolean twinAbsent,
+      long adoptedAt) {
     /**
      * Returns the lowest position from which the worker may start a replica. With a host absent no
      * newer snapshot can become trusted, so a move starts from an older one.

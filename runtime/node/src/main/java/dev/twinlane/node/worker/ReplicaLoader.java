@@ -157,7 +157,13 @@ final class ReplicaLoader implements Agent {
   }
 
   private void lastResort(ReplicaSlot slot, Snapshots.Wanted searched) {
-    if (noTrustedStartIsLeft(slot, searched)) {
+    long adoptedAt = slot.standing.part().adoptedAt();
+    boolean twinCannotHelp = twinHasNone(slot) || slot.standing.comparison().twinGone();
+    if (slot.adoptionWaived != adoptedAt && twinCannotHelp) {
+      // The adopted state is not saved yet, or is lost. An earlier start can be adopted again.
+      slot.adoptionWaived = adoptedAt;
+      load(slot);
+    } else if (noTrustedStartIsLeft(slot, searched)) {
       useUntrusted(slot);
     } else {
       waiting.add(slot);
@@ -211,7 +217,7 @@ final class ReplicaLoader implements Agent {
     Control.Part part = slot.standing.part();
     long minPosition =
         Math.max(
-            Math.max(logFrom, archiveStart) - 1, Math.max(slot.deployedAt, part.earliestStart()));
+            Math.max(logFrom, archiveStart) - 1, Math.max(slot.deployedAt, slot.earliestStart()));
     return new Source(
         new Snapshots.Wanted(slot.strategy(), minPosition, here, there, askDonor),
         Names.endpoint(Names.worker(donor, part.host()), seat.lane()));
@@ -267,7 +273,7 @@ final class ReplicaLoader implements Agent {
 
   private boolean canStart(ReplicaSlot slot) {
     return slot.role() != Control.Role.NONE
-        && slot.standing.part().earliestStart() == 0
+        && slot.earliestStart() == 0
         && slot.deployedAt + 1 >= archiveStart;
   }
 

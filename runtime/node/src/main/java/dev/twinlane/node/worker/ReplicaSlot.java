@@ -94,6 +94,12 @@ final class ReplicaSlot {
   /** Whether the load in hand starts from state that only the twin vouches for. */
   boolean copiesLoneState;
 
+  /** Whether its present code has been found to keep state that no snapshot holds. */
+  boolean hidesState;
+
+  /** The adoption of which the load in hand has found no snapshot, or 0. */
+  long adoptionWaived;
+
   /** Whether the next load must go back to a trusted snapshot. */
   boolean distrusted;
 
@@ -240,6 +246,13 @@ final class ReplicaSlot {
         && role() != Control.Role.NONE;
   }
 
+  /** Returns the lowest position from which a replica may start. */
+  long earliestStart() {
+    Control.Part part = standing.part();
+    return Math.max(
+        part.earliestStart(), adoptionWaived == part.adoptedAt() ? 0 : part.adoptedAt());
+  }
+
   Control.Role role() {
     return standing.part().role();
   }
@@ -346,6 +359,7 @@ final class ReplicaSlot {
   /** Stops emitting for good under the present grant, and forgets the replica. */
   void unload() {
     replica = null;
+    adoptionWaived = 0;
     condemned = false;
     contradictedAt = 0;
     strayedAt = 0;

@@ -260,10 +260,10 @@ final class Replicas implements Agent {
   private void onLoaded(ReplicaSlot slot, Tracked loaded) {
     Replica replica = loaded.replica();
     boolean unwanted =
-        slot.role() == Control.Role.NONE
-            || replica.position() < slot.standing.part().earliestStart();
+        slot.role() == Control.Role.NONE || replica.position() < slot.earliestStart();
     if (unwanted || slot.rebuild != slot.standing.rebuild()) {
       slot.distrusted |= slot.rebuild != slot.standing.rebuild();
+      slot.adoptionWaived = 0;
       loader.replace(slot, replica);
       return;
     }
@@ -287,6 +287,11 @@ final class Replicas implements Agent {
   }
 
   private void onReturned(ReplicaSlot slot, Replica replica) {
+    if (slot.hidesState && !replica.equals(slot.replica())) {
+      // No replica could replay what the former instance did, so a restart must begin after it.
+      snapshots.take(slot.strategy());
+      slot.hidesState = false;
+    }
     slot.follow(replica);
     Memory former = Objects.requireNonNull(slot.tracked).follow(replica);
     if (!former.equals(replica.memory())) {

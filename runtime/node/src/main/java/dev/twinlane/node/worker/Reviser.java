@@ -3,7 +3,7 @@ package dev.twinlane.node.worker;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.artifact.Artifacts;
-import dev.twinlane.engine.sandbox.HeapWeight;
+import dev.twinlane.engine.sandbox.SetUpObjects;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.BadInputException;
@@ -345,7 +345,7 @@ final class Reviser {
       return new Tried(outcome, 0);
     }
     HeapLimit.NEW_CODE.require(hooks, last.get(0));
-    return new Tried(outcome, Math.max(0, HeapWeight.of(last.get(0)) - replica.heapBytes()));
+    return new Tried(outcome, Math.max(0, SetUpObjects.bytes(last.get(0)) - replica.heapBytes()));
   }
 
   /** One strategy's lack of memory must not stop the worker's others. */

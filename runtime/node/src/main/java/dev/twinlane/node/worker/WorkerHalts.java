@@ -40,6 +40,13 @@ final class WorkerHalts {
                 new AdminMessage.Latched(stage(halt, named), known, false, asked, problem)));
   }
 
+  /** The worker itself has found a reason. The log's halt cancels what rests. */
+  void onFound(Halt halt) {
+    if (!latches.full()) {
+      onRelayed(halt);
+    }
+  }
+
   /** The log node passes one on. It may be long lifted, so nothing that rests is cancelled. */
   void onRelayed(Halt halt) {
     if (latch(halt)) {

@@ -42,6 +42,7 @@ public final class WorkerLane implements Agent {
   private final Confirmation confirmation = new Confirmation();
   private final Pauses pauses;
   private final WorkerHalts halts;
+  private final HiddenStateWatch watch;
   private Control.@Nullable Assigned assigned;
   private long session;
   private long renewAtNs;
@@ -65,6 +66,7 @@ public final class WorkerLane implements Agent {
     renewer = new Renewer(seat, means, load, settings);
     pauses = new Pauses(means, control);
     halts = new WorkerHalts(means, replicas);
+    watch = new HiddenStateWatch(environment, halts::onFound);
     venue.onAnswer(this::onAnswer);
     AdminService.listen(environment, this::onRequest);
     InsightService.listen(environment, replicas);
@@ -126,6 +128,7 @@ public final class WorkerLane implements Agent {
       repeatAtNs = nowNs + settings.failureTimeoutNs() / 2;
       replicas.repeatProposals();
       halts.repeatProposals();
+      watch.poll(replicas.slots(), nowNs);
     }
     deadlineNs = Math.min(deadlineNs, replicas.poll(nowNs));
     if (nowNs >= renewAtNs) {

@@ -299,7 +299,7 @@ final class Surroundings {
             1,
             1,
             0,
-            new Control.Part(role, 1, 0, false, false, false),
+            new Control.Part(role, 1, 0, false, false, false, 0),
             0,
             0,
             false));

@@ -10,6 +10,7 @@ import dev.twinlane.node.lane.artifact.DataStore;
 import dev.twinlane.node.lane.artifact.JarStore;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
@@ -135,6 +136,8 @@ public final class Commands {
         check(move, state);
       } else if (entry instanceof Entry.DrainWorker retire) {
         checkWorker(retire.worker(), 1);
+      } else if (entry instanceof ChangeEntry.Adopt adopt) {
+        check(adopt, state);
       } else if (entry instanceof Entry.Rebuild rebuild) {
         require(deployed.containsKey(rebuild.strategy()), "no such strategy in lane " + lane);
       } else if (entry instanceof Entry.Handover drain) {
@@ -211,6 +214,22 @@ public final class Commands {
         deployment.data().values().stream().allMatch(data::has),
         name + " names a data set that was not uploaded");
     long unused = Replica.memoryBytes(deployment); // refuses impossible limits and sizes
+  }
+
+  /** A halt keeps both replicas from sending what the adopted one wrongly takes for unsent. */
+  private void check(ChangeEntry.Adopt order, LaneState state) {
+    StrategyRecord hosted = state.find(order.strategy());
+    if (hosted == null) {
+      throw new BadInputException("no such strategy in lane " + lane);
+    }
+    String name = hosted.deployment.name();
+    checkOperator(order.operator());
+    require(
+        !hosted.agreement.suspended().isEmpty(),
+        name + " is not suspended, so there is nothing to adopt");
+    require(!hosted.agreement.isAbandoned(), name + " has no replica left");
+    require(hosted.hold.stands(), name + " must be halted before a replica is adopted");
+    require(state.gone != order.site(), order.site().label() + " is declared gone");
   }
 
   private void check(Entry.Move move, LaneState state) {

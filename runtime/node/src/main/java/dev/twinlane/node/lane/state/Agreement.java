@@ -76,6 +76,11 @@ public record Agreement(
         : this;
   }
 
+  /** Leaves the replicas as they are, since one of them is what the operator wants. */
+  Agreement adopting() {
+    return rebuilding(rebuild, Suspension.ADOPTING);
+  }
+
   public boolean isAbandoned() {
     return suspension == Suspension.ABANDONED;
   }
@@ -147,6 +152,7 @@ public record Agreement(
     Suspension doubted = alone ? Suspension.LEFT_ALONE : Suspension.AGREED_AGAIN;
     return switch (suspension) {
       case NONE, ASKED, DIFFERED, ABANDONED -> Suspension.NONE;
+      case ADOPTING -> Suspension.ADOPTING;
       case NOT_DETERMINISTIC -> version < DOUBT_LASTS_SINCE ? Suspension.NONE : doubted;
       case RECHECKING, AGREED_AGAIN, LEFT_ALONE ->
           version < DOUBT_LASTS_SINCE ? Suspension.AGREED_AGAIN : doubted;

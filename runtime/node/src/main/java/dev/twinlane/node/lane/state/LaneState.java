@@ -366,6 +366,7 @@ public final class LaneState {
           held.strategy(),
           hosted -> {
             hosted.hold(held);
+            hosted.endAdoptionIfHeld(held.site(), position);
             hosted.forgetFilesBefore(neededFrom(hosted));
           });
     } else if (entry instanceof Entry.TrustAlone order) {
@@ -398,6 +399,13 @@ public final class LaneState {
       change(
           order.strategy(),
           hosted -> agree(hosted, hosted.agreement.rebuilding(position, Suspension.ASKED)));
+    } else if (entry instanceof ChangeEntry.Adopt order) {
+      change(
+          order.strategy(),
+          hosted -> {
+            hosted.adopt(order.site(), position);
+            agree(hosted, hosted.agreement.adopting());
+          });
     } else if (entry instanceof Entry.Recheck order) {
       change(
           order.strategy(),
@@ -412,10 +420,15 @@ public final class LaneState {
   }
 
   private void compare(@Nullable StrategyRecord hosted, Entry.Hashes hashes, Entry.Hash hash) {
-    if (hosted != null && hash.rebuild() == hosted.agreement.rebuild()) {
+    if (hosted != null
+        && hash.rebuild() == hosted.agreement.rebuild()
+        && !hosted.isAdopting(hashes.site().other())) {
       Agreement before = hosted.agreement;
       var published = new Agreement.Published(hashes.site(), hashes.checkpoint(), hash.hash());
-      boolean alone = gone == hashes.site().other() || hosted.trustedAlone(hashes.site());
+      boolean alone =
+          gone == hashes.site().other()
+              || hosted.trustedAlone(hashes.site())
+              || hosted.isAdopting(hashes.site());
       agree(hosted, hosted.agreement.with(position, published, alone, version()));
       if (hosted.agreement.rebuild() != before.rebuild()) {
         hosted.mishaps = hosted.mishaps.withMismatch(timeNs);

@@ -6,6 +6,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.Mishaps;
 import dev.twinlane.node.link.Control;
+import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.ArrayList;
@@ -37,12 +38,15 @@ public final class StrategyRecord {
   /** The order to trust one replica by itself, while it is in force. */
   private Optional<Alone> alone = Optional.empty();
 
+  /** The last order to adopt a replica. It is under way while the agreement says so. */
+  private Optional<Alone> adoption = Optional.empty();
+
   private final List<Replaced> replaced = new ArrayList<>();
 
   /** A jar or data set that is no longer in force from a position on. Older snapshots need it. */
   record Replaced(String hash, long position) {}
 
-  /** A {@link Entry.TrustAlone} and its position. */
+  /** A {@link Entry.TrustAlone} or a {@link ChangeEntry.Adopt}, and its position. */
   record Alone(Site site, long position) {}
 
   /** The form kept in a lane's summary. */
@@ -58,7 +62,8 @@ public final class StrategyRecord {
       List<Entry.SnapshotsHeld> held,
       @Since(2) Optional<Alone> alone,
       @Since(2) List<Replaced> replaced,
-      @Since(2) boolean reduceOnly) {}
+      @Since(2) boolean reduceOnly,
+      @Since(4) Optional<Alone> adoption) {}
 
   StrategyRecord(Entry.Deploy deploy, long deployedAt) {
     deployment = deploy.deployment();
@@ -78,6 +83,8 @@ public final class StrategyRecord {
     hosting = saved.hosting();
     held.addAll(saved.held());
     alone = saved.alone();
+    adoption = saved.adoption();
+
     replaced.addAll(saved.replaced());
     reduceOnly = saved.reduceOnly();
   }
@@ -95,7 +102,8 @@ public final class StrategyRecord {
         List.copyOf(held),
         alone,
         List.copyOf(replaced),
-        reduceOnly);
+        reduceOnly,
+        adoption);
   }
 
   /** Returns the deployment in force, or that of a change that is pending. */
@@ -237,6 +245,28 @@ public final class StrategyRecord {
     alone = trustedAlone(site) ? alone : Optional.of(new Alone(site, position));
   }
 
+  /** Returns where a replica was last adopted, or 0. */
+  public long adoptedAt() {
+    return adoption.map(Alone::position).orElse(0L);
+  }
+
+  void adopt(Site site, long position) {
+    adoption = Optional.of(new Alone(site, position));
+  }
+
+  /** Returns whether a site's replica is being adopted, so that only its hashes count. */
+  boolean isAdopting(Site site) {
+    return agreement.suspension() == Suspension.ADOPTING && adoption.orElseThrow().site == site;
+  }
+
+  /** Has both replicas rebuilt from the adopted one, if that now holds the snapshot for it. */
+  void endAdoptionIfHeld(Site site, long position) {
+    if (isAdopting(site) && held(site).trusted() >= adoptedAt()) {
+
+      agreement = agreement.rebuilding(position, Suspension.ASKED);
+    }
+  }
+
   /** Returns whether the hashes of a site's replica count as agreed without its twin's. */
   public boolean trustedAlone(Site site) {
     return alone.isPresent() && alone.get().site == site;
@@ -245,6 +275,7 @@ public final class StrategyRecord {
   /** Returns the position from which a site's workers are to hold a snapshot, or 0. */
   public long snapshotFrom(Site site, long logStart) {
     long wanted = trustedAlone(site) ? alone.orElseThrow().position : 0;
+    wanted = isAdopting(site) ? Math.max(wanted, adoptedAt()) : wanted;
     return Math.max(
         Math.max(wanted, hosting.since()), restorableFrom(site) < logStart ? logStart : 0);
   }

@@ -12,7 +12,8 @@ public enum Suspension {
       "it seemed not deterministic. Its replicas agree again, and `rebuild` lets it trade"),
   ABANDONED("it was retired, and the log to rebuild it is gone"),
   LEFT_ALONE(
-      "it seemed not deterministic. One replica is left, which nothing checks, and `rebuild` lets it trade");
+      "it seemed not deterministic. One replica is left, which nothing checks, and `rebuild` lets it trade"),
+  ADOPTING("an operator has adopted one replica, which is saving its state for both");
 
   private final String words;
 

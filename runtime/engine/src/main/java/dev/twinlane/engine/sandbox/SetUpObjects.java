@@ -1,0 +1,204 @@
+package dev.twinlane.engine.sandbox;
+
+import dev.twinlane.api.Strategy;
+import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One walk over what a strategy's fields hold, with the statics that it shares with no other. None
+ * of that may change once it is set up, so any thread may walk while it trades.
+ */
+public final class SetUpObjects {
+  /** Odd, so that no change of a single value leaves a digest as it was. */
+  private static final long MIXER = 0x9E3779B97F4A7C15L;
+
+  private static final ClassValue<List<Field>> FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+          try {
+            Field[] fields = type.getDeclaredFields();
+            AccessibleObject.setAccessible(fields, true);
+            return List.of(fields);
+          } catch (LinkageError unusedFieldOfAMissingClass) {
+            return List.of();
+          }
+        }
+      };
+
+  private static final int HEADER_BYTES = 16;
+  private static final int REFERENCE_BYTES = 4;
+  private static final Map<Class<?>, Integer> NOT_FOUR_BYTES =
+      Map.of(
+          long.class,
+          8,
+          double.class,
+          8,
+          short.class,
+          2,
+          char.class,
+          2,
+          byte.class,
+          1,
+          boolean.class,
+          1);
+
+  private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Deque<Object> waiting = new ArrayDeque<>();
+  private final Map<Field, Long> digests = new LinkedHashMap<>();
+  private long bytes;
+  private long digest;
+
+  private SetUpObjects() {}
+
+  private static SetUpObjects walk(Strategy strategy) {
+    SetUpObjects objects = new SetUpObjects();
+    objects.seen.add(strategy);
+    objects.bytes = HEADER_BYTES;
+    fields(strategy.getClass(), false).forEach(field -> objects.follow(field, strategy));
+    if (strategy.getClass().getClassLoader() instanceof JarLoader jar) {
+      jar.classesOfOneStrategy().stream()
+          .flatMap(type -> fields(type, true).stream())
+          .distinct()
+          .forEach(field -> objects.follow(field, null));
+    }
+    return objects;
+  }
+
+  /** Estimates the heap that they take. */
+  public static long bytes(Strategy strategy) {
+    return walk(strategy).bytes;
+  }
+
+  /** Returns, by field, a digest of what it leads to. It is good only within this process. */
+  public static Map<Field, Long> digests(Strategy strategy) {
+    return walk(strategy).digests;
+  }
+
+  /** Returns a field that leads to other values than it did, if there is one. */
+  public static Optional<Field> changedSince(Map<Field, Long> before, Strategy strategy) {
+    return digests(strategy).entrySet().stream()
+        .filter(now -> !now.getValue().equals(before.get(now.getKey())))
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  private void follow(Field field, @Nullable Object holder) {
+    digest = 0;
+    addField(field, holder);
+    while (!waiting.isEmpty()) {
+      add(waiting.pop());
+    }
+    digests.put(field, digest);
+  }
+
+  private void addField(Field field, @Nullable Object holder) {
+    bytes += width(field.getType());
+    Object value = read(field, holder);
+    if (field.getType().isPrimitive()) {
+      mix(bits(value));
+    } else {
+      find(value);
+    }
+  }
+
+  /** Boxed numbers are not remembered, since there may be millions. */
+  private void find(@Nullable Object value) {
+    if (value instanceof Number && !(value.getClass().getClassLoader() instanceof JarLoader)) {
+      bytes += HEADER_BYTES;
+      mix(bits(value));
+    } else {
+      mix(System.identityHashCode(value));
+      if (value != null && seen.add(value)) {
+        waiting.push(value);
+      }
+    }
+  }
+
+  private void add(Object value) {
+    bytes += HEADER_BYTES;
+    Class<?> type = value.getClass();
+    if (type.isArray()) {
+      bytes += (long) Array.getLength(value) * width(type.getComponentType());
+      addElements(value);
+    } else if (type.getClassLoader() instanceof JarLoader) {
+      fields(type, false).forEach(field -> addField(field, value));
+    } else if (value instanceof List<?> list) {
+      bytes += (long) REFERENCE_BYTES * list.size();
+      list.forEach(this::find);
+    } else if (value instanceof Optional<?> optional) {
+      optional.ifPresent(this::find);
+    } else if (value instanceof String text) {
+      bytes += HEADER_BYTES + text.length();
+    }
+  }
+
+  private void addElements(Object array) {
+    if (array instanceof Object[] elements) {
+      Arrays.stream(elements).forEach(this::find);
+    } else if (array instanceof long[] longs) {
+      Arrays.stream(longs).forEach(this::mix);
+    } else if (array instanceof double[] doubles) {
+      Arrays.stream(doubles).forEach(value -> mix(Double.doubleToLongBits(value)));
+    } else if (array instanceof int[] ints) {
+      Arrays.stream(ints).forEach(this::mix);
+    } else {
+      // It hashes the elements of an array of any type.
+      mix(Arrays.deepHashCode(new Object[] {array}));
+    }
+  }
+
+  private static long bits(@Nullable Object plain) {
+    if (plain instanceof Long whole) {
+      return whole;
+    }
+    return plain instanceof Double real ? Double.doubleToLongBits(real) : Objects.hashCode(plain);
+  }
+
+  private void mix(long value) {
+    digest = Long.rotateLeft((digest ^ value) * MIXER, 29) + 1;
+  }
+
+  /** Returns the fields that a jar gives a class and its ancestors: the statics, or the others. */
+  private static List<Field> fields(Class<?> own, boolean statics) {
+    List<Field> fields = new ArrayList<>();
+    for (Class<?> type = own;
+        type != null && type.getClassLoader() instanceof JarLoader;
+        type = type.getSuperclass()) {
+      for (Field field : FIELDS.get(type)) {
+        if (Modifier.isStatic(field.getModifiers()) == statics) {
+          fields.add(field);
+        }
+      }
+    }
+    return fields;
+  }
+
+  private static @Nullable Object read(Field field, @Nullable Object holder) {
+    try {
+
+      return field.get(holder);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("a jar's classes are in no module", e);
+    }
+  }
+
+  private static int width(Class<?> type) {
+    return NOT_FOUR_BYTES.getOrDefault(type, REFERENCE_BYTES);
+  }
+}
