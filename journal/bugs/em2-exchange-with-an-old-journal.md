@@ -12,7 +12,9 @@ a new life's first report. That holds even if the exchange has since made more r
 
 **Cost.** Sixteen bytes or so in a heartbeat, and `Entry.Sources` gains a component. The first life heard after an upgrade is taken on trust.
 
-**Left.** If the exchange goes back, passes the lost numbers and restarts again, all while no leader hears it, nothing shows the loss but a report that contradicts a replica.
+**A second restart.** At first a heartbeat named only the present life. So an exchange that went back, passed the lost numbers and restarted again, all unheard, hid the loss;
+a second case in `ExchangeRolledBackTest` showed that. Now each start is an entry of the journal, a new link gets the earlier ones before its first heartbeat, and the leader judges by the first life after the one that it logged.
+Putting the chain in every heartbeat would have been simpler, but heartbeats leave every 4 ms and the chain grows with each restart.
 
 **Not taken.** Comparing the cursor with any heartbeat: a new leader may read old heartbeats from a slow link, and would halt a sound lane.
 

@@ -1,5 +1,6 @@
 package dev.twinlane.wire;
 
+import java.util.List;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Tag;
 
@@ -50,6 +51,13 @@ public sealed interface StreamMessage {
   @Tag(18)
   record Heartbeat(Source source, Life life, long timeNs, long next, boolean oneCopy)
       implements StreamMessage {}
+
+  /**
+   * Comes before a link's first heartbeat, from a venue whose history holds earlier lives, so that
+   * a reader can check those that it never heard. The oldest is first.
+   */
+  @Tag(26)
+  record EarlierLives(List<Life> lives) implements StreamMessage {}
 
   /** The exchange sends this straight back. {@code sentNs} is on the subscriber's clock. */
   @Tag(21)

@@ -97,7 +97,7 @@ public final class Exchange implements Agent {
       throw new UncheckedIOException("cannot open the exchange's journal", e);
     }
     source = new StreamMessage.Source(history.sourceId);
-    life = new StreamMessage.Life(clock.nowNs(), history.reports);
+    life = history.life();
     reading = environment.background("journal-reader");
     exporting = environment.background("export");
     matcher = new Matcher(config, market.symbolCount(), ledger, recorder);
@@ -120,6 +120,7 @@ public final class Exchange implements Agent {
       history.start(event.values, environment.random().nextLong());
       recorder.record(Event.Kind.START, event);
     }
+    recorder.record(Event.Kind.LIFE, event);
     reserveTime();
     journal.syncNow();
     takeInDurable();

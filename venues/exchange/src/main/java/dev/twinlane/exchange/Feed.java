@@ -58,7 +58,7 @@ final class Feed {
     keptNs = config.feedKeptNs();
     frameNs = config.feedFrameNs();
     subscribers =
-        new Subscribers(
+        new Subscribers(history, 
             () -> new StreamMessage.Heartbeat(source, life, publishedNs, published, false));
   }
 

@@ -1,5 +1,6 @@
 package dev.twinlane.exchange;
 
+import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.exchange.journal.Event;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.market.Market;
@@ -26,6 +27,7 @@ final class History {
   private final long durationNs;
   private final long marketPrint;
   private final List<Day> days = new ArrayList<>();
+  private final List<StreamMessage.Life> lives = new ArrayList<>();
   private long startEntry;
 
   /** How many ticks the days had that are no longer kept. */
@@ -59,6 +61,7 @@ final class History {
     lastTimeNs = report.timeNs;
     switch (event.kind) {
       case START -> onStart(event);
+      case LIFE -> lives.add(new StreamMessage.Life(report.timeNs, report.sequence));
       case CLOCK -> clock.onReserved(event);
       case OPEN -> onOpen(report);
       case CLOSE -> dayOf(reports).closeBy(report.timeNs);
@@ -75,6 +78,15 @@ final class History {
       observer.onFill(entries, report);
     }
     entries++;
+  }
+
+  /** Returns the present life, once its start is durable. */
+  StreamMessage.Life life() {
+    return lives.get(lives.size() - 1);
+  }
+
+  List<StreamMessage.Life> earlierLives() {
+    return List.copyOf(lives.subList(0, lives.size() - 1));
   }
 
   /** Returns the number of the day that has opened last, or 0. */

@@ -44,7 +44,7 @@ final class Reports {
     this.journal = journal;
     this.history = history;
     this.delayNs = delayNs;
-    subscribers = new Subscribers(heartbeat);
+    subscribers = new Subscribers(history, heartbeat);
     readBack = new ReadBack(background);
     releasedEntries = journal.oldestInMemory();
     published = history.reports;

@@ -20,7 +20,7 @@ public enum Result {
   /** Returns what became of a fence or an intent, or null if the event is neither. */
   static @Nullable Result of(Event event) {
     return switch (event.kind) {
-      case START, CLOCK, OPEN, CLOSE, ACCOUNT, POSITION -> null;
+      case START, LIFE, CLOCK, OPEN, CLOSE, ACCOUNT, POSITION -> null;
       case DUPLICATE_ORDER -> DUPLICATE;
       case LATE_ORDER -> TOO_LATE;
       case STALE_ORDER, STALE_FENCE -> STALE_EPOCH;

@@ -12,9 +12,11 @@ import org.agrona.DirectBuffer;
 /** The links to one stream: their subscriptions, credit and heartbeats. */
 final class Subscribers implements LinkHandler {
   private final List<Subscriber> all = new ArrayList<>();
+  private final History history;
   private final Supplier<StreamMessage.Heartbeat> heartbeat;
 
-  Subscribers(Supplier<StreamMessage.Heartbeat> heartbeat) {
+  Subscribers(History history, Supplier<StreamMessage.Heartbeat> heartbeat) {
+    this.history = history;
     this.heartbeat = heartbeat;
   }
 
@@ -48,6 +50,10 @@ final class Subscribers implements LinkHandler {
   @Override
   public void onOpen(Link link) {
     all.add(new Subscriber(link));
+    List<StreamMessage.Life> lives = history.earlierLives();
+    if (!lives.isEmpty()) {
+      StreamMessage.CODEC.send(link, new StreamMessage.EarlierLives(lives));
+    }
     StreamMessage.CODEC.send(link, heartbeat.get());
   }
 

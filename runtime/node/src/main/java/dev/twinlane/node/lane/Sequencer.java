@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.node.venue.Source;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Versions;
@@ -263,16 +264,18 @@ final class Sequencer {
 
   /**
    * Each life of the exchange is logged before anything that it sends, on whichever stream it is
-   * first heard. So all reports up to the cursor are from earlier lives, and a new one must know
+   * first heard. So all reports up to the cursor are from earlier lives, and the next one must know
    * them. An earlier life that is heard is only the end of a slow link.
    */
-  private void onLife(Entry.Sources logged, StreamMessage.Life heard) {
+  private void onLife(Entry.Sources logged, Source source) {
+    StreamMessage.Life heard = source.life();
     if (halted || heard.startedNs() <= logged.life().startedNs()) {
       return;
     }
     long readBelow = Math.max(reports.next, reports.heardBelow);
-    if (!logged.life().equals(StreamMessage.Life.UNKNOWN) && readBelow > heard.firstReport()) {
-      haltForForgetting(heard.firstReport(), readBelow);
+    long knownBelow = source.successorOf(logged.life()).firstReport();
+    if (!logged.life().equals(StreamMessage.Life.UNKNOWN) && readBelow > knownBelow) {
+      haltForForgetting(knownBelow, readBelow);
     } else {
       logSources(new Entry.Sources(logged.feed(), logged.reports(), heard));
     }
@@ -321,7 +324,7 @@ final class Sequencer {
       if (!heard.equals(input == Input.FEED ? logged.feed() : logged.reports())) {
         halt("the exchange numbers its streams anew, so the log cannot continue them");
       }
-      onLife(logged, source.life());
+      onLife(logged, source);
     }
 
     @Override

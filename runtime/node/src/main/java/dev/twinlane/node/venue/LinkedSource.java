@@ -1,5 +1,6 @@
 package dev.twinlane.node.venue;
 
+import java.util.List;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** A client of the feed or the report stream, of the simulated exchange or the gateway. */
 public final class LinkedSource implements Source, LinkHandler {
   private static final int HEARTBEAT_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Heartbeat.class);
+  private static final int LIVES_TAG = StreamMessage.CODEC.tagOf(StreamMessage.EarlierLives.class);
   private static final int PING_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Ping.class);
 
   /** A shorter silence counts as a delay. */
@@ -30,6 +32,7 @@ public final class LinkedSource implements Source, LinkHandler {
   private StreamMessage.@Nullable Heartbeat last;
   private int day = 1;
   private StreamMessage.Life life = StreamMessage.Life.UNKNOWN;
+  private List<StreamMessage.Life> earlierLives = List.of();
   private boolean hasOneCopy;
   private long until;
   private long pingAtNs;
@@ -50,6 +53,11 @@ public final class LinkedSource implements Source, LinkHandler {
   @Override
   public StreamMessage.Life life() {
     return life;
+  }
+
+  @Override
+  public StreamMessage.Life successorOf(StreamMessage.Life earlier) {
+    return earlierLives.stream().filter(one -> one.startedNs() > earlier.startedNs()).findFirst().orElse(life);
   }
 
   @Override
@@ -120,6 +128,7 @@ public final class LinkedSource implements Source, LinkHandler {
   @Override
   public void onOpen(Link link) {
     pingAtNs = 0;
+    earlierLives = List.of();
     echoes.withdrawAbove(0);
     if (consumer != null) {
       subscribe(consumer.next());
@@ -141,6 +150,9 @@ public final class LinkedSource implements Source, LinkHandler {
     } else if (Codec.tag(buffer, offset) == PING_TAG) {
       var echo = (StreamMessage.Ping) StreamMessage.CODEC.decode(buffer, offset, length);
       echoes.answer(echo.sentNs(), dialer.heardNs());
+    } else if (Codec.tag(buffer, offset) == LIVES_TAG) {
+      var told = (StreamMessage.EarlierLives) StreamMessage.CODEC.decode(buffer, offset, length);
+      earlierLives = told.lives();
     } else if (consumer != null) {
       MalformedException.check(identity != null, "an item came before the first heartbeat");
       consumer.onItem(buffer, offset, length);

@@ -39,7 +39,9 @@ public final class Event {
     /** In a checkpoint: a strategy's position in a symbol, as the order's quantity. */
     POSITION,
     /** An order that came past its age limit, or a later leg of one. */
-    LATE_ORDER
+    LATE_ORDER,
+    /** The process starts. Its sequence number is that of the first report that it did not find. */
+    LIFE
   }
 
   public Kind kind = Kind.START;
