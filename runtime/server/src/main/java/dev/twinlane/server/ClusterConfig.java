@@ -285,7 +285,11 @@ public record ClusterConfig(
         .toList();
   }
 
-  static String directoryName(String endpoint) {
+  /** The gateway's is no lane's, so that no reader of logs takes it for one. */
+  String directoryName(String endpoint) {
+    if (isGateway(topology, endpoint)) {
+      return "gateway";
+    }
     int slash = endpoint.indexOf('/');
     return slash < 0 ? "main" : "lane" + endpoint.substring(slash + 1);
   }

@@ -86,7 +86,7 @@ public final class NodeDirectories implements Closeable {
         isExchange
             ? DirectoryDisk.archive(own)
             : new WatchedDisk(own, watchdog, () -> openArchive(own)),
-        new DirectoryDisk(scratch.resolve(ClusterConfig.directoryName(endpoint))),
+        new DirectoryDisk(scratch.resolve(config.directoryName(endpoint))),
         machine);
   }
 

@@ -1,8 +1,8 @@
 package dev.twinlane.wire;
 
-import java.util.List;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Tag;
+import java.util.List;
 
 /**
  * The exchange's two resumable streams, {@link #FEED} and {@link #REPORTS}. Each numbers its items

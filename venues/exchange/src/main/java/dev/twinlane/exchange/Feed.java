@@ -58,7 +58,8 @@ final class Feed {
     keptNs = config.feedKeptNs();
     frameNs = config.feedFrameNs();
     subscribers =
-        new Subscribers(history, 
+        new Subscribers(
+            history,
             () -> new StreamMessage.Heartbeat(source, life, publishedNs, published, false));
   }
 

@@ -1,11 +1,11 @@
 package dev.twinlane.exchange;
 
-import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.exchange.journal.Event;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.market.Market;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
+import dev.twinlane.wire.StreamMessage;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -54,6 +54,7 @@ class VenueTableTest {
     assertThat(directory.resolve("prod/nodes").toFile().list())
         .containsExactlyInAnyOrderElementsOf(config.processes());
     assertThat(config.endpoints()).containsKeys("north.log/2", "south.log/2");
+    assertThat(config.dataDirectory("north.log/2")).hasToString("/srv/data/north.log/gateway");
     assertThat(ClusterFiles.read(directory.resolve("prod"))).isEqualTo(config);
   }
 

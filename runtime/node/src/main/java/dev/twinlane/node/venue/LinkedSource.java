@@ -1,6 +1,5 @@
 package dev.twinlane.node.venue;
 
-import java.util.List;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
@@ -12,6 +11,7 @@ import dev.twinlane.log.timing.Lag;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +57,10 @@ public final class LinkedSource implements Source, LinkHandler {
 
   @Override
   public StreamMessage.Life successorOf(StreamMessage.Life earlier) {
-    return earlierLives.stream().filter(one -> one.startedNs() > earlier.startedNs()).findFirst().orElse(life);
+    return earlierLives.stream()
+        .filter(one -> one.startedNs() > earlier.startedNs())
+        .findFirst()
+        .orElse(life);
   }
 
   @Override

@@ -19,7 +19,9 @@ public interface Source extends Agent {
   /** Returns the life of the venue that it last heard, from which its next item comes. */
   StreamMessage.Life life();
 
-  /** Returns the venue's first life after the one given: {@link #life}, or one that went unheard. */
+  /**
+   * Returns the venue's first life after the one given: {@link #life}, or one that went unheard.
+   */
   default StreamMessage.Life successorOf(StreamMessage.Life earlier) {
     return life();
   }
