@@ -8,6 +8,9 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.market.RecordedMarket;
 import dev.twinlane.output.TableWriter;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Sequences;
+import org.agrona.collections.Int2ObjectHashMap;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Staleness;
@@ -35,7 +38,9 @@ public final class Backtest {
   private final LocalLane lane;
   private final Transit orders = new Transit();
   private final Transit reports = new Transit();
+  private final Int2ObjectHashMap<Instrument> instruments = new Int2ObjectHashMap<>();
   private long nowNs;
+  private int day;
   private int lapses;
 
   private Backtest(RecordedMarket market, Replica replica, long latencyNs, Blotter blotter) {
@@ -44,7 +49,12 @@ public final class Backtest {
     this.latencyNs = latencyNs;
     this.blotter = blotter;
     nowNs = market.openTimeNs();
-    exchange = new LocalExchange(market.symbolCount(), this::queue);
+    int[] symbols = replica.deployment().symbols();
+    List<Instrument> described = replica.deployment().instruments().unpack();
+    for (int i = 0; i < described.size(); i++) {
+      instruments.put(symbols[i], described.get(i));
+    }
+    exchange = new LocalExchange(market.symbolCount(), this::isListed, this::queue);
     lane = new LocalLane(replica, new Sender(), nowNs);
   }
 
@@ -70,21 +80,42 @@ public final class Backtest {
 
   private void play() {
     long openNs = nowNs;
-    lane.append(new Entry.Session(0, openNs, true));
+    open();
     for (long tick = 0; tick < market.tickCount() && replica.fault().isEmpty(); tick++) {
       long sinceNs = market.timeNs(tick);
       long firstWord = market.firstWord(tick, sinceNs);
       long size = market.size(tick);
+      if (market.isNight(nowNs, openNs + sinceNs)) {
+        close();
+        advanceTo(openNs + sinceNs);
+        open();
+      }
       advanceTo(openNs + sinceNs);
       blotter.onTick(nowNs, firstWord, size);
       lane.appendTick(nowNs, firstWord, size);
       exchange.onTick(nowNs, firstWord, size);
       deliverReports();
     }
-    lane.append(new Entry.Session(0, nowNs, false));
+    close();
+    advanceTo(nowNs + latencyNs + SETTLE_NS);
+  }
+
+  private void open() {
+    exchange.open();
+    blotter.onOpen();
+    lane.append(new Entry.Session(Sequences.first(++day), nowNs, true));
+  }
+
+  private void close() {
+    lane.append(new Entry.Session(Sequences.first(day), nowNs, false));
     exchange.close(nowNs);
     deliverReports();
-    advanceTo(nowNs + latencyNs + SETTLE_NS);
+  }
+
+  private boolean isListed(Order order) {
+    Instrument instrument = instruments.get(order.symbol);
+    return instrument == null
+        || (order.price % instrument.tickSize() == 0 && order.quantity % instrument.lotSize() == 0);
   }
 
   /** Fires the timers and lands the orders that are due by {@code timeNs}, in order of time. */

@@ -30,6 +30,8 @@ final class Blotter implements Closeable {
   private final Equity equity;
   private final ProfitPlot plot;
   private final long[] requests = new long[Order.Kind.values().length];
+  private long nowNs;
+  private int days;
   private long ticks;
   private long rejected;
   private long unsent;
@@ -50,9 +52,19 @@ final class Blotter implements Closeable {
 
   void onTick(long timeNs, long firstWord, long size) {
     ticks++;
-    if (equity.onTick(firstWord, size)) {
-      plot.add(timeNs, equity.value());
+    advanceTo(timeNs);
+    equity.onTick(firstWord, size);
+  }
+
+  void onOpen() {
+    days++;
+  }
+
+  private void advanceTo(long timeNs) {
+    if (timeNs != nowNs && equity.settle()) {
+      plot.add(nowNs, equity.value());
     }
+    nowNs = timeNs;
   }
 
   void onCancelledUnsent() {
@@ -65,11 +77,11 @@ final class Blotter implements Closeable {
       requests[order.kind.ordinal()]++;
       rejected += report.type == Report.Type.REJECTED ? 1 : 0;
     } else if (report.type == Report.Type.FILL) {
+      advanceTo(report.timeNs);
       fills++;
       traded += report.fillQuantity;
       long position =
           equity.onFill(order.symbol, order.side.sign() * report.fillQuantity, report.fillPrice);
-      plot.add(report.timeNs, equity.value());
       trades.row(
           Instant.EPOCH.plusNanos(report.timeNs),
           market.symbols().get(order.symbol),
@@ -83,6 +95,7 @@ final class Blotter implements Closeable {
 
   /** Writes the files that need the whole run, and returns a summary. */
   List<String> finish(Replica replica) throws IOException {
+    advanceTo(Long.MAX_VALUE);
     BigDecimal realized = BigDecimal.ZERO;
     BigDecimal total = BigDecimal.ZERO;
     List<String> columns = List.of("symbol", "position", "mark", "realized", "unrealized", "total");
@@ -106,7 +119,7 @@ final class Blotter implements Closeable {
     plot.draw("Profit and loss of " + replica.deployment().className(), moneyUnit)
         .write(directory.resolve("pnl.svg"));
     return List.of(
-        line("Ticks", "%,d; symbols %,d", ticks, market.symbolCount()),
+        line("Ticks", "%,d; symbols %,d" + (days == 1 ? "" : "; trading days %,d"), ticks, market.symbolCount(), days),
         line(
             "Orders",
             "%,d; cancels %,d, replaces %,d, rejected %,d"

@@ -24,6 +24,7 @@ final class Equity {
   /** It may pass a {@code long}, and is exact up to 2^53. */
   private double value;
 
+  private double settledValue;
   private double peak;
   private double deepestDrawdown;
 
@@ -31,8 +32,7 @@ final class Equity {
     rows = new long[WIDTH * symbols];
   }
 
-  /** Returns whether the value changed. */
-  boolean onTick(long firstWord, long size) {
+  void onTick(long firstWord, long size) {
     int row = WIDTH * Ticks.symbol(firstWord);
     TickKind kind = Ticks.kind(firstWord);
     long price = size == 0 ? 0 : Ticks.price(firstWord);
@@ -42,30 +42,28 @@ final class Equity {
       rows[row + SIDES_SEEN] |= price == 0 ? 0 : 1 << side;
     }
     boolean telling = kind == TickKind.TRADE || rows[row + SIDES_SEEN] != BOTH_SIDES;
-    return remark(row, telling ? price : rows[row + MARK]);
+    remark(row, telling ? price : rows[row + MARK]);
   }
 
   /**
    * Sets the mark to the middle if the quotes are close, and else as near to a price as they allow.
    */
-  private boolean remark(int row, long price) {
+  private void remark(int row, long price) {
     long bid = rows[row];
     long ask = rows[row + 1];
     boolean close = bid > 0 && ask > 0 && ask - bid <= ask / CLOSE_SPREAD;
     long mark = close ? (bid + ask) / 2 : Math.max(bid, ask > 0 ? Math.min(ask, price) : price);
     if (mark == 0) {
-      return false;
+      return;
     }
-    double change = (double) rows[row + POSITION] * (mark - rows[row + MARK]);
+    value += (double) rows[row + POSITION] * (mark - rows[row + MARK]);
     rows[row + MARK] = mark;
-    add(change);
-    return change != 0;
   }
 
   /** Books a purchase, or a sale if the quantity is negative, and returns the position. */
   long onFill(int symbol, long quantity, long price) {
     remark(WIDTH * symbol, price);
-    add((double) quantity * (mark(symbol) - price));
+    value += (double) quantity * (mark(symbol) - price);
     rows[WIDTH * symbol + POSITION] += quantity;
     return rows[WIDTH * symbol + POSITION];
   }
@@ -82,9 +80,15 @@ final class Equity {
     return deepestDrawdown;
   }
 
-  private void add(double change) {
-    value += change;
+  /**
+   * Counts the value once all ticks of one time are in. Between the two sides of a quote it is
+   * nobody's price. Returns whether it has changed since the last call.
+   */
+  boolean settle() {
+    boolean changed = value != settledValue;
+    settledValue = value;
     peak = Math.max(peak, value);
     deepestDrawdown = Math.max(deepestDrawdown, peak - value);
+    return changed;
   }
 }

@@ -21,6 +21,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import dev.twinlane.wire.Instrument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,6 +55,7 @@ class BacktestTest {
       };
 
   @TempDir Path directory;
+  private Instrument instrument = Instrument.named("X");
 
   @Test
   void anOrderMeetsTheMarketAsItIsWhenItArrives() throws IOException {
@@ -149,8 +153,8 @@ class BacktestTest {
 
     assertThat(String.join(", ", heard))
         .isEqualTo(
-            "trade 1, timer 5, trade 7, accepted 8, timer 10, accepted 13, trade 100, close 100,"
-                + " cancelled 100, cancelled 100, timer 105, accepted 108, cancelled 108");
+            "trade 1, timer 5, trade 7, close 7, accepted 8, cancelled 8, timer 10, accepted 13,"
+                + " cancelled 13, trade 100, close 100, timer 105, accepted 108, cancelled 108");
   }
 
   @Test
@@ -167,6 +171,84 @@ class BacktestTest {
 
     assertThat(run(buyer(4 * 3_600_000), quotes, MS)).contains("Fills   0; quantity 0");
     assertThat(run(buyer(8 * 3_600_000 + 1), quotes, MS)).contains("Fills   1; quantity 1");
+  }
+
+  @Test
+  void aQuoteFillsNoMoreThanItsSize() throws IOException {
+    String quotes = "time,bid,ask,bid_size,ask_size\n9:30,9,10,500,500\n9:31,8,9,500,500";
+    Strategy greedy =
+        atTheOpen(
+            context -> {
+              for (int i = 0; i < 5; i++) {
+                context.marketOrder(Side.BUY, 0, 400).send();
+              }
+            });
+
+    assertThat(run(greedy, quotes, MS)).contains("Fills   2; quantity 500");
+  }
+
+  @Test
+  void aPriceOffTheTickAndAQuantityOffTheLotAreRejected() throws IOException {
+    instrument = new Instrument("X", Prices.of(0.01), 10);
+    Strategy careless =
+        atTheOpen(
+            context -> {
+              context.buy(0, 10, Prices.of(9.5037));
+              context.buy(0, 15, Prices.of(9.5));
+              context.buy(0, 20, Prices.of(9.5));
+            });
+
+    assertThat(run(careless, "time,bid,ask\n9:30,9,10\n9:31,8,9", MS))
+        .contains("Orders  3; cancels 0, replaces 0, rejected 2", "Fills   1; quantity 20");
+  }
+
+  @Test
+  void anOrderThatRestsThroughAHaltFillsAtThePriceOfTheReopening() throws IOException {
+    String rows =
+        "time,kind,price,size\n9:30,bid,100,5\n9:30,ask,101,5\n9:31,bid,0,0\n9:31,ask,0,0\n9:36,trade,80,900";
+
+    run(atTheOpen(context -> context.buy(0, 7, Prices.of(99))), rows, MS);
+
+    assertThat(directory.resolve("trades.csv")).content().contains("X,buy,7,80,7,");
+  }
+
+  @Test
+  void anOrderDoesNotOutliveItsDay() throws IOException {
+    String quotes =
+        "time,bid,ask\n2024-01-30T14:30Z,9,10\n2024-01-30T16:00Z,9,10.5\n2024-01-31T14:30Z,7,8";
+    Strategy once =
+        atTheOpen(
+            context -> {
+              if (context.tradingDay() == 1) {
+                context.buy(0, 1, Prices.of(9));
+              }
+            });
+
+    assertThat(run(once, quotes, MS))
+        .contains("Ticks   6; symbols 1; trading days 2", "Fills   0; quantity 0");
+  }
+
+  @Test
+  void theDrawdownIsNotMarkedBetweenTheTwoSidesOfARow() throws IOException {
+    // The ask of the last row comes first, which alone would lift the middle to 104.95.
+    String quotes = "time,bid,ask\n9:30,99.9,100\n9:31,99.9,100\n9:32,90,110";
+
+    assertThat(run(buyer(1), quotes, MS))
+        .contains("P&L     0.00; realized 0.00, unrealized 0.00, deepest drawdown 0.05");
+  }
+
+  private static Strategy atTheOpen(Consumer<Context> action) {
+    return new Strategy() {
+      @Override
+      public void onOpen(Context context) {
+        context.setTimer(0, context.timeNs() + MS);
+      }
+
+      @Override
+      public void onTimer(Context context, int timer) {
+        action.accept(context);
+      }
+    };
   }
 
   /** Buys 1 at the market, some time after the open. */
@@ -193,7 +275,8 @@ class BacktestTest {
             Map.of(),
             new int[] {0},
             0,
-            Deployment.Limits.DEFAULTS.with(Guards.DEFAULTS.withBand(Guards.MOST_BPS)));
+            Deployment.Limits.DEFAULTS.with(Guards.DEFAULTS.withBand(Guards.MOST_BPS)))
+.with(draft -> draft.describeSymbols(symbol -> Optional.of(instrument)));
     return Backtest.run(market, Replica.start(deployment, 1, strategy), latencyNs, directory);
   }
 }

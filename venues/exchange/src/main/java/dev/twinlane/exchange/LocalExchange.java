@@ -7,6 +7,7 @@ import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Ticks;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -25,14 +26,15 @@ public final class LocalExchange {
   private long nextSequence;
 
   /**
-   * It neither rejects nor cancels at random. {@code reports} takes each report during the call
-   * that causes it, and must not call back.
+   * Makes one for a backtest. It uses quotes up, and rejects only what is invalid or not {@code listed}.
+   * {@code reports} takes each report during the call that causes it, and must not call back.
    */
-  public LocalExchange(int symbols, Consumer<Report> reports) {
+  public LocalExchange(int symbols, Predicate<Order> listed, Consumer<Report> reports) {
     this(NO_LUCK, symbols, reports);
+    matcher.beStrict(listed);
   }
 
-  /** Likewise, but it rejects and cancels at random as {@code luck} says. */
+  /** Makes one that matches as the simulated exchange does, with the random acts of {@code luck}. */
   public LocalExchange(ExchangeConfig luck, int symbols, Consumer<Report> reports) {
     this.reports = reports;
     ledger = new Ledger(symbols);
@@ -59,6 +61,11 @@ public final class LocalExchange {
   /** No order fills on the quotes so far. */
   public void forgetQuotes() {
     matcher.forgetQuotes();
+  }
+
+  /** Begins another day, with no quotes. */
+  public void open() {
+    matcher.open(Long.MIN_VALUE);
   }
 
   /** Cancels all that rests. Later orders get what they can at once. */

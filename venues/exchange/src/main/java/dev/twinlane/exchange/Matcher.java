@@ -8,6 +8,7 @@ import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Ticks;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
@@ -29,6 +30,12 @@ final class Matcher {
   private final long[] quotePrices;
   private final long[] quoteSizes;
 
+  /** The symbols that have had a quote. */
+  private final BitSet quoted = new BitSet();
+
+  /** Null unless the matcher is {@linkplain #beStrict strict}. */
+  private @Nullable Predicate<Order> listed;
+
   private final Event unasked = new Event();
   private boolean closed;
   private long dayEndedNs = Long.MIN_VALUE;
@@ -40,6 +47,15 @@ final class Matcher {
     this.recorder = recorder;
     quotePrices = new long[2 * symbols];
     quoteSizes = new long[2 * symbols];
+  }
+
+  /**
+   * Fills no more than a recorded market could have. A quote is used up by what takes it, a trade
+   * in an emptied book is an auction whose price all get, and what is not {@code listed} is rejected.
+   * A feed that hundreds of strategies share is not matched so, or a few would take every quote.
+   */
+  void beStrict(Predicate<Order> listed) {
+    this.listed = listed;
   }
 
   /** Answers a fence. A repeat of the current epoch is answered again. */
@@ -99,12 +115,15 @@ final class Matcher {
         int slot = Ledger.slot(symbol, kind == TickKind.BID ? Side.BUY : Side.SELL);
         quotePrices[slot] = price;
         quoteSizes[slot] = size;
+        if (listed != null) {
+          quoted.set(symbol);
+        }
       }
       if (kind != TickKind.BID && ledger.reaches(symbol, Side.BUY, price)) {
-        sweep(ledger.best(symbol, Side.BUY), price, size, timeNs);
+        sweep(symbol, Side.BUY, kind, price, size, timeNs);
       }
       if (kind != TickKind.ASK && ledger.reaches(symbol, Side.SELL, price)) {
-        sweep(ledger.best(symbol, Side.SELL), price, size, timeNs);
+        sweep(symbol, Side.SELL, kind, price, size, timeNs);
       }
     }
   }
@@ -163,7 +182,8 @@ final class Matcher {
         order.quantity > 0
             && order.quantity <= Ticks.MAX_SIZE
             && (order.price > 0 || (order.isMarket() && order.kind == Order.Kind.NEW))
-            && order.price <= Ticks.MAX_PRICE;
+            && order.price <= Ticks.MAX_PRICE
+            && (listed == null || listed.test(order));
     return switch (order.kind) {
       case NEW ->
           sound
@@ -182,7 +202,8 @@ final class Matcher {
     long least = placed.root.fillOrKill ? placed.leavesQuantity : 1;
     if (quoteSizes[facing] >= least
         && (placed.root.isMarket() || placed.accepts(quotePrices[facing]))) {
-      fill(placed, quotePrices[facing], quoteSizes[facing]);
+      long taken = fill(placed, quotePrices[facing], quoteSizes[facing]);
+      quoteSizes[facing] -= listed == null ? 0 : taken;
     }
     if ((closed || placed.root.immediate) && placed.leavesQuantity > 0) {
       cancel(placed);
@@ -190,15 +211,24 @@ final class Matcher {
   }
 
   /** Shares a tick's size among the orders that it reaches, best first, each at its own price. */
-  private void sweep(@Nullable RestingOrder best, long price, long size, long timeNs) {
+  private void sweep(int symbol, Side side, TickKind kind, long price, long size, long timeNs) {
+    int facing = Ledger.slot(symbol, side.opposite());
+    boolean auction =
+        kind == TickKind.TRADE
+            && quoted.get(symbol)
+            && quotePrices[facing] == 0
+            && quotePrices[Ledger.slot(symbol, side)] == 0;
     long left = size;
-    RestingOrder order = best;
+    RestingOrder order = ledger.best(symbol, side);
     while (order != null && left > 0 && order.accepts(price)) {
       RestingOrder next = order.worse;
       if (order.changedNs <= timeNs) {
-        left -= fill(order, order.price, left);
+        left -= fill(order, auction ? price : order.price, left);
       }
       order = next;
+    }
+    if (listed != null && kind != TickKind.TRADE) {
+      quoteSizes[facing] = left;
     }
   }
 

@@ -41,6 +41,11 @@ final class Books {
     return sink;
   }
 
+  /** Returns whether the file was one of orders, as ITCH and LOBSTER are. */
+  boolean isUsed() {
+    return !books.isEmpty();
+  }
+
   /** Sets the time of the events that follow. */
   void advanceTo(long newTimeNs) {
     MalformedException.check(newTimeNs >= timeNs, "the time goes backwards");

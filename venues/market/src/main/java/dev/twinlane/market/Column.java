@@ -14,6 +14,11 @@ enum Column {
       "(time|timestamp|datetime|ts)(utc|gmt|s|ms|us|ns)|(utc|gmt|unix|epoch)(time|timestamp)?|timem",
       "(local|receive|recv)time(stamp)?|tsrecv"),
   DATE("date|day|tradedate"),
+  // A heading does not say whether these three are to be added to the time, so only a user does.
+  MS,
+  US,
+  NS,
+  VENUE("ex|exch|exchange|venue|mic|marketcenter|(exchange|venue|participant)(id|code)"),
   SYMBOL("symbol|ticker|sym|symroot|ric|instrument|pair|security", "(instrument|product|symbol)id"),
   SUFFIX("(sym|symbol|ticker)?suffix|shareclass"),
   KIND("kind|type|eventtype|ticktype|event|action"),
@@ -24,6 +29,10 @@ enum Column {
   ASK_SIZE(
       "(best)?(ask|offer|ofr)(size|siz|sz|amount|qty|quantity|volume|vol)(0|00|1)?|asks0amount"),
   PRICE("(trade|last)?(price|px)|last"),
+  /** A user's word that the price is that of the last trade, which the rows repeat. */
+  LAST,
+  /** A user's word that each price is a trade of its own. */
+  TRADE,
   SIZE("(trade|last)?(size|sz|qty|quantity|shares)", "(trade|last)?(volume|vol)", "amount"),
   TOTAL("(total|cum|cumulative|acc|accumulated|day|daily)(volume|vol|qty|quantity)|acvol");
 

@@ -65,6 +65,11 @@ public record FileOptions(
     return reading == Reading.FIRST || reading == Reading.SECOND;
   }
 
+  /** Returns whether a file is read as by release 0.3.0 or earlier. */
+  boolean guesses() {
+    return reading != Reading.FOURTH;
+  }
+
   /** Returns whether a file is read as by release 0.1.0. */
   boolean firstReading() {
     return reading == Reading.FIRST;
@@ -74,6 +79,7 @@ public record FileOptions(
   List<Column> roles() {
     return Stream.of(Column.values())
         .filter(column -> !literal() || (column != Column.SUFFIX && column != Column.TOTAL))
+        .filter(column -> !guesses() || column != Column.VENUE)
         .filter(column -> !firstReading() || column != Column.SIDE)
         .toList();
   }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Where each {@link Column} stands in a quote or trade file. */
 final class Layout {
@@ -23,6 +24,11 @@ final class Layout {
       Pattern.compile(
           "strike(price|px)?|(expiry|expiration|maturity)(date|dt)?|(contract|delivery)month"
               + "|put(or)?call|call(or)?put|cp|(option)?right|cpflag|opt(ion)?type|series|isin|cusip");
+
+  private static final Pattern OF_FRACTION =
+      Pattern.compile(
+          "(time|timem|timestamp|ts)?(milli|micro|nano)(s|sec|secs|second|seconds)?|[mun]s(ec|ecs)?"
+              + "|(sub|frac)sec(ond)?s?|fraction");
 
   private final int[] places = new int[Column.values().length];
   private final int width;
@@ -46,12 +52,18 @@ final class Layout {
     given = chosen.keySet();
     Arrays.fill(places, ABSENT);
     chosen.forEach((column, name) -> places[column.ordinal()] = named(column, name, headings));
+    for (Column kind : List.of(Column.LAST, Column.TRADE)) {
+      if (has(kind)) {
+        MalformedException.check(!has(Column.PRICE), "give only one of price, last and trade");
+        places[Column.PRICE.ordinal()] = of(kind);
+      }
+    }
     List<String> free =
         IntStream.range(0, width)
             .mapToObj(i -> Arrays.stream(places).anyMatch(p -> p == i) ? "" : headings.get(i))
             .toList();
     for (Column column : options.roles()) {
-      if (!chosen.containsKey(column)) {
+      if (!chosen.containsKey(column) && !has(column)) {
         places[column.ordinal()] = found(column, free);
       }
     }
@@ -60,6 +72,22 @@ final class Layout {
       places[Column.DATE.ordinal()] = ABSENT;
     }
     checkComplete(headings, chosen, !options.firstReading() && !hasQuotes());
+    if (!options.guesses() && Stream.of(Column.MS, Column.US, Column.NS).noneMatch(this::isGiven)) {
+      refuseUnreadFraction();
+    }
+  }
+
+  private void refuseUnreadFraction() {
+    int[] fractions = unread(OF_FRACTION);
+    if (fractions.length > 0) {
+      int place = fractions[0];
+      throw new MalformedException(
+          "the column %s may hold a part of the time. To add it, give its unit with %s, or us or ns in place of ms. To ignore it, give %s"
+              .formatted(
+                  Row.quote(heading(place)),
+                  advice(Column.MS, "" + (place + 1)),
+                  advice(Column.MS, "")));
+    }
   }
 
   /** Returns how many columns a row would name, if it were the header. */
@@ -102,8 +130,12 @@ final class Layout {
 
   /** Returns the unread columns that may tell apart the instruments which share a symbol. */
   int[] contractTerms() {
-    return IntStream.range(0, isGiven(Column.SUFFIX) && !has(Column.SUFFIX) ? 0 : width)
-        .filter(place -> OF_CONTRACT.matcher(Column.plain(heading(place))).matches())
+    return isGiven(Column.SUFFIX) && !has(Column.SUFFIX) ? new int[0] : unread(OF_CONTRACT);
+  }
+
+  private int[] unread(Pattern plainHeading) {
+    return IntStream.range(0, width)
+        .filter(place -> plainHeading.matcher(Column.plain(heading(place))).matches())
         .filter(place -> Arrays.stream(places).noneMatch(read -> read == place))
         .toArray();
   }
@@ -123,7 +155,7 @@ final class Layout {
 
   /** Returns how many cells a row needs to hold every column that is read. */
   int neededWidth() {
-    return Arrays.stream(places).max().orElseThrow() + 1;
+    return Stream.of(Column.values()).filter(column -> column != Column.VENUE).mapToInt(this::of).max().orElseThrow() + 1;
   }
 
   private static Map<Column, String> chosen(FileOptions options) {

@@ -46,7 +46,11 @@ public final class MarketFile {
   static RecordedMarket read(Path file, FileOptions options, double speed, long durationNs) {
     try {
       Recording recording = new Recording(options, speed, durationNs);
-      replay(file, options, new Books(recording), recording.notes::add);
+      Books books = new Books(recording);
+      replay(file, options, books, recording.notes::add);
+      if (books.isUsed()) {
+        recording.dateBy(String.valueOf(file.getFileName()));
+      }
       return recording.toMarket();
     } catch (MalformedException e) {
       throw new BadInputException(file + ": " + e.getMessage());

@@ -1,7 +1,7 @@
 package dev.twinlane.market;
 
 /**
- * Tells what it means in a file that a row has no last price, by an empty cell or a 0. Either the
+ * For {@link Reading#THIRD} alone, guesses what it means in a file that a row has no last price, by an empty cell or a 0. Either the
  * rows repeat the last trade and some have left it out, or only the rows with a trade have a price.
  * It matters when the same price and size stand on both sides of such a gap.
  */

@@ -92,7 +92,7 @@ final class QuoteReader implements TextFile.Table {
     firstReading = options.firstReading();
     apart = !literal && priced.stream().noneMatch(this::isQuoted);
     boolean shownApart = apart && !priced.isEmpty() && firstRows.stream().anyMatch(this::isQuoted);
-    trades = new Trades(layout, numbers, firstRows, shownApart, literal, notes);
+    trades = new Trades(layout, numbers, firstRows, shownApart, options, notes);
     contractTerms = literal ? new int[0] : layout.contractTerms();
     oneSideARow = !firstReading && hasOneSideARow(firstRows);
     if (oneSideARow) {
@@ -223,13 +223,34 @@ final class QuoteReader implements TextFile.Table {
       hasBid = isPriced(row, Column.BID) || !isPriced(row, Column.ASK);
       hasAsk = isPriced(row, Column.ASK) || !isPriced(row, Column.BID);
     }
-    hasQuoted |= hasBid || hasAsk;
+    if (hasBid || hasAsk) {
+      noteQuote(row);
+    }
     if (hasBid && hasAsk) {
       top.book.set(timeNs, bid, bidSize, ask, askSize);
     } else if (hasBid) {
       top.book.set(timeNs, TickKind.BID, bid, bidSize);
     } else if (hasAsk) {
       top.book.set(timeNs, TickKind.ASK, ask, askSize);
+    }
+  }
+
+  /** One venue's quote must not replace another's, which may be the better. */
+  private void noteQuote(Row row) {
+    hasQuoted = true;
+    int cell = layout.of(Column.VENUE);
+    if (cell == Layout.ABSENT || cell >= row.size() || row.isEmpty(cell)) {
+      return;
+    }
+    if (top.venue.length == 0) {
+      top.venue = row.text(cell).toCharArray();
+    } else if (!row.holds(cell, top.venue)) {
+      throw row.refusal(
+          cell,
+          "venue",
+          "the symbol's earlier quotes are another venue's. Use a file of the best bid and offer, or make each venue a symbol with %s. If each row already has the best of all venues, give %s"
+              .formatted(
+                  Layout.advice(Column.SUFFIX, "" + (cell + 1)), Layout.advice(Column.VENUE, "")));
     }
   }
 
@@ -304,7 +325,7 @@ final class QuoteReader implements TextFile.Table {
     }
     long price = price(row, Column.PRICE);
     if (given != Meaning.TRADE) {
-      hasQuoted = true;
+      noteQuote(row);
       top.book.set(
           timeNs,
           given == Meaning.BID ? TickKind.BID : TickKind.ASK,
@@ -407,6 +428,8 @@ final class QuoteReader implements TextFile.Table {
     final TopOfBook book;
     final Trades.Last last = new Trades.Last();
     final char[][] terms = new char[contractTerms.length][0];
+
+    char[] venue = {};
 
     Top(String name, int symbol) {
       spelling = name.toCharArray();

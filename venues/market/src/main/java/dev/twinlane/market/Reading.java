@@ -14,7 +14,13 @@ public enum Reading {
   /** That of release 0.2.0: each price is a trade, zeros are news, and a symbol has no suffix. */
   SECOND,
 
-  THIRD;
+  /**
+   * That of release 0.3.0, which guesses what a gap in the last prices means, and ignores venues
+   * and a time's separate fraction.
+   */
+  THIRD,
 
-  public static final Reading LATEST = THIRD;
+  FOURTH;
+
+  public static final Reading LATEST = FOURTH;
 }

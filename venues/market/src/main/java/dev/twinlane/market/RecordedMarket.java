@@ -2,11 +2,14 @@ package dev.twinlane.market;
 
 import dev.twinlane.wire.Ticks;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 
 /** A file's ticks. They are played once, or over and over for an endless feed. */
 public final class RecordedMarket implements Market {
   private static final long REPEAT_PAUSE_NS = 1_000_000;
+  private static final long SURE_NIGHT_NS = 7 * 3600 * Times.SECOND_NS;
 
   private final Recording recording;
   private final Spool spool;
@@ -45,6 +48,20 @@ public final class RecordedMarket implements Market {
    */
   public long lapseTimeNs(int n) {
     return n < recording.lapsesNs.size() ? recording.lapsesNs.getLong(n) : Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns whether a night lies between two ticks, given in the file's time: a pause of over an
+   * hour in which the date changes, or one that is longer than a day's session.
+   */
+  public boolean isNight(long fromNs, long toNs) {
+    return toNs - fromNs > QuoteReader.LAPSE_NS
+        && fromNs >= Times.DAY_NS
+        && (toNs - fromNs >= SURE_NIGHT_NS || !date(fromNs).equals(date(toNs)));
+  }
+
+  private LocalDate date(long timeNs) {
+    return LocalDate.ofInstant(Instant.EPOCH.plusNanos(timeNs), recording.zone);
   }
 
   /** Returns what a size of 1 is in the file's terms. */

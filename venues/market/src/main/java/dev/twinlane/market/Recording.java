@@ -3,6 +3,10 @@ package dev.twinlane.market;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Ticks;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -16,6 +20,7 @@ import org.agrona.collections.LongArrayList;
 /** Collects those ticks of a file that a run will play, with time counted from the first. */
 final class Recording implements TickSink {
   private static final int SYMBOLS_SHOWN = 10;
+  private static final ZoneId NASDAQ = ZoneId.of("America/New_York");
 
   final Spool spool = new Spool();
   final SizeScale sizes;
@@ -23,6 +28,10 @@ final class Recording implements TickSink {
   final LongArrayList lapsesNs = new LongArrayList();
   long firstTimeNs;
 
+  /** That in which the file's days are counted. */
+  ZoneId zone;
+
+  private final FileOptions options;
   private final double speed;
   private final long durationNs;
   private final Set<String> wanted;
@@ -32,6 +41,8 @@ final class Recording implements TickSink {
   private boolean hasTicks;
 
   Recording(FileOptions options, double speed, long durationNs) {
+    this.options = options;
+    zone = ZoneId.of(options.timeZone().isEmpty() ? "UTC" : options.timeZone());
     this.speed = speed;
     this.durationNs = durationNs;
     wanted = new LinkedHashSet<>(options.symbols());
@@ -78,6 +89,21 @@ final class Recording implements TickSink {
       tickCounts[symbol]++;
       spool.add(dueNs, Ticks.firstWord(kind, symbol, price), size);
     }
+  }
+
+  /** Puts times that count from midnight at Nasdaq on the day that the file's name gives. */
+  void dateBy(String fileName) {
+    LocalDate date = FileDate.in(fileName).orElse(null);
+    String advice = "its name holds no date, as AAPL_2024-01-31 does";
+    if (date == null) {
+      MalformedException.check(
+          options.timeZone().isEmpty() || options.guesses(), "a time zone needs a day, but " + advice);
+      notes.add("The file's times are put on 1 January 1970, since " + advice + ".");
+      return;
+    }
+    zone = options.timeZone().isEmpty() ? NASDAQ : zone;
+    Instant first = date.atStartOfDay().plusNanos(firstTimeNs).atZone(zone).toInstant();
+    firstTimeNs = ChronoUnit.NANOS.between(Instant.EPOCH, first);
   }
 
   /** Returns the market, with the symbols numbered from the busiest down. */

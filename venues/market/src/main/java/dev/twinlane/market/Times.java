@@ -2,6 +2,7 @@ package dev.twinlane.market;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Reads the times of one file, as nanoseconds since 1970, or since midnight if it has no dates. */
 final class Times {
@@ -21,6 +22,10 @@ final class Times {
 
   private final int timeCell;
   private final int dateCell;
+
+  /** The cells of milliseconds, microseconds and nanoseconds that stand beside the time. */
+  private final int[] fractionCells;
+
   private final String format;
   private final boolean excel;
 
@@ -52,6 +57,7 @@ final class Times {
     format = options.timeFormat();
     timeCell = layout.of(Column.TIME);
     dateCell = layout.of(Column.DATE);
+    fractionCells = Stream.of(Column.MS, Column.US, Column.NS).mapToInt(layout::of).toArray();
     excel = format.equals("excel");
     mayBeClock = !excel && !options.firstReading();
     unitNs = excel ? DAY_NS : UNITS.contains(format) ? UNITS_NS[UNITS.indexOf(format)] : 0;
@@ -59,8 +65,25 @@ final class Times {
   }
 
   long read(Row row) {
-    long timeNs = asWritten(row);
+    long timeNs = asWritten(row) + fractionNs(row);
     return absolute || timeNs < DAY_NS ? timeNs : dates.fromLocal(timeNs, row, timeCell);
+  }
+
+  private long fractionNs(Row row) {
+    long sumNs = 0;
+    for (int i = 0; i < fractionCells.length; i++) {
+      int cell = fractionCells[i];
+      if (cell != Layout.ABSENT && !row.isEmpty(cell)) {
+        boolean number = endOfNumber(row.chars(), row.start(cell), row.end(cell)) == row.end(cell);
+        long partNs =
+            number ? decimal(row.chars(), row.start(cell), row.end(cell), UNITS_NS[i + 1]) : -1;
+        if (partNs < 0 || partNs >= SECOND_NS) {
+          throw row.refusal(cell, UNITS.get(i + 1), "it must be a count of less than a second");
+        }
+        sumNs += partNs;
+      }
+    }
+    return sumNs;
   }
 
   private long asWritten(Row row) {

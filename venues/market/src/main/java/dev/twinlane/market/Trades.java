@@ -33,6 +33,7 @@ final class Trades {
   private final Numbers numbers;
   private final Consumer<String> notes;
   private final boolean repeats;
+  private final boolean guesses;
   private final int sizeCell;
   private final int totalCell;
 
@@ -48,13 +49,15 @@ final class Trades {
       Numbers numbers,
       List<List<String>> firstRows,
       boolean apart,
-      boolean literal,
+      FileOptions options,
       Consumer<String> notes) {
     this.layout = layout;
     this.numbers = numbers;
     this.notes = notes;
+    guesses = options.guesses();
+    boolean literal = options.literal();
     boolean snapshots = !literal && layout.hasQuotes() && !layout.has(Column.KIND);
-    boolean last = Column.plain(layout.heading(Column.PRICE)).startsWith("last");
+    boolean last = layout.has(Column.LAST) || Column.plain(layout.heading(Column.PRICE)).startsWith("last");
     inDoubt =
         !literal
             && layout.has(Column.PRICE)
@@ -63,8 +66,8 @@ final class Trades {
             && VOLUME.contains(Column.plain(layout.heading(Column.SIZE)));
     boolean running = inDoubt && isRunning(firstRows, snapshots && last && !apart);
     sizeCell = running ? Layout.ABSENT : layout.of(Column.SIZE);
-    repeats = snapshots && (last || sizeCell == Layout.ABSENT);
-    if (repeats) {
+    repeats = snapshots && !layout.has(Column.TRADE) && (last || sizeCell == Layout.ABSENT);
+    if (repeats && guesses) {
       showGaps(firstRows);
     }
     totalCell = layout.of(running ? Column.SIZE : Column.TOTAL);
@@ -104,7 +107,7 @@ final class Trades {
       if (inDoubt && sizeCell != Layout.ABSENT) {
         checkNotRunning(row, size, last);
       }
-      old = notePrice(price, size, quoted, last);
+      old = notePrice(row, price, size, quoted, last);
     }
     if (totalCell != Layout.ABSENT && (sizeCell == Layout.ABSENT || !row.isEmpty(totalCell))) {
       double rise = rise(row, timeNs, size, last);
@@ -128,10 +131,18 @@ final class Trades {
   }
 
   /** Returns whether a price and size are those of an earlier trade, if the rows repeat that. */
-  private boolean notePrice(long price, double size, boolean quoted, Last last) {
+  private boolean notePrice(Row row, long price, double size, boolean quoted, Last last) {
     boolean same = price == last.price && size == last.size;
-    boolean old = !last.seen || (same && !(last.passed && gaps.partTrades()));
-    if (repeats && quoted && same && last.passed) {
+    boolean old = !last.seen || (same && !(last.passed && guesses && gaps.partTrades()));
+    boolean ambiguous = repeats && quoted && same && last.passed && !layout.has(Column.LAST);
+    if (ambiguous && !guesses && totalCell == Layout.ABSENT) {
+      String place = "" + (layout.of(Column.PRICE) + 1);
+      throw row.refusal(
+          layout.of(Column.PRICE),
+          "price",
+          "it stood before a row with no price too, so this may or may not be a new trade. If the rows repeat the last trade, give %s. If each price is a trade, give %s"
+              .formatted(Layout.advice(Column.LAST, place), Layout.advice(Column.TRADE, place)));
+    } else if (ambiguous && guesses) {
       notes.accept(
           old
               ? "The rows repeat the last trade, so an empty or zero one between two repeats is no news."

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.GZIPOutputStream;
@@ -43,6 +44,32 @@ class MarketFileTest {
           "4500000000 XYZ TRADE 900 5010");
 
   @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({
+    "XYZ_2012-06-21_34200000_57600000_message_50.csv, '', 2012-06-21T13:30:00.500Z",
+    "XYZ_2012-06-21_34200000_57600000_message_50.csv, Europe/Stockholm, 2012-06-21T07:30:00.500Z",
+    "01302020.NASDAQ_ITCH50, '', 2020-01-30T14:30:00.500Z",
+    "S013020-v50.txt, '', 2020-01-30T14:30:00.500Z",
+    "XYZ_20200130.csv, UTC, 2020-01-30T09:30:00.500Z",
+    "XYZ_34200000.csv, '', 1970-01-01T09:30:00.500Z"
+  })
+  void timesFromMidnightAreOfTheDayInTheFilesName(String name, String zone, Instant first)
+      throws IOException {
+    FileOptions options = new FileOptions(Map.of(), "", zone, "", 0, 0, List.of());
+    RecordedMarket market =
+        MarketFile.read(Files.writeString(directory.resolve(name), LOBSTER), options);
+
+    assertThat(Instant.EPOCH.plusNanos(market.openTimeNs())).isEqualTo(first);
+  }
+
+  @Test
+  void aTimeZoneWithoutADayIsRefused() throws IOException {
+    Path file = Files.writeString(directory.resolve("XYZ.csv"), LOBSTER);
+    FileOptions options = new FileOptions(Map.of(), "", "America/Chicago", "", 0, 0, List.of());
+
+    assertThatThrownBy(() -> MarketFile.read(file, options)).hasMessageContaining("holds no date");
+  }
 
   @Test
   void itchGivesTopOfBookChangesAndTradesForEachSymbol() throws IOException {

@@ -19,6 +19,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class VendorLayoutsTest {
   private static final String QUOTE_HEADER = "time,bid,bid_size,ask,ask_size\n";
 
+  private static final FileOptions THIRD =
+      new FileOptions(Map.of(), "", "", "", 0, 0, List.of(), Reading.THIRD);
+
   @TempDir Path directory;
 
   @Test
@@ -138,7 +141,7 @@ class VendorLayoutsTest {
     assertThat(trades(rows)).containsExactly("0 X TRADE 5 30000");
     assertThat(read(rows, FileOptions.NONE).notes()).anyMatch(note -> note.contains("last trade"));
     assertThat(trades("time,bid,ask,price\n9:30,2,3,9\n9:30,2,3,9")).isEmpty();
-    assertThat(trades("time,bid,ask,last\n9:30,2,3,\n9:30,2,3,3\n9:30,2,3,\n9:30,2,3,3"))
+    assertThat(settledAs("trade", "time,bid,ask,last\n9:30,2,3,\n9:30,2,3,3\n9:30,2,3,\n9:30,2,3,3"))
         .hasSize(2);
     assertThat(trades("time,bid,ask,price,size\n9:30,2,3,3,1\n9:30,2,3,3,1")).hasSize(2);
   }
@@ -149,9 +152,9 @@ class VendorLayoutsTest {
     String repeated = "9:30,2,3,9,1\n9:30,2,3,,\n9:30,2,3,9,1\n9:30,2,3,9,1\n";
     String changed = "9:30,2,3,3,5\n9:30,2,3,,\n9:30,2,3,3,5\n9:30,2,3,,\n9:30,2,3,2,5";
 
-    assertThat(trades(head + repeated + changed))
+    assertThat(settledAs("last", head + repeated + changed))
         .containsExactly("0 X TRADE 5 30000", "0 X TRADE 5 20000");
-    assertThat(read(head + "9:30,2,3,9,1\n9:30,2,3,,\n9:30,2,3,9,1", FileOptions.NONE).notes())
+    assertThat(read(head + "9:30,2,3,9,1\n9:30,2,3,,\n9:30,2,3,9,1", THIRD).notes())
         .anyMatch(note -> note.contains("is a new trade"));
   }
 
@@ -159,7 +162,7 @@ class VendorLayoutsTest {
   void aZeroAmongRepeatedLastPricesTradesNothingAgain() throws IOException {
     String rows = "time,bid,ask,last,last_size\n9:30,2,3,9,1\n9:30,2,3,0,0\n9:30,2,3,9,1";
 
-    assertThat(trades(rows)).isEmpty();
+    assertThat(settledAs("last", rows)).isEmpty();
   }
 
   @ParameterizedTest
@@ -173,7 +176,7 @@ class VendorLayoutsTest {
             (repeated + missing).repeat(500),
             (repeated + missing.repeat(3)).repeat(250),
             repeated.repeat(300) + missing.repeat(9000) + (repeated + missing).repeat(50))) {
-      assertThat(trades("time,bid,ask,last,last_size" + rows + "\n9:30,2,3,3,5"))
+      assertThat(settledAs("last", "time,bid,ask,last,last_size" + rows + "\n9:30,2,3,3,5"))
           .containsExactly("0 X TRADE 5 30000");
     }
   }
@@ -186,14 +189,14 @@ class VendorLayoutsTest {
       rows.append(("\n9:30,2,3," + gap).repeat(3)).append("\n9:30,2,3,3,").append(1 + trade / 2);
     }
 
-    assertThat(trades(rows.toString())).hasSize(300);
+    assertThat(settledAs("trade", rows.toString())).hasSize(300);
   }
 
   @Test
   void aFewTradesAmongManyZerosAllCount() throws IOException {
     String zeros = "\n9:30,2,3,0,0".repeat(200);
 
-    assertThat(trades("time,bid,ask,last,last_size" + (zeros + "\n9:30,2,3,3,5").repeat(3)))
+    assertThat(settledAs("trade", "time,bid,ask,last,last_size" + (zeros + "\n9:30,2,3,3,5").repeat(3)))
         .hasSize(3);
   }
 
@@ -281,7 +284,7 @@ class VendorLayoutsTest {
     assertThat(trades(head + "9:30,3,5,900\n9:30,3,5,900\n9:30,3,5,0\n9:30,3,5,900\n9:30,3,2,902"))
         .containsExactly("0 X TRADE 2 30000");
     assertThat(trades(head + "9:30,3,5,5\n9:30,3,5,10")).hasSize(2);
-    assertThat(trades("time,bid,ask,last,last_size\n9:30,2,3,9,1\n9:30,2,3,9,0\n9:30,2,3,9,1"))
+    assertThat(settledAs("last", "time,bid,ask,last,last_size\n9:30,2,3,9,1\n9:30,2,3,9,0\n9:30,2,3,9,1"))
         .isEmpty();
   }
 
@@ -338,8 +341,50 @@ class VendorLayoutsTest {
     assertThat(read(rows.replace('/', '\n'), literal).tickCount()).isEqualTo(count);
   }
 
+  @Test
+  void quotesOfSeveralVenuesAreRefusedUntilTheyAreToldApart() throws IOException {
+    String rows = "time,ex,symbol,bid,ask\n9:30,Q,Z,4,5\n9:30,X,Y,1,2\n9:31,X,Z,3,6";
+
+    assertThatThrownBy(() -> ticks(rows))
+        .hasMessageContainingAll("line 4", "another venue's", "suffix=2", "venue= ");
+    assertThat(read(rows, column("suffix", "2")).symbols()).containsExactly("Z.Q", "Y.X", "Z.X");
+    assertThat(read(rows, column("venue", "")).digest()).isEqualTo(read(rows, THIRD).digest());
+    assertThat(trades("time,ex,price\n9:30,Q,4\n9:30,X,4")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ms, ms, 250000000", "Milliseconds, ms, 250000000", "TIME_M_NANO, ns, 250"})
+  void aColumnThatMayBePartOfTheTimeIsRefusedUntilItIsNamed(String heading, String unit, long ns)
+      throws IOException {
+    String rows = "time," + heading + ",price\n9:30:00,0,4\n9:30:00,250,5";
+
+    assertThatThrownBy(() -> ticks(rows)).hasMessageContainingAll(heading, "ms=2");
+    assertThat(read(rows, column(unit, "2")).timeNs(1)).isEqualTo(ns);
+    assertThat(read(rows, column("ms", "")).timeNs(1)).isZero();
+    assertThat(read(rows, THIRD).timeNs(1)).isZero();
+    assertThatThrownBy(() -> read(rows + "\n9:30:01,1000,5", column("ms", "2")))
+        .hasMessageContainingAll("line 4", "less than a second");
+  }
+
+  /**
+   * Returns the trades of a file that is refused until the role of its fourth column is given. The
+   * third reading must go on guessing the same.
+   */
+  private List<String> settledAs(String role, String rows) throws IOException {
+    assertThatThrownBy(() -> ticks(rows)).hasMessageContainingAll("last=4", "trade=4");
+    List<String> trades = trades(rows, column(role, "4"));
+    assertThat(trades(rows, THIRD)).isEqualTo(trades);
+    return trades;
+  }
+
   private List<String> trades(String rows) throws IOException {
-    return ticks(rows).stream().filter(tick -> tick.contains("TRADE")).toList();
+    return trades(rows, FileOptions.NONE);
+  }
+
+  private List<String> trades(String rows, FileOptions options) throws IOException {
+    return MarketFileTest.ticks(read(rows, options)).stream()
+        .filter(tick -> tick.contains("TRADE"))
+        .toList();
   }
 
   private static FileOptions column(String role, String heading) {

@@ -104,7 +104,8 @@ public final class BacktestCommand implements Callable<Integer> {
       paramLabel = "ROLE=HEADING",
       description =
           "A CSV column by heading or number, or nothing to ignore it. The roles: time, date,"
-              + " symbol, kind, side, bid, bid_size, ask, ask_size, price, size.")
+              + " ms, us, ns, symbol, suffix, venue, kind, side, bid, bid_size, ask, ask_size, price,"
+              + " last, trade, size, total.")
   Map<String, String> columns = new TreeMap<>();
 
   @Option(
@@ -119,7 +120,8 @@ public final class BacktestCommand implements Callable<Integer> {
       names = "--time-zone",
       paramLabel = "ZONE",
       description =
-          "The zone of dated times with no offset, such as America/New_York (default: UTC).")
+          "The zone of times with no offset (default: UTC, but America/New_York for ITCH and"
+              + " LOBSTER).")
   String timeZone = "";
 
   @Option(names = "--decimal-mark", paramLabel = "MARK", description = "A point or a comma.")
