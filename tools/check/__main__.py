@@ -76,7 +76,10 @@ def _step(name: str) -> Iterator[None]:
 
 
 def _build(quick: bool) -> bool:
-    if subprocess.run(java.build(*["-Dquick"] * quick), cwd=ROOT, check=False).returncode:
+    maven = jobs.run(Job("build", java.build("--fail-at-end", *["-Dquick"] * quick)))
+    if not maven.passed:
+        printed = maven.output.read_text(encoding="utf-8", errors="replace").splitlines()
+        print(*(line for line in printed if not line.startswith("[INFO]")), sep="\n")
         return False
     # The launcher takes these jars for its own builds, and so runs Maven no more.
     built = os.environ | {"TWINLANE_PREBUILT": "1"}

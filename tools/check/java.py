@@ -24,7 +24,7 @@ TEST_CLASS = re.compile(r"Test\w*|\w*(Test|Tests|TestCase)")
 def build(*options: str) -> list[str]:
     """Returns the command that checks the format, and compiles with lint and packs every module."""
     goals = ["verify", "dependency:build-classpath", f"-Dmdep.outputFile={CLASS_PATH_FILE}"]
-    return ["mvn", "-B", "-q", "-T", "1C", "-DskipTests", *options, *goals]
+    return ["mvn", "-B", "-ntp", "-T", "1C", "-DskipTests", *options, *goals]
 
 
 def jdk(program: str) -> str:

@@ -9,16 +9,16 @@ import dev.twinlane.market.RecordedMarket;
 import dev.twinlane.output.TableWriter;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Instrument;
-import dev.twinlane.wire.Sequences;
-import org.agrona.collections.Int2ObjectHashMap;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Staleness;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Plays a recording to one replica and to the exchange's matcher, on one thread.

@@ -119,7 +119,12 @@ final class Blotter implements Closeable {
     plot.draw("Profit and loss of " + replica.deployment().className(), moneyUnit)
         .write(directory.resolve("pnl.svg"));
     return List.of(
-        line("Ticks", "%,d; symbols %,d" + (days == 1 ? "" : "; trading days %,d"), ticks, market.symbolCount(), days),
+        line(
+            "Ticks",
+            "%,d; symbols %,d" + (days == 1 ? "" : "; trading days %,d"),
+            ticks,
+            market.symbolCount(),
+            days),
         line(
             "Orders",
             "%,d; cancels %,d, replaces %,d, rejected %,d"

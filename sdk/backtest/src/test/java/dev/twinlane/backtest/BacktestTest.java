@@ -15,6 +15,7 @@ import dev.twinlane.market.MarketFile;
 import dev.twinlane.market.RecordedMarket;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Guards;
+import dev.twinlane.wire.Instrument;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import dev.twinlane.wire.Instrument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -271,12 +271,12 @@ class BacktestTest {
         MarketFile.read(Files.writeString(directory.resolve("X.csv"), data), FileOptions.NONE);
     Deployment deployment =
         LocalLane.deployment(
-            "S",
-            Map.of(),
-            new int[] {0},
-            0,
-            Deployment.Limits.DEFAULTS.with(Guards.DEFAULTS.withBand(Guards.MOST_BPS)))
-.with(draft -> draft.describeSymbols(symbol -> Optional.of(instrument)));
+                "S",
+                Map.of(),
+                new int[] {0},
+                0,
+                Deployment.Limits.DEFAULTS.with(Guards.DEFAULTS.withBand(Guards.MOST_BPS)))
+            .with(draft -> draft.describeSymbols(symbol -> Optional.of(instrument)));
     return Backtest.run(market, Replica.start(deployment, 1, strategy), latencyNs, directory);
   }
 }

@@ -26,15 +26,18 @@ public final class LocalExchange {
   private long nextSequence;
 
   /**
-   * Makes one for a backtest. It uses quotes up, and rejects only what is invalid or not {@code listed}.
-   * {@code reports} takes each report during the call that causes it, and must not call back.
+   * Makes one for a backtest. It uses quotes up, and rejects only what is invalid or not {@code
+   * listed}. {@code reports} takes each report during the call that causes it, and must not call
+   * back.
    */
   public LocalExchange(int symbols, Predicate<Order> listed, Consumer<Report> reports) {
     this(NO_LUCK, symbols, reports);
     matcher.beStrict(listed);
   }
 
-  /** Makes one that matches as the simulated exchange does, with the random acts of {@code luck}. */
+  /**
+   * Makes one that matches as the simulated exchange does, with the random acts of {@code luck}.
+   */
   public LocalExchange(ExchangeConfig luck, int symbols, Consumer<Report> reports) {
     this.reports = reports;
     ledger = new Ledger(symbols);

@@ -51,8 +51,9 @@ final class Matcher {
 
   /**
    * Fills no more than a recorded market could have. A quote is used up by what takes it, a trade
-   * in an emptied book is an auction whose price all get, and what is not {@code listed} is rejected.
-   * A feed that hundreds of strategies share is not matched so, or a few would take every quote.
+   * in an emptied book is an auction whose price all get, and what is not {@code listed} is
+   * rejected. A feed that hundreds of strategies share is not matched so, or a few would take every
+   * quote.
    */
   void beStrict(Predicate<Order> listed) {
     this.listed = listed;

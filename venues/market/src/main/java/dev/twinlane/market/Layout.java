@@ -155,7 +155,12 @@ final class Layout {
 
   /** Returns how many cells a row needs to hold every column that is read. */
   int neededWidth() {
-    return Stream.of(Column.values()).filter(column -> column != Column.VENUE).mapToInt(this::of).max().orElseThrow() + 1;
+    return Stream.of(Column.values())
+            .filter(column -> column != Column.VENUE)
+            .mapToInt(this::of)
+            .max()
+            .orElseThrow()
+        + 1;
   }
 
   private static Map<Column, String> chosen(FileOptions options) {

@@ -1,9 +1,10 @@
 package dev.twinlane.market;
 
 /**
- * For {@link Reading#THIRD} alone, guesses what it means in a file that a row has no last price, by an empty cell or a 0. Either the
- * rows repeat the last trade and some have left it out, or only the rows with a trade have a price.
- * It matters when the same price and size stand on both sides of such a gap.
+ * For {@link Reading#THIRD} alone, guesses what it means in a file that a row has no last price, by
+ * an empty cell or a 0. Either the rows repeat the last trade and some have left it out, or only
+ * the rows with a trade have a price. It matters when the same price and size stand on both sides
+ * of such a gap.
  */
 final class PriceGaps {
   /** Fewer prices or zeros than this show no habit. */

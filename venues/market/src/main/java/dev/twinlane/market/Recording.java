@@ -97,7 +97,8 @@ final class Recording implements TickSink {
     String advice = "its name holds no date, as AAPL_2024-01-31 does";
     if (date == null) {
       MalformedException.check(
-          options.timeZone().isEmpty() || options.guesses(), "a time zone needs a day, but " + advice);
+          options.timeZone().isEmpty() || options.guesses(),
+          "a time zone needs a day, but " + advice);
       notes.add("The file's times are put on 1 January 1970, since " + advice + ".");
       return;
     }

@@ -57,7 +57,8 @@ final class Trades {
     guesses = options.guesses();
     boolean literal = options.literal();
     boolean snapshots = !literal && layout.hasQuotes() && !layout.has(Column.KIND);
-    boolean last = layout.has(Column.LAST) || Column.plain(layout.heading(Column.PRICE)).startsWith("last");
+    boolean last =
+        layout.has(Column.LAST) || Column.plain(layout.heading(Column.PRICE)).startsWith("last");
     inDoubt =
         !literal
             && layout.has(Column.PRICE)

@@ -141,7 +141,8 @@ class VendorLayoutsTest {
     assertThat(trades(rows)).containsExactly("0 X TRADE 5 30000");
     assertThat(read(rows, FileOptions.NONE).notes()).anyMatch(note -> note.contains("last trade"));
     assertThat(trades("time,bid,ask,price\n9:30,2,3,9\n9:30,2,3,9")).isEmpty();
-    assertThat(settledAs("trade", "time,bid,ask,last\n9:30,2,3,\n9:30,2,3,3\n9:30,2,3,\n9:30,2,3,3"))
+    assertThat(
+            settledAs("trade", "time,bid,ask,last\n9:30,2,3,\n9:30,2,3,3\n9:30,2,3,\n9:30,2,3,3"))
         .hasSize(2);
     assertThat(trades("time,bid,ask,price,size\n9:30,2,3,3,1\n9:30,2,3,3,1")).hasSize(2);
   }
@@ -196,7 +197,9 @@ class VendorLayoutsTest {
   void aFewTradesAmongManyZerosAllCount() throws IOException {
     String zeros = "\n9:30,2,3,0,0".repeat(200);
 
-    assertThat(settledAs("trade", "time,bid,ask,last,last_size" + (zeros + "\n9:30,2,3,3,5").repeat(3)))
+    assertThat(
+            settledAs(
+                "trade", "time,bid,ask,last,last_size" + (zeros + "\n9:30,2,3,3,5").repeat(3)))
         .hasSize(3);
   }
 
@@ -284,7 +287,9 @@ class VendorLayoutsTest {
     assertThat(trades(head + "9:30,3,5,900\n9:30,3,5,900\n9:30,3,5,0\n9:30,3,5,900\n9:30,3,2,902"))
         .containsExactly("0 X TRADE 2 30000");
     assertThat(trades(head + "9:30,3,5,5\n9:30,3,5,10")).hasSize(2);
-    assertThat(settledAs("last", "time,bid,ask,last,last_size\n9:30,2,3,9,1\n9:30,2,3,9,0\n9:30,2,3,9,1"))
+    assertThat(
+            settledAs(
+                "last", "time,bid,ask,last,last_size\n9:30,2,3,9,1\n9:30,2,3,9,0\n9:30,2,3,9,1"))
         .isEmpty();
   }
 
