@@ -73,7 +73,12 @@ public final class Main {
       }
     }
     Menu.Deferred cluster =
-        () -> List.of(new CommandLine(new Cluster()).addSubcommand(new ConfigureCommand(out)));
+        () ->
+            List.of(
+                new CommandLine(new Cluster())
+                    .addSubcommand(new ConfigureCommand(out))
+                    .addSubcommand(new ReleaseCommands.Show(out))
+                    .addSubcommand(new ReleaseCommands.Finalize(out)));
     Menu.Deferred maintenance = () -> List.of(MaintenanceCommands.create(out));
     Menu.Deferred log = () -> List.of(LogVerifyCommand.family(out, err));
     Menu.Deferred provided = () -> provided(out);
@@ -182,7 +187,9 @@ public final class Main {
     return Failures.exitCode(failure);
   }
 
-  @Command(name = "cluster", description = "Sets up a cluster for real machines.")
+  @Command(
+      name = "cluster",
+      description = "Sets up a cluster for real machines, and ends its upgrades.")
   static final class Cluster {}
 
   /** Reads the file that the build fills in. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.StrategyClient;
+import dev.twinlane.io.Versions;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
@@ -69,10 +70,15 @@ class DeskTest {
               "move maker 1",
               "drain 1",
               "rebalance",
+              "cluster finalize",
               "maintenance begin witness")) {
         as(vic, action).refused("vic is a viewer");
       }
       assertThat(as(vic, "placement").succeeded()).containsPattern("1 +141 ");
+      assertThat(as(vic, "cluster releases").succeeded())
+          .containsPattern("south.worker1 +" + Versions.OWN.release())
+          .contains("is at version " + Versions.OWN.newest());
+      assertThat(as(ann, "cluster finalize").succeeded()).contains("Nothing has changed");
       as(ann, "move maker 1").succeeded();
       as(ann, "maintenance begin witness").succeeded();
       as(ann, "maintenance end witness").succeeded();

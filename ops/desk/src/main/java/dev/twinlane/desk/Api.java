@@ -22,6 +22,7 @@ final class Api {
     routes.addAll(new CancelledRoutes(desk).routes());
     routes.addAll(new ControlRoutes(desk).routes());
     routes.addAll(new RepairRoutes(desk).routes());
+    routes.addAll(new ReleaseRoutes(desk).routes());
     routes.addAll(new PlacementRoutes(desk).routes());
     routes.addAll(new MarketRoutes(desk).routes());
     routes.addAll(new HaltRoutes(desk).routes());

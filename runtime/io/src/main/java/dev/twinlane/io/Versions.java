@@ -4,7 +4,7 @@ package dev.twinlane.io;
  * The cluster versions that a release speaks. A cluster's version stands in each of its logs, and
  * fixes the rules of replay and what may be written.
  *
- * @param release the first release that speaks this range
+ * @param release its name
  * @param oldest the lowest under which it can run. It reads older logs, and raises them to this
  * @param newest the highest that it knows
  */

@@ -3,6 +3,7 @@ package dev.twinlane.server;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Event;
 import dev.twinlane.io.Tag;
+import dev.twinlane.io.Versions;
 import java.util.List;
 
 /**
@@ -27,6 +28,7 @@ public sealed interface Telemetry {
    * @param diskFreeBytes of the file system that holds its data
    * @param certificateEndMs when its certificate or the authority's runs out
    * @param desks those that have asked it in the last 5 s
+   * @param versions what its release speaks
    */
   @Tag(2)
   record Reading(
@@ -37,6 +39,7 @@ public sealed interface Telemetry {
       long diskFreeBytes,
       long diskBytes,
       long certificateEndMs,
-      List<String> desks)
+      List<String> desks,
+      Versions versions)
       implements Telemetry {}
 }

@@ -7,6 +7,7 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Names;
+import dev.twinlane.io.Versions;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -74,7 +75,8 @@ final class TelemetryService implements LinkHandler {
                 data.getUsableSpace(),
                 data.getTotalSpace(),
                 certificateEndMs,
-                desks),
+                desks,
+                Versions.OWN),
         reading -> {
           pending--;
           Telemetry.CODEC.send(link, reading);

@@ -61,7 +61,8 @@ public sealed interface Entry
         Entry.Sources,
         Entry.TakeSnapshots,
         Entry.TrustAlone,
-        Entry.Unanswered {
+        Entry.Unanswered,
+        Finalize {
   Codec<Entry> CODEC = Codec.of(Entry.class);
 
   /** An entry that goes to the replicas of {@linkplain Handling.Replicas#ONE one} strategy. */

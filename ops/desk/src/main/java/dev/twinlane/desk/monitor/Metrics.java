@@ -99,6 +99,13 @@ public final class Metrics {
         "When a node's certificate or the authority's runs out.",
         relabel(monitor.certificateEndsMs(), Metrics::node),
         endMs -> endMs / 1e3);
+    out.gauge(
+        "node_release",
+        "1, for the release that a node runs.",
+        by(
+            List.copyOf(monitor.releases().entrySet()),
+            node -> Labels.of("node", node.getKey(), "release", node.getValue())),
+        node -> 1);
   }
 
   private void addMembers() {

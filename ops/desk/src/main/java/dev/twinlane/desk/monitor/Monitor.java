@@ -7,6 +7,7 @@ import dev.twinlane.admin.health.Health;
 import dev.twinlane.host.Certificates;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.io.Versions;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.server.Telemetry;
@@ -129,6 +130,12 @@ public final class Monitor {
 
   synchronized Map<String, Readings.Latest> readings() {
     return readings.all();
+  }
+
+  synchronized Map<String, String> releases() {
+    Map<String, String> releases = readings.releases();
+    releases.put(name, Versions.OWN.release());
+    return releases;
   }
 
   synchronized Map<String, Long> certificateEndsMs() {

@@ -74,6 +74,14 @@ final class Readings {
     return alerts;
   }
 
+  Map<String, String> releases() {
+    Map<String, String> releases = new TreeMap<>();
+    latest.forEach(
+        (endpoint, last) ->
+            releases.put(Names.nodeOf(endpoint), last.reading.versions().release()));
+    return releases;
+  }
+
   /** Returns when each node's certificate runs out. */
   Map<String, Long> certificateEndsMs() {
     Map<String, Long> ends = new TreeMap<>();

@@ -8,6 +8,7 @@ import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.desk.monitor.LatencySeries.Point;
 import dev.twinlane.io.Event;
+import dev.twinlane.io.Versions;
 import dev.twinlane.server.Telemetry;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
@@ -130,7 +131,15 @@ class MonitorTest {
         Map.of(
             WORKER,
             new Telemetry.Reading(
-                life, 0, events, bytes.array(), freeBytes, 100, certificateEndMs, desks)),
+                life,
+                0,
+                events,
+                bytes.array(),
+                freeBytes,
+                100,
+                certificateEndMs,
+                desks,
+                Versions.OWN)),
         0);
   }
 }

@@ -498,4 +498,11 @@ public sealed interface AdminMessage {
   /** Each lane at the witness. */
   @Tag(23)
   record WitnessStatus(List<MemberStatus> lanes) implements AdminMessage {}
+
+  /** Asks a log node for its lane's cluster version. */
+  @Tag(95)
+  record GetVersion() implements AdminMessage {}
+
+  @Tag(96)
+  record Version(int version) implements AdminMessage {}
 }

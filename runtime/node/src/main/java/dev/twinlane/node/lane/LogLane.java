@@ -321,6 +321,8 @@ public final class LogLane implements Agent {
           hosted == null
               ? new AdminMessage.Answer("it knows no such strategy", true)
               : hosted.describe());
+    } else if (request instanceof AdminMessage.GetVersion) {
+      AdminMessage.CODEC.send(link, new AdminMessage.Version(state.versionToLead()));
     } else if (request instanceof AdminMessage.GetRoom) {
       AdminMessage.CODEC.send(link, new LaneRoom(state).taken());
     } else if (request instanceof AdminMessage.GetClaims get) {

@@ -2,7 +2,6 @@ package dev.twinlane.node.lane;
 
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
-import dev.twinlane.io.Versions;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.stream.Symbols;
@@ -10,6 +9,7 @@ import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
+import dev.twinlane.wire.Finalize;
 import dev.twinlane.wire.Input;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
@@ -50,7 +50,7 @@ final class Sequencer {
   private final EarlyReports early;
   private final FeedWatch watch;
   private final long backlogClockNs;
-  private final int version;
+  private int version;
   private final Symbols symbols = new Symbols();
   private final Report report = new Report();
   private Entry.@Nullable Session session;
@@ -84,7 +84,7 @@ final class Sequencer {
     early = new EarlyReports(settings.readyLagNs());
     watch = new FeedWatch(settings.readyLagNs());
     backlogClockNs = settings.readyLagNs();
-    version = Versions.OWN.toLead(state.version(), state.version() == 0 && state.sources == null);
+    version = state.versionToLead();
     session = state.session;
     sources = state.sources;
     reduceAll = state.reduceAll;
@@ -95,7 +95,7 @@ final class Sequencer {
     clockNs = state.timeNs;
     state.strategies().forEach(hosted -> symbols.add(hosted.current().subscribed()));
     if (!state.strategies().isEmpty()) {
-      // The last leader may have been of an earlier release.
+      // The log may be of a version under which this release cannot run.
       addRulesAndOpen();
     }
   }
@@ -146,6 +146,13 @@ final class Sequencer {
 
   /** Logs any other command. */
   void command(Entry entry) {
+    if (entry instanceof Finalize order) {
+      // They share a batch, or a change of leader could keep the order and lose its effect.
+      appender.addLeavingOpen(order);
+      version = Math.max(version, order.version());
+      addRulesAndOpen();
+      return;
+    }
     appender.add(entry);
     if (entry instanceof Entry.Change change) {
       symbols.add(change.deployment().subscribed());

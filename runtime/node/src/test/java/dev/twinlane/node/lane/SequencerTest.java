@@ -9,6 +9,7 @@ import dev.twinlane.io.Site;
 import dev.twinlane.node.venue.Source;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
+import dev.twinlane.wire.Finalize;
 import dev.twinlane.wire.Input;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
@@ -45,6 +46,22 @@ class SequencerTest {
 
     assertThat(log.state.ticks).isEqualTo(3);
     assertThat(log.state.cursors.next(Input.FEED)).isEqualTo(4);
+  }
+
+  @Test
+  void finalizingRaisesTheVersionInOneBatchAndForLaterDeployments() {
+    int next = Entry.Rules.LATEST + 1;
+    log.commit();
+    int before = log.batches.size();
+
+    sequencer.command(new Finalize(next, "ann"));
+    sequencer.command(new Finalize(1, "late"));
+    sequencer.deploy(List.of(SoloLog.deploy(1)), Optional.empty());
+
+    assertThat(SoloLog.entries(log.batches.get(before), Finalize.class)).hasSize(1);
+    assertThat(log.batches.subList(before, log.batches.size()))
+        .map(batch -> SoloLog.entries(batch, Entry.Rules.class).get(0).version())
+        .containsExactly(next, next, next);
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.twinlane.engine.Replica;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.io.Versions;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.lane.Appender;
 import dev.twinlane.node.lane.artifact.DataStore;
@@ -14,6 +15,7 @@ import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
+import dev.twinlane.wire.Finalize;
 import dev.twinlane.wire.Handling;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Ticks;
@@ -130,6 +132,11 @@ public final class Commands {
       } else if (entry instanceof Entry.Maintenance order) {
         checkWorker(order.worker(), 0);
         checkOperator(order.operator());
+      } else if (entry instanceof Finalize order) {
+        checkOperator(order.operator());
+        require(
+            order.version() <= Versions.OWN.newest(),
+            "the leader of lane " + lane + " still runs " + Versions.OWN.describe());
       } else if (entry instanceof Entry.Acknowledge seen) {
         checkOperator(seen.operator());
       } else if (entry instanceof Entry.Move move) {

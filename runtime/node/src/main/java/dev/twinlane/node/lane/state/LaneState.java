@@ -3,6 +3,7 @@ package dev.twinlane.node.lane.state;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
+import dev.twinlane.io.Versions;
 import dev.twinlane.log.Batch;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
@@ -178,6 +179,11 @@ public final class LaneState {
    */
   public int version() {
     return rules.version();
+  }
+
+  /** Returns the version under which this release leads the lane. */
+  public int versionToLead() {
+    return Versions.OWN.toLead(version(), version() == 0 && sources == null);
   }
 
   private void adopt(Entry.Rules next) {

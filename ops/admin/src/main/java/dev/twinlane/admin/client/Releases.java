@@ -1,0 +1,72 @@
+package dev.twinlane.admin.client;
+
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Versions;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.server.Telemetry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * How far an upgrade of the runtime has come.
+ *
+ * @param laneVersions each lane's cluster version
+ * @param nodes what each node speaks that has answered
+ * @param silent the other nodes
+ */
+public record Releases(
+    List<Integer> laneVersions, Map<String, Versions> nodes, Set<String> silent) {
+  private static final Duration PATIENCE_WITH_A_NODE = Duration.ofSeconds(3);
+
+  /** Asks all nodes and each lane's leader. {@code desk} is the name of whoever asks. */
+  public static Releases of(Operator operator, String desk, Duration timeout) throws IOException {
+    Map<String, Versions> nodes = new TreeMap<>(Map.of(desk, Versions.OWN));
+    operator
+        .readTelemetry(endpoint -> new Telemetry.Ask(0, 0), PATIENCE_WITH_A_NODE)
+        .forEach((endpoint, reading) -> nodes.put(Names.nodeOf(endpoint), reading.versions()));
+    Set<String> silent = new TreeSet<>();
+    operator.config().endpoints().keySet().forEach(endpoint -> silent.add(Names.nodeOf(endpoint)));
+    silent.removeAll(nodes.keySet());
+    List<Integer> lanes = new ArrayList<>();
+    for (int lane = 0; lane < operator.config().topology().lanes(); lane++) {
+      List<String> leader = List.of(operator.provenLeader(lane, timeout));
+      AdminMessage ask = new AdminMessage.GetVersion();
+      lanes.add(
+          operator.insist(leader, ask, AdminMessage.Version.class, timeout, timeout).version());
+    }
+    return new Releases(lanes, nodes, silent);
+  }
+
+  /** Returns the version that every lane has reached. */
+  public int version() {
+    return Collections.min(laneVersions);
+  }
+
+  /** Returns the highest version that any node knows. */
+  public int target() {
+    return nodes.values().stream().mapToInt(Versions::newest).max().orElseThrow();
+  }
+
+  /** Throws {@link BadInputException} if a node could not follow the {@link #target}. */
+  public void requireAllUpgraded(boolean withoutSilent) {
+    List<String> behind =
+        nodes.keySet().stream().filter(node -> nodes.get(node).newest() < target()).toList();
+    if (!behind.isEmpty()) {
+      throw new BadInputException(
+          "version %s would stop what still runs an earlier release: %s"
+              .formatted(target(), String.join(", ", behind)));
+    } else if (!silent.isEmpty() && !withoutSilent) {
+      throw new BadInputException(
+          "no answer from %s. With --without-silent they are left behind, and must be upgraded before they start again"
+              .formatted(String.join(", ", silent)));
+    }
+  }
+}
