@@ -1,0 +1,62 @@
+package dev.twinlane.fakes.fix;
+
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Locale;
+
+/** A message without its BeginString, BodyLength and CheckSum, such as {@code 35=0|112=x|}. */
+public record FakeFixMessage(String text) {
+  private static final DateTimeFormatter TIME =
+      DateTimeFormatter.ofPattern("uuuuMMdd-HH:mm:ss.SSSSSS", Locale.ROOT).withZone(ZoneOffset.UTC);
+
+  /** Returns a field, or empty. */
+  public String get(int tag) {
+    return Arrays.stream(text.split("\\|", -1))
+        .filter(field -> field.startsWith(tag + "="))
+        .map(field -> field.substring(field.indexOf('=') + 1))
+        .findFirst()
+        .orElse("");
+  }
+
+  public long whole(int tag) {
+    return Long.parseLong(get(tag));
+  }
+
+  public String type() {
+    return get(35);
+  }
+
+  public long number() {
+    return whole(34);
+  }
+
+  public boolean isOrder() {
+    return type().equals("D") || type().equals("F") || type().equals("G");
+  }
+
+  public byte[] toBytes() {
+    String head = "8=FIX.4.4|9=" + text.length() + "|" + text;
+    return (head + "10=" + checksum(head) + "|").replace('|', '\u0001').getBytes(StandardCharsets.ISO_8859_1);
+  }
+
+  static String time(long timeNs) {
+    return TIME.format(Instant.ofEpochSecond(0, timeNs));
+  }
+
+  /** Reads one whole message, and fails the run unless it is framed exactly right. */
+  static FakeFixMessage parse(String framed) {
+    int body = framed.indexOf("|35=") + 1;
+    FakeFixMessage message = new FakeFixMessage(framed.substring(body, framed.length() - 7));
+    if (!new String(message.toBytes(), StandardCharsets.ISO_8859_1).replace('\u0001', '|').equals(framed)) {
+      throw new AssertionError("badly framed: " + framed);
+    }
+    return message;
+  }
+
+  private static String checksum(String head) {
+    return "%03d".formatted(head.replace('|', '\u0001').chars().sum() % 256);
+  }
+}

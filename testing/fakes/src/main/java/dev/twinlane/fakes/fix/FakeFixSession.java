@@ -1,0 +1,175 @@
+package dev.twinlane.fakes.fix;
+
+import dev.twinlane.io.ByteStream;
+import dev.twinlane.io.Environment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One login at the venue. It has sequence numbers and nothing else: no epochs, and no memory of IDs. */
+public final class FakeFixSession {
+  private static final long HEARTBEAT_NS = 1_000_000_000L;
+
+  /** All that has arrived, whether or not it was consumed. */
+  public final List<FakeFixMessage> heard = new ArrayList<>();
+
+  /** What it numbers and stores but does not write, as if that had been garbled on the way. */
+  public Predicate<FakeFixMessage> losing = message -> false;
+
+  /** If not empty, it answers each Logon with a Logout that has this text. */
+  public String refusal = "";
+
+  public long expected = 1;
+  public long next = 1;
+
+  private final Environment environment;
+  private final String login;
+  private final BiConsumer<FakeFixSession, FakeFixMessage> application;
+  private final TreeMap<Long, FakeFixMessage> stored = new TreeMap<>();
+  private @Nullable Line current;
+  private long spokenNs;
+
+  /** One connection. An earlier one goes on delivering beside the present one. */
+  static final class Line {
+    final ByteStream stream;
+    final StringBuilder unread = new StringBuilder();
+    final TreeMap<Long, FakeFixMessage> early = new TreeMap<>();
+    long heardNs;
+    boolean closed;
+
+    Line(ByteStream stream) {
+      this.stream = stream;
+    }
+  }
+
+  FakeFixSession(Environment environment, String login, BiConsumer<FakeFixSession, FakeFixMessage> application) {
+    this.environment = environment;
+    this.login = login;
+    this.application = application;
+  }
+
+  public boolean connected() {
+    return current != null && !current.closed;
+  }
+
+  public List<FakeFixMessage> heard(String type) {
+    return heard.stream().filter(message -> message.type().equals(type)).toList();
+  }
+
+  /** Numbers a message, stores it unless it belongs to the session, and writes it if it can. */
+  public void send(String type, String body) {
+    FakeFixMessage message = headed(type, next++, body);
+    if (type.equals("8") || type.equals("9") || type.equals("j")) {
+      stored.put(message.number(), message);
+    }
+    if (!losing.test(message)) {
+      write(message.toBytes());
+    }
+  }
+
+  public FakeFixMessage headed(String type, long number, String body) {
+    String now = FakeFixMessage.time(environment.wallClockNs());
+    return new FakeFixMessage(
+        "35=%s|34=%d|49=%s|56=%s|52=%s|%s".formatted(type, number, FakeFixVenue.COMP_ID, login, now, body));
+  }
+
+  public void write(byte[] bytes) {
+    if (current != null && !current.closed) {
+      current.stream.write(new UnsafeBuffer(bytes), 0, bytes.length);
+      spokenNs = environment.nowNs();
+    }
+  }
+
+  public void disconnect() {
+    if (current != null) {
+      close(current);
+    }
+  }
+
+  void poll(long nowNs) {
+    if (current != null && nowNs - current.heardNs > HEARTBEAT_NS * 12 / 5) {
+      disconnect();
+    } else if (connected() && nowNs - spokenNs >= HEARTBEAT_NS) {
+      send("0", "");
+    }
+  }
+
+  void receive(Line line, FakeFixMessage message, boolean oneLineOnly) {
+    heard.add(message);
+    line.heardNs = environment.nowNs();
+    if (message.type().equals("A") && !logOn(line, message, oneLineOnly)) {
+      close(line);
+      return;
+    }
+    if (message.number() < expected) {
+      if (!message.get(43).equals("Y")) {
+        close(line);
+      }
+      return;
+    }
+    if (message.type().equals("2")) {
+      replay(message.whole(7));
+    }
+    if (message.number() > expected && line.early.isEmpty() && line == current) {
+      send("2", "7=" + expected + "|16=0|");
+    }
+    line.early.put(message.number(), message);
+    for (FakeFixMessage due; !line.closed && (due = line.early.remove(expected)) != null; ) {
+      expected = due.type().equals("4") ? due.whole(36) : expected + 1;
+      line.early.headMap(expected).clear();
+      consume(line, due);
+    }
+  }
+
+  private boolean logOn(Line line, FakeFixMessage logon, boolean oneLineOnly) {
+    if (oneLineOnly && connected()) {
+      return false;
+    }
+    if (logon.get(141).equals("Y")) {
+      disconnect();
+      expected = 1;
+      next = 1;
+    } else if (logon.number() < expected && connected()) {
+      return false;
+    }
+    current = line;
+    String why = logon.number() < expected ? "MsgSeqNum too low" : refusal;
+    send(why.isEmpty() ? "A" : "5", why.isEmpty() ? "98=0|108=1|" : "58=" + why + "|");
+    return why.isEmpty();
+  }
+
+  private void consume(Line line, FakeFixMessage message) {
+    switch (message.type()) {
+      case "1" -> send("0", "112=" + message.get(112) + "|");
+      case "5" -> close(line);
+      case "0", "2", "4", "A" -> {}
+      default -> application.accept(this, message);
+    }
+  }
+
+  private void replay(long from) {
+    for (long number = from; number < next; ) {
+      FakeFixMessage original = stored.get(number);
+      Long kept = stored.ceilingKey(number);
+      long after = original != null ? number + 1 : kept == null ? next : kept;
+      FakeFixMessage again =
+          original != null
+              ? new FakeFixMessage(original.text() + "43=Y|122=" + original.get(52) + "|")
+              : headed("4", number, "43=Y|123=Y|36=" + after + "|");
+      if (!losing.test(again)) {
+        write(again.toBytes());
+      }
+      number = after;
+    }
+  }
+
+  private static void close(Line line) {
+    line.closed = true;
+    line.stream.flush();
+    line.stream.close();
+  }
+}
