@@ -1,6 +1,7 @@
 package dev.twinlane.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.twinlane.api.Side;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
@@ -105,7 +106,9 @@ final class FakeLane {
     Strategy strategy = strategy(grant.strategy);
     if (strategy.epoch == grant.epoch) {
       Order order = strategy.outbox.get(id);
-      assertThat(order.maxAgeNs).as("a must-send intent is cancelled").isNotEqualTo(Order.NEVER_EXPIRES);
+      assertThat(order.maxAgeNs)
+          .as("a must-send intent is cancelled")
+          .isNotEqualTo(Order.NEVER_EXPIRES);
       settle(strategy, order, Report.Type.CANCELLED_UNSENT);
     }
   }
@@ -113,7 +116,9 @@ final class FakeLane {
   void onReport(byte[] bytes) {
     Report report = new Report();
     report.readWithDetails(new UnsafeBuffer(bytes), 0, bytes.length);
-    assertThat(seen.computeIfAbsent(report.sequence, any -> bytes)).as("both sites' report").isEqualTo(bytes);
+    assertThat(seen.computeIfAbsent(report.sequence, any -> bytes))
+        .as("both sites' report")
+        .isEqualTo(bytes);
     if (report.sequence != nextReport) {
       return;
     }
@@ -125,7 +130,13 @@ final class FakeLane {
       return;
     }
     reports.add(report);
-    story.add(report.type + (report.type == Report.Type.FILL ? " " + report.fillQuantity : " " + report.order.kind) + ", leaves " + report.leavesQuantity);
+    story.add(
+        report.type
+            + (report.type == Report.Type.FILL
+                ? " " + report.fillQuantity
+                : " " + report.order.kind)
+            + ", leaves "
+            + report.leavesQuantity);
     book(strategy, report);
   }
 
@@ -138,13 +149,17 @@ final class FakeLane {
       settle(strategy, held, report.type);
     } else {
       assertThat(strategy.leaves).as("the open orders").containsKey(report.order.rootId);
-      assertThat(strategy.outbox).as("the unanswered intents").doesNotContainKey(report.order.rootId);
+      assertThat(strategy.outbox)
+          .as("the unanswered intents")
+          .doesNotContainKey(report.order.rootId);
     }
     if (report.type == Report.Type.FILL) {
       filled.merge(text(report.order), report.order.side.sign() * report.fillQuantity, Long::sum);
     }
     if (report.type != Report.Type.REJECTED) {
-      strategy.leaves.computeIfPresent(report.order.rootId, (root, old) -> report.leavesQuantity == 0 ? null : report.leavesQuantity);
+      strategy.leaves.computeIfPresent(
+          report.order.rootId,
+          (root, old) -> report.leavesQuantity == 0 ? null : report.leavesQuantity);
     }
   }
 

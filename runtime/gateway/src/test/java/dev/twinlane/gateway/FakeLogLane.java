@@ -1,6 +1,7 @@
 package dev.twinlane.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Dialer;
@@ -18,7 +19,9 @@ import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Ticks;
 import org.agrona.DirectBuffer;
 
-/** One site's end of the {@link FakeLane}. It reads both streams, and is a member of the lane's log. */
+/**
+ * One site's end of the {@link FakeLane}. It reads both streams, and is a member of the lane's log.
+ */
 final class FakeLogLane implements Agent, ReplicatedLog.Owner {
   private final FakeLane lane;
   private final ReplicatedLog log;
@@ -38,7 +41,8 @@ final class FakeLogLane implements Agent, ReplicatedLog.Owner {
   public long poll(long nowNs) {
     if (nowNs >= acknowledgeAtNs && lane.acknowledging) {
       acknowledgeAtNs = nowNs + 100 * Rig.MS;
-      StreamMessage.CODEC.send(reports.dialer.link(), new StreamMessage.Logged(0, lane.nextReport, false));
+      StreamMessage.CODEC.send(
+          reports.dialer.link(), new StreamMessage.Logged(0, lane.nextReport, false));
     }
     return Math.min(log.poll(nowNs), Math.min(reports.dialer.poll(nowNs), feed.dialer.poll(nowNs)));
   }

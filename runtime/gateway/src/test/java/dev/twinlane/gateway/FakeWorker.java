@@ -38,7 +38,8 @@ final class FakeWorker implements Agent, LinkHandler {
 
   FakeWorker(Environment environment, Site site, FakeLane lane) {
     this.lane = lane;
-    dialer = new Dialer(environment, Rig.TOPOLOGY.gatewayEndpoint(site), VenueMessage.SERVICE, this);
+    dialer =
+        new Dialer(environment, Rig.TOPOLOGY.gatewayEndpoint(site), VenueMessage.SERVICE, this);
   }
 
   boolean connected() {
@@ -51,6 +52,10 @@ final class FakeWorker implements Agent, LinkHandler {
 
   void cancelAll(int strategy) {
     VenueMessage.CODEC.send(dialer.link(), new VenueMessage.CancelAll(strategy));
+  }
+
+  void halt(int strategy) {
+    VenueMessage.CODEC.send(dialer.link(), new VenueMessage.Halted(strategy));
   }
 
   @Override
@@ -71,7 +76,8 @@ final class FakeWorker implements Agent, LinkHandler {
     FakeLane.Strategy strategy = lane.strategy(grant.strategy());
     if (!emitter.fenceSent) {
       emitter.fenceSent = true;
-      VenueMessage.CODEC.send(link, new VenueMessage.Fence(grant.strategy(), grant.epoch(), FakeLane.SERIES));
+      VenueMessage.CODEC.send(
+          link, new VenueMessage.Fence(grant.strategy(), grant.epoch(), FakeLane.SERIES));
     }
     if (strategy.fencedEpoch < grant.epoch()) {
       return;

@@ -1,6 +1,7 @@
 package dev.twinlane.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
@@ -30,7 +31,10 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
-/** Both members of a gateway, the witness and a fake venue, with stand-ins for a lane and its workers. */
+/**
+ * Both members of a gateway, the witness and a fake venue, with stand-ins for a lane and its
+ * workers.
+ */
 final class Rig {
   static final long MS = World.MILLISECOND_NS;
   static final long SECOND = World.SECOND_NS;
@@ -57,10 +61,27 @@ final class Rig {
     world = new World(seed);
     // Small segments make the log trim, so that a site which returns needs a summary.
     LogConfig config =
-        new LogConfig(7, List.of(Site.SOUTH, Site.NORTH), 1, 40 * MS, 32 << 10, 64 << 10, 64 << 20, 0, 1 << 20, 1);
+        new LogConfig(
+            7,
+            List.of(Site.SOUTH, Site.NORTH),
+            1,
+            40 * MS,
+            32 << 10,
+            64 << 10,
+            64 << 20,
+            0,
+            1 << 20,
+            1);
     FixSettings settings =
         new FixSettings(
-            "broker", VENUE, FakeFixVenue.PORT, false, FakeFixVenue.COMP_ID, List.of(logins), List.of("DATA1", "DATA2"), 1,
+            "broker",
+            VENUE,
+            FakeFixVenue.PORT,
+            false,
+            FakeFixVenue.COMP_ID,
+            List.of(logins),
+            List.of("DATA1", "DATA2"),
+            1,
             List.of(Instrument.named("AAA"), Instrument.named("BBB")));
     venue = world.start(VENUE, FakeFixVenue::new);
     world.start(Names.WITNESS, env -> new Witness(env, config));
@@ -68,14 +89,19 @@ final class Rig {
       Passwords passwords = login -> Optional.of(PASSWORD);
       gateways.put(
           site,
-          world.start(TOPOLOGY.gatewayEndpoint(site), env -> new Gateway(env, TOPOLOGY, config, site, settings, passwords)));
-      world.start(TOPOLOGY.logNodes().endpoint(site, 0), env -> new FakeLogLane(env, config, site, lane));
+          world.start(
+              TOPOLOGY.gatewayEndpoint(site),
+              env -> new Gateway(env, TOPOLOGY, config, site, settings, passwords)));
+      world.start(
+          TOPOLOGY.logNodes().endpoint(site, 0), env -> new FakeLogLane(env, config, site, lane));
       workers.put(site, world.start(Names.worker(site, 1), env -> new FakeWorker(env, site, lane)));
     }
     operator = world.start(Names.OPERATOR, Caller::new);
   }
 
-  /** Returns a rig whose market is open, and whose strategy 0 trades from South at a silent venue. */
+  /**
+   * Returns a rig whose market is open, and whose strategy 0 trades from South at a silent venue.
+   */
   static Rig scripted(String... logins) {
     Rig rig = new Rig(1, logins);
     rig.market().answering = false;
@@ -118,11 +144,16 @@ final class Rig {
   }
 
   GatewayControl.LoginStatus login(String name) {
-    return status(Site.NORTH).logins().stream().filter(one -> one.name().equals(name)).findAny().orElseThrow();
+    return status(Site.NORTH).logins().stream()
+        .filter(one -> one.name().equals(name))
+        .findAny()
+        .orElseThrow();
   }
 
   void await(BooleanSupplier condition) {
-    for (long endNs = world.nowNs() + 20 * SECOND; !condition.getAsBoolean(); world.runFor(2 * MS)) {
+    for (long endNs = world.nowNs() + 20 * SECOND;
+        !condition.getAsBoolean();
+        world.runFor(2 * MS)) {
       assertThat(world.nowNs()).as(() -> "still " + status(Site.NORTH)).isLessThan(endNs);
     }
   }
@@ -133,7 +164,8 @@ final class Rig {
 
   private static boolean allOpen(GatewayControl.Status status) {
     return status.current()
-        && status.logins().stream().allMatch(one -> one.forData() || one.stage() == GatewayControl.LoginStage.OPEN);
+        && status.logins().stream()
+            .allMatch(one -> one.forData() || one.stage() == GatewayControl.LoginStage.OPEN);
   }
 
   void grant(int strategy, Site site) {
@@ -177,7 +209,10 @@ final class Rig {
         };
     operator.call(
         caller ->
-            caller.environment.network().connect(TOPOLOGY.gatewayEndpoint(Site.NORTH), GatewayControl.SERVICE, handler));
+            caller
+                .environment
+                .network()
+                .connect(TOPOLOGY.gatewayEndpoint(Site.NORTH), GatewayControl.SERVICE, handler));
     await(() -> !answers.isEmpty());
     return answers.get(0);
   }

@@ -1,6 +1,9 @@
 package dev.twinlane.gateway;
 
+import static dev.twinlane.gateway.Rig.MS;
+import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.twinlane.fakes.FakeNetwork;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
@@ -19,8 +22,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import static dev.twinlane.gateway.Rig.MS;
-import static dev.twinlane.gateway.Rig.SECOND;
 
 /**
  * Strategies trade while sites are killed, frozen and cut off, and the promises are judged by the
@@ -75,7 +76,9 @@ class SeededFaultsTest {
       rig.command(new GatewayControl.Open(1));
       trade();
       for (long endNs = world.nowNs() + FAULTY_NS; world.nowNs() < endNs; ) {
-        strike(Site.values()[random.nextInt(2)], random.nextLong(50 * MS, 1500 * MS << random.nextInt(2)));
+        strike(
+            Site.values()[random.nextInt(2)],
+            random.nextLong(50 * MS, 1500 * MS << random.nextInt(2)));
         world.runFor(random.nextLong(1, 400 * MS << random.nextInt(3)));
       }
       world.runFor(Math.max(0, faultsEndNs - world.nowNs()));
@@ -96,7 +99,9 @@ class SeededFaultsTest {
         case 3 -> lasting(node::pause, node::resume, forNs);
         case 4 -> lasting(() -> network.isolate(name), network::healAll, forNs);
         case 5 -> lasting(() -> network.cut(name, other), () -> network.heal(name, other), forNs);
-        case 6 -> lasting(() -> network.cut(name, Rig.VENUE), () -> network.heal(name, Rig.VENUE), 2 * forNs);
+        case 6 ->
+            lasting(
+                () -> network.cut(name, Rig.VENUE), () -> network.heal(name, Rig.VENUE), 2 * forNs);
         case 7 -> network.hiccup(name, Rig.VENUE, forNs);
         case 8 -> network.hiccup(Rig.VENUE, name, forNs);
         case 9 -> lateOrders(node, forNs);
@@ -112,7 +117,10 @@ class SeededFaultsTest {
       world.after(100 * MS, () -> lasting(node::pause, node::resume, 600 * MS + forNs));
     }
 
-    /** Breaks a connection with orders on their way, and the next ones at any step of their takeover. */
+    /**
+     * Breaks a connection with orders on their way, and the next ones at any step of their
+     * takeover.
+     */
     private void breakTakeovers() {
       for (Site site : Site.values()) {
         for (long atNs = 0; atNs < 700 * MS; atNs += random.nextLong(10 * MS, 90 * MS)) {
@@ -143,9 +151,18 @@ class SeededFaultsTest {
       }
       if (trading && strategy.outbox.size() < 8) {
         Long root = strategy.leaves.isEmpty() ? null : strategy.leaves.firstKey();
-        Order.Kind kind = root == null ? Order.Kind.NEW : Order.Kind.values()[random.nextInt(5) % 3];
-        long maxAgeNs = random.nextBoolean() ? Order.NEVER_EXPIRES : random.nextLong(5 * MS, 400 * MS);
-        Order order = rig.lane.save(number, kind, root == null ? 0 : root, 1 + random.nextInt(100), rig.timeNs(), maxAgeNs);
+        Order.Kind kind =
+            root == null ? Order.Kind.NEW : Order.Kind.values()[random.nextInt(5) % 3];
+        long maxAgeNs =
+            random.nextBoolean() ? Order.NEVER_EXPIRES : random.nextLong(5 * MS, 400 * MS);
+        Order order =
+            rig.lane.save(
+                number,
+                kind,
+                root == null ? 0 : root,
+                1 + random.nextInt(100),
+                rig.timeNs(),
+                maxAgeNs);
         order.immediate = kind == Order.Kind.NEW && random.nextInt(5) == 0;
         saved.add(order);
       }
@@ -167,17 +184,27 @@ class SeededFaultsTest {
         world.runFor(200 * MS);
       }
       rig.command(new GatewayControl.Close(1));
-      rig.await(() -> rig.status(Site.NORTH).settled() && rig.lane.nextReport == rig.status(Site.NORTH).nextReportSequence());
+      rig.await(
+          () ->
+              rig.status(Site.NORTH).settled()
+                  && rig.lane.nextReport == rig.status(Site.NORTH).nextReportSequence());
     }
 
     private boolean quiet() {
-      return saved.size() == rig.lane.outcomes.size() && rig.status(Site.NORTH).logins().stream().allMatch(login -> login.unanswered() == 0);
+      return saved.size() == rig.lane.outcomes.size()
+          && rig.status(Site.NORTH).logins().stream().allMatch(login -> login.unanswered() == 0);
     }
 
     void judge() {
       List<String> taken =
-          rig.market().consumed.stream().map(message -> message.get(11)).filter(id -> !id.startsWith("X")).toList();
-      assertThat(taken).as("P2: what the venue took").hasSizeGreaterThan(10).doesNotHaveDuplicates();
+          rig.market().consumed.stream()
+              .map(message -> message.get(11))
+              .filter(id -> !id.startsWith("X"))
+              .toList();
+      assertThat(taken)
+          .as("P2: what the venue took")
+          .hasSizeGreaterThan(10)
+          .doesNotHaveDuplicates();
       Set<String> atVenue = Set.copyOf(taken);
       for (Order order : saved) {
         String id = FakeLane.text(order);
@@ -185,18 +212,26 @@ class SeededFaultsTest {
         assertThat(outcome).as("P1: the outcome of %s", id).isNotNull();
         // The gateway itself rejects only a change to an order that is finished.
         if (outcome != Report.Type.REJECTED || order.kind == Order.Kind.NEW) {
-          assertThat(atVenue.contains(id)).as("P1: whether the venue has %s, which is %s", id, outcome).isEqualTo(outcome != Report.Type.CANCELLED_UNSENT);
+          assertThat(atVenue.contains(id))
+              .as("P1: whether the venue has %s, which is %s", id, outcome)
+              .isEqualTo(outcome != Report.Type.CANCELLED_UNSENT);
         }
       }
-      taken.stream().map(OrderIds::parse)
-          .collect(Collectors.groupingBy(OrderIds.Parts::strategy, Collectors.mapping(OrderIds.Parts::id, Collectors.toList())))
+      taken.stream()
+          .map(OrderIds::parse)
+          .collect(
+              Collectors.groupingBy(
+                  OrderIds.Parts::strategy,
+                  Collectors.mapping(OrderIds.Parts::id, Collectors.toList())))
           .values()
           .forEach(ids -> assertThat(ids).as("P3: the order of arrival").isSorted());
       assertThat(rig.lane.filled).as("P8: the fills").isEqualTo(rig.market().filled);
       assertThat(rig.market().restingOrders()).as("what rests after the close").isZero();
-      IntStream.range(0, STRATEGIES).forEach(number -> assertThat(rig.lane.strategy(number).leaves).isEmpty());
+      IntStream.range(0, STRATEGIES)
+          .forEach(number -> assertThat(rig.lane.strategy(number).leaves).isEmpty());
       assertThat(rig.lane.ticks).isPositive();
-      assertThat(rig.status(Site.NORTH).logins()).noneMatch(login -> login.stage() == GatewayControl.LoginStage.STOPPED);
+      assertThat(rig.status(Site.NORTH).logins())
+          .noneMatch(login -> login.stage() == GatewayControl.LoginStage.STOPPED);
     }
   }
 }

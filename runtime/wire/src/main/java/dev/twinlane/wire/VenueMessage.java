@@ -49,6 +49,10 @@ public sealed interface VenueMessage {
   @Tag(23)
   record Revoked(int strategy, long epoch) implements VenueMessage, Answer {}
 
+  /** Asks a gateway to give back what it has queued of a strategy. It needs no epoch. */
+  @Tag(24)
+  record Halted(int strategy) implements VenueMessage {}
+
   /** Cancels all of a strategy's resting orders. It needs no epoch. */
   @Tag(20)
   record CancelAll(int strategy) implements VenueMessage {}

@@ -14,9 +14,9 @@ import dev.twinlane.wire.Submission;
 import dev.twinlane.wire.VenueMessage;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeSet;
+import java.util.Set;
 import org.agrona.DirectBuffer;
 
 /**
@@ -31,8 +31,8 @@ public final class WorkerLinks implements LinkHandler {
   /** By strategy, the link that brought its highest fence. */
   private final Map<Integer, Fenced> emitters = new HashMap<>();
 
-  /** The strategies whose resting orders are to be cancelled, and that are not on their way. */
-  private final TreeSet<Integer> cancelsDue = new TreeSet<>();
+  /** The halts that are not on their way to the log. */
+  private final Set<Input.Halt> haltsDue = new LinkedHashSet<>();
 
   private final Submission submission = new Submission();
 
@@ -63,7 +63,10 @@ public final class WorkerLinks implements LinkHandler {
       onFence(link, fence);
     } else if (message instanceof VenueMessage.CancelAll all) {
       checkStrategy(link, all.strategy());
-      cancelsDue.add(all.strategy());
+      haltsDue.add(new Input.Halt(all.strategy(), true));
+    } else if (message instanceof VenueMessage.Halted halted) {
+      checkStrategy(link, halted.strategy());
+      haltsDue.add(new Input.Halt(halted.strategy(), false));
     } else if (message instanceof VenueMessage.Login login) {
       checkRange(login.clusterId(), OrderIds.CLUSTER_IDS, "a login's cluster is out of range");
       checkRange(login.lane(), OrderIds.MAX_LANES, "a login's lane is out of range");
@@ -79,21 +82,22 @@ public final class WorkerLinks implements LinkHandler {
     emitters.values().removeIf(fenced -> fenced.link.equals(link));
   }
 
-  /** A halt is told only once, so its cancel outlasts a tenure. */
+  /** A halt is told only once, so it outlasts a tenure. */
   public void poll() {
-    while (replica.proposer().joined() && !cancelsDue.isEmpty()) {
-      int strategy = Objects.requireNonNull(cancelsDue.pollFirst());
+    while (replica.proposer().joined() && !haltsDue.isEmpty()) {
+      Input.Halt halt = haltsDue.iterator().next();
+      haltsDue.remove(halt);
       replica
           .proposer()
           .propose(
-              new Input.CancelAll(strategy),
+              halt,
               new Proposer.Outcome() {
                 @Override
                 public void onApplied(String refusal) {}
 
                 @Override
                 public void onLost() {
-                  cancelsDue.add(strategy);
+                  haltsDue.add(halt);
                 }
               });
     }

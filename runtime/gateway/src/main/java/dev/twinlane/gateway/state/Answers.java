@@ -40,6 +40,9 @@ final class Answers {
           "the venue took back or corrected a fill of "
               + news.clientOrderId()
               + ", which the books still count");
+    } else if (order == null && news.kind() == Execution.Kind.FILL) {
+      login.stop(
+          "the venue reports a fill of " + news.clientOrderId() + ", which is no order known here");
     } else if (news.kind() == Execution.Kind.INCONCLUSIVE) {
       return;
     } else if (order == null) {

@@ -64,6 +64,7 @@ final class Book {
 
   void add(LiveOrder order) {
     accountOf(order).orders.put(order.root.id, order);
+    order.login.liveOrders++;
     order.ids.forEach(id -> byId.put(id, order));
   }
 
@@ -98,7 +99,7 @@ final class Book {
   }
 
   void retireIfFinished(LiveOrder order) {
-    if (order.isFinished() && accountOf(order).orders.remove(order.root.id, order)) {
+    if (order.isFinished() && unlist(order)) {
       finished.add(order);
       if (finished.size() > FINISHED_KEPT) {
         forget(finished.remove());
@@ -106,8 +107,14 @@ final class Book {
     }
   }
 
+  private boolean unlist(LiveOrder order) {
+    boolean listed = accountOf(order).orders.remove(order.root.id, order);
+    order.login.liveOrders -= listed ? 1 : 0;
+    return listed;
+  }
+
   void forget(LiveOrder order) {
-    accountOf(order).orders.remove(order.root.id, order);
+    unlist(order);
     order.ids.forEach(id -> byId.remove(id, order));
   }
 }

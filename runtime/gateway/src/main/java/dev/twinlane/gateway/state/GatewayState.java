@@ -192,13 +192,11 @@ public final class GatewayState {
     } else if (input instanceof Input.Submit submit) {
       router.submit(submit);
     } else if (input instanceof Input.Pulse pulse) {
-      reports.dropBelow(pulse.reportsLogged());
-      logins.values().forEach(answers::query);
-      router.advanceAll();
+      onPulse(pulse);
     } else if (input instanceof Input.Fence fence) {
       router.fence(fence);
-    } else if (input instanceof Input.CancelAll all) {
-      router.cancelAll(all.strategy());
+    } else if (input instanceof Input.Halt halt) {
+      router.halt(halt);
     } else if (input instanceof Input.Evict evict) {
       evict(site.other(), evict.generation());
     } else if (input instanceof Input.Connect connect) {
@@ -213,6 +211,18 @@ public final class GatewayState {
       return command(input);
     }
     return "";
+  }
+
+  private void onPulse(Input.Pulse pulse) {
+    reports.dropBelow(pulse.reportsLogged());
+    long readUpToNs = timeNs;
+    for (Login login : logins.values()) {
+      answers.query(login);
+      login.onTime(timeNs);
+      readUpToNs = Math.min(readUpToNs, login.readUpToNs());
+    }
+    reports.onCompleteUpTo(readUpToNs);
+    router.advanceAll();
   }
 
   private String command(Input input) {
@@ -331,12 +341,6 @@ public final class GatewayState {
       answers.apply(login, received.execution().get());
     }
     login.onReadUpTo(received.sentNs());
-    reports.onCompleteUpTo(
-        logins.values().stream()
-            .filter(Login::listed)
-            .mapToLong(Login::readUpToNs)
-            .min()
-            .orElse(0));
   }
 
   private void noteOpen(Holding holding) {

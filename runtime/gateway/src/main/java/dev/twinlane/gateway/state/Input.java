@@ -39,9 +39,9 @@ public sealed interface Input {
   @Tag(11)
   record Submit(long epoch, byte[] order) implements Input {}
 
-  /** See {@link VenueMessage.CancelAll}. */
+  /** Gives back a strategy's queue, and perhaps cancels its resting orders. */
   @Tag(12)
-  record CancelAll(int strategy) implements Input {}
+  record Halt(int strategy, boolean cancelOrders) implements Input {}
 
   /** Claims a free order login, which leaves a hole and numbers the Logon. */
   @Tag(20)

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 /** One order login's numbers, and the takeover that each of its connections goes through. */
 public final class Login {
   private static final long NONE = 0;
+  private static final long QUIET_NS = 500_000_000L;
 
   /** The orders whose request has a number and no answer, by that number. */
   final TreeMap<Long, LiveOrder> unanswered = new TreeMap<>();
@@ -16,6 +17,9 @@ public final class Login {
 
   /** Whether the last site to join has it in its settings. */
   boolean listed = true;
+
+  /** How many of its orders are not finished. */
+  int liveOrders;
 
   private long nextOutgoing = 1;
   private long nextIncoming = 1;
@@ -31,6 +35,7 @@ public final class Login {
 
   private long openedNs;
   private long readUpToNs;
+  private long testedNs;
 
   record Saved(
       Holding holding,
@@ -41,7 +46,8 @@ public final class Login {
       long hole,
       long cut,
       long openedNs,
-      long readUpToNs) {}
+      long readUpToNs,
+      long testedNs) {}
 
   Login(String name, Effects effects) {
     this.effects = effects;
@@ -59,6 +65,7 @@ public final class Login {
     cut = saved.cut;
     openedNs = saved.openedNs;
     readUpToNs = saved.readUpToNs;
+    testedNs = saved.testedNs;
   }
 
   Saved saved() {
@@ -71,7 +78,8 @@ public final class Login {
         hole,
         cut,
         openedNs,
-        readUpToNs);
+        readUpToNs,
+        testedNs);
   }
 
   public String name() {
@@ -182,6 +190,19 @@ public final class Login {
 
   void onReadUpTo(long venueNs) {
     readUpToNs = Math.max(readUpToNs, venueNs);
+  }
+
+  /**
+   * Only the venue's next message shows that no fill is on its way, so a quiet login with orders
+   * asks for one. A login without orders has no reports to wait for.
+   */
+  void onTime(long timeNs) {
+    if (liveOrders == 0) {
+      onReadUpTo(timeNs);
+    } else if (holding.isOpen() && timeNs - Math.max(readUpToNs, testedNs) > QUIET_NS) {
+      testedNs = timeNs;
+      say(Outgoing.Word.TEST_REQUEST, "quiet");
+    }
   }
 
   /** The venue has shown that it has one of our messages. */

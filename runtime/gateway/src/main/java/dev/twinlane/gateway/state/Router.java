@@ -65,13 +65,15 @@ final class Router {
     advance(account);
   }
 
-  /** What is queued could come to rest afterwards, so it goes back to the halted emitter. */
-  void cancelAll(int strategy) {
-    Account account = book.account(strategy);
+  /** What is queued would go out after the halt, so it goes back to the emitter. */
+  void halt(Input.Halt halt) {
+    Account account = book.account(halt.strategy());
     if (!account.queue.isEmpty()) {
       revoke(account);
     }
-    account.orders.values().forEach(this::doom);
+    if (halt.cancelOrders()) {
+      account.orders.values().forEach(this::doom);
+    }
   }
 
   void doom(LiveOrder order) {

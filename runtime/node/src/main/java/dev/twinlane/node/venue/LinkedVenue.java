@@ -24,6 +24,7 @@ public final class LinkedVenue implements Venue, LinkHandler {
   private final VenueClock clock;
   private final RoundTrips echoes = new RoundTrips();
   private final UnsafeBuffer frame = new UnsafeBuffer(new byte[Submission.BYTES]);
+  private final boolean toGateway;
   private long session;
   private long dayEndedNs;
   private long pingAtNs;
@@ -34,6 +35,7 @@ public final class LinkedVenue implements Venue, LinkHandler {
     this.environment = environment;
     this.login = new VenueMessage.Login(topology.clusterId(), lane);
     this.settings = topology.settings();
+    this.toGateway = topology.hasGateway();
     this.clock = new VenueClock(environment);
     this.dialer = new Dialer(environment, endpoint, VenueMessage.SERVICE, this);
   }
@@ -86,6 +88,13 @@ public final class LinkedVenue implements Venue, LinkHandler {
   @Override
   public void cancelAll(int strategy) {
     VenueMessage.CODEC.send(dialer.link(), new VenueMessage.CancelAll(strategy));
+  }
+
+  @Override
+  public void onHalted(int strategy) {
+    if (toGateway) {
+      VenueMessage.CODEC.send(dialer.link(), new VenueMessage.Halted(strategy));
+    }
   }
 
   @Override

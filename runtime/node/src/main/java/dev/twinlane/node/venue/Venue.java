@@ -5,10 +5,7 @@ import dev.twinlane.wire.Submission;
 import dev.twinlane.wire.VenueMessage;
 import java.util.function.Consumer;
 
-/**
- * Where orders go. A gateway that owns a real venue's login could offer this: it would keep the
- * epochs itself, and put {@code FENCED} into the report stream.
- */
+/** Where orders go. It keeps the epochs, and puts {@code FENCED} into the report stream. */
 public interface Venue extends Agent {
   /** Returns a number for the present connection, never used before, or 0 while none works. */
   long session();
@@ -40,6 +37,9 @@ public interface Venue extends Agent {
 
   /** Cancels all of a strategy's resting orders, whoever holds its epoch. */
   void cancelAll(int strategy);
+
+  /** Has a venue that queues orders give back those of a strategy, by revoking its epoch. */
+  default void onHalted(int strategy) {}
 
   /** Sends what was queued without waiting for the end of the round. */
   void flush();

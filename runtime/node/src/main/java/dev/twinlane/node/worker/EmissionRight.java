@@ -13,6 +13,7 @@ final class EmissionRight {
   private final SuspensionCancels suspensionCancels;
   private @Nullable Emitter emitter;
   private boolean repeatDue;
+  private boolean haltTold;
 
   /** The last epoch that an emitter was made for or that was given up. None is used twice. */
   private long spentEpoch;
@@ -58,6 +59,7 @@ final class EmissionRight {
       suspensionCancels.look(standing);
     }
     repeatCancellations();
+    tellHalt();
     return emitter == null || slot.busy() || emitter.emit(standing.heldBelow(), slot.halted());
   }
 
@@ -71,8 +73,15 @@ final class EmissionRight {
   }
 
   void onAnswer(VenueMessage.Answer answer) {
-    if (emitter != null) {
-      emitter.onAnswer(answer);
+    if (emitter == null) {
+      return;
+    }
+    emitter.onAnswer(answer);
+    if (answer instanceof VenueMessage.Revoked && answer.epoch() == spentEpoch) {
+      emitter = null;
+      if (spentEpoch == slot.standing.epoch()) {
+        release();
+      }
     }
   }
 
@@ -85,11 +94,22 @@ final class EmissionRight {
   /** Proposes again whatever the log does not show yet. */
   void repeatProposals() {
     suspensionCancels.look(slot.standing);
+    tellHalt();
     repeatDue = emitter != null;
     repeatCancellations();
     if (emitter == null && spentEpoch == slot.standing.epoch()) {
       release();
     }
+  }
+
+  /**
+   * What a gateway still holds of this worker's orders must come back, or it would pass the halt.
+   */
+  private void tellHalt() {
+    if (slot.halted() && !haltTold) {
+      means.venue().onHalted(slot.strategy());
+    }
+    haltTold = slot.halted();
   }
 
   private void repeatCancellations() {

@@ -13,8 +13,8 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /**
- * Takes orders, fills them at random, and quotes. It trades a repeated ID again. It answers in order
- * but late, so an echo can overtake an answer.
+ * Takes orders, fills them at random, and quotes. It trades a repeated ID again. It answers in
+ * order but late, so an echo can overtake an answer.
  */
 public final class FakeFixMarket {
   /** Each order, cancel and replace that was consumed, over all logins. */
@@ -160,7 +160,8 @@ public final class FakeFixMarket {
     long leaves = order.total - order.done;
     long quantity = random.nextBoolean() ? leaves : 1 + random.nextLong(leaves);
     order.done += quantity;
-    filled.merge(order.first.get(11), order.first.get(54).equals("1") ? quantity : -quantity, Long::sum);
+    filled.merge(
+        order.first.get(11), order.first.get(54).equals("1") ? quantity : -quantity, Long::sum);
     report(order, "F", "32=" + quantity + "|31=" + order.price + "|");
   }
 
@@ -171,7 +172,8 @@ public final class FakeFixMarket {
     order.session.send(
         "8",
         "11=%s|17=E%d|150=%s|14=%d|151=%d|%s"
-            .formatted(order.id, ++executions, execType, order.done, order.total - order.done, more));
+            .formatted(
+                order.id, ++executions, execType, order.done, order.total - order.done, more));
   }
 
   private void quote(String symbol) {
@@ -180,7 +182,8 @@ public final class FakeFixMarket {
     if (session != null && session.connected()) {
       session.send(
           "W",
-          "55=%s|268=2|269=0|270=100.%d|271=500|269=1|270=100.%d|271=500|".formatted(symbol, cents, cents + 2));
+          "55=%s|268=2|269=0|270=100.%d|271=500|269=1|270=100.%d|271=500|"
+              .formatted(symbol, cents, cents + 2));
     }
   }
 }

@@ -1,9 +1,9 @@
 package dev.twinlane.fakes.fix;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Locale;
 
@@ -39,7 +39,9 @@ public record FakeFixMessage(String text) {
 
   public byte[] toBytes() {
     String head = "8=FIX.4.4|9=" + text.length() + "|" + text;
-    return (head + "10=" + checksum(head) + "|").replace('|', '\u0001').getBytes(StandardCharsets.ISO_8859_1);
+    return (head + "10=" + checksum(head) + "|")
+        .replace('|', '\u0001')
+        .getBytes(StandardCharsets.ISO_8859_1);
   }
 
   static String time(long timeNs) {
@@ -50,7 +52,9 @@ public record FakeFixMessage(String text) {
   static FakeFixMessage parse(String framed) {
     int body = framed.indexOf("|35=") + 1;
     FakeFixMessage message = new FakeFixMessage(framed.substring(body, framed.length() - 7));
-    if (!new String(message.toBytes(), StandardCharsets.ISO_8859_1).replace('\u0001', '|').equals(framed)) {
+    if (!new String(message.toBytes(), StandardCharsets.ISO_8859_1)
+        .replace('\u0001', '|')
+        .equals(framed)) {
       throw new AssertionError("badly framed: " + framed);
     }
     return message;

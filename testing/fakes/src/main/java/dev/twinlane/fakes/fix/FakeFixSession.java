@@ -10,7 +10,10 @@ import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** One login at the venue. It has sequence numbers and nothing else: no epochs, and no memory of IDs. */
+/**
+ * One login at the venue. It has sequence numbers and nothing else: no epochs, and no memory of
+ * IDs.
+ */
 public final class FakeFixSession {
   private static final long HEARTBEAT_NS = 1_000_000_000L;
 
@@ -46,7 +49,10 @@ public final class FakeFixSession {
     }
   }
 
-  FakeFixSession(Environment environment, String login, BiConsumer<FakeFixSession, FakeFixMessage> application) {
+  FakeFixSession(
+      Environment environment,
+      String login,
+      BiConsumer<FakeFixSession, FakeFixMessage> application) {
     this.environment = environment;
     this.login = login;
     this.application = application;
@@ -74,7 +80,8 @@ public final class FakeFixSession {
   public FakeFixMessage headed(String type, long number, String body) {
     String now = FakeFixMessage.time(environment.wallClockNs());
     return new FakeFixMessage(
-        "35=%s|34=%d|49=%s|56=%s|52=%s|%s".formatted(type, number, FakeFixVenue.COMP_ID, login, now, body));
+        "35=%s|34=%d|49=%s|56=%s|52=%s|%s"
+            .formatted(type, number, FakeFixVenue.COMP_ID, login, now, body));
   }
 
   public void write(byte[] bytes) {

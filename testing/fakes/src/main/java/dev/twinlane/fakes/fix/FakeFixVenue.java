@@ -35,7 +35,8 @@ public final class FakeFixVenue implements Agent, ByteStream.Handler {
   }
 
   public FakeFixSession session(String login) {
-    return sessions.computeIfAbsent(login, name -> new FakeFixSession(environment, name, market::consume));
+    return sessions.computeIfAbsent(
+        login, name -> new FakeFixSession(environment, name, market::consume));
   }
 
   @Override
@@ -56,7 +57,10 @@ public final class FakeFixVenue implements Agent, ByteStream.Handler {
     byte[] bytes = new byte[length];
     buffer.getBytes(offset, bytes);
     line.unread.append(new String(bytes, StandardCharsets.ISO_8859_1).replace('\u0001', '|'));
-    for (int at; !line.closed && (at = line.unread.indexOf("|10=")) >= 0 && at + TRAILER_LENGTH <= line.unread.length(); ) {
+    for (int at;
+        !line.closed
+            && (at = line.unread.indexOf("|10=")) >= 0
+            && at + TRAILER_LENGTH <= line.unread.length(); ) {
       FakeFixMessage message = FakeFixMessage.parse(line.unread.substring(0, at + TRAILER_LENGTH));
       line.unread.delete(0, at + TRAILER_LENGTH);
       session(message.get(49)).receive(line, message, oneLineOnly);
