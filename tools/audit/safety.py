@@ -46,9 +46,7 @@ def _has_its_amounts(record: Record, order: Row, intent: Row) -> bool:
     excess = int(order["quantity"]) - int(intent["quantity"])
     priced = order["price"] == intent["price"]
     if record.fix and intent["kind"] != "new":
-        # The venue cannot tell what a replace that it rejects would have left.
-        fits = excess <= 0 or order["result"] == "rejected"
-        return intent["kind"] == "cancel" or (priced and fits)
+        return intent["kind"] == "cancel" or (priced and excess <= 0)
     return priced and excess == 0
 
 

@@ -65,16 +65,12 @@ public final class NothingLostCheck extends Check {
     }
   }
 
-  /**
-   * In FIX, a cancel has neither. A replace names a total, so a fill on its way leaves less, and
-   * the venue cannot tell what one that it rejects would have left.
-   */
+  /** In FIX, a cancel has neither. A replace names a total, so a fill on its way leaves less. */
   private boolean hasItsQuantityAndPrice(Arrival at, Replayed.Intent intent) {
     long excess = at.row().number("quantity") - intent.quantity();
     boolean priced = at.row().number("price") == intent.price();
     if (fix && !intent.kind().equals(Words.NEW)) {
-      boolean fits = excess <= 0 || at.result().equals(Words.REJECTED);
-      return intent.kind().equals(Words.CANCEL) || (priced && fits);
+      return intent.kind().equals(Words.CANCEL) || (priced && excess <= 0);
     }
     return priced && excess == 0;
   }
