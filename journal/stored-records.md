@@ -12,5 +12,5 @@ record's components end to end, with no version and no length.
 SBE was judged from its format and not built. A missing component is read from a buffer of zeros, which gives every type its empty
 value with no table of defaults. Two readers had used the tag's accessor for an ordinary byte, and would have accepted a damaged high bit. They read the byte themselves now.
 
-Nodes of different releases refuse each other by the wire version. A rolling upgrade would need new nodes to speak the old lease and commit
-rules too, which is code kept only for old programs. So the upgrade is a stop and a start.
+[Rolling upgrades](cluster-version.md) came later. For this step they would have needed new nodes to speak the old lease and commit
+rules too, which is code kept only for old programs.

@@ -35,9 +35,9 @@ public record Releases(
     Set<String> silent = new TreeSet<>();
     operator.config().endpoints().keySet().forEach(endpoint -> silent.add(Names.nodeOf(endpoint)));
     silent.removeAll(nodes.keySet());
-// It stands for a venue: it reads no log, and cannot restart while strategies trade.
-nodes.remove(Names.EXCHANGE);
-silent.remove(Names.EXCHANGE);
+    // It stands for a venue: it reads no log, and cannot restart while strategies trade.
+    nodes.remove(Names.EXCHANGE);
+    silent.remove(Names.EXCHANGE);
     List<Integer> lanes = new ArrayList<>();
     for (int lane = 0; lane < operator.config().topology().lanes(); lane++) {
       List<String> leader = List.of(operator.provenLeader(lane, timeout));
