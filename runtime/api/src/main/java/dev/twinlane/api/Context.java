@@ -24,7 +24,7 @@ public interface Context extends Configuration {
    */
   boolean isPaused();
 
-  /** Returns whether only must-send orders, and orders that shrink a position, are saved. */
+  /** Returns whether only must-send hedges, and orders that shrink a position, are saved. */
   boolean isReduceOnly();
 
   /** Returns whether the feed is silent. See {@link Strategy#onFeedSilent}. */

@@ -43,7 +43,7 @@ public enum Denial {
   ALREADY_CANCELLING,
   /** The position would cost more than the books can hold: 9.2 * 10^18 in units of price. */
   COST,
-  /** An operator allows only must-send orders, and orders that shrink a position. */
+  /** An operator allows only must-send hedges, and orders that shrink a position. */
   REDUCE_ONLY,
   /** The feed is silent, and the order is neither must-send nor shrinks a position. */
   FEED_SILENT

@@ -27,6 +27,16 @@ public interface Ticket {
   Ticket tag(long tag);
 
   /**
+   * Says which linked group this order evens out. Its fills then count for that group alone, and
+   * under reduce-only a must-send order passes up to what the group lacks. It has no effect on an
+   * order that is linked itself.
+   *
+   * @param legId the order ID of any leg of the group, or 0 for an order that is no hedge and must
+   *     count for none
+   */
+  Ticket hedges(long legId);
+
+  /**
    * Adds a limit order that shares the first one's fate: all are saved or all denied, and all are
    * sent or all cancelled unsent, unless a halt or the day's end comes between them. The exchange
    * still accepts, rejects and fills each leg by itself.

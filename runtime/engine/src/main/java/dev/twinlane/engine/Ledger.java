@@ -1,8 +1,10 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.engine.former.GuessedGroups;
 import dev.twinlane.engine.orders.ExactBooks;
+import dev.twinlane.engine.orders.GroupTable;
+import dev.twinlane.engine.orders.Groups;
 import dev.twinlane.engine.orders.Intents;
-import dev.twinlane.engine.orders.LinkedGroups;
 import dev.twinlane.engine.orders.MarketPrices;
 import dev.twinlane.engine.orders.MissedReports;
 import dev.twinlane.engine.orders.OpenOrders;
@@ -32,11 +34,12 @@ public final class Ledger {
 
   public final Intents intents;
   public final OpenOrders orders;
-  public final LinkedGroups groups;
+  public final GroupTable groupTable;
   public final MissedReports missed;
   public final Restraints restraints;
 
   private final List<Region> regions = new ArrayList<>();
+  private final Groups formerGroups;
   private long headAt;
   private long tailAt;
 
@@ -51,17 +54,22 @@ public final class Ledger {
     int symbols = deployment.symbols().length;
     Region positionsTail = takeFromTail(Positions.tailWords(symbols));
     Region quotes = takeFromTail(MarketPrices.tailWords(symbols));
-    Region legs = takeFromTail(LinkedGroups.words(limits.openOrders()));
+    Region legs = takeFromTail(GroupTable.words(limits.openOrders()));
     ExactBooks exact = new ExactBooks(takeFromTail(ExactBooks.words(symbols)));
     Region priceTimes = takeFromTail(symbols);
     missed = new MissedReports(takeFromTail(MissedReports.words(limits)));
     positions = new Positions(take(Positions.words(symbols)), positionsTail, exact, fields);
-    groups = new LinkedGroups(legs, positions, symbols, fields);
+    formerGroups = new GuessedGroups(legs, positions, symbols, fields);
     prices = new MarketPrices(take(symbols), quotes, priceTimes, positions, fields);
     intents =
         new Intents(take(Intents.words(limits.outboxIntents())), deployment.strategy(), fields);
     orders = new OpenOrders(take(OpenOrders.words(limits.openOrders())), positions);
+    groupTable = new GroupTable(legs, orders, fields);
     restraints = new Restraints(fields);
+  }
+
+  public Groups groups() {
+    return fields.follows(Rule.GROUPS_KEEP_FACTS) ? groupTable : formerGroups;
   }
 
   /** Returns where the tail starts, which is where a memory of the first release ends. */
@@ -75,7 +83,7 @@ public final class Ledger {
         * (ReplicaFields.TAIL_WORDS
             + Positions.tailWords(symbols)
             + MarketPrices.tailWords(symbols)
-            + LinkedGroups.words(deployment.limits().openOrders())
+            + GroupTable.words(deployment.limits().openOrders())
             + ExactBooks.words(symbols)
             + symbols
             + MissedReports.words(deployment.limits()));
@@ -106,6 +114,9 @@ public final class Ledger {
     if (!fields.follows(Rule.PRICE_TIMES)) {
       // No snapshot holds them so far, so a twin that resumed from one does not know them.
       prices.forgetTimes();
+    }
+    if (!fields.follows(Rule.GROUPS_KEEP_FACTS) && version >= Rule.GROUPS_KEEP_FACTS.since()) {
+      groupTable.startFrom(formerGroups.list());
     }
     if (fields.raise(ReplicaFields.Field.RULES, version) && first) {
       // No snapshot holds the quotes so far, so a twin that resumed from one does not know them.
@@ -174,9 +185,9 @@ public final class Ledger {
       added[symbol] = positions.held(symbol) - before;
     }
     if (open && fields.follows(Rule.HEDGES_FOLLOW_GROUPS)) {
-      groups.onCorrection(added);
+      groups().onCorrection(added);
     } else {
-      groups.forgetEnded();
+      groups().forgetEnded();
     }
   }
 

@@ -61,6 +61,10 @@ public enum Rule {
   OUTCOMES_LOGGED(3),
   /** A fault cancels the open orders, and reports are kept until the strategy can hear them. */
   FAULT_CANCELS_AND_KEEPS_REPORTS(3),
+  /** Linked groups only add their fills up, and a hedge can name its group. */
+  GROUPS_KEEP_FACTS(3),
+  /** Under reduce-only, a must-send order passes only as a hedge of exposure that stands. */
+  ONLY_HEDGES_PASS(3),
   ;
 
   private final int since;

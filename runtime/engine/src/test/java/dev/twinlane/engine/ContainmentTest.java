@@ -45,8 +45,13 @@ class ContainmentTest {
     rig.tick(context -> rig.heard.add("tick"));
     assertThat(rig.heard).isEmpty();
     assertThat(rig.state.get(0)).isZero();
-    assertThat(rig.intents).hasSize(1);
-    assertThat(rig.outbox()).extracting(order -> order.id).containsExactly(earlier.id);
+    // The cancel is the runtime's own, for the fault.
+    assertThat(rig.intents)
+        .extracting(order -> order.cause)
+        .containsExactly(Order.Cause.TICK, Order.Cause.COMMAND);
+    assertThat(rig.outbox())
+        .extracting(order -> order.rootId)
+        .containsExactly(earlier.id, earlier.id);
     assertThat(rig.replica.openOrderCount()).isEqualTo(1);
     assertThat(rig.standingChanges).isEqualTo(1);
     assertThat(rig.replayer.deliveries()).isEqualTo(2);

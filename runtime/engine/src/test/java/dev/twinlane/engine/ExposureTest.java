@@ -18,18 +18,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reduce-only, and the list of linked groups that are left uneven. */
 class ExposureTest {
   private static final int THIRD_ID = 33;
 
-  private final Rig rig =
+  private Rig rig =
       new Rig(
           Deployment.Limits.DEFAULTS,
           Guards.DEFAULTS.withBand(Guards.MOST_BPS),
@@ -98,12 +98,108 @@ class ExposureTest {
     assertThat(denial(c -> c.sell(0, 41, 100))).isEqualTo(Denial.REDUCE_ONLY);
     assertThat(denial(c -> c.replace(resting, 41, 100))).isEqualTo(Denial.REDUCE_ONLY);
     assertThat(denial(c -> c.replace(resting, 40, 100))).isEqualTo(Denial.NONE);
-    assertThat(denial(c -> c.order(Side.SELL, 1, 500, 100).mustSend().send()))
-        .isEqualTo(Denial.NONE);
+    assertThat(hedge(Side.SELL, 1, 100)).isEqualTo(Denial.NONE);
     assertThat(denial(c -> c.cancel(resting))).isEqualTo(Denial.NONE);
 
     reduceOnly("s3", false);
     assertThat(denial(c -> c.buy(0, 1, 100))).isEqualTo(Denial.NONE);
+  }
+
+  private Denial hedge(Side side, int symbol, long quantity) {
+    return denial(c -> c.order(side, symbol, quantity, 100).mustSend().send());
+  }
+
+  @Test
+  void aMustSendOrderPassesReduceOnlyJustAsFarAsExposureStands() {
+    rig.priceSecond(200);
+    trade(Side.BUY, 0, 100);
+    rest(Side.SELL, 0, 100);
+    reduceOnly("*", true);
+
+    assertThat(List.of(hedge(Side.BUY, 0, 1), hedge(Side.BUY, 1, 1)))
+        .containsOnly(Denial.REDUCE_ONLY);
+    assertThat(hedge(Side.SELL, 0, 101)).isEqualTo(Denial.REDUCE_ONLY);
+    assertThat(hedge(Side.SELL, 1, 76)).isEqualTo(Denial.REDUCE_ONLY);
+    assertThat(
+            denial(
+                c ->
+                    c.order(Side.SELL, 1, 50, 200)
+                        .linkedWith(Side.SELL, 2, 1, 100)
+                        .mustSend()
+                        .send()))
+        .isEqualTo(Denial.REDUCE_ONLY);
+    assertThat(hedge(Side.SELL, 1, 50)).isEqualTo(Denial.NONE);
+    Order hedge = rig.last();
+    assertThat(hedge(Side.SELL, 2, 1)).as("beside a working hedge").isEqualTo(Denial.REDUCE_ONLY);
+    rig.report(Report.Type.ACCEPTED, hedge);
+    rig.fill(hedge, 50, 0);
+    assertThat(List.of(hedge(Side.SELL, 2, 1), hedge(Side.BUY, 2, 1)))
+        .containsOnly(Denial.REDUCE_ONLY);
+    assertThat(hedge(Side.SELL, 0, 100)).as("beside a resting quote").isEqualTo(Denial.NONE);
+  }
+
+  @Test
+  void aHedgeThatNamesItsGroupPassesReduceOnlyUpToWhatThatLacks() {
+    endedPair(Side.BUY, 1, 1000, 1, 400);
+    long group = lastPair().get(1).id;
+    reduceOnly("*", true);
+
+    assertThat(hedge(Side.SELL, 1, 600)).isEqualTo(Denial.REDUCE_ONLY);
+    assertThat(
+            LongStream.of(601, 500, 101, 100)
+                .mapToObj(
+                    shares ->
+                        denial(
+                            c ->
+                                c.order(Side.SELL, 1, shares, 100)
+                                    .mustSend()
+                                    .hedges(group)
+                                    .send())))
+        .containsExactly(Denial.REDUCE_ONLY, Denial.NONE, Denial.REDUCE_ONLY, Denial.NONE);
+  }
+
+  @Test
+  void aHedgeThatNamesItsGroupClearsThatOneAlone() {
+    brokenPair();
+    long older = lastPair().get(0).id;
+    brokenPair();
+    long newer = lastPair().get(0).id;
+    rig.tick(c -> c.order(Side.SELL, 1, 50, 100).hedges(newer).send());
+    rig.report(Report.Type.ACCEPTED, rig.last());
+    rig.fill(rig.last(), 50, 0);
+
+    assertThat(Inventory.of(rig.replica).uneven())
+        .extracting(UnevenLeg::groupId)
+        .containsExactly(older, older);
+    assertThat(rig.replica.ledger().groups().list()).hasSize(1);
+  }
+
+  @Test
+  void closingASoundPairWithUnlinkedOrdersClearsNoOtherGroup() {
+    endedPair(Side.BUY, 100, 50, 100, 50);
+    brokenPair();
+    trade(Side.SELL, 0, 100);
+    trade(Side.BUY, 1, 50);
+    assertThat(uneven()).contains("SELL 20 filled 0 open 0 missing 50");
+  }
+
+  @Test
+  void whatEarlierRulesHaveListedStaysListed() {
+    rig =
+        new Rig(
+            Deployment.Limits.DEFAULTS,
+            Guards.DEFAULTS.withBand(Guards.MOST_BPS),
+            Rig.SYMBOL_IDS,
+            2);
+    brokenPair();
+    trade(Side.SELL, 1, 20);
+    List<Order> open = pair();
+    rig.apply(rig.log.entry(new Entry.Rules(3, 0)));
+    open.forEach(leg -> rig.report(Report.Type.REJECTED, leg));
+    assertThat(uneven())
+        .containsExactly(
+            "BUY 70 filled 100 open 0 missing 0", "SELL 20 filled 20 open 0 missing 30");
+    assertThat(rig.replica.ledger().groups().list()).hasSize(1);
   }
 
   @Test
@@ -131,7 +227,7 @@ class ExposureTest {
             "BUY 70 filled 100 open 0 missing 0", "SELL 20 filled 20 open 0 missing 30");
 
     trade(Side.BUY, 1, 5);
-    trade(Side.SELL, 0, 59);
+    trade(Side.SELL, 0, 69);
     assertThat(uneven()).hasSize(2);
     trade(Side.SELL, 0, 1);
     assertThat(uneven()).isEmpty();
@@ -301,7 +397,6 @@ class ExposureTest {
   }
 
   @Test
-  @ExpectedToFail("NY13: beside another position, summed rounding looks like a naked leg")
   void roundingThatAddsUpIsNotListedBesideAnotherPosition() {
     trade(Side.BUY, 2, 100);
     endedPair(Side.BUY, 10, 15, 1, 2);
@@ -325,18 +420,20 @@ class ExposureTest {
 
     rig.fill(hedge, 10, 0);
     assertThat(uneven())
-        .containsExactly("BUY 70 filled 0 open 0 missing 10", "SELL 20 filled 10 open 0 missing 0");
+        .containsExactly("SELL 70 filled 10 open 0 missing 0", "BUY 20 filled 0 open 0 missing 10");
     endedPair(Side.BUY, 10, 10, 10, 0);
     assertThat(uneven()).isEmpty();
   }
 
   @Test
-  void anOrderIsAHedgeOnlyAsFarAsTheGroupsHadUseForItWhenItWasSaved() {
+  void anOrderCountsForNoGroupIfItCameFirstOrSaysSo() {
     rig.priceSecond(100);
     Order outright = rest(Side.SELL, 1, 70);
     endedPair(Side.BUY, 10, 10, 10, 0);
-    Order larger = rest(Side.SELL, 1, 500);
-    rig.fill(larger, 500, 0);
+    trade(Side.SELL, 1, 10);
+    rig.tick(c -> c.order(Side.SELL, 1, 500, 100).hedges(0).send());
+    rig.report(Report.Type.ACCEPTED, rig.last());
+    rig.fill(rig.last(), 500, 0);
     rig.fill(outright, 70, 0);
     assertThat(uneven()).isEmpty();
   }
@@ -422,6 +519,14 @@ class ExposureTest {
       rig.log.timeNs += 10_000_000;
       brokenPair();
     }
-    assertThat(uneven().size() / 2 + Inventory.of(rig.replica).groupsForgotten()).isEqualTo(600);
+    assertThat(Inventory.of(rig.replica).uneven().stream().mapToLong(UnevenLeg::missing).sum())
+        .isEqualTo(600 * 50);
+    int kept = uneven().size() / 2;
+    for (int i = 0; i < 700; i++) {
+      rig.log.timeNs += 10_000_000;
+      endedPair(Side.BUY, 1, 100 + i, 1, 0);
+    }
+    assertThat(Inventory.of(rig.replica).groupsForgotten())
+        .isBetween(600L - 528, kept + 600L - 528);
   }
 }

@@ -236,7 +236,7 @@ class ReplayTest {
   @Test
   void smallLimitsTakeLittleMemory() {
     Deployment deployment = TestLog.deployment(0, LIMITS, 1, 2, 3);
-    assertThat(Replica.memoryBytes(deployment) - deployment.stateBytes()).isLessThan(10_000);
+    assertThat(Replica.memoryBytes(deployment) - deployment.stateBytes()).isLessThan(15_000);
   }
 
   @Test

@@ -183,7 +183,7 @@ public final class Harness implements AutoCloseable {
     return settle();
   }
 
-  /** Lets only must-send orders and orders that shrink a position pass, or ends that. */
+  /** Lets only must-send hedges and orders that shrink a position pass, or ends that. */
   public Harness reduceOnly(boolean on) {
     lane.append(new Entry.ReduceOnly(Entry.Halt.ALL, on, false, ""));
     return settle();

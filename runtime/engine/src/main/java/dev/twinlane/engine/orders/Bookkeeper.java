@@ -196,8 +196,9 @@ public final class Bookkeeper {
         runner.fault(
             "booking a fill", new IllegalStateException("a cost or profit is out of range"));
       }
-      ledger.groups.onFill(
-          report.order.rootId, update.symbol, report.order.side, report.fillQuantity);
+      ledger
+          .groups()
+          .onFill(report.order.rootId, update.symbol, report.order.side, report.fillQuantity);
       update.order.quantity = report.fillQuantity;
       update.order.price = report.fillPrice;
     }
@@ -231,7 +232,7 @@ public final class Bookkeeper {
 
   private void setLeaves(OrderUpdate update, long leaves) {
     update.leavesQuantity = leaves;
-    ledger.groups.onLeaves(root.orderId(), leaves);
+    ledger.groups().onLeaves(root.orderId(), leaves);
     root.setLeaves(leaves);
   }
 

@@ -1,7 +1,10 @@
 package dev.twinlane.engine.orders;
 
 import dev.twinlane.api.Side;
+import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.ReplicaFields;
+import dev.twinlane.engine.insight.Unhedged;
 import dev.twinlane.wire.OrderIds;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,7 +79,10 @@ public record Inventory(
               row.isPending(),
               row.isCancelling()));
     }
-    LinkedGroups groups = replica.ledger().groups;
+    Ledger ledger = replica.ledger();
+    // Whatever their ratios were, groups have left nothing behind if nothing is held or open.
+    boolean flat = orders.isEmpty() && holdings.stream().allMatch(held -> held.quantity() == 0);
+    List<LinkedGroup> groups = flat ? List.of() : ledger.groups().list();
     return new Inventory(
         replica.deployment().name(),
         replica.deployment().lane(),
@@ -85,7 +91,7 @@ public record Inventory(
         replica.position(),
         positions,
         orders,
-        groups.uneven(replica.subscription()::symbolId),
-        groups.forgotten());
+        Unhedged.among(groups, replica.subscription()::symbolId),
+        ledger.fields.get(ReplicaFields.Field.GROUPS_FORGOTTEN));
   }
 }

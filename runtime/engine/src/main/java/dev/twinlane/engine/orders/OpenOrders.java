@@ -23,6 +23,10 @@ public final class OpenOrders {
 
   private static final int WIDTH = 8;
   private static final long CANCELLING = 1L << 32;
+
+  /** In the word of the side. */
+  private static final long MUST_SEND = 1L << 32;
+
   private static final Side[] SIDES = Side.values();
 
   private final SortedRows rows;
@@ -46,8 +50,12 @@ public final class OpenOrders {
     return rows.find(orderId);
   }
 
-  void add(Order order, int symbol, long tag, long nowNs) {
-    fill(rows.append(order.id), order, symbol, tag, nowNs);
+  void add(Order order, int symbol, long tag, long nowNs, boolean mustSend) {
+    int row = rows.append(order.id);
+    fill(row, order, symbol, tag, nowNs);
+    if (mustSend) {
+      rows.set(row, SIDE, rows.get(row, SIDE) | MUST_SEND);
+    }
   }
 
   /** Adds an order that rests already, unless it is here or there is no room. */
@@ -127,6 +135,10 @@ public final class OpenOrders {
     @Override
     public boolean isCancelling() {
       return rows.get(row, PENDING) >= CANCELLING;
+    }
+
+    boolean isMustSend() {
+      return (rows.get(row, SIDE) & MUST_SEND) != 0;
     }
 
     /** Counts an intent into the outbox (+1) or out of it (-1). */

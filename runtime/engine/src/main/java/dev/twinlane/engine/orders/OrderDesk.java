@@ -32,6 +32,7 @@ public final class OrderDesk implements Ticket, Receipt {
   private final Runner runner;
   private final Ledger ledger;
   private final RiskLimits risk;
+  private final HedgeCheck hedgeCheck;
   private final long maxAgeNs;
   private final OpenOrders.Row target;
   private final Order intent = new Order();
@@ -46,6 +47,7 @@ public final class OrderDesk implements Ticket, Receipt {
   private boolean atMarket;
 
   private long tag;
+  private long hedgedId;
   private Denial denial = Denial.NONE;
   private long orderId;
 
@@ -53,6 +55,7 @@ public final class OrderDesk implements Ticket, Receipt {
     this.runner = runner;
     this.ledger = ledger;
     this.risk = new RiskLimits(limits, ledger, runner);
+    this.hedgeCheck = new HedgeCheck(ledger);
     this.maxAgeNs = limits.maxAgeNs();
     this.target = ledger.orders.view();
   }
@@ -64,6 +67,7 @@ public final class OrderDesk implements Ticket, Receipt {
     fillOrKill = false;
     atMarket = false;
     tag = 0;
+    hedgedId = Groups.UNNAMED;
     return addLeg(side, symbol, quantity, price);
   }
 
@@ -114,6 +118,12 @@ public final class OrderDesk implements Ticket, Receipt {
   }
 
   @Override
+  public Ticket hedges(long legId) {
+    hedgedId = Math.max(0, legId);
+    return this;
+  }
+
+  @Override
   public Ticket linkedWith(Side side, int symbol, long quantity, long price) {
     requireTicket();
     if (legCount == MAX_LEGS) {
@@ -139,10 +149,14 @@ public final class OrderDesk implements Ticket, Receipt {
           either(
               verdict,
               mustSend
-                  ? Denial.NONE
+                  ? asHedge(i)
                   : risk.reduction(leg.symbol, leg.side, leg.quantity + alongside(i)));
     }
     verdict = risk.conclude(verdict, legCount);
+    Groups groups = ledger.groups();
+    if (verdict == Denial.NONE) {
+      groups.makeRoom(legCount);
+    }
     for (int i = 0; i < legCount && verdict == Denial.NONE; i++) {
       Leg leg = legs.get(i);
       describe(Order.Kind.NEW, firstId + i, leg.symbol, leg.side);
@@ -151,11 +165,12 @@ public final class OrderDesk implements Ticket, Receipt {
       intent.shortSale = leg.shortSale;
       intent.immediate = immediate || (atMarket && i == 0);
       save(leg.quantity, leg.price, mustSend);
-      ledger.orders.add(intent, leg.symbol, tag, runner.timeNs());
+      boolean marked = mustSend && ledger.fields.follows(Rule.ONLY_HEDGES_PASS);
+      ledger.orders.add(intent, leg.symbol, tag, runner.timeNs(), marked);
       if (legCount > 1) {
-        ledger.groups.add(intent, firstId, leg.symbol, runner.timeNs());
+        groups.addLeg(intent, firstId, leg.symbol, runner.timeNs());
       } else {
-        ledger.groups.addSingle(intent, leg.symbol);
+        groups.addSingle(intent, leg.symbol, hedgedId);
       }
     }
     discardTicket();
@@ -216,6 +231,27 @@ public final class OrderDesk implements Ticket, Receipt {
     if (legCount == 0) {
       throw new IllegalStateException("a ticket can be sent once, in the callback that made it");
     }
+  }
+
+  /** Checks a leg of a must-send order against reduce-only. */
+  private Denial asHedge(int index) {
+    if (!ledger.restraints.isReduceOnly() || !ledger.fields.follows(Rule.ONLY_HEDGES_PASS)) {
+      return Denial.NONE;
+    }
+    Leg leg = legs.get(index);
+    double worth = 0;
+    for (int i = 0; i < index; i++) {
+      Leg earlier = legs.get(i);
+      worth +=
+          earlier.side == leg.side
+              ? hedgeCheck.worth(earlier.symbol, earlier.quantity, earlier.price)
+              : 0;
+    }
+    boolean passes =
+        (legCount == 1 && leg.quantity <= ledger.groupTable.lack(hedgedId, leg.symbol, leg.side))
+            || hedgeCheck.passes(
+                leg.symbol, leg.side, leg.quantity, leg.price, alongside(index), worth);
+    return passes ? Denial.NONE : Denial.REDUCE_ONLY;
   }
 
   /** Returns the quantity of the earlier legs that have the same symbol and side. */

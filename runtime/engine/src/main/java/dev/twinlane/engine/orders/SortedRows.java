@@ -6,8 +6,8 @@ import dev.twinlane.engine.Region;
  * A bounded list of rows, sorted by the ID in their first field. IDs arrive in order and mostly
  * leave in order, so it is a ring that closes a gap by moving the shorter side.
  */
-class SortedRows {
-  static final int ID = 0;
+public class SortedRows {
+  public static final int ID = 0;
 
   private static final int HEAD = 0;
   private static final int SIZE = 1;
@@ -17,34 +17,43 @@ class SortedRows {
   private final int width;
   private final long capacity;
 
-  SortedRows(Region words, int width) {
+  public SortedRows(Region words, int width) {
     this.words = words;
     this.width = width;
     this.capacity = (words.length() - ROWS) / width;
   }
 
-  static long words(int capacity, int width) {
+  public static long words(int capacity, int width) {
     return ROWS + (long) capacity * width;
   }
 
-  int size() {
+  public int size() {
     return (int) words.get(SIZE);
   }
 
-  boolean isFull() {
+  public boolean isFull() {
     return size() == capacity;
   }
 
-  long get(int row, int field) {
+  void clear() {
+    words.set(HEAD, 0);
+    words.set(SIZE, 0);
+  }
+
+  int room() {
+    return (int) capacity - size();
+  }
+
+  public long get(int row, int field) {
     return words.get(start(row) + field);
   }
 
-  void set(int row, int field, long value) {
+  public void set(int row, int field, long value) {
     words.set(start(row) + field, value);
   }
 
   /** Adds a row whose ID is the highest so far. The caller sets every other field. */
-  int append(long id) {
+  public int append(long id) {
     int row = size();
     if (isFull()) {
       throw new IllegalStateException("a risk check let a table overflow");
@@ -84,12 +93,12 @@ class SortedRows {
   }
 
   /** Returns the row that has {@code id}, or -1. */
-  int find(long id) {
+  public int find(long id) {
     int row = firstAbove(id) - 1;
     return row >= 0 && get(row, ID) == id ? row : -1;
   }
 
-  void remove(int row) {
+  public void remove(int row) {
     int last = size() - 1;
     if (row < last - row) {
       for (int to = row; to > 0; to--) {

@@ -1,25 +1,27 @@
-package dev.twinlane.engine.orders;
+package dev.twinlane.engine.former;
 
-import static dev.twinlane.engine.orders.LinkedLegs.CARRIER;
-import static dev.twinlane.engine.orders.LinkedLegs.CREATED_NS;
-import static dev.twinlane.engine.orders.LinkedLegs.FILLED;
-import static dev.twinlane.engine.orders.LinkedLegs.GROUP;
-import static dev.twinlane.engine.orders.LinkedLegs.LEAVES;
-import static dev.twinlane.engine.orders.LinkedLegs.ROUNDING;
-import static dev.twinlane.engine.orders.LinkedLegs.SHARES;
-import static dev.twinlane.engine.orders.LinkedLegs.SYMBOL;
-import static dev.twinlane.engine.orders.LinkedLegs.WIDTH;
+import static dev.twinlane.engine.former.LinkedLegs.CARRIER;
+import static dev.twinlane.engine.former.LinkedLegs.CREATED_NS;
+import static dev.twinlane.engine.former.LinkedLegs.FILLED;
+import static dev.twinlane.engine.former.LinkedLegs.GROUP;
+import static dev.twinlane.engine.former.LinkedLegs.LEAVES;
+import static dev.twinlane.engine.former.LinkedLegs.ROUNDING;
+import static dev.twinlane.engine.former.LinkedLegs.SHARES;
+import static dev.twinlane.engine.former.LinkedLegs.SYMBOL;
 
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.Region;
 import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.engine.Rule;
+import dev.twinlane.engine.orders.Groups;
+import dev.twinlane.engine.orders.LinkedGroup;
+import dev.twinlane.engine.orders.Positions;
+import dev.twinlane.engine.orders.SortedRows;
 import dev.twinlane.wire.Order;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntUnaryOperator;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -32,10 +34,7 @@ import org.agrona.collections.LongArrayList;
  * have none left when it fills. One of them stays until then, to carry that surplus. An order that
  * would offset a working hedge is one too.
  */
-public final class LinkedGroups {
-  /** Room for legs that have ended, beyond that for as many as can be open. */
-  private static final int SPARE_LEGS = 32;
-
+public final class GuessedGroups implements Groups {
   private final LinkedLegs rows;
   private final FlatBooks flatBooks;
   private final ReplicaFields fields;
@@ -43,23 +42,25 @@ public final class LinkedGroups {
   /** The groups in which a whole share has just taken a small leg past the others. */
   private final LongArrayList overshot = new LongArrayList();
 
-  public LinkedGroups(Region words, Positions positions, int symbols, ReplicaFields fields) {
+  public GuessedGroups(Region words, Positions positions, int symbols, ReplicaFields fields) {
     this.rows = new LinkedLegs(words);
     this.flatBooks = new FlatBooks(rows, positions, symbols);
     this.fields = fields;
   }
 
-  public static long words(int openOrders) {
-    return SortedRows.words(openOrders + SPARE_LEGS, WIDTH);
-  }
+  @Override
+  public void makeRoom(int orders) {}
 
-  void add(Order leg, long groupId, int symbol, long nowNs) {
+  @Override
+  public void addLeg(Order leg, long groupId, int symbol, long nowNs) {
     if (!fields.follows(Rule.GROUPS_TRACKED)) {
       return;
     }
     if (rows.isFull()) {
       rows.removeGroup(0);
-      fields.set(ReplicaFields.Field.GROUPS_FORGOTTEN, forgotten() + 1);
+      fields.set(
+          ReplicaFields.Field.GROUPS_FORGOTTEN,
+          fields.get(ReplicaFields.Field.GROUPS_FORGOTTEN) + 1);
     }
     int row = rows.append(leg.id);
     rows.set(row, GROUP, groupId);
@@ -71,7 +72,8 @@ public final class LinkedGroups {
   }
 
   /** Notes an order that is linked to none, and follows it if it is a hedge. */
-  void addSingle(Order order, int symbol) {
+  @Override
+  public void addSingle(Order order, int symbol, long hedgedId) {
     long useful = 0;
     long carrier = 0;
     for (int row = 0; row < rows.size() && fields.follows(Rule.HEDGES_FOLLOW_GROUPS); row++) {
@@ -86,7 +88,7 @@ public final class LinkedGroups {
       }
     }
     if (useful > 0) {
-      add(order, order.id, symbol, 0);
+      addLeg(order, order.id, symbol, 0);
       rows.set(rows.size() - 1, LEAVES, Math.min(useful, order.quantity));
       rows.set(rows.size() - 1, CARRIER, carrier);
     }
@@ -107,8 +109,8 @@ public final class LinkedGroups {
     return alike == (leg != carrier) ? Math.max(1, rows.sharesAt(leg, surplus)) : 0;
   }
 
-  /** Notes a fill of any order. {@link #onLeaves} follows. */
-  void onFill(long orderId, int symbol, Side side, long quantity) {
+  @Override
+  public void onFill(long orderId, int symbol, Side side, long quantity) {
     int own = rows.find(orderId);
     if (own >= 0 && !rows.isHedge(own)) {
       rows.set(own, FILLED, rows.get(own, FILLED) + quantity);
@@ -233,8 +235,8 @@ public final class LinkedGroups {
     }
   }
 
-  /** Notes how much of any order is still open. */
-  void onLeaves(long orderId, long leaves) {
+  @Override
+  public void onLeaves(long orderId, long leaves) {
     int row = rows.find(orderId);
     if (row >= 0 && rows.isHedge(row)) {
       if (leaves == 0) {
@@ -262,6 +264,7 @@ public final class LinkedGroups {
    * Notes the shares that an operator has added to each symbol while today's fills stay. They even
    * groups out as fills do, unless another leg's position has changed too and may be their hedge.
    */
+  @Override
   public void onCorrection(long[] added) {
     Map<Integer, Boolean> alone = new TreeMap<>();
     for (int row = 0; row < rows.size(); row++) {
@@ -280,7 +283,7 @@ public final class LinkedGroups {
     flatBooks.clear(true);
   }
 
-  /** Drops the groups that have nothing open, since an operator has said what is held. */
+  @Override
   public void forgetEnded() {
     for (int first = 0; first < rows.size(); ) {
       if (rows.hasEnded(first)) {
@@ -292,33 +295,26 @@ public final class LinkedGroups {
     fields.set(ReplicaFields.Field.GROUPS_FORGOTTEN, 0);
   }
 
-  /** Returns how many groups were dropped for lack of room, and may have been uneven. */
-  long forgotten() {
-    return fields.get(ReplicaFields.Field.GROUPS_FORGOTTEN);
-  }
-
-  /** Returns all legs of the groups in which one has ended short, the oldest first. */
-  List<UnevenLeg> uneven(IntUnaryOperator symbolIds) {
-    List<UnevenLeg> legs = new ArrayList<>();
+  @Override
+  public List<LinkedGroup> list() {
+    List<LinkedGroup> groups = new ArrayList<>();
     for (int first = 0; first < rows.size(); first = rows.endOfGroup(first)) {
-      double most = mostReach(first);
-      if (hasShortLeg(first, most)) {
-        for (int row = first, end = rows.endOfGroup(first); row < end; row++) {
-          legs.add(
-              new UnevenLeg(
-                  rows.get(row, GROUP),
-                  rows.get(row, SortedRows.ID),
-                  symbolIds.applyAsInt((int) rows.get(row, SYMBOL)),
-                  rows.side(row),
-                  rows.quantity(row),
-                  rows.get(row, FILLED),
-                  rows.get(row, LEAVES),
-                  missing(row, most),
-                  rows.get(row, CREATED_NS)));
-        }
+      List<LinkedGroup.Leg> legs = new ArrayList<>();
+      for (int row = first, end = rows.endOfGroup(first); row < end; row++) {
+        legs.add(
+            new LinkedGroup.Leg(
+                rows.get(row, SortedRows.ID),
+                (int) rows.get(row, SYMBOL),
+                rows.get(row, SHARES),
+                rows.get(row, FILLED),
+                rows.get(row, LEAVES),
+                0));
+      }
+      if (!rows.isHedge(first)) {
+        groups.add(new LinkedGroup(legs, rows.get(first, CREATED_NS)));
       }
     }
-    return legs;
+    return groups;
   }
 
   /** Returns how many of {@code shares} the leg has use for. */

@@ -1,10 +1,11 @@
-package dev.twinlane.engine.orders;
+package dev.twinlane.engine.former;
 
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.Region;
+import dev.twinlane.engine.orders.SortedRows;
 
 /**
- * The table of {@link LinkedGroups}. A group is named by its first row. A group of one row stands
+ * The table of {@link GuessedGroups}. A group is named by its first row. A group of one row stands
  * for a working hedge: it has nothing filled, and its leaves are how much of it still counts as
  * one.
  */

@@ -1,12 +1,14 @@
-package dev.twinlane.engine.orders;
+package dev.twinlane.engine.former;
 
-import static dev.twinlane.engine.orders.LinkedLegs.FILLED;
-import static dev.twinlane.engine.orders.LinkedLegs.ROUNDING;
-import static dev.twinlane.engine.orders.LinkedLegs.SHARES;
-import static dev.twinlane.engine.orders.LinkedLegs.SYMBOL;
+import static dev.twinlane.engine.former.LinkedLegs.FILLED;
+import static dev.twinlane.engine.former.LinkedLegs.ROUNDING;
+import static dev.twinlane.engine.former.LinkedLegs.SHARES;
+import static dev.twinlane.engine.former.LinkedLegs.SYMBOL;
+
+import dev.twinlane.engine.orders.Positions;
 
 /**
- * Each step that evens {@link LinkedGroups} out rounds to whole shares, and that adds up. So the
+ * Each step that evens {@link GuessedGroups} out rounds to whole shares, and that adds up. So the
  * positions have the last word on whether a book is flat.
  */
 record FlatBooks(LinkedLegs rows, Positions positions, int symbols) {

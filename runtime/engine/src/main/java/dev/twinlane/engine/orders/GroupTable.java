@@ -1,0 +1,342 @@
+package dev.twinlane.engine.orders;
+
+import dev.twinlane.api.Side;
+import dev.twinlane.engine.Region;
+import dev.twinlane.engine.ReplicaFields;
+import dev.twinlane.engine.ReplicaFields.Field;
+import dev.twinlane.wire.Order;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * The facts of linked groups: what each leg asked for and got, until the group has ended exactly
+ * even. It only adds fills up. What they leave unhedged is judged outside the replicated state, so
+ * that a better judgement changes no replay.
+ *
+ * <p>A group is named by its first row. An open order whose fills go to a group has a row too: one
+ * that names it, or one that names none and is saved while it is the latest under way in its
+ * symbol.
+ */
+public final class GroupTable implements Groups {
+  private static final int CODES = 1;
+  private static final int SHARES = 2;
+  private static final int FILLED = 3;
+  private static final int CREATED_NS = 4;
+  private static final int LOOSE = 5;
+  private static final int WIDTH = 6;
+
+  /** In a hedge's row, the ID of the leg that its fills go to. */
+  private static final int TARGET = CREATED_NS;
+
+  // CODES holds the symbol in its low half, then a byte for the leg's index, which a hedge lacks.
+  // The first leg's also says whether any leg has filled or ended, and counts what is open.
+  private static final int INDEX_SHIFT = 32;
+  private static final int HEDGE = 0xff;
+  private static final long UNDER_WAY = 1L << 40;
+  private static final long NAMED = 1L << 41;
+  private static final long ONE_OPEN = 1L << 42;
+
+  private final SortedRows rows;
+  private final OpenOrders orders;
+  private final OpenOrders.Row order;
+  private final ReplicaFields fields;
+  private final Long2LongHashMap firstOfShape = new Long2LongHashMap(-1);
+
+  public GroupTable(Region words, OpenOrders orders, ReplicaFields fields) {
+    this.rows = new SortedRows(words, WIDTH);
+    this.orders = orders;
+    this.order = orders.view();
+    this.fields = fields;
+  }
+
+  /** Earlier rules fixed the size, as so many rows of 7 words. */
+  public static long words(int openOrders) {
+    return SortedRows.words(openOrders + 32, 7);
+  }
+
+  /** Takes the place of the table that earlier rules kept in the same words. */
+  public void startFrom(List<LinkedGroup> groups) {
+    rows.clear();
+    for (LinkedGroup group : groups) {
+      long groupId = group.legs().get(0).orderId();
+      for (LinkedGroup.Leg leg : group.legs()) {
+        int row = append(leg.orderId(), leg.orderId() - groupId, leg.symbol(), leg.shares());
+        rows.set(row, FILLED, leg.filled());
+        rows.set(row, CREATED_NS, group.createdNs());
+        countOpen(row, leg.open() > 0 ? 1 : 0);
+        if (leg.open() < Math.abs(leg.shares())) {
+          mark(first(row), UNDER_WAY);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void makeRoom(int count) {
+    while (rows.room() < count) {
+      fields.set(Field.GROUPS_FORGOTTEN, fields.get(Field.GROUPS_FORGOTTEN) + (isHedge(0) ? 0 : 1));
+      remove(0);
+    }
+  }
+
+  @Override
+  public void addLeg(Order leg, long groupId, int symbol, long nowNs) {
+    int row = append(leg.id, leg.id - groupId, symbol, leg.side.sign() * leg.quantity);
+    rows.set(row, CREATED_NS, nowNs);
+    countOpen(row, 1);
+  }
+
+  @Override
+  public void addSingle(Order single, int symbol, long hedgedId) {
+    boolean named = hedgedId != UNNAMED;
+    int leg = named ? target(hedgedId, symbol, single.side) : latestUnderWay(symbol);
+    if (leg >= 0) {
+      int row = append(single.id, HEDGE, symbol, single.side.sign() * single.quantity);
+      rows.set(row, TARGET, rows.get(leg, SortedRows.ID));
+      mark(row, named ? NAMED : 0);
+      countOpen(leg, 1);
+    }
+  }
+
+  @Override
+  public void onFill(long orderId, int symbol, Side side, long quantity) {
+    int row = rows.find(orderId);
+    int leg = legOf(row);
+    if (leg >= 0 && isHedge(row) && !has(row, NAMED)) {
+      add(leg, LOOSE, side.sign() * quantity);
+    } else if (leg >= 0) {
+      add(leg, FILLED, sign(leg) * side.sign() * quantity);
+      mark(first(leg), UNDER_WAY);
+    }
+  }
+
+  @Override
+  public void onLeaves(long orderId, long leaves) {
+    int row = leaves == 0 ? rows.find(orderId) : -1;
+    int leg = legOf(row);
+    if (row >= 0 && isHedge(row)) {
+      rows.remove(row);
+    }
+    if (leg >= 0) {
+      countOpen(leg, -1);
+      int first = first(leg);
+      mark(first, UNDER_WAY);
+      if (hasEnded(first) && isEven(first)) {
+        remove(first);
+      } else if (hasEnded(first) && rows.room() < rows.size()) {
+        joinOldestAlike();
+      }
+    }
+  }
+
+  @Override
+  public void onCorrection(long[] added) {
+    for (int symbol = 0; symbol < added.length && rows.size() > 0; symbol++) {
+      int leg = added[symbol] == 0 ? -1 : latestUnderWay(symbol);
+      if (leg >= 0) {
+        add(leg, LOOSE, added[symbol]);
+      }
+    }
+  }
+
+  @Override
+  public void forgetEnded() {
+    for (int first = 0; first < rows.size(); ) {
+      if (!isHedge(first) && hasEnded(first)) {
+        remove(first);
+      } else {
+        first = end(first);
+      }
+    }
+    fields.set(Field.GROUPS_FORGOTTEN, 0);
+  }
+
+  @Override
+  public List<LinkedGroup> list() {
+    List<LinkedGroup> groups = new ArrayList<>();
+    for (int first = 0; first < rows.size(); first = end(first)) {
+      List<LinkedGroup.Leg> legs = new ArrayList<>();
+      for (int row = first, end = end(first); row < end && !isHedge(row); row++) {
+        legs.add(
+            new LinkedGroup.Leg(
+                rows.get(row, SortedRows.ID),
+                symbol(row),
+                rows.get(row, SHARES),
+                rows.get(row, FILLED),
+                leaves(row),
+                rows.get(row, LOOSE)));
+      }
+      if (!legs.isEmpty()) {
+        groups.add(new LinkedGroup(legs, rows.get(first, CREATED_NS)));
+      }
+    }
+    return groups;
+  }
+
+  /**
+   * Returns how many shares the named group lacks in a symbol and on a side, beside what its other
+   * legs have filled, and less what is working to make them up.
+   */
+  long lack(long hedgedId, int symbol, Side side) {
+    int leg = target(hedgedId, symbol, side);
+    if (leg < 0 || sign(leg) != side.sign()) {
+      return 0;
+    }
+    double due = 0;
+    for (int row = first(leg), end = end(row); row < end; row++) {
+      due = Math.max(due, (double) allFilled(row) * quantity(leg) / quantity(row));
+    }
+    long lack = (long) Math.ceil(due) - allFilled(leg) - leaves(leg);
+    for (int row = leg + 1; row < rows.size(); row++) {
+      boolean works = isHedge(row) && has(row, NAMED) && legOf(row) == leg;
+      lack -= works && sign(row) == side.sign() ? leaves(row) : 0;
+    }
+    return lack;
+  }
+
+  private int append(long id, long index, int symbol, long shares) {
+    int row = rows.append(id);
+    rows.set(row, CODES, symbol | index << INDEX_SHIFT);
+    rows.set(row, SHARES, shares);
+    rows.set(row, FILLED, 0);
+    rows.set(row, LOOSE, 0);
+    return row;
+  }
+
+  /** Returns the leg in a symbol of the group that has some order, on that side if any; or -1. */
+  private int target(long hedgedId, int symbol, Side side) {
+    int named = legOf(rows.find(hedgedId));
+    if (named < 0) {
+      return -1;
+    }
+    int found = -1;
+    for (int row = first(named), end = end(row); row < end; row++) {
+      boolean better = found < 0 || sign(row) == side.sign();
+      found = symbol(row) == symbol && better ? row : found;
+    }
+    return found;
+  }
+
+  /**
+   * Hedges that name no group leave ended groups behind. Two in the same symbols and ratio can
+   * stand as one, so the table keeps room with nothing lost.
+   */
+  private void joinOldestAlike() {
+    firstOfShape.clear();
+    for (int first = 0; first < rows.size(); first = end(first)) {
+      int older =
+          isHedge(first) || !hasEnded(first) ? -1 : (int) firstOfShape.put(shape(first), first);
+      if (older >= 0 && end(older) - older == end(first) - first) {
+        for (int row = first, end = end(first); row < end; row++) {
+          int into = older + row - first;
+          add(into, FILLED, sign(into) * sign(row) * rows.get(row, FILLED));
+          add(into, LOOSE, rows.get(row, LOOSE));
+        }
+        remove(first);
+        return;
+      }
+    }
+  }
+
+  private int latestUnderWay(int symbol) {
+    int row = rows.size() - 1;
+    while (row >= 0 && (symbol(row) != symbol || isHedge(row) || !has(first(row), UNDER_WAY))) {
+      row--;
+    }
+    return row;
+  }
+
+  /** Returns a hash of a group's symbols and their ratio. */
+  private long shape(int first) {
+    long shape = 0;
+    for (int row = first, end = end(first); row < end; row++) {
+      double ratio = (double) rows.get(row, SHARES) / rows.get(first, SHARES);
+      shape = (shape * 1_048_583 + symbol(row)) * 1_048_583 + Double.doubleToLongBits(ratio);
+    }
+    return shape & Long.MAX_VALUE;
+  }
+
+  private boolean isEven(int first) {
+    boolean even = true;
+    for (int row = first, end = end(first); row < end; row++) {
+      even &= rows.get(row, LOOSE) == 0;
+      even &=
+          (double) rows.get(row, FILLED) / quantity(row)
+              == (double) rows.get(first, FILLED) / quantity(first);
+    }
+    return even;
+  }
+
+  private long allFilled(int leg) {
+    return rows.get(leg, FILLED) + sign(leg) * rows.get(leg, LOOSE);
+  }
+
+  private void add(int row, int field, long amount) {
+    rows.set(row, field, rows.get(row, field) + amount);
+  }
+
+  private void mark(int row, long flag) {
+    rows.set(row, CODES, rows.get(row, CODES) | flag);
+  }
+
+  private boolean has(int row, long flag) {
+    return (rows.get(row, CODES) & flag) != 0;
+  }
+
+  private int sign(int row) {
+    return Long.signum(rows.get(row, SHARES));
+  }
+
+  private void countOpen(int leg, int change) {
+    add(first(leg), CODES, change * ONE_OPEN);
+  }
+
+  private boolean hasEnded(int first) {
+    return rows.get(first, CODES) < ONE_OPEN;
+  }
+
+  private void remove(int first) {
+    for (int left = end(first) - first; left > 0; left--) {
+      rows.remove(first);
+    }
+  }
+
+  /** Returns the leg that a row's fills go to, or -1 if there is no such row or leg. */
+  private int legOf(int row) {
+    return row >= 0 && isHedge(row) ? rows.find(rows.get(row, TARGET)) : row;
+  }
+
+  private long leaves(int row) {
+    int open = orders.find(rows.get(row, SortedRows.ID));
+    return open < 0 ? 0 : order.at(open).leavesQuantity();
+  }
+
+  private long quantity(int row) {
+    return Math.abs(rows.get(row, SHARES));
+  }
+
+  private int symbol(int row) {
+    return (int) rows.get(row, CODES);
+  }
+
+  private int index(int row) {
+    return (int) (rows.get(row, CODES) >>> INDEX_SHIFT) & 0xff;
+  }
+
+  private boolean isHedge(int row) {
+    return index(row) == HEDGE;
+  }
+
+  private int first(int leg) {
+    return leg - index(leg);
+  }
+
+  private int end(int first) {
+    int end = first + 1;
+    while (end < rows.size() && index(end) == end - first) {
+      end++;
+    }
+    return end;
+  }
+}

@@ -1,0 +1,59 @@
+package dev.twinlane.engine.orders;
+
+import dev.twinlane.api.Side;
+import dev.twinlane.engine.Ledger;
+
+/**
+ * Tells a hedge of exposure that stands from an order that is only marked must-send. It counts the
+ * other must-send orders on its side as filled. It ignores ordinary ones, so that no resting quote
+ * keeps a hedge back.
+ */
+final class HedgeCheck {
+  /**
+   * How many times the exposure a hedge may be worth, for prices that have moved and ratios above
+   * one. Below 2, hedges of hedges die away.
+   */
+  private static final double MOST_RATIO = 1.5;
+
+  private final Ledger ledger;
+  private final OpenOrders.Row order;
+
+  HedgeCheck(Ledger ledger) {
+    this.ledger = ledger;
+    order = ledger.orders.view();
+  }
+
+  /**
+   * Returns whether an order shrinks its own position, or else offsets the net value of all.
+   *
+   * @param alongside the shares that the earlier legs of its group have on its side and symbol
+   * @param worthAlongside what those of its side are {@link #worth} in all symbols
+   */
+  boolean passes(
+      int symbol, Side side, long quantity, long price, long alongside, double worthAlongside) {
+    long closable = -side.sign() * ledger.positions.held(symbol) - alongside;
+    double exposure = -worthAlongside;
+    for (int row = 0; row < ledger.orders.size(); row++) {
+      if (order.at(row).isMustSend() && order.side() == side) {
+        closable -= order.symbol() == symbol ? order.leavesQuantity() : 0;
+        exposure -= worth(order.symbol(), order.leavesQuantity(), order.price());
+      }
+    }
+    long closing = Math.max(0, closable);
+    if (quantity <= closing) {
+      return true;
+    }
+    for (int held = 0; held < ledger.subscription.symbolCount(); held++) {
+      long shares = -side.sign() * ledger.positions.held(held);
+      exposure += worth(held, shares, ledger.positions.averagePrice(held));
+    }
+    exposure -= worth(symbol, closing, price);
+    return worth(symbol, quantity - closing, price) <= MOST_RATIO * exposure;
+  }
+
+  /** Values shares at their last price, or with none at the one given. */
+  double worth(int symbol, long shares, long otherPrice) {
+    long last = ledger.prices.last(symbol);
+    return (double) shares * (double) (last == 0 ? otherPrice : last);
+  }
+}
