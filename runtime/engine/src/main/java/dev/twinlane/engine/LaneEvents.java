@@ -1,5 +1,6 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.api.OrderEvent;
 import dev.twinlane.engine.ReplicaFields.Field;
 import dev.twinlane.engine.orders.MissedReports;
 import dev.twinlane.engine.orders.OrderDesk;
@@ -190,16 +191,29 @@ final class LaneEvents {
     }
   }
 
-  /** Returns whether some must wait for a later entry, so that each has room for its hedges. */
+  /**
+   * Returns whether some must wait, since their hedges would be denied: for a later entry, or for
+   * the end of a pause or a halt.
+   */
   private boolean tellMissedReports() {
     MissedReports missed = ledger.missed;
     long lastId = OrderIds.of(runner.cursor().position, REQUESTS_IN_CATCHING_UP - 1);
     while (!runner.isFaulted() && !runner.isWaiting() && !missed.isEmpty()) {
-      if (fields.get(Field.LAST_SAVED_ID) >= lastId) {
+      if (fields.get(Field.LAST_SAVED_ID) >= lastId || ledger.restraints.isPaused()) {
         return true;
       }
-      runner.call(missed.oldestCallback(), missed.oldest());
+      OrderEvent event = missed.oldest();
+      runner.call(missed.oldestCallback(), event);
       missed.onOldestTold(runner.isFaulted());
+      if (runner.isFaulted() && missed.isOldestStubborn()) {
+        fields.setFault(
+            "a further resume skips this event (%s %s %s), and an upgrade gets it again: %s"
+                .formatted(
+                    event.side(),
+                    event.quantity(),
+                    ledger.subscription.symbolName(event.symbol()),
+                    fields.fault()));
+      }
     }
     return false;
   }

@@ -229,6 +229,9 @@ final class Revision {
     if (resumes || upgrade || mends || !started) {
       made.runner().clearFault();
     }
+    if (resumes && !old.fault().isEmpty() && !upgrade) {
+      ledger.missed.giveUpStubborn();
+    }
     if (resumes) {
       ledger.restraints.resume();
     }

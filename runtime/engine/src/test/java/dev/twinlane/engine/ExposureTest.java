@@ -526,7 +526,8 @@ class ExposureTest {
       rig.log.timeNs += 10_000_000;
       endedPair(Side.BUY, 1, 100 + i, 1, 0);
     }
-    assertThat(Inventory.of(rig.replica).groupsForgotten())
-        .isBetween(600L - 528, kept + 600L - 528);
+    long forgotten = Inventory.of(rig.replica).groupsForgotten();
+    assertThat(forgotten).isPositive();
+    assertThat(uneven().size() / 2 + forgotten).isBetween(700L, kept + 700L);
   }
 }

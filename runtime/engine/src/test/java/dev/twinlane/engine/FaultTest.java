@@ -56,15 +56,31 @@ class FaultTest {
   }
 
   @Test
-  void theReportThatCausedAFaultIsToldOnceMore() {
+  void aReportThatCausesAFaultIsSkippedOnlyByAResumeAfterAWarning() {
     Order order = rest(100);
     rig.afterEvent = FaultTest::fail;
     rig.fill(order, 100, 0);
     resume();
-    assertThat(rig.replica.fault()).startsWith("onFill");
+    assertThat(rig.replica.fault()).startsWith("a further resume skips this event (BUY 100 ");
     resume();
     assertThat(rig.replica.fault()).isEmpty();
     assertThat(rig.heard).hasSize(2);
+  }
+
+  @Test
+  void aFillThatFaultedTwiceIsHedgedByMendedCodeOnceThePauseEnds() {
+    Order order = rest(100);
+    rig.afterEvent = FaultTest::fail;
+    rig.fill(order, 100, 0);
+    resume();
+    rig.afterEvent = context -> context.sell(0, 100, 100);
+    rig.apply(
+        rig.log.entry(
+            new Entry.Change(Entry.Change.Action.PAUSE, rig.replica.deployment(), 1, "")));
+    rig.change(Entry.Change.Action.UPGRADE, draft -> draft.jarHash = "mended");
+    rig.clock(rig.log.timeNs);
+    resume();
+    assertThat(rig.outbox()).singleElement().matches(hedge -> hedge.side == Side.SELL);
   }
 
   @Test

@@ -3,10 +3,14 @@ package dev.twinlane.engine.insight;
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.orders.LinkedGroup;
 import dev.twinlane.engine.orders.UnevenLeg;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
@@ -18,7 +22,17 @@ import java.util.stream.IntStream;
  * fractions until the end, so no rounding adds up.
  */
 public final class Unhedged {
+  /** Fewer shares than this are an error of floating point. */
+  private static final double NOISE = 1e-6;
+
   private final List<Balance> standing = new ArrayList<>();
+
+  private final Map<Integer, Balance> latestBySymbol = new HashMap<>();
+
+  /** The groups that may have use for shares, oldest first. */
+  private final Map<Use, Queue<Balance>> takers = new HashMap<>();
+
+  private record Use(int symbol, boolean bought) {}
 
   private Unhedged() {}
 
@@ -34,21 +48,45 @@ public final class Unhedged {
 
   private void add(LinkedGroup group) {
     Balance added = new Balance(group);
-    Map<Integer, Double> loose = new HashMap<>();
-    group.legs().forEach(leg -> loose.merge(leg.symbol(), (double) leg.loose(), Double::sum));
-    standing.forEach(older -> older.evenOutWith(loose));
-    loose.forEach((symbol, left) -> added.add(added.legIn(symbol), left));
+    int legs = group.legs().size();
+    double whole = added.wholeGroupsInLoose();
+    for (int leg = 0; leg < legs; leg++) {
+      LinkedGroup.Leg facts = group.legs().get(leg);
+      double loose = (double) facts.loose();
+      added.add(leg, loose - offer(facts.symbol(), loose - whole * (double) facts.shares()));
+    }
     if (added.hasEnded()) {
-      // What is too little to list is handed on, and is listed once it has added up.
-      standing.removeIf(added::takesOver);
-      for (int leg = 0; leg < group.legs().size(); leg++) {
-        double offered = added.excess(leg);
-        Map<Integer, Double> excess = new HashMap<>(Map.of(added.symbol(leg), offered));
-        standing.forEach(older -> older.evenOutWith(excess));
-        added.add(leg, excess.getOrDefault(added.symbol(leg), 0.0) - offered);
+      Balance before = latestBySymbol.get(added.symbol(0));
+      if (before != null) {
+        added.takeOverRemainderOf(before);
+      }
+      for (int leg = 0; leg < legs; leg++) {
+        added.add(leg, -offer(added.symbol(leg), added.excess(leg)));
       }
     }
     standing.add(added);
+    for (int leg = 0; leg < legs; leg++) {
+      latestBySymbol.put(added.symbol(leg), added);
+      takersOf(added.symbol(leg), true).add(added);
+      takersOf(added.symbol(leg), false).add(added);
+    }
+  }
+
+  /** Evens the groups so far out with some shares, and returns how many were of use. */
+  private double offer(int symbol, double shares) {
+    Queue<Balance> queue = takersOf(symbol, shares > 0);
+    double left = shares;
+    while (Math.abs(left) > NOISE && !queue.isEmpty()) {
+      left -= queue.element().evenOutWith(symbol, left);
+      if (Math.abs(left) > NOISE) {
+        queue.remove();
+      }
+    }
+    return shares - left;
+  }
+
+  private Queue<Balance> takersOf(int symbol, boolean bought) {
+    return takers.computeIfAbsent(new Use(symbol, bought), any -> new ArrayDeque<>());
   }
 
   /** A group, with the fraction of each leg that counts as filled. */
@@ -56,7 +94,7 @@ public final class Unhedged {
     /** A leg that is short by under half a share is listed only past this fraction of it. */
     private static final double PART_OF_A_SHARE = 0.01;
 
-    private static final double HALF_A_SHARE = 0.5 + 1e-6;
+    private static final double HALF_A_SHARE = 0.5 + NOISE;
 
     private final LinkedGroup group;
     private final double[] filled;
@@ -66,47 +104,40 @@ public final class Unhedged {
       filled = legs().mapToDouble(leg -> leg(leg).filled() / quantity(leg)).toArray();
     }
 
-    /** Takes from some shares, by symbol, what brings its legs nearer to each other. */
-    void evenOutWith(Map<Integer, Double> shares) {
-      double whole = wholeGroupsIn(shares);
+    /** Takes as many of some shares as bring its legs nearer to each other, and returns those. */
+    double evenOutWith(int symbol, double shares) {
+      double left = shares;
       for (int leg = 0; leg < filled.length; leg++) {
-        double offered = fractionIn(shares, leg) - whole;
-        if (offered != 0) {
+        if (symbol(leg) == symbol) {
+          double offered = left / (double) leg(leg).shares();
           double used =
               offered > 0
-                  ? Math.min(offered, Math.max(0, due(leg) - filled[leg]))
+                  ? Math.min(offered, due(leg) - filled[leg])
                   : Math.max(offered, least() - filled[leg]);
           filled[leg] += used;
-          shares.merge(symbol(leg), -used * leg(leg).shares(), Double::sum);
+          left -= used * (double) leg(leg).shares();
         }
       }
+      return shares - left;
     }
 
     /** Shares that trade all legs in their ratio open or close a sound position, and hedge none. */
-    private double wholeGroupsIn(Map<Integer, Double> shares) {
-      double low = Double.MAX_VALUE;
-      double high = -Double.MAX_VALUE;
-      for (int leg = 0; leg < filled.length; leg++) {
-        double fraction = legIn(symbol(leg)) == leg ? fractionIn(shares, leg) : 0;
-        low = Math.min(low, fraction);
-        high = Math.max(high, fraction);
-      }
-      return low > 0 ? low : Math.min(high, 0);
+    double wholeGroupsInLoose() {
+      DoubleSummaryStatistics fractions =
+          group.legs().stream()
+              .mapToDouble(leg -> (double) leg.loose() / leg.shares())
+              .summaryStatistics();
+      return fractions.getMin() > 0 ? fractions.getMin() : Math.min(fractions.getMax(), 0);
     }
 
-    private double fractionIn(Map<Integer, Double> shares, int leg) {
-      return shares.getOrDefault(symbol(leg), 0.0) / leg(leg).shares();
-    }
-
-    boolean takesOver(Balance older) {
-      boolean takes =
-          older.legs().allMatch(leg -> legIn(older.symbol(leg)) >= 0)
-              && older.hasEnded()
-              && !older.isShort();
-      if (takes) {
+    /** What is too little to list is handed on, and is listed once it has added up. */
+    void takeOverRemainderOf(Balance older) {
+      if (older.legs().allMatch(leg -> legIn(older.symbol(leg)) >= 0)
+          && older.hasEnded()
+          && !older.isShort()) {
         older.legs().forEach(leg -> add(legIn(older.symbol(leg)), older.excess(leg)));
+        Arrays.fill(older.filled, older.least());
       }
-      return takes;
     }
 
     void add(int leg, double shares) {
@@ -133,21 +164,27 @@ public final class Unhedged {
         return Math.round(lack * quantity(leg));
       }
       // Half a share of a small leg, such as one future, can stand for many of another.
-      boolean matters = legs().anyMatch(other -> lack * quantity(other) > HALF_A_SHARE);
-      return matters && lack > PART_OF_A_SHARE ? 1 : 0;
+      boolean matters =
+          lack > PART_OF_A_SHARE && legs().anyMatch(other -> lack * quantity(other) > HALF_A_SHARE);
+      return matters ? 1 : 0;
     }
 
     /** A leg that has ended must also match what the others can still get. */
     private double due(int leg) {
       boolean ended = leg(leg).open() == 0;
-      return legs()
-          .mapToDouble(other -> filled[other] + (ended ? leg(other).open() / quantity(other) : 0))
-          .max()
-          .orElseThrow();
+      double due = filled[leg];
+      for (int other = 0; other < filled.length; other++) {
+        due = Math.max(due, filled[other] + (ended ? leg(other).open() / quantity(other) : 0));
+      }
+      return due;
     }
 
     private double least() {
-      return legs().mapToDouble(leg -> filled[leg]).min().orElseThrow();
+      double least = filled[0];
+      for (double fraction : filled) {
+        least = Math.min(least, fraction);
+      }
+      return least;
     }
 
     /** Where more was undone than a leg had, whole groups are added, which are even. */

@@ -19,6 +19,9 @@ import org.agrona.collections.Long2LongHashMap;
  * symbol.
  */
 public final class GroupTable implements Groups {
+  /** Past this many rows, or half the room, old groups are joined. */
+  private static final int ROWS_KEPT_APART = 256;
+
   private static final int CODES = 1;
   private static final int SHARES = 2;
   private static final int FILLED = 3;
@@ -124,7 +127,7 @@ public final class GroupTable implements Groups {
       mark(first, UNDER_WAY);
       if (hasEnded(first) && isEven(first)) {
         remove(first);
-      } else if (hasEnded(first) && rows.room() < rows.size()) {
+      } else if (hasEnded(first) && rows.size() > Math.min(rows.room(), ROWS_KEPT_APART)) {
         joinOldestAlike();
       }
     }

@@ -27,7 +27,7 @@ public final class MissedReports {
   private static final int KIND_SHIFT = 32;
   private static final int SIDE_SHIFT = 40;
   private static final int CALLBACK_SHIFT = 48;
-  private static final long THREW = 1L << 56;
+  private static final int THROWS_SHIFT = 56;
 
   /** Replicas store the index, so new ones go last. */
   private static final List<Callback<OrderEvent>> CALLBACKS =
@@ -70,7 +70,7 @@ public final class MissedReports {
             | (long) event.order.kind.ordinal() << KIND_SHIFT
             | (long) event.side().ordinal() << SIDE_SHIFT
             | (long) CALLBACKS.indexOf(callback) << CALLBACK_SHIFT
-            | (threw ? THREW : 0));
+            | (threw ? 1L << THROWS_SHIFT : 0));
   }
 
   public Callback<OrderEvent> oldestCallback() {
@@ -92,14 +92,24 @@ public final class MissedReports {
   }
 
   /**
-   * Notes that the strategy got the oldest. One that faults it twice is given up, or code that
-   * cannot take it could never be resumed.
+   * Notes that the strategy got the oldest. One that it threw on stays, for code that is mended.
    */
   public void onOldestTold(boolean threw) {
-    long codes = rows.get(0, CODES);
-    if (threw && (codes & THREW) == 0) {
-      rows.set(0, CODES, codes | THREW);
-    } else {
+    if (!threw) {
+      rows.remove(0);
+    } else if (!isOldestStubborn()) {
+      rows.set(0, CODES, rows.get(0, CODES) + (1L << THROWS_SHIFT));
+    }
+  }
+
+  /** Returns whether the strategy has thrown twice on the oldest. */
+  public boolean isOldestStubborn() {
+    return !isEmpty() && rows.get(0, CODES) >>> THROWS_SHIFT >= 2;
+  }
+
+  /** Without this, code that cannot take a report could never be resumed. */
+  public void giveUpStubborn() {
+    if (isOldestStubborn()) {
       rows.remove(0);
     }
   }

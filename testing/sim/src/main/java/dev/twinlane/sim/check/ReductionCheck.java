@@ -15,8 +15,8 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Under reduce-only, a saved order is a hedge or fits in the position that the log's fills add up
- * to.
+ * Under reduce-only, a saved order fits in the position that the log's fills add up to, or is a
+ * must-send hedge of another.
  */
 final class ReductionCheck {
   private record Place(int strategy, int symbol) {}
@@ -61,7 +61,7 @@ final class ReductionCheck {
 
   void saved(String endpoint, Order order) {
     long position = OrderIds.position(order.id);
-    if (order.maxAgeNs == Order.NEVER_EXPIRES
+    if (order.kind == Order.Kind.CANCEL
         || adjusted.contains(order.strategy)
         || !at(
             reducing.getOrDefault(order.strategy, Collections.emptyNavigableMap()),
@@ -70,10 +70,19 @@ final class ReductionCheck {
       return;
     }
     events.count("order saved under reduce-only");
-    if (order.quantity > -order.side.sign() * at(history(order), position, 0L)) {
+    if (order.quantity > -order.side.sign() * at(history(order), position, 0L)
+        && !(order.maxAgeNs == Order.NEVER_EXPIRES && hedgesAnotherSymbol(order, position))) {
       throw Events.violation(
           endpoint, "saves", OrderCheck.describe(order), "though it may only reduce");
     }
+  }
+
+  /** No strategy of the simulator names a group, so a hedge needs shares on the other side. */
+  private boolean hedgesAnotherSymbol(Order order, long position) {
+    return positions.entrySet().stream()
+        .filter(held -> held.getKey().strategy == order.strategy)
+        .filter(held -> held.getKey().symbol != order.symbol)
+        .anyMatch(held -> order.side.sign() * at(held.getValue(), position, 0L) < 0);
   }
 
   private NavigableMap<Long, Long> history(Order order) {
