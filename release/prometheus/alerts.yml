@@ -224,6 +224,12 @@ groups:
         annotations:
           summary: "{{ $labels.subject }}: Ask whoever halted it before you lift the halt."
           runbook: docs/runbook.md#strategyhalted
+      - alert: SiteStepsIn
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="SiteStepsIn"})
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: Bring back the twin, or halt the strategies."
+          runbook: docs/runbook.md#sitestepsin
       - alert: RiskDenials
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="RiskDenials"})
         labels: {severity: warning}

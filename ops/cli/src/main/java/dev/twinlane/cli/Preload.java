@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.UUID;
 
 /**
@@ -30,7 +31,7 @@ final class Preload {
   private static void json() {
     try {
       Json.prepare(ClusterConfig.class);
-      Json.compact(new HaltRoutes.Halt("", false, "", "", false, 0));
+      Json.compact(new HaltRoutes.Halt("", false, "", "", false, List.of(), 0));
       Json.parse("{}".getBytes(StandardCharsets.UTF_8), HaltOutcome.class);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.options.BoundingBox;
 import dev.twinlane.admin.client.Credentials;
+import dev.twinlane.io.Site;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,9 +31,12 @@ class DashboardRestraintsTest extends DashboardRig {
     showsEachHaltAndLiftsOneAlone();
     showsWhatLiesUnderAHalt();
     aDialogLeftOpenUndoesNothingNewer();
+    aHaltOfAllShowsUntilItIsLifted();
+    whatAFrozenDeskHeldUndoesNothingNewer();
     aHandoverAndAMaintenanceEndApart();
     rowsStayUnderThePointerWhenIntentsAreCancelled();
     acknowledgesOnlyTheListedIntents();
+    listsTheOldestOfAllLanesAPageAtATime();
     aFrozenDeskIsNotLiveAndPassesTheHaltOnWhole();
     aDeskThatIsCutOffCallsNoSiteLost();
     assertThat(chromium.mishaps).isEmpty();
@@ -99,6 +104,58 @@ class DashboardRestraintsTest extends DashboardRig {
     cluster.run("set maker-2 --max-notional 500000000").succeeded();
     cluster.run("resume maker-2").succeeded();
     awaitText("#trading", "3 of 3");
+    assertThat(row("maker-2").locator(".badge.warning").first()).containsText("trading, denied");
+
+    button("Hand over north").click();
+    cluster.run("handover north").succeeded();
+    cluster.run("handover north --undo --operator bob").succeeded();
+    confirm("Hand over", "was ended meanwhile by bob", "Go back");
+  }
+
+  private void aHaltOfAllShowsUntilItIsLifted() {
+    cluster.run("halt --all --reason lingers").succeeded();
+    NAMES.forEach(name -> cluster.run("lift " + name).succeeded());
+    awaitText("#trading", "A halt of all stands for new strategies");
+    assertThat(cluster.run("status").out()).contains("new strategies: by admin: lingers");
+
+    button("Lift the halt of all strategies").click();
+    confirm("Lift", "Lifted the halt of new strategies");
+    assertThat(page.locator("#trading")).not().containsText("A halt of all");
+  }
+
+  private void whatAFrozenDeskHeldUndoesNothingNewer() throws Exception {
+    button("Halt all strategies").click();
+    whileFrozen("Halt", "halt --all", "lift --all");
+    awaitText("dialog [role=status]", "NOT HALTED");
+    button("Go back").click();
+    awaitText("#freshness", "Live");
+    assertThat(cluster.run("status").out()).doesNotContain("StrategyHalted");
+
+    button("Halt maker-2").click();
+    whileFrozen("Halt", "halt maker-10", "lift maker-10");
+    awaitText("dialog [role=status]", "Halted");
+    button("Close").click();
+    cluster.await("show maker-2", "HALTED");
+    cluster.run("lift maker-2").succeeded();
+
+    button("Hand over north").click();
+    whileFrozen("Hand over", "handover north", "handover north --undo");
+    assertThat(page.locator("dialog [role=status]"))
+        .containsText(Pattern.compile("meanwhile|held up"));
+    button("Go back").click();
+    assertThat(cluster.run("status").out()).doesNotContain("drained");
+  }
+
+  /** Confirms the open dialog at a frozen desk, which wakes once the commands are done. */
+  private void whileFrozen(String verb, String... commands) throws Exception {
+    cluster.signal("south.desk", "STOP");
+    try {
+      button(verb).click();
+      awaitText("#confirmation .detour", "south.desk is silent");
+      List.of(commands).forEach(command -> cluster.run(command).succeeded());
+    } finally {
+      cluster.signal("south.desk", "CONT");
+    }
   }
 
   private void aHandoverAndAMaintenanceEndApart() throws InterruptedException {
@@ -134,7 +191,7 @@ class DashboardRestraintsTest extends DashboardRig {
 
   private void acknowledgesOnlyTheListedIntents() {
     assertThat(page.locator(ORDER_IDS)).hasCount(100);
-    awaitText("#cancelled", "The next are listed once");
+    awaitText("#cancelled", "1–100 of");
     List<String> listed = page.locator(ORDER_IDS).allTextContents();
     List<String> before = orders("cancelled --unacknowledged");
     button("Acknowledge 100 intents cancelled unsent").click();
@@ -144,6 +201,49 @@ class DashboardRestraintsTest extends DashboardRig {
 
     before.removeAll(orders("cancelled --unacknowledged"));
     assertThat(before).containsExactlyInAnyOrderElementsOf(listed);
+  }
+
+  /** The older intents are in lane 1, which is read after lane 0. */
+  private void listsTheOldestOfAllLanesAPageAtATime() {
+    cluster.run("acknowledge --all").succeeded();
+    cluster.run("lift maker-10").succeeded();
+    cluster.run("set maker-2 --runaway-denials 1000").succeeded();
+    List<String> byLane =
+        operator.config().topology().preferredLeaders().get(0) == Site.SOUTH
+            ? List.of("maker-2", "maker-10")
+            : List.of("maker-10", "maker-2");
+    String older = byLane.get(1);
+    String newer = byLane.get(0);
+    expire(older, 1);
+    expire(newer, 101);
+
+    assertThat(page.locator("#cancelled tbody tr").first()).containsText(older);
+    assertThat(page.locator("#cancelled tbody tr").first())
+        .containsText(Pattern.compile("expired|refused as late"));
+    List<String> firstPage = page.locator(ORDER_IDS).allTextContents();
+    button("Newer").click();
+    awaitText("#cancelled", "101–");
+    assertThat(page.locator(ORDER_IDS).allTextContents())
+        .isNotEmpty()
+        .doesNotContainAnyElementsOf(firstPage);
+
+    page.getByLabel("Cancelled intents of").selectOption(newer);
+    awaitText("#cancelled", "1–100 of");
+    assertThat(page.locator("#cancelled tbody")).not().containsText(older);
+
+    cluster.run("retire " + ODD + " --keep-positions").succeeded();
+    page.getByLabel("Show").selectOption("Emit from North");
+    assertThat(row(ODD)).hasCount(0);
+    page.getByLabel("Show").selectOption("All strategies");
+    awaitText("#site-north", "emits 1/");
+  }
+
+  private void expire(String name, int least) {
+    cluster.run("set " + name + " --max-age-ms 1 --param orders_per_second=0:200").succeeded();
+    while (orders("cancelled " + name + " --unacknowledged").size() < least) {
+      page.waitForTimeout(200);
+    }
+    cluster.run("set " + name + " --max-age-ms 60000").succeeded();
   }
 
   private List<String> orders(String command) {

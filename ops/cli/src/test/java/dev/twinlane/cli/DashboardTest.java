@@ -17,6 +17,9 @@ import org.junit.jupiter.api.Timeout;
 /** Drives the dashboard in Chromium, against real processes. */
 @Timeout(600)
 class DashboardTest extends DashboardRig {
+  private static final String LONG_NAME =
+      "equities-market-making-northern-europe-large-caps-second-half-7";
+
   @Test
   void anOperatorFollowsAFailoverAndHaltsTrading() throws Exception {
     page = chromium.window();
@@ -59,6 +62,8 @@ class DashboardTest extends DashboardRig {
         .hasText(Pattern.compile("^[+-][\\d,]+\\.\\d\\d$"));
     assertThat(page.locator("#p99 .figure")).hasText(Pattern.compile("\\d m?s"));
     assertThat(page.locator("#charts canvas")).hasCount(2);
+    assertThat(button("Total P&L")).isVisible();
+    assertThat(page.locator("#timeline time").first()).containsText("UTC");
   }
 
   private void sortsAndFilters() {
@@ -79,6 +84,15 @@ class DashboardTest extends DashboardRig {
     awaitText("#stale", "north.desk has no recent view");
     alterBoard("\"trading\",\"\"", "\"faulted\",\"it threw java.lang.IllegalStateException: no\"");
     awaitText("#strategies", "it threw an error (illegal state): no");
+    alterBoard("\"trading\",\"\",\"\"", "\"trading\",\"\",\"MAX_NOTIONAL\"");
+    awaitText("#trading", "1 with orders denied");
+    alterBoard("0]]}$", "2]]}");
+    awaitText("#pnl", "2 positions with no live price");
+    awaitText("#pnl .figure", "≈");
+    alterBoard(ODD, LONG_NAME);
+    assertThat(button(LONG_NAME).evaluate("name => name.scrollWidth <= name.clientWidth"))
+        .isEqualTo(true);
+
     alterBoard(ODD, HOSTILE);
     button(HOSTILE).click();
     assertThat(page.locator("#details h2")).hasText(HOSTILE);
@@ -131,7 +145,9 @@ class DashboardTest extends DashboardRig {
               """);
       assertThat(statuses).isEqualTo(List.of(403, 403, 403));
       cluster.run("user revoke onlooker").succeeded();
-      assertThat(viewer.locator("#stale")).containsText("no longer accepted");
+      assertThat(viewer.locator("#stale")).containsText("Your sign-in has ended");
+      assertThat(viewer.evaluate("fetch('/api/me').then((response) => response.text())").toString())
+          .contains("sign-in has ended");
     }
     assertThat(cluster.run("status").out()).doesNotContain("halt", "drained");
   }

@@ -85,7 +85,7 @@ class HaltingTest {
   }
 
   private void refusesAKeyThatWasLifted() throws IOException {
-    var halt = new HaltRoutes.Halt("maker", false, "", "panic", false, 30);
+    var halt = new HaltRoutes.Halt("maker", false, "", "panic", false, List.of(), 30);
     Duration patience = Duration.ofSeconds(60);
     PrintStream alarms = System.err;
     try (ApiClients ways = new ApiClients(directory, null, alarms)) {

@@ -69,6 +69,7 @@ class OvertakenCommandsTest {
         applyDoesOnlyWhatItsPlanShowed();
         resumeEndsNoLaterPauseRunawayOrFault();
         commandsThatADeskHoldsUndoNothingLater();
+        aLateHaltYieldsOnlyToALaterLifting();
         liftingThatWaitsForAMajorityLeavesALaterHalt();
         haltsAreLiftedOneByOne();
       }
@@ -167,6 +168,26 @@ class OvertakenCommandsTest {
     assertThat(late.status()).isEqualTo(503);
   }
 
+  private void aLateHaltYieldsOnlyToALaterLifting() throws Exception {
+    String late = "/api/halt?startBy=" + Deadline.after(Duration.ZERO);
+    List<Long> seen = Basis.now(desk.operator()).positions();
+    cluster.run("halt a").succeeded();
+    cluster.run("lift a").succeeded();
+    refused(post(late, Map.of("strategy", "a", "seen", seen)), "NOT HALTED");
+    assertThat(cluster.run("show a").out()).doesNotContain("HALTED");
+
+    // The others were never halted, so nothing says that this one is no longer wanted.
+    assertThat(post(late, Map.of("strategy", "*", "seen", seen)).status()).isEqualTo(200);
+    cluster.await("show a", "HALTED");
+    cluster.run("lift --all").succeeded();
+
+    // One that is in time binds, whatever its sender had seen.
+    String prompt = "/api/halt?startBy=" + Deadline.after(Duration.ofMinutes(1));
+    assertThat(post(prompt, Map.of("strategy", "a", "seen", seen)).status()).isEqualTo(200);
+    cluster.await("show a", "HALTED");
+    cluster.run("lift a").succeeded();
+  }
+
   /** Gives a command to a desk that gets to its action only after another has been confirmed. */
   private Response held(DeskAction command, String arguments, String meanwhile) throws IOException {
     List<Response> answers = new ArrayList<>();
@@ -206,8 +227,10 @@ class OvertakenCommandsTest {
     // This desk looks at the cluster only for a request, and a lifting does so when it waits.
     CountDownLatch waiting = new CountDownLatch(1);
     desk.views().onView(view -> waiting.countDown());
-    var lifting =
-        new FutureTask<>(() -> post("/api/lift", Map.of("strategy", "a", "timeoutSeconds", 120)));
+    Map<String, Object> wish =
+        Map.of(
+            "strategy", "a", "seen", Basis.now(desk.operator()).positions(), "timeoutSeconds", 120);
+    var lifting = new FutureTask<>(() -> post("/api/lift", wish));
     new Thread(lifting).start();
     waiting.await();
     cluster.await("halt --all --reason second --timeout 1", "Halted at north.log");

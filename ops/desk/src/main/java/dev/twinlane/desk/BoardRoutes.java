@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.twinlane.admin.client.Appraisal;
 import dev.twinlane.admin.client.Users;
 import dev.twinlane.desk.board.Board;
+import dev.twinlane.desk.http.Deadline;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.desk.http.Route;
@@ -24,6 +25,8 @@ final class BoardRoutes {
    *
    * @param desks each desk's address, by name
    * @param ageMs how long ago the nodes were asked, which needs no clocks to agree
+   * @param now a {@link Deadline} of this moment, from which the page works out those of its
+   *     actions
    */
   record Answer(
       String desk,
@@ -33,6 +36,7 @@ final class BoardRoutes {
       Users.Role role,
       long timeMs,
       long ageMs,
+      String now,
       @JsonUnwrapped Board board) {}
 
   private record Drawn(View view, Board board) {}
@@ -61,6 +65,7 @@ final class BoardRoutes {
             request.user().role(),
             drawn.view.timeMs(),
             drawn.view.ageMs(),
+            Deadline.after(Duration.ZERO),
             drawn.board));
   }
 

@@ -83,24 +83,23 @@ public final class CancelledRoutes {
     int wanted = (int) Math.min(limit, total);
     Audit audit = Audit.of(desk.operator(), survey, desk.symbols()::name);
     Map<String, Object> more = new TreeMap<>(Map.of("total", total));
-    OrderRows rows;
+    Listing listing;
     if (oldest || wanted == total) {
-      var first =
-          new OldestUnacknowledged(
-              select(audit, pending, oldestCauseNs(pending)), statuses, wanted);
-      rows = first.rows;
+      Selection all = select(audit, pending, oldestCauseNs(pending));
+      var first = new OldestUnacknowledged(all, statuses, wanted);
+      listing = OrderRows.listing(all, first.rows);
       more.put("seen", first.seen);
     } else {
-      rows = newest(audit, pending, wanted);
+      listing = newest(audit, pending, wanted).listing();
     }
+    int listed = listing.parts().size();
     Reply reply =
-        rows.listing()
-            .reply(
-                "orders",
-                more,
-                "The %s %d of %d that nobody has acknowledged."
-                    .formatted(oldest ? "first" : "last", rows.size(), total));
-    last = reply.good() && rows.size() == wanted ? new Known(pending, limit, oldest, reply) : null;
+        listing.reply(
+            "orders",
+            more,
+            "The %s %d of %d that nobody has acknowledged."
+                .formatted(oldest ? "first" : "last", listed, total));
+    last = reply.good() && listed == wanted ? new Known(pending, limit, oldest, reply) : null;
     return reply;
   }
 
@@ -178,7 +177,7 @@ public final class CancelledRoutes {
         "Acknowledged "
             + done
             + " intents."
-            + (left == 0 ? "" : " " + left + " newer ones stay listed."));
+            + (left == 0 ? "" : " " + left + " others stay listed."));
   }
 
   /** Returns, by lane, the strategies of a name that have anything to acknowledge. */

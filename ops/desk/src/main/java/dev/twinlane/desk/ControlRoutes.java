@@ -6,7 +6,6 @@ import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Route;
-import dev.twinlane.desk.http.Sight;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -33,21 +32,22 @@ public record ControlRoutes(Desk desk) {
 
   List<Route> routes() {
     return List.of(
-        Route.based("/api/handover", Handover.class, this::handover),
+        Route.action("/api/handover", Handover.class, this::handover),
         Route.action("/api/snapshot", Snapshot.class, this::snapshot),
-        Route.based("/api/site-gone", SiteGone.class, this::siteGone));
+        Route.action("/api/site-gone", SiteGone.class, this::siteGone));
   }
 
-  private Reply handover(Handover body, String user, Sight sight) throws IOException {
+  private Reply handover(Handover body, String user) throws IOException {
     Duration timeout = Timeouts.of(body.timeoutSeconds, 30);
     Workers workers = Workers.named(body.target, desk.config().topology());
     Entry order = new Entry.Handover(workers.site(), workers.worker(), !body.undo, user);
     if (body.undo) {
-      desk.operator().commandAllLanes(order, sight.basis(body.seen), timeout);
+      desk.operator().commandAllLanes(order, Seen.required(desk, body.seen), timeout);
       return Reply.message(undone(body.target, workers));
     }
+    Basis seen = Seen.orNow(desk, body.seen);
     requireTwinsAtWork(workers);
-    logInTurn(order, timeout);
+    logInTurn(order, seen, timeout);
     long startNs = System.nanoTime();
     for (String left = left(workers); !left.isEmpty(); left = left(workers)) {
       if (System.nanoTime() - startNs > timeout.toNanos()
@@ -90,11 +90,11 @@ public record ControlRoutes(Desk desk) {
   }
 
   /** Of two handovers that cross, lane 0's leader refuses one, before any other lane has it. */
-  private void logInTurn(Entry order, Duration timeout) throws IOException {
-    desk.operator().command(0, List.of(order), timeout);
+  private void logInTurn(Entry order, Basis seen, Duration timeout) throws IOException {
+    desk.operator().command(Map.of(0, List.of(order)), seen, timeout);
     try {
       for (int lane = 1; lane < desk.config().topology().lanes(); lane++) {
-        desk.operator().command(lane, List.of(order), timeout);
+        desk.operator().command(Map.of(lane, List.of(order)), seen, timeout);
       }
     } catch (BadInputException refused) {
       throw new IOException("it is done only in some lanes: " + refused.getMessage(), refused);
@@ -128,14 +128,14 @@ public record ControlRoutes(Desk desk) {
     return Reply.message("Snapshots are ordered on " + body.target + "." + note);
   }
 
-  private Reply siteGone(SiteGone body, String user, Sight sight) throws IOException {
+  private Reply siteGone(SiteGone body, String user) throws IOException {
     Duration timeout = Timeouts.of(body.timeoutSeconds, 10);
     Site site =
         Stream.of(Site.values())
             .filter(one -> one.label().equals(body.site))
             .findAny()
             .orElseThrow(() -> new BadInputException("site must be north or south"));
-    Basis seen = sight.basis(body.seen);
+    Basis seen = Seen.orNow(desk, body.seen);
     // Each lane judges for itself, so one could log what another refuses. All are looked at first.
     long startNs = System.nanoTime();
     Topology topology = desk.config().topology();

@@ -1,13 +1,11 @@
 package dev.twinlane.desk;
 
 import dev.twinlane.admin.audit.Audit;
-import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.desk.http.ActionLog;
 import dev.twinlane.desk.http.Router;
-import dev.twinlane.desk.http.Sight;
 import dev.twinlane.desk.monitor.Monitor;
 import dev.twinlane.host.Console;
 import dev.twinlane.io.Names;
@@ -32,7 +30,7 @@ public final class Desk implements AutoCloseable {
   private final Monitor monitor;
   private final TelemetryPoller telemetry;
   private final ActionLog actions;
-  private final Hindsight hindsight;
+
   private @Nullable SymbolNames symbols;
 
   public Desk(Path clusterDirectory, String name, Console console) {
@@ -54,8 +52,7 @@ public final class Desk implements AutoCloseable {
             });
     views.onView(
         view -> monitor.onStatus(view.survey(), view.health(), view.timeMs(), view.askedNs()));
-    hindsight = new Hindsight(operator);
-    views.onView(hindsight::onView);
+
     telemetry = new TelemetryPoller(operator, monitor);
     actions = new ActionLog(data, name, text -> console.alarm(name, text));
   }
@@ -122,31 +119,22 @@ public final class Desk implements AutoCloseable {
     return actions;
   }
 
-  /** Returns what the sender of a request that was read at a time can have seen. */
-  public Sight sightAt(long readNs) {
-    return hindsight.at(readNs);
-  }
-
-  /** Returns what a command that has just been given can have seen. */
-  Basis basisForCommand() {
-    return hindsight.forCommand();
-  }
-
   /** Makes the routes. Call it once. */
   public Router router() {
-    return new Router(Api.routes(this), actions, this::sightAt, this::onBug);
+    return new Router(Api.routes(this), actions, this::onBug);
   }
 
-  /** Starts to watch the cluster. */
-  void start() {
-    hindsight.start();
+  /** Starts to watch the cluster, and the end of the certificate that its clients are shown. */
+  void start(long certificateEndMs) {
+    monitor.onServedCertificate(certificateEndMs);
+
     telemetry.start();
     views.start();
   }
 
   @Override
   public void close() {
-    hindsight.close();
+
     telemetry.close();
     views.close();
     operator.close();

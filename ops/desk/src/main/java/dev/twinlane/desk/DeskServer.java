@@ -6,6 +6,7 @@ import dev.twinlane.desk.http.Dispatcher;
 import dev.twinlane.desk.http.Refusal;
 import dev.twinlane.desk.http.Sessions;
 import dev.twinlane.desk.http.WebServer;
+import dev.twinlane.host.CertificateFiles;
 import dev.twinlane.host.Console;
 import dev.twinlane.host.Failures;
 import dev.twinlane.host.WebTls;
@@ -15,7 +16,12 @@ import dev.twinlane.server.DeskConfig;
 import dev.twinlane.server.NodeProcess;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.concurrent.atomic.AtomicReference;
 import org.agrona.CloseHelper;
 
@@ -34,13 +40,14 @@ public final class DeskServer implements Closeable {
     Admission admission =
         new Admission(
             desk.config().topology().clusterId(), name, () -> users(clusterDirectory), sessions);
+    Path certificates = clusterDirectory.resolve(ClusterFiles.CERTIFICATES);
+    long certificateEndMs;
     try {
+      certificateEndMs = config.usesTls() ? ownCertificateEndMs(certificates) : Long.MAX_VALUE;
       server =
           new WebServer(
               config.listen(),
-              config.usesTls()
-                  ? WebTls.server(clusterDirectory.resolve(ClusterFiles.CERTIFICATES), name)
-                  : null,
+              config.usesTls() ? WebTls.server(certificates, name) : null,
               new Dispatcher(admission, Pages::forStrangers, desk.router()));
     } catch (IOException | RuntimeException e) {
       desk.close();
@@ -48,7 +55,7 @@ public final class DeskServer implements Closeable {
     }
     HaltRoutes.warm();
     desk.operator().follow(console);
-    desk.start();
+    desk.start(certificateEndMs);
     console.note(name, "listening at " + config.url());
   }
 
@@ -57,6 +64,22 @@ public final class DeskServer implements Closeable {
     NodeProcess.run(
         arguments[1],
         (console, onFailure) -> new DeskServer(Path.of(arguments[0]), arguments[1], console));
+  }
+
+  /** A firm's own chain ends with the first of its certificates to end. */
+  private static long ownCertificateEndMs(Path certificates) throws IOException {
+    Path chain = CertificateFiles.certificateFile(certificates, WebTls.OWN);
+    if (!Files.exists(chain)) {
+      return Long.MAX_VALUE;
+    }
+    try (InputStream in = Files.newInputStream(chain)) {
+      return CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
+          .mapToLong(one -> ((X509Certificate) one).getNotAfter().toInstant().toEpochMilli())
+          .min()
+          .orElse(Long.MAX_VALUE);
+    } catch (CertificateException e) {
+      throw new BadInputException("cannot serve HTTPS with " + chain + ": " + e.getMessage());
+    }
   }
 
   /** The file is read for each request, so that a revocation holds at once. */

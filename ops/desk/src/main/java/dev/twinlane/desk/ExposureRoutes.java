@@ -8,7 +8,6 @@ import dev.twinlane.desk.Stocktaking.Stock;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Route;
-import dev.twinlane.desk.http.Sight;
 import dev.twinlane.desk.http.TextTable;
 import dev.twinlane.engine.orders.Inventory;
 import dev.twinlane.engine.orders.UnevenLeg;
@@ -70,7 +69,7 @@ public final class ExposureRoutes {
         Route.report("/api/unhedged", this::unhedged, "strategy", "fresh"));
   }
 
-  private Reply reduceOnly(ReduceOnly body, String user, Sight sight) throws IOException {
+  private Reply reduceOnly(ReduceOnly body, String user) throws IOException {
     Duration timeout = Timeouts.of(body.timeoutSeconds, 30);
     if (body.strategy.isEmpty() || (body.cancelOrders && !body.on)) {
       throw new BadInputException(
@@ -80,7 +79,7 @@ public final class ExposureRoutes {
     Entry order = new Entry.ReduceOnly(body.strategy, body.on, body.cancelOrders, user);
     boolean all = body.strategy.equals(Entry.Halt.ALL);
     Operator operator = desk.operator();
-    Basis seen = body.on ? null : sight.basis(body.seen);
+    Basis seen = body.on ? null : Seen.required(desk, body.seen);
     if (all && seen == null) {
       operator.commandAllLanes(order, timeout);
     } else if (seen == null) {

@@ -1,7 +1,5 @@
 package dev.twinlane.desk;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.client.Uploader;
@@ -18,7 +16,6 @@ import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.desk.http.Route;
-import dev.twinlane.desk.http.Sight;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.link.DataMessage;
@@ -28,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +36,10 @@ public record FleetRoutes(Desk desk) {
 
   private static final int MAX_FLEET_BYTES = 8 << 20;
   private static final Duration SECOND_LOOK = Duration.ofSeconds(3);
+
+  /** New code ends a fault. */
+  private static final Set<String> END_RESTRAINTS =
+      Set.of("resume", "apply", "upgrade", "rollback");
 
   /** The actions that take an {@link Edit}, with how a strategy stands after each. */
   private static final Map<String, String> REVISIONS =
@@ -83,7 +85,7 @@ public record FleetRoutes(Desk desk) {
    *
    * @param seen each lane's position when the user looked
    * @param restraints those that the user saw then. A resume ends no runaway or fault that is not
-   *     among them. Null means those that stand now
+   *     among them
    */
   public record Steer(
       String strategy,
@@ -91,12 +93,15 @@ public record FleetRoutes(Desk desk) {
       boolean keepPositions,
       int timeoutSeconds,
       List<Long> seen,
-      @JsonSetter(nulls = Nulls.SET, contentNulls = Nulls.FAIL) @Nullable List<String> restraints) {
+      List<String> restraints) {
     /** Makes one that acts on what stands when it arrives. */
     public Steer(String strategy, boolean cancelOrders, boolean keepPositions, int timeoutSeconds) {
-      this(strategy, cancelOrders, keepPositions, timeoutSeconds, List.of(), null);
+      this(strategy, cancelOrders, keepPositions, timeoutSeconds, List.of(), List.of());
     }
   }
+
+  /** The kinds of restraint that hold any of some strategies. */
+  public record Restraints(List<String> restraints) {}
 
   /** The offset from which the cluster needs more of an upload. */
   public record Stored(long bytes) {}
@@ -105,6 +110,7 @@ public record FleetRoutes(Desk desk) {
     List<Route> routes = new ArrayList<>();
     routes.add(Route.report("/api/fleet", request -> export()));
     routes.add(Route.report("/api/show", request -> show(request.text("strategy")), "strategy"));
+    routes.add(Route.report("/api/restraints", this::restraints, "strategy"));
     routes.add(Route.upload("plan", MAX_FLEET_BYTES, this::plan, "action"));
     routes.add(
         Route.upload("jar", AdminMessage.MAX_JAR_BYTES, this::putJar, "oneSite", "timeoutSeconds"));
@@ -143,10 +149,11 @@ public record FleetRoutes(Desk desk) {
   }
 
   private Route change(String action, Work<Fleet, Change> work) {
-    return Route.based(
+    return Route.action(
             "/api/" + action,
             Change.class,
-            (body, user, sight) -> reply(work.run(fleet(body, user, sight), body)))
+            (body, user) ->
+                reply(work.run(fleet(body, basis(action, body.seen, body.dryRun), user), body)))
         .withBodyOfUpTo(MAX_FLEET_BYTES);
   }
 
@@ -155,10 +162,25 @@ public record FleetRoutes(Desk desk) {
         "/api/" + action,
         Steer.class,
         any -> action.equals("pause"),
-        (body, user, sight) -> {
-          Basis seen = sight.basis(body.seen);
+        (body, user) -> {
+          Basis seen = basis(action, body.seen, false);
           return reply(work.run(new Steering(roster(body.timeoutSeconds), seen, user), body));
         });
+  }
+
+  private Basis basis(String action, List<Long> seen, boolean dryRun) {
+    return END_RESTRAINTS.contains(action) && !dryRun
+        ? Seen.required(desk, seen)
+        : Seen.orNow(desk, seen);
+  }
+
+  private Reply restraints(Request request) throws IOException {
+    List<String> all =
+        roster(0).select(request.text("strategy")).stream()
+            .flatMap(one -> one.risk().restraints().stream())
+            .distinct()
+            .toList();
+    return new Reply(new Restraints(all), () -> all, true);
   }
 
   private Reply export() throws IOException {
@@ -179,7 +201,7 @@ public record FleetRoutes(Desk desk) {
 
   private Response plan(Request request) throws IOException {
     Change body = Json.parse(request.body(), Change.class);
-    Fleet fleet = fleet(body, request.user().name(), request.sight());
+    Fleet fleet = fleet(body, Seen.orNow(desk, body.seen), request.user().name());
     String action = request.text("action");
     Plan plan =
         body.target == null
@@ -234,8 +256,7 @@ public record FleetRoutes(Desk desk) {
     }
   }
 
-  private Fleet fleet(Change body, String user, Sight sight) {
-    Basis seen = sight.basis(body.seen);
+  private Fleet fleet(Change body, Basis seen, String user) {
     return new Fleet(roster(body.timeoutSeconds), seen, user);
   }
 

@@ -3,11 +3,14 @@ package dev.twinlane.desk;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.HaltOutcome;
+import dev.twinlane.admin.client.LateHalt;
 import dev.twinlane.admin.client.Lifting;
+import dev.twinlane.desk.http.Deadline;
 import dev.twinlane.desk.http.Reply;
+import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Route;
-import dev.twinlane.desk.http.Sight;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.server.Json;
 import dev.twinlane.wire.Entry;
@@ -28,6 +31,7 @@ public record HaltRoutes(Desk desk) {
    * Requests with the same {@code key} count as one halt. Without one, each is new.
    *
    * @param newKey whether the key was drawn for this halt, and so cannot name a lifted one
+   * @param seen each lane's position when the user looked. It matters only if the request is late
    */
   public record Halt(
       String strategy,
@@ -35,12 +39,19 @@ public record HaltRoutes(Desk desk) {
       String reason,
       String key,
       boolean newKey,
+      List<Long> seen,
       int timeoutSeconds) {
     /** Returns a new halt, of which copies may take several ways. */
     public static Halt once(
         String strategy, boolean cancelOrders, String reason, int timeoutSeconds) {
       return new Halt(
-          strategy, cancelOrders, reason, UUID.randomUUID().toString(), true, timeoutSeconds);
+          strategy,
+          cancelOrders,
+          reason,
+          UUID.randomUUID().toString(),
+          true,
+          List.of(),
+          timeoutSeconds);
     }
   }
 
@@ -73,15 +84,24 @@ public record HaltRoutes(Desk desk) {
 
   List<Route> routes() {
     return List.of(
-        Route.restraining(
-                "/api/halt", Halt.class, any -> true, (body, user, sight) -> halt(body, user))
-            .asUrgent(),
-        Route.based("/api/lift", Lift.class, this::lift));
+        Route.urgent("/api/halt", this::halt), Route.action("/api/lift", Lift.class, this::lift));
   }
 
-  private Reply halt(Halt body, String user) throws IOException {
+  private Reply halt(Request request) throws IOException {
+    Halt body = Json.parse(request.body(), Halt.class);
+    String user = request.author();
     Duration timeout = Timeouts.of(body.timeoutSeconds, 2);
     String strategy = named(body.strategy);
+    String startBy = request.text(Deadline.KEY);
+    if (body.seen.isEmpty()) {
+      Deadline.require(startBy);
+    } else if (Deadline.isMissed(startBy)
+        && LateHalt.isOvertaken(desk.operator(), strategy, body.seen)) {
+      throw new BadInputException(
+          "NOT HALTED: this halt was held up, and an operator has lifted the halt of "
+              + strategy
+              + " since it was given. Give it again if it is still wanted");
+    }
     if (body.key.isEmpty()) {
       return reply(
           desk.operator().halt(strategy, body.cancelOrders, user, body.reason, timeout),
@@ -99,13 +119,15 @@ public record HaltRoutes(Desk desk) {
     return reply(desk.operator().halt(order, body.newKey, timeout), body.cancelOrders);
   }
 
-  private Reply lift(Lift body, String user, Sight sight) throws IOException {
+  private Reply lift(Lift body, String user) throws IOException {
     Duration timeout = Timeouts.of(body.timeoutSeconds, 30);
     if (body.halts != null && body.halts.isEmpty()) {
-      throw new BadInputException("halts names no halt; leave it out to end all");
+      throw new BadInputException("halts names no halt; leave it out to end all that were seen");
     }
     List<String> ids = Objects.requireNonNullElse(body.halts, List.of());
-    Lifting.Wish wish = new Lifting.Wish(named(body.strategy), sight.basis(body.seen), ids, user);
+    // An ID names what was seen just as well.
+    Basis seen = ids.isEmpty() ? Seen.required(desk, body.seen) : new Basis(List.of());
+    Lifting.Wish wish = new Lifting.Wish(named(body.strategy), seen, ids, user);
     Lifting lifting =
         Lifting.run(desk.operator(), () -> desk.surveyWhenLed(timeout), wish, timeout);
     Lifted answer = new Lifted(String.join(" ", lifting.describe()), lifting);

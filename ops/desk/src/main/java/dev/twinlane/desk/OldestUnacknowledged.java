@@ -4,9 +4,11 @@ import dev.twinlane.admin.audit.Selection;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -18,7 +20,8 @@ final class OldestUnacknowledged {
   /** An intent, and the count that acknowledges its strategy's up to it. */
   private record Next(Selection.Row row, long count) {}
 
-  final OrderRows rows;
+  /** In the order in which they were cancelled. */
+  final List<Selection.Row> rows = new ArrayList<>();
 
   /** By name, the count by which the listed intents, and no others, are acknowledged. */
   final Map<String, Long> seen = new TreeMap<>();
@@ -31,7 +34,7 @@ final class OldestUnacknowledged {
   OldestUnacknowledged(Selection selection, Map<String, StrategyStatus> pending, int wanted)
       throws IOException {
     this.pending = pending;
-    rows = new OrderRows(selection, wanted);
+
     selection.readUntil(this::take, lane -> inLane(lane).size() >= wanted);
     while (rows.size() < wanted) {
       Next oldest =

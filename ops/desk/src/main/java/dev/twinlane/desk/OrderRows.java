@@ -2,16 +2,16 @@ package dev.twinlane.desk;
 
 import dev.twinlane.admin.audit.Selection;
 import dev.twinlane.desk.http.Request;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the newest of a {@link Selection}'s orders, by their causes, for a listing. */
 final class OrderRows {
   private static final int MAX_ROWS = 10_000;
   private static final String COLUMNS =
-      "causeTime orderId strategy kind symbol side quantity price cause outcome site";
+      "causeTime orderId strategy kind symbol side quantity price cause outcome site why";
   private static final List<String> SOURCES =
       List.of(
           "cause_time order_id strategy kind symbol side quantity price cause outcome site"
@@ -52,12 +52,21 @@ final class OrderRows {
   }
 
   Listing listing() {
+    return listing(selection, newest.stream().sorted(AGE).toList());
+  }
+
+  static Listing listing(Selection selection, List<Selection.Row> rows) {
     Listing listing = new Listing(COLUMNS, selection.shortcomings());
     int[] places = SOURCES.stream().mapToInt(selection.columns()::indexOf).toArray();
-    newest.stream()
-        .sorted(AGE)
-        .map(Selection.Row::cells)
-        .forEach(row -> listing.add(Arrays.stream(places).mapToObj(place -> row[place]).toArray()));
+    for (Selection.Row row : rows) {
+      @Nullable Object[] all = row.cells();
+      @Nullable Object[] cells = new @Nullable Object[places.length + 1];
+      for (int i = 0; i < places.length; i++) {
+        cells[i] = all[places[i]];
+      }
+      cells[places.length] = row.whyUnsent();
+      listing.add(cells);
+    }
     return listing;
   }
 }

@@ -7,7 +7,6 @@ import dev.twinlane.admin.placement.Relocation;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Request;
 import dev.twinlane.desk.http.Route;
-import dev.twinlane.desk.http.Sight;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -28,9 +27,9 @@ public record PlacementRoutes(Desk desk) {
   List<Route> routes() {
     return List.of(
         Route.report("/api/placement", this::show),
-        Route.based("/api/move", Move.class, this::move),
-        Route.based("/api/drain", Drain.class, this::drain),
-        Route.based("/api/rebalance", Rebalance.class, this::rebalance));
+        Route.action("/api/move", Move.class, this::move),
+        Route.action("/api/drain", Drain.class, this::drain),
+        Route.action("/api/rebalance", Rebalance.class, this::rebalance));
   }
 
   private Reply show(Request request) throws IOException {
@@ -38,16 +37,16 @@ public record PlacementRoutes(Desk desk) {
     return new Reply(layout, () -> PlacementText.lines(layout), true);
   }
 
-  private Reply move(Move body, String user, Sight sight) throws IOException {
-    relocation(body.timeoutSeconds).move(body.strategy, body.worker, sight.basis(body.seen));
+  private Reply move(Move body, String user) throws IOException {
+    relocation(body.timeoutSeconds).move(body.strategy, body.worker, Seen.orNow(desk, body.seen));
     return Reply.message(body.strategy + " is on worker " + body.worker + ".");
   }
 
-  private Reply drain(Drain body, String user, Sight sight) throws IOException {
+  private Reply drain(Drain body, String user) throws IOException {
     Relocation relocation = relocation(body.timeoutSeconds);
     String worker = "Worker " + body.worker;
     if (body.undo) {
-      relocation.undoDrain(body.worker, sight.basis(body.seen));
+      relocation.undoDrain(body.worker, Seen.required(desk, body.seen));
       return Reply.message(
           worker + " may take strategies again; twinlane rebalance gives it some.");
     }
@@ -55,9 +54,9 @@ public record PlacementRoutes(Desk desk) {
         relocation.drain(body.worker), worker + " is empty at both sites, and may be stopped.");
   }
 
-  private Reply rebalance(Rebalance body, String user, Sight sight) throws IOException {
+  private Reply rebalance(Rebalance body, String user) throws IOException {
     List<Planner.Move> moves =
-        relocation(body.timeoutSeconds).rebalance(body.dryRun, sight.basis(body.seen));
+        relocation(body.timeoutSeconds).rebalance(body.dryRun, Seen.orNow(desk, body.seen));
     return reply(
         moves,
         moves.isEmpty()

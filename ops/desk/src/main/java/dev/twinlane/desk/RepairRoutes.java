@@ -5,7 +5,6 @@ import dev.twinlane.admin.client.Maintenance;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.desk.http.Reply;
 import dev.twinlane.desk.http.Route;
-import dev.twinlane.desk.http.Sight;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -35,7 +34,7 @@ public record RepairRoutes(Desk desk) {
         Route.action("/api/adopt", Adopt.class, this::adopt),
         Route.action("/api/vouch", Vouch.class, this::vouch),
         Route.action("/api/maintenance/begin", OfNode.class, this::begin),
-        Route.based("/api/maintenance/end", End.class, this::end));
+        Route.action("/api/maintenance/end", End.class, this::end));
   }
 
   private Reply rebuild(Rebuild body, String user) throws IOException {
@@ -73,9 +72,9 @@ public record RepairRoutes(Desk desk) {
         body.node + " is safe to stop. Once it runs again: twinlane maintenance end " + body.node);
   }
 
-  private Reply end(End body, String user, Sight sight) throws IOException {
+  private Reply end(End body, String user) throws IOException {
     Maintenance maintenance = new Maintenance(desk.operator(), body.node, user);
-    Basis seen = sight.basis(body.seen);
+    Basis seen = Seen.required(desk, body.seen);
     boolean begun = desk.views().fresh().health().maintenance().contains(body.node);
     maintenance.end(seen, Timeouts.of(body.timeoutSeconds, 600));
     List<String> idle =

@@ -9,6 +9,8 @@ import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.http.ActionLog;
 import dev.twinlane.desk.http.Headers;
 import dev.twinlane.desk.http.Route;
+import dev.twinlane.host.Certificates;
+import dev.twinlane.host.WebTls;
 import dev.twinlane.server.Json;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -21,6 +23,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -28,6 +31,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
 import java.util.concurrent.Future;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -169,6 +174,15 @@ class AccessTest {
       delimiter = '|',
       textBlock =
           """
+          lift | {"strategy": "*"} | 400 | seen is missing
+          resume | {"strategy": "a"} | 400 | seen is missing
+          upgrade | {"edit": {"strategy": "a", "className": "B"}} | 400 | seen is missing
+          rollback | {"edit": {"strategy": "a"}} | 400 | seen is missing
+          apply | {"target": {"strategies": []}} | 400 | seen is missing
+          reduce-only | {"strategy": "*", "on": false} | 400 | seen is missing
+          handover | {"target": "north", "undo": true} | 400 | seen is missing
+          drain | {"worker": 1, "undo": true} | 400 | seen is missing
+          maintenance/end | {"node": "witness"} | 400 | seen is missing
           lift | {"strategy": "*", "halts": null} | 400 | halts is null
           lift | {"strategy": "*", "seen": null} | 400 | seen is null
           lift | {"strategy": "*", "seen": []} | 400 | seen is empty
@@ -312,6 +326,33 @@ class AccessTest {
             .contains("\"user\":\"una\"", "https://localhost:");
       }
       assertThatThrownBy(() -> send(HttpRequest.newBuilder(plain))).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void aFirmsOwnCertificateThatEndsSoonRaisesAnAlert(@TempDir Path other) throws Exception {
+    try (TestDesk secure = new TestDesk(other, "localhost")) {
+      Credentials user = secure.add("una", Users.Role.VIEWER);
+      Files.delete(secure.operatorDirectory.resolve("certificates/operator.key"));
+      Path firm = Files.createDirectory(other.resolve("firm"));
+      Path own = secure.directory.resolve("certificates");
+      Certificates.generate(firm, 1, List.of(), Instant.now().minus(Duration.ofDays(3648)))
+          .issue(WebTls.OWN, List.of("localhost"), own, own);
+      Files.copy(
+          own.resolve("https.crt"), secure.operatorDirectory.resolve("certificates/https.crt"));
+      secure.restart();
+
+      try (ApiClients api = new ApiClients(secure.operatorDirectory, user, System.err)) {
+        String metrics = api.best().ask("/metrics", null, Duration.ofSeconds(30)).text();
+        Matcher end =
+            Pattern.compile("certificate_end_time_seconds\\{node=\"north.desk\"} (\\S+)")
+                .matcher(metrics);
+        assertThat(end.find()).isTrue();
+        assertThat(Instant.ofEpochSecond((long) Double.parseDouble(end.group(1))))
+            .isBefore(Instant.now().plus(Duration.ofDays(3)));
+        assertThat(api.best().ask("/api/alerts", null, Duration.ofSeconds(30)).text())
+            .contains("CertificateExpiring");
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package dev.twinlane.host;
 import dev.twinlane.io.BadInputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -26,12 +27,17 @@ public final class Failures {
       message = "out of memory: " + message;
     } else if (isBug(cause)) {
       message = cause.toString();
+    } else if (cause instanceof ClosedChannelException) {
+      message = "the connection or file was closed";
     } else if (message == null) {
-      // ClosedChannelException becomes "closed channel".
+      // SocketTimeoutException becomes "socket timeout".
       String kind = cause.getClass().getSimpleName().replaceAll("^Stackless|Exception$", "");
       message = kind.replaceAll("(?<=[a-z])(?=[A-Z])", " ").toLowerCase(Locale.ROOT);
     }
-    return message.replaceAll("\\s*\\R\\s*", " ");
+    // Netty puts the name of the system call first, as in "finishConnect(..) failed: ".
+    return message
+        .replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "")
+        .replaceAll("\\s*\\R\\s*", " ");
   }
 
   /** Returns whether a failure is the program's own fault, so that its stack trace matters. */

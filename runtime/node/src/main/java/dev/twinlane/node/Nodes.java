@@ -11,7 +11,6 @@ import dev.twinlane.log.LogConfig;
 import dev.twinlane.log.Witness;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminService;
-import dev.twinlane.node.admin.MaintenanceMark;
 import dev.twinlane.node.lane.Inputs;
 import dev.twinlane.node.lane.LogLane;
 import dev.twinlane.node.lane.feed.RecentFeed;
@@ -88,15 +87,12 @@ public final class Nodes {
   public static Agent witness(Environment environment, Topology topology) {
     Witness witness = new Witness(environment, logConfig(topology));
     HaltCourier.listen(environment);
-    MaintenanceMark aside = new MaintenanceMark(environment);
+
     AdminService.listen(
         environment,
         (link, request) -> {
           if (request instanceof AdminMessage.GetStatus) {
-            var lanes = witness.status().stream().map(lane -> lane.inMaintenance(aside.on()));
-            AdminMessage.CODEC.send(link, new AdminMessage.WitnessStatus(lanes.toList()));
-          } else if (request instanceof AdminMessage.StandAside wish) {
-            aside.set(wish.aside(), () -> AdminMessage.CODEC.send(link, AdminMessage.Answer.DONE));
+            AdminMessage.CODEC.send(link, new AdminMessage.WitnessStatus(witness.status()));
           } else if (request instanceof AdminMessage.Vouch vouch) {
             AdminMessage.CODEC.send(
                 link, new AdminMessage.Answer(witness.vouch(vouch.moved()), false));

@@ -10,6 +10,7 @@ import static dev.twinlane.wire.Handling.Replicas.NONE;
 import static dev.twinlane.wire.Handling.Replicas.ONE;
 
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Names;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Tag;
@@ -445,7 +446,26 @@ public sealed interface Entry
    */
   @Tag(50)
   @Handling(from = OPERATOR, replicas = NONE, laneState = true, audited = true)
-  record Maintenance(Site site, int worker, boolean on, String operator) implements Entry {}
+  record Maintenance(Site site, int worker, boolean on, String operator) implements Entry {
+    private static final int WITNESS = -1;
+
+    /** Makes one for the witness, which is at no site and moves no emitter. */
+    public static Maintenance ofWitness(boolean on, String operator) {
+      return new Maintenance(Site.NORTH, WITNESS, on, operator);
+    }
+
+    public boolean isOfWitness() {
+      return worker == WITNESS;
+    }
+
+    /** Returns its node's name, given that of the site's log node. */
+    public String node(String logNode) {
+      if (isOfWitness()) {
+        return Names.WITNESS;
+      }
+      return worker == 0 ? logNode : Names.worker(site, worker);
+    }
+  }
 
   /**
    * An operator wants a strategy on this worker at both sites. It takes the place of a move under

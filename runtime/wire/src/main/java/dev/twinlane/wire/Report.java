@@ -70,6 +70,20 @@ public final class Report {
     }
   }
 
+  /** Why an emitter cancelled an intent. It is stored by its place, so a new reason goes last. */
+  public enum Unsent {
+    /** The cancellation is a repeat, or of an earlier release. */
+    UNKNOWN,
+    /** It was too old to send, or its day had ended. */
+    EXPIRED,
+    /** It was sent, and the venue did not take it because it came too late. */
+    REFUSED_AS_LATE,
+    HALTED,
+    /** The venue took a later intent, so this one could no longer go in its turn. */
+    PASSED_OVER
+  }
+
+  private static final Unsent[] REASONS = Unsent.values();
   private static final Type[] TYPES = Type.values();
 
   public Type type = Type.ACCEPTED;
@@ -83,6 +97,8 @@ public final class Report {
   public long timeNs;
   public long epoch;
   public long fillQuantity;
+
+  /** A cancellation has none, and keeps its {@link #unsent} reason here. */
   public long fillPrice;
 
   /** How much of the root order still rests after this. */
@@ -101,6 +117,15 @@ public final class Report {
   /** Returns how many linked intents follow this report in its record of {@code length} bytes. */
   public int legs(int length) {
     return type == Type.CANCELLED_UNSENT ? (length - BYTES) / Order.BYTES : 0;
+  }
+
+  /** Returns why a cancellation was made. */
+  public Unsent unsent() {
+    return fillPrice >= 0 && fillPrice < REASONS.length ? REASONS[(int) fillPrice] : Unsent.UNKNOWN;
+  }
+
+  public void setUnsent(Unsent reason) {
+    fillPrice = reason.ordinal();
   }
 
   /** Returns where in a cancellation's record a linked intent starts. */

@@ -51,6 +51,27 @@ class HaltScriptsTest {
     liftAndFinish(script);
   }
 
+  @Test
+  void workerThatReturnsAfterManyHaltsDoesNotHaltAgain() {
+    Setting setting = setting(1);
+    setting.marketNs = 60 * SECOND_NS;
+    Script script = new Script(setting);
+    script.network.cut(NORTH_WORKER, NORTH_LOG);
+    Entry.Halt first = order(ALL, false);
+    new HaltFaults(script.stage).give(0, first, List.of(NORTH_WORKER, SOUTH_LOG));
+    script.runMs(200);
+    for (int more = 0; more < 1100; more++) {
+      halt(script, ALL, false, SOUTH_LOG);
+      script.runMs(2);
+    }
+    script.runUntil(() -> script.count("entry Halt") == 1101);
+    lift(script, ALL, Long.MAX_VALUE);
+
+    script.network.healAll();
+    script.awaitTradingFrom(Site.NORTH);
+    assertThat(script.count("entry Halt")).isEqualTo(1101);
+  }
+
   @Seeds
   void witnessCarriesAHaltFromTheSideThatLostTheTieBreak(long seed) {
     Script script = script(seed);

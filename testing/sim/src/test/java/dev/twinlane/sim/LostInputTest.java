@@ -39,6 +39,7 @@ class LostInputTest {
   private final Map<Site, List<Long>> gaps = new EnumMap<>(Site.class);
   private final Operator operator;
   private long ordersSent;
+  private long faultAfterNs = Long.MAX_VALUE;
 
   LostInputTest() {
     Setting setting = Setting.northTrades(1);
@@ -109,6 +110,19 @@ class LostInputTest {
     assertHalts("numbers its streams anew");
   }
 
+  @Test
+  void workerThatRestartsRaisesNoSecondAlarmForAFault() {
+    faultAfterNs = 5 * SECOND_NS;
+    world.runFor(3 * SECOND_NS);
+    FakeNode worker = world.node("north.worker1");
+    worker.restart();
+    world.runFor(2 * SECOND_NS);
+
+    assertThat(worker.alarms()).filteredOn(alarm -> alarm.contains("brittle")).hasSize(1);
+    assertThat(worker.notes())
+        .anyMatch(note -> note.contains("not new") && note.contains("brittle"));
+  }
+
   private void assertHalts(String reason) {
     world.runFor(2 * SECOND_NS);
     assertThat(world.node("north.log").alarms()).anyMatch(alarm -> alarm.contains(reason));
@@ -123,6 +137,10 @@ class LostInputTest {
     for (String lane : LANES) {
       assertThat(((AdminMessage.LaneStatus) operator.statuses().get(lane)).halt()).contains(reason);
     }
+    assertThat(world.node("north.log").alarms())
+        .as("after a restart")
+        .filteredOn(alarm -> alarm.contains(reason))
+        .hasSize(1);
   }
 
   private boolean trades() {
@@ -131,12 +149,14 @@ class LostInputTest {
     return ordersSent > before;
   }
 
-  private static WorkerHooks hooks(List<Long> gaps) {
+  private WorkerHooks hooks(List<Long> gaps) {
     Strategy buyer =
         new Strategy() {
           @Override
           public void onTick(Context context, Tick tick) {
-            if (context.openOrderCount() == 0) {
+            if (context.timeNs() - context.openTimeNs() > faultAfterNs) {
+              throw new IllegalStateException("brittle");
+            } else if (context.openOrderCount() == 0) {
               context.buy(tick.symbol(), 1, tick.price() / 2);
             } else if (context.openOrderCount() == 1) {
               context.order(Side.BUY, tick.symbol(), 1, 2 * tick.price()).send();

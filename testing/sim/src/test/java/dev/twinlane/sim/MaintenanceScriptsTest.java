@@ -8,7 +8,6 @@ import dev.twinlane.admin.health.Cover;
 import dev.twinlane.fakes.FakeVolume;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
-import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.wire.Entry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,12 +28,14 @@ class MaintenanceScriptsTest {
   }
 
   @Test
-  void witnessStaysInMaintenanceThroughARestart() {
-    script.ask(Names.WITNESS, new AdminMessage.StandAside(true));
-    restart(Names.WITNESS);
+  void witnessStaysInMaintenanceThoughItGetsAnEmptyDisk() {
+    script.command(Entry.Maintenance.ofWitness(true, "ann"));
+    script.powerOff(200, Names.WITNESS);
+    script.node(Names.WITNESS).data().wipe();
+    script.runMs(3000);
     assertKeepsOut(Names.WITNESS, NORTH_LOG);
 
-    script.ask(Names.WITNESS, new AdminMessage.StandAside(false));
+    script.command(Entry.Maintenance.ofWitness(false, "ann"));
     restart(Names.WITNESS);
     assertThat(obstacles(NORTH_LOG)).noneMatch(why -> why.contains("maintenance"));
   }

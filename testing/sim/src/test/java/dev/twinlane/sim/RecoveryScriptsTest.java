@@ -7,7 +7,9 @@ import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.admin.health.SiteLoss;
+import dev.twinlane.admin.health.StatusText;
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.fakes.FakeDisk;
 import dev.twinlane.fakes.FakeNode;
@@ -26,7 +28,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lost or spoiled state comes back, with the operator's help where that is needed. */
 class RecoveryScriptsTest {
@@ -213,15 +214,20 @@ class RecoveryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("C10: a site that is handed over steps in for a twin that is down")
-  void siteThatIsHandedOverSendsNothingThoughItsTwinIsDown() {
+  void siteThatIsHandedOverStepsInForATwinThatIsDownAndSaysSo() {
     Script script = new Script(new Setting(1));
     script.command(new Entry.Handover(Site.NORTH, 0, true));
     script.awaitTradingFrom(Site.SOUTH);
-    long awayNs = script.nowNs();
+    assertThat(script.health().alerts())
+        .noneMatch(alert -> alert.name() == AlertKind.SITE_STEPS_IN);
     script.powerOff(3000, SOUTH_WORKER);
-    script.runMs(2000);
-    assertThat(script.tap.sentSince(awayNs)).noneMatch(seen -> seen.site() == Site.NORTH);
+    script.awaitTradingFrom(Site.NORTH);
+    assertThat(StatusText.lines(script.health()))
+        .anyMatch(line -> line.contains("SiteStepsIn (warning) north.worker1"));
+
+    script.awaitTradingFrom(Site.SOUTH);
+    assertThat(script.health().alerts())
+        .noneMatch(alert -> alert.name() == AlertKind.SITE_STEPS_IN);
   }
 
   @Seeds

@@ -1,6 +1,7 @@
 package dev.twinlane.admin.audit;
 
 import dev.twinlane.admin.audit.Dossier.Logged;
+import dev.twinlane.node.lane.state.HaltState;
 import dev.twinlane.trail.DayIndex;
 import dev.twinlane.trail.Origins;
 import dev.twinlane.trail.StrategyHistory;
@@ -15,6 +16,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -239,10 +241,10 @@ final class Explainer {
               + ending()
               + ". If the strategy made this intent, it is in its outbox or on its way.");
     } else if (own.type == Report.Type.CANCELLED_UNSENT) {
-      notes.add("It was never sent" + whyUnsent(own));
+      notes.add(whyUnsent(own));
     }
     long settled = reports.isEmpty() ? dossier.end() : reports.get(reports.size() - 1).position();
-    DayIndex.Halt halt = dossier.almanac.haltBetween(name(), position, settled);
+    DayIndex.Restraint halt = haltBetween(position, settled);
     if (halt != null) {
       notes.add(
           "A halt stood during its life. It was logged at "
@@ -250,7 +252,7 @@ final class Explainer {
               + ", position "
               + halt.position()
               + ", "
-              + halt.order().describe());
+              + ((Entry.Halt) halt.entry()).describe());
     }
     if (reports.size() > 0 && life().state().equals("open")) {
       notes.add("The order is open where " + ending() + ".");
@@ -274,15 +276,43 @@ final class Explainer {
     return notes;
   }
 
-  /** The record does not hold the emitter's reason, but its times show the usual one. */
   private String whyUnsent(Report cancellation) {
-    Order order = cancellation.order;
-    if (order.linked) {
-      return ": it shared the fate of " + text(id.id() - 1) + ".";
+    if (cancellation.order.linked) {
+      return "The exchange never took it: it shared the fate of " + text(id.id() - 1) + ".";
     }
-    return cancellation.timeNs - order.causeTimeNs > order.maxAgeNs
-        ? ": it was older than its strategy allows."
-        : ". It was about to expire, or was halted, or passed over before a failover, or its day had ended.";
+    return switch (cancellation.unsent()) {
+      case EXPIRED ->
+          "It was not sent: it would have been older on arrival than its strategy allows, or its day had ended.";
+      case REFUSED_AS_LATE -> "It was sent, but came too late, and the exchange did not take it.";
+      case HALTED -> "It was not sent: a halt held it back.";
+      case PASSED_OVER -> "The exchange never took it, and took a later intent before a failover.";
+      case UNKNOWN ->
+          cancellation.timeNs - cancellation.order.causeTimeNs > cancellation.order.maxAgeNs
+              ? "The exchange never took it: it was older than its strategy allows."
+              : "The exchange never took it, and the record does not say whether it was held back or came too late.";
+    };
+  }
+
+  /** Returns the last halt that stood between two positions, by the lane's own rules, or null. */
+  private DayIndex.@Nullable Restraint haltBetween(long first, long last) {
+    HaltState halts = HaltState.NONE;
+    Map<Long, DayIndex.Restraint> given = new HashMap<>();
+    DayIndex.Restraint later = null;
+    for (DayIndex.Restraint one : dossier.almanac.restraintsThrough(last)) {
+      if (one.position() <= first) {
+        // A strategy that is deployed later gets no lifting of its own.
+        boolean endsAll =
+            one.entry() instanceof Entry.EndHalts end
+                && end.covers(name())
+                && halts.standsOnlyBy(end.ids());
+        halts = endsAll ? HaltState.NONE : halts.with(one.entry(), name(), one.position());
+        given.put(one.position(), one);
+      } else if (one.entry() instanceof Entry.Halt halt && halt.covers(name())) {
+        later = one;
+      }
+    }
+    List<Long> standing = halts.positions();
+    return later != null || !halts.stands() ? later : given.get(standing.get(standing.size() - 1));
   }
 
   private String text(long intent) {

@@ -79,6 +79,11 @@ public final class Selection {
       return report.timeNs;
     }
 
+    /** Returns why it was cancelled unsent, or null if it was not. */
+    public @Nullable String whyUnsent() {
+      return report.type == Report.Type.CANCELLED_UNSENT ? Spelling.word(report.unsent()) : null;
+    }
+
     /** Returns them in the order of {@link #columns}. */
     public @Nullable Object[] cells() {
       return filter.isFills()

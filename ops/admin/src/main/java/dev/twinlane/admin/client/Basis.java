@@ -4,7 +4,6 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
@@ -34,18 +33,11 @@ public record Basis(List<Long> positions) {
 
   /** Returns how far the log goes, by the word of the log nodes that answer at once. */
   public static Basis now(Operator operator) {
-    return ask(operator).join();
-  }
-
-  /** Likewise, without waiting for the answers. */
-  public static CompletableFuture<Basis> ask(Operator operator) {
     List<Glance> glances =
         IntStream.range(0, operator.config().topology().lanes())
             .mapToObj(lane -> new Glance(operator, lane))
             .toList();
-    return CompletableFuture.allOf(
-            glances.stream().map(Glance::ended).toArray(CompletableFuture<?>[]::new))
-        .thenApply(all -> new Basis(glances.stream().map(Glance::position).toList()));
+    return new Basis(glances.stream().map(Glance::position).toList());
   }
 
   public long position(int lane) {

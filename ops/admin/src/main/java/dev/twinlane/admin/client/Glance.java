@@ -31,11 +31,6 @@ final class Glance {
     var unused = CompletableFuture.allOf(calls).thenRun(() -> enough.complete(true));
   }
 
-  /** Completes when the other methods no longer wait. */
-  CompletableFuture<?> ended() {
-    return heard;
-  }
-
   /** Returns whether the lane's leader answered, so that the position is not an old one. */
   boolean led() {
     return heard.join().stream().anyMatch(Glance::leads);

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -35,21 +34,21 @@ final class Halting {
 
   private final Calls calls;
   private final ClusterConfig config;
-  private final boolean newId;
+
   private final Map<String, Calls.Call> asked = new LinkedHashMap<>();
   private final Map<String, Latched> answers = new TreeMap<>();
 
   /** By node, why it has not confirmed the halt. */
   private final Map<String, String> unreachable = new TreeMap<>();
 
-  private Halt halt;
+  private final Halt halt;
   private boolean anyName;
 
   /** Whether the log cannot have held it before, so that any lifting of it came afterwards. */
   private boolean fresh;
 
   Halting(Calls calls, ClusterConfig config, Halt given, boolean newId) {
-    this.newId = newId;
+
     fresh = newId;
     this.calls = calls;
     this.config = config;
@@ -62,19 +61,9 @@ final class Halting {
     start(endpoints(inReach), timeout);
     collect(LEAST_WAIT, () -> lanes().stream().allMatch(this::led));
     long endNs = Math.max(startNs + timeout.toNanos(), System.nanoTime() + LEAST_WAIT.toNanos());
-    // A second ID would part this copy from the others, so a halt that is known to be new gets
-    // none.
-    boolean renewable = !newId;
     do {
       collect(Duration.ZERO, () -> true);
-      if (renewable && mayBeOldNews()) {
-        // A log node that is cut off may have read this halt, and not its lifting. A new one binds.
-        renewable = false;
-        fresh = true;
-        halt = halt.as(UUID.randomUUID().getLeastSignificantBits(), halt.reason());
-        answers.clear();
-        start(endpoints(inReach), timeout);
-      } else if (logged() || unknownForSure() || liftedBefore()) {
+      if (logged() || unknownForSure() || liftedBefore()) {
         break;
       }
       // Only a lane's leader knows every name. After a blackout, no node knows any.
@@ -125,6 +114,10 @@ final class Halting {
               && lanes.contains(Names.laneOf(endpoint))
               && !led(Names.laneOf(endpoint))) {
             unreachable.putIfAbsent(Names.nodeOf(endpoint), "it does not know the name yet");
+          } else if (answer.stage() == HaltStage.LOGGED && !reachedTheLog(answer) && !logged()) {
+            unreachable.putIfAbsent(
+                Names.nodeOf(endpoint),
+                "it has had this key before, and that halt may have been lifted; give the halt with a new key, or none");
           }
         });
     Set<String> reached = new TreeSet<>();
@@ -213,8 +206,11 @@ final class Halting {
     return lanes().stream().allMatch(lane -> any(lane, one -> one.known() && reachedTheLog(one)));
   }
 
+  /** A node that is cut off may have read an earlier halt of this ID, and not its lifting. */
   private boolean reachedTheLog(Latched answer) {
-    return answer.stage() == HaltStage.LOGGED || (fresh && answer.stage() == HaltStage.LIFTED);
+    return answer.stage() == HaltStage.LOGGED
+        ? fresh || answer.leads()
+        : fresh && answer.stage() == HaltStage.LIFTED;
   }
 
   private boolean liftedBefore() {
@@ -226,12 +222,6 @@ final class Halting {
         .anyMatch(
             lane ->
                 any(lane, one -> one.stage() == HaltStage.LIFTED && (one.leads() || !led(lane))));
-  }
-
-  private boolean mayBeOldNews() {
-    return !lifted()
-        && lanes().stream()
-            .anyMatch(lane -> !led(lane) && any(lane, one -> one.stage() == HaltStage.LOGGED));
   }
 
   private boolean unknownForSure() {

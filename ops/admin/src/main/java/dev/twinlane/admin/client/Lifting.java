@@ -1,6 +1,7 @@
 package dev.twinlane.admin.client;
 
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.StrategyStatus;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -20,6 +22,9 @@ import java.util.stream.Stream;
  * @param standing the halts that the operator had not seen, or did not name
  */
 public record Lifting(Map<String, List<String>> lifted, Map<String, List<String>> standing) {
+  /** Whom a halt of all is said to hold once every strategy has been freed from it alone. */
+  public static final String NEWCOMERS = "new strategies";
+
   /**
    * What an operator asks for.
    *
@@ -71,6 +76,24 @@ public record Lifting(Map<String, List<String>> lifted, Map<String, List<String>
         byHalt(after.stream()));
   }
 
+  /** Returns the halts of all that hold only {@link #NEWCOMERS}. */
+  public static List<Entry.Halt> overNobody(Survey survey, int lanes) {
+    List<LaneStatus> views =
+        IntStream.range(0, lanes).mapToObj(survey::lane).flatMap(Optional::stream).toList();
+    Set<Long> holding =
+        views.stream()
+            .flatMap(view -> view.strategies().stream())
+            .filter(one -> !one.stopped().equals("retired"))
+            .flatMap(one -> one.halts().stream())
+            .map(Entry.Halt::id)
+            .collect(Collectors.toSet());
+    return views.stream()
+        .flatMap(view -> view.haltsOfAll().stream())
+        .filter(halt -> !holding.contains(halt.id()))
+        .distinct()
+        .toList();
+  }
+
   /** Returns lines for people. */
   public List<String> describe() {
     List<String> lines = new ArrayList<>();
@@ -110,6 +133,9 @@ public record Lifting(Map<String, List<String>> lifted, Map<String, List<String>
           held.add(new Held(one.name(), lane, halt));
         }
       }
+    }
+    if (strategy.equals(Entry.Halt.ALL)) {
+      overNobody(survey, lanes).forEach(halt -> held.add(new Held(NEWCOMERS, 0, halt)));
     }
     return held;
   }

@@ -3,7 +3,6 @@ package dev.twinlane.admin.client;
 import dev.twinlane.admin.health.Cover;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
-import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Topology;
@@ -62,7 +61,7 @@ public final class Maintenance {
     await(Cover::unread, timeout, refusal);
     await(Cover::withoutIt, DOUBT, refusal);
     operator.command(entries(true), Basis.now(operator), timeout);
-    markWitness(true, timeout);
+
     await(
         Cover::stillOnIt,
         timeout,
@@ -77,7 +76,7 @@ public final class Maintenance {
         timeout,
         node + " is not back yet, and stays in maintenance");
     operator.command(entries(false), seen, timeout);
-    markWitness(false, timeout);
+
     await(
         Cover::notWhole,
         timeout,
@@ -86,30 +85,13 @@ public final class Maintenance {
 
   /** A log node feeds all the workers of its site, so for it they are all drained in its lanes. */
   private Map<Integer, List<Entry>> entries(boolean on) {
+    Entry order =
+        Names.siteOf(node)
+            .map(site -> new Entry.Maintenance(site, Names.workerOf(node), on, user))
+            .orElse(Entry.Maintenance.ofWitness(on, user));
     Map<Integer, List<Entry>> byLane = new TreeMap<>();
-    Site site = Names.siteOf(node).orElse(null);
-    if (site != null) {
-      Entry order = new Entry.Maintenance(site, Names.workerOf(node), on, user);
-      Cover.lanes(topology, node).forEach(lane -> byLane.put(lane, List.of(order)));
-    }
+    Cover.lanes(topology, node).forEach(lane -> byLane.put(lane, List.of(order)));
     return byLane;
-  }
-
-  /**
-   * The log says nothing of the witness, so it must keep its own mark. Only a look after that shows
-   * whether another member has begun at the same time.
-   */
-  private void markWitness(boolean aside, Duration timeout) throws IOException {
-    try {
-      if (node.equals(Names.WITNESS)) {
-        operator.insist(List.of(node), new AdminMessage.StandAside(aside), GLANCE, timeout);
-      }
-    } catch (IOException e) {
-      throw new IOException(
-          "only the witness can record its maintenance, so repeat this once it answers: "
-              + e.getMessage(),
-          e);
-    }
   }
 
   private Cover look() {

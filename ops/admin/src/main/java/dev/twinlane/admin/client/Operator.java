@@ -249,7 +249,7 @@ public final class Operator implements AutoCloseable {
   /** Likewise, as if only some nodes were in reach. */
   public HaltOutcome haltAt(Predicate<String> nodes, Entry.Halt order, Duration timeout)
       throws IOException {
-    return new Halting(calls, config(), order, false).run(nodes, timeout);
+    return new Halting(calls, config(), order, true).run(nodes, timeout);
   }
 
   /**
@@ -334,6 +334,14 @@ public final class Operator implements AutoCloseable {
       throws IOException {
     return new RepeatedCall<>(calls, request, expected, attempt)
         .inTurn(endpoints, timeout)
+        .getValue();
+  }
+
+  /** Returns the first answer of either of a lane's log nodes. */
+  <T extends AdminMessage> T askBoth(
+      int lane, AdminMessage question, Class<T> expected, Duration timeout) throws IOException {
+    return new RepeatedCall<>(calls, question, expected, timeout)
+        .atOnce(logEndpoints(lane), timeout)
         .getValue();
   }
 

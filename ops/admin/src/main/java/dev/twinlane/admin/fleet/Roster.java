@@ -66,7 +66,7 @@ public final class Roster {
    * Returns the strategies that some names or patterns select. In a pattern, * stands for any text
    * and ? for one character, and retired strategies are passed over.
    */
-  List<Health.StrategyHealth> select(String selection) throws IOException {
+  public List<Health.StrategyHealth> select(String selection) throws IOException {
     List<String> wishes = Arrays.stream(selection.split(",", -1)).map(String::strip).toList();
     List<Health.StrategyHealth> among = known();
     if (!among.stream()

@@ -46,6 +46,7 @@ public enum AlertKind {
   STANDBY_LAGGING(Severity.WARNING, 5, "Find what slows the worker, or move strategies off it."),
   HASH_MISMATCH(Severity.WARNING, 0, "Check that it trades again, then look for the cause."),
   STRATEGY_HALTED(Severity.WARNING, 0, "Ask whoever halted it before you lift the halt."),
+  SITE_STEPS_IN(Severity.WARNING, 2, "Bring back the twin, or halt the strategies."),
   RISK_DENIALS(Severity.WARNING, 0, "Decide whether the strategy or its limit is wrong."),
   INTENTS_CANCELLED_UNSENT(Severity.WARNING, 0, "Find the pause in the timeline."),
   CERTIFICATE_EXPIRING(Severity.WARNING, 0, "Renew it with cluster configure --renew."),

@@ -189,11 +189,11 @@ public record Cover(Topology topology, String node, Survey survey) {
     return obstacles;
   }
 
-  /** The leader knows of a log node's maintenance before that node does, and while it restarts. */
+  /** The leader knows of a member's maintenance before that node does, and while it restarts. */
   private void checkMaintenance(LaneStatus view, int lane, List<String> obstacles) {
     for (Entry.Maintenance order : view.maintenance()) {
-      String member = topology.logNodes().name(order.site(), lane);
-      if (order.worker() == 0 && !member.equals(node) && members(lane).contains(member)) {
+      String member = order.node(topology.logNodes().name(order.site(), lane));
+      if (!member.equals(node) && members(lane).contains(member)) {
         obstacles.add(Names.endpoint(member, lane) + ": it is in maintenance");
       }
     }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.io.Names;
 import dev.twinlane.log.MemberStatus;
-import dev.twinlane.log.Trouble;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.ReplicaStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
@@ -19,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,7 +160,12 @@ public record Health(
     alerts.addAll(slow);
     alerts.addAll(StrategyAlerts.of(topology.lanes(), survey, strategies, slow));
     Map<String, WorkerHealth> workers = new TreeMap<>();
-    survey.workers().forEach((endpoint, worker) -> workers.put(endpoint, worker(worker)));
+    Set<Integer> ended =
+        strategies.stream()
+            .filter(s -> s.state == StrategyState.RETIRED)
+            .map(StrategyHealth::number)
+            .collect(Collectors.toSet());
+    survey.workers().forEach((endpoint, worker) -> workers.put(endpoint, worker(worker, ended)));
     boolean ready =
         allLanesKnown
             && !live.isEmpty()
@@ -173,7 +178,7 @@ public record Health(
         Alert.tidy(alerts),
         List.copyOf(drained),
         List.copyOf(handedOver),
-        maintenance(topology, survey, members),
+        maintenance(topology, survey),
         List.copyOf(retired),
         strategies,
         members,
@@ -186,22 +191,13 @@ public record Health(
     return strategies.stream().filter(s -> s.state != StrategyState.RETIRED).toList();
   }
 
-  private static List<String> maintenance(
-      Topology topology, Survey survey, Map<String, List<MemberStatus>> members) {
+  private static List<String> maintenance(Topology topology, Survey survey) {
     Set<String> nodes = new TreeSet<>();
     for (int lane = 0; lane < topology.lanes(); lane++) {
       for (Entry.Maintenance one :
           survey.lane(lane).map(LaneStatus::maintenance).orElse(List.of())) {
-        nodes.add(
-            one.worker() == 0
-                ? topology.logNodes().name(one.site(), lane)
-                : Names.worker(one.site(), one.worker()));
+        nodes.add(one.node(topology.logNodes().name(one.site(), lane)));
       }
-    }
-    // The log says nothing of the witness.
-    if (members.getOrDefault(Names.WITNESS, List.of()).stream()
-        .anyMatch(lane -> lane.has(Trouble.Kind.IN_MAINTENANCE))) {
-      nodes.add(Names.WITNESS);
     }
     return List.copyOf(nodes);
   }
@@ -229,10 +225,11 @@ public record Health(
     return members;
   }
 
-  private static WorkerHealth worker(WorkerStatus worker) {
+  /** A retired strategy keeps its right to emit, but sends nothing. */
+  private static WorkerHealth worker(WorkerStatus worker, Set<Integer> retired) {
     int emitting = 0;
     for (ReplicaStatus replica : worker.replicas()) {
-      emitting += replica.emitting() ? 1 : 0;
+      emitting += replica.emitting() && !retired.contains(replica.strategy()) ? 1 : 0;
     }
     return new WorkerHealth(
         worker.position(), worker.lagNs(), worker.replicas().size(), worker.loading(), emitting);

@@ -6,10 +6,12 @@ import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.Trouble;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 
 /** The alerts about sites, nodes, links and lanes that one {@link Survey} shows. */
@@ -43,13 +45,12 @@ final class NodeAlerts {
   }
 
   private void checkSite(Topology topology, Site site) {
-    if (survey.lost(site)) {
+    if (isLost(site)) {
       boolean led = survey.isLed(topology.lanes());
       add(
           AlertKind.SITE_LOST,
           site.label(),
-          "none of its nodes answers"
-              + (led ? "; the other site leads every lane" : ", but they may be trading"));
+          "none of its nodes answers" + (led ? "; the other site leads every lane" : ""));
     }
     List<String> obstacles = SiteLoss.obstacles(topology, site, survey);
     if (!obstacles.isEmpty()) {
@@ -60,6 +61,18 @@ final class NodeAlerts {
               ? "the other site " + (survey.isLed(topology.lanes()) ? "is lost" : "is out of reach")
               : Alert.some(obstacles, "; "));
     }
+  }
+
+  /** It may be this desk that is cut off, unless a leader misses the site too. */
+  private boolean isLost(Site site) {
+    return survey.lost(site)
+        && survey.lanes().values().stream()
+            .flatMap(view -> survey.leader(view.member().lane()).stream())
+            .flatMap(leader -> leader.getValue().member().troubles().stream())
+            .anyMatch(
+                trouble ->
+                    trouble.kind() == Trouble.Kind.OUT_OF_TOUCH
+                        && Names.siteOf(trouble.peer()).equals(Optional.of(site)));
   }
 
   /** Says which of a lane's members do not serve. */
@@ -89,6 +102,9 @@ final class NodeAlerts {
     if (view != null && !view.halt().isEmpty()) {
       add(AlertKind.LANE_HALTED, "lane " + lane, view.halt());
     }
+    if (view != null && view.maintenance().stream().anyMatch(Entry.Maintenance::isOfWitness)) {
+      add(AlertKind.NODE_IN_MAINTENANCE, Names.WITNESS, "it is in maintenance");
+    }
     if (view != null && !view.goneSite().isEmpty()) {
       add(AlertKind.SITE_DECLARED_GONE, view.goneSite(), "one disk holds the only copy of the log");
     }
@@ -101,7 +117,7 @@ final class NodeAlerts {
             (endpoint, why) -> {
               String node = Names.nodeOf(endpoint);
               if (!spare.test(Names.workerOf(node))
-                  && Names.siteOf(node).filter(survey::lost).isEmpty()) {
+                  && Names.siteOf(node).filter(this::isLost).isEmpty()) {
                 add(AlertKind.NODE_UNREACHABLE, node, why);
               }
             });

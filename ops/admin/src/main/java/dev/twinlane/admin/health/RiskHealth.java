@@ -1,5 +1,6 @@
 package dev.twinlane.admin.health;
 
+import dev.twinlane.admin.client.Lifting;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.api.Denial;
 import dev.twinlane.engine.orders.Denials;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -38,6 +40,9 @@ public record RiskHealth(
   public static final RiskHealth NONE =
       new RiskHealth("", "", List.of(), List.of(), false, 0, "", 0);
 
+  /** The denials that an operator asked for. */
+  private static final Set<String> ORDERED = Set.of(Denial.PAUSED.name(), Denial.HALTED.name());
+
   /**
    * One halt.
    *
@@ -54,6 +59,17 @@ public record RiskHealth(
     public String describe() {
       return text + " (" + (all ? "halt of all, " : "") + "ID " + id + ")";
     }
+  }
+
+  /** Returns the halts of all that each strategy was freed from alone. They await new ones. */
+  public static List<Halt> overNobody(Survey survey, int lanes) {
+    return Lifting.overNobody(survey, lanes).stream().map(Halt::of).toList();
+  }
+
+  /** Returns whether one of its limits has denied it an order in the last few minutes. */
+  public boolean isLatelyDenied(long logTimeNs) {
+    return !ORDERED.contains(lastDenial)
+        && StrategyAlerts.within(StrategyAlerts.RECENT_NS, lastDenialNs, logTimeNs);
   }
 
   /** Returns a line for each halt. */

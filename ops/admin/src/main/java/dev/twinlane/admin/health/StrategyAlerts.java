@@ -1,8 +1,8 @@
 package dev.twinlane.admin.health;
 
+import dev.twinlane.admin.client.Lifting;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health.StrategyHealth;
-import dev.twinlane.api.Denial;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -24,9 +23,6 @@ final class StrategyAlerts {
 
   /** A mismatch mends itself in a moment, but its cause does not. */
   static final long MISMATCH_RECENT_NS = TimeUnit.MINUTES.toNanos(15);
-
-  /** The denials that an operator asked for. */
-  private static final Set<String> ORDERED = Set.of(Denial.PAUSED.name(), Denial.HALTED.name());
 
   /** One alert for all the strategies that a worker lets down. */
   private record Shared(AlertKind kind, String subject) {}
@@ -52,6 +48,9 @@ final class StrategyAlerts {
     }
     survey.workers().values().forEach(worker -> worker.replicas().forEach(found::checkReplica));
     found.shared.forEach(found::addShared);
+    for (RiskHealth.Halt halt : RiskHealth.overNobody(survey, lanes)) {
+      found.alerts.add(Alert.of(AlertKind.STRATEGY_HALTED, Lifting.NEWCOMERS, halt.describe()));
+    }
     return found.alerts;
   }
 
@@ -62,6 +61,7 @@ final class StrategyAlerts {
         // A lane that is halted or has no leader says it once for all its strategies.
         if (led && view.halt().isEmpty()) {
           checkReadiness(strategy, status);
+          checkHandover(strategy, view);
         }
         checkRisk(strategy, view.timeNs());
         checkMishaps(strategy, status.mishaps(), view.timeNs());
@@ -88,6 +88,15 @@ final class StrategyAlerts {
     }
   }
 
+  private void checkHandover(StrategyHealth strategy, LaneStatus view) {
+    for (Site site : Site.values()) {
+      String worker = Names.worker(site, strategy.worker());
+      if (strategy.emitter().equals(site.label()) && view.handedOver().contains(worker)) {
+        share(AlertKind.SITE_STEPS_IN, worker, strategy);
+      }
+    }
+  }
+
   private void checkRisk(StrategyHealth strategy, long logTimeNs) {
     RiskHealth risk = strategy.risk();
     if (!risk.halt().isEmpty()) {
@@ -95,8 +104,7 @@ final class StrategyAlerts {
     }
     if (risk.runaway()) {
       add(AlertKind.STRATEGY_RUNAWAY, strategy, "it is latched off for " + risk.lastDenial());
-    } else if (!ORDERED.contains(risk.lastDenial())
-        && within(RECENT_NS, risk.lastDenialNs(), logTimeNs)) {
+    } else if (risk.isLatelyDenied(logTimeNs)) {
       String text = risk.denials() + " denied so far, the last for " + risk.lastDenial();
       add(AlertKind.RISK_DENIALS, strategy, text);
     }
@@ -127,7 +135,7 @@ final class StrategyAlerts {
     }
   }
 
-  private static boolean within(long spanNs, long thenNs, long nowNs) {
+  static boolean within(long spanNs, long thenNs, long nowNs) {
     return thenNs != 0 && nowNs - thenNs < spanNs;
   }
 
@@ -144,6 +152,8 @@ final class StrategyAlerts {
     if (key.kind == AlertKind.STANDBY_LAGGING) {
       long lagNs = group.stream().mapToLong(StrategyHealth::standbyLagNs).max().orElseThrow();
       why = "up to " + TimeUnit.NANOSECONDS.toMillis(lagNs) + " ms behind";
+    } else if (key.kind == AlertKind.SITE_STEPS_IN) {
+      why = "it is handed over, but emits since its twin cannot";
     } else if (key.kind == AlertKind.STRATEGY_NOT_TRADING) {
       // The reason already has what the worker measures. The log's members may know the root.
       Stream<String> roots =

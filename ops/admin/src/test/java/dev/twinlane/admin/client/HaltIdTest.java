@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.HaltStage;
 import dev.twinlane.wire.Entry.Halt;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,8 +46,11 @@ class HaltIdTest extends ScriptedNodes {
   }
 
   @Test
-  void haltThatMayHaveBeenLiftedIsGivenAnew() throws Exception {
-    assertThat(operator.halt(ORDER, false, PATIENCE).logged()).isTrue();
-    assertThat(ids).hasSize(2).contains(ORDER.id());
+  void haltThatMayHaveBeenLiftedIsNotConfirmed() throws Exception {
+    HaltOutcome outcome = operator.halt(ORDER, false, Duration.ofSeconds(2));
+
+    assertThat(outcome.complete()).isFalse();
+    assertThat(outcome.unreachable().get("north.log")).contains("new key");
+    assertThat(ids).containsExactly(ORDER.id());
   }
 }

@@ -46,6 +46,7 @@ class RehearsalTest extends ScriptedNodes {
             0,
             0,
             "",
+            List.of(),
             "",
             List.of(),
             List.of(),

@@ -16,6 +16,7 @@ import dev.twinlane.node.admin.Emission;
 import dev.twinlane.node.admin.Mishaps;
 import dev.twinlane.node.admin.Reported;
 import dev.twinlane.node.admin.Retention;
+import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 
 /** One lane, led from South, whose strategies trade from North. */
 class AlertsTest {
+  private List<Entry.Halt> haltsOfAll = List.of();
   private static final Topology TOPOLOGY =
       new Topology(1, 1, Topology.crossedLanes(1), Settings.DEFAULTS);
 
@@ -96,6 +98,24 @@ class AlertsTest {
   }
 
   @Test
+  void aDeskThatIsCutOffCallsNoSiteLost() {
+    members.remove("south.log");
+    members.put("north.log", member("follower", Trouble.outOfTouch("south.log")));
+
+    assertThat(alerts())
+        .contains("LaneWithoutLeader lane 0", "NodeUnreachable south.log")
+        .doesNotContain("SiteLost south");
+  }
+
+  @Test
+  void aHaltOfAllShowsThoughEachStrategyWasFreedAlone() {
+    haltsOfAll = List.of(new Entry.Halt(7, Entry.Halt.ALL, false, "ann", "drill"));
+
+    assertThat(alerts()).containsExactly("StrategyHalted new strategies");
+    assertThat(health().alerts().get(0).text()).contains("drill", "ID 7");
+  }
+
+  @Test
   void aStrategyThatCannotTradeIsToldWithThePartThatIsSlow() {
     Delay link = new Delay(Delay.Part.LINK, "south.log", 2_000_000, 60_000_000, 70_000_000, 0);
     members.put("north.log", member("follower", List.of(link)));
@@ -160,6 +180,7 @@ class AlertsTest {
               0,
               0,
               "",
+              haltsOfAll,
               "",
               drained,
               drained,

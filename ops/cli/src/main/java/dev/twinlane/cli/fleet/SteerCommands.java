@@ -2,9 +2,12 @@ package dev.twinlane.cli.fleet;
 
 import dev.twinlane.cli.DeskAction;
 import dev.twinlane.desk.FleetRoutes;
+import dev.twinlane.desk.client.ApiClient;
 import dev.twinlane.desk.client.ApiClients;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,6 +48,9 @@ public final class SteerCommands {
       description =
           "Ends a strategy's pause, or its latch as a runaway. A faulted one goes on with the code that it has.")
   public static final class Resume extends DeskAction {
+    /** An answer that takes longer may tell of what came after the command. */
+    private static final Duration LOOK = Duration.ofSeconds(5);
+
     @Mixin Selection selection = new Selection();
 
     public Resume(PrintStream out) {
@@ -53,10 +59,15 @@ public final class SteerCommands {
 
     @Override
     protected int run(ApiClients desks) throws IOException {
+      ApiClient desk = desks.best();
+      String question = extend("/api/restraints?", "strategy", selection.text());
+      List<String> shown =
+          desk.read(desk.ask(question, null, LOOK), FleetRoutes.Restraints.class).restraints();
       return act(
-          desks,
+          desk,
           "/api/resume",
-          new FleetRoutes.Steer(selection.text(), false, false, timeoutSeconds));
+          new FleetRoutes.Steer(selection.text(), false, false, timeoutSeconds, List.of(), shown),
+          patience().plusSeconds(timeoutSeconds));
     }
   }
 

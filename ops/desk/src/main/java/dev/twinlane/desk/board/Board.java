@@ -2,6 +2,7 @@ package dev.twinlane.desk.board;
 
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health;
+import dev.twinlane.admin.health.RiskHealth;
 import dev.twinlane.admin.health.SiteLoss;
 import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.io.Names;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster as the dashboard draws it. {@code day} is the trading day, or 0 if none is known.
- * {@code columns} names the parts of each row.
+ * {@code columns} names the parts of each row. {@code idleHalts} are the halts of all that hold
+ * only strategies yet to be deployed.
  */
 public record Board(
     int day,
@@ -25,6 +27,7 @@ public record Board(
     Node witness,
     List<Link> links,
     List<Lane> lanes,
+    List<RiskHealth.Halt> idleHalts,
     List<String> columns,
     List<Row> rows) {
   private static final int MAX_OBSTACLES = 10;
@@ -68,15 +71,22 @@ public record Board(
       Map<Integer, Valuation> valuations) {
     List<Lane> lanes =
         IntStream.range(0, topology.lanes()).mapToObj(i -> lane(topology, survey, i)).toList();
+    long[] timesNs =
+        IntStream.range(0, topology.lanes())
+            .mapToLong(i -> survey.lane(i).map(LaneStatus::timeNs).orElse(0L))
+            .toArray();
     return new Board(
         health.tradingDay(),
         Arrays.stream(Site.values()).map(s -> place(topology, s, nodes, survey, health)).toList(),
         Node.of(Names.WITNESS, topology.settings(), health),
         Link.all(topology, survey),
         lanes,
+        RiskHealth.overNobody(survey, topology.lanes()),
         Row.COLUMNS,
         health.strategies().stream()
-            .map(strategy -> Row.of(strategy, valuations.get(strategy.number())))
+            .map(
+                strategy ->
+                    Row.of(strategy, valuations.get(strategy.number()), timesNs[strategy.lane()]))
             .toList());
   }
 
@@ -116,7 +126,8 @@ public record Board(
             view.marketOpen(),
             view.member().term(),
             view.position(),
-            view.strategies().size(),
+            (int)
+                view.strategies().stream().filter(one -> !one.stopped().equals("retired")).count(),
             view.halt());
   }
 }

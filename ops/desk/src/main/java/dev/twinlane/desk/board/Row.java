@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * units. A figure that is not known is null, never zero.
  *
  * @param detail why it is in its state, or empty
+ * @param denied the limit that has lately denied it an order, or empty
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record Row(
@@ -23,6 +24,7 @@ public record Row(
     String name,
     StrategyState state,
     String detail,
+    String denied,
     List<String> restraints,
     List<RiskHealth.Halt> halts,
     int lane,
@@ -47,18 +49,20 @@ public record Row(
   static final List<String> COLUMNS =
       Arrays.stream(Row.class.getRecordComponents()).map(RecordComponent::getName).toList();
 
-  static Row of(StrategyHealth health, @Nullable Valuation value) {
+  static Row of(StrategyHealth health, @Nullable Valuation value, long logTimeNs) {
+    boolean retired = health.state() == StrategyState.RETIRED;
     return new Row(
         health.number(),
         health.name(),
         health.state(),
         health.detail(),
+        !retired && health.risk().isLatelyDenied(logTimeNs) ? health.risk().lastDenial() : "",
         health.risk().restraints(),
         health.risk().halts(),
         health.lane(),
         health.worker(),
         health.home(),
-        health.emitter(),
+        retired ? "" : health.emitter(),
         health.away(),
         health.epoch(),
         health.standbyReady(),

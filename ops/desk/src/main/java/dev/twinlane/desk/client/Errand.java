@@ -16,7 +16,7 @@ import java.time.Duration;
  */
 public record Errand(String target, JsonNode body) {
   /** An answer that takes longer tells of some later moment. */
-  private static final Duration AT_ONCE = Duration.ofSeconds(5);
+  private static final Duration AT_ONCE = Duration.ofMillis(2500);
 
   /** Fills in the body's {@code seen} if that is empty, and gives it {@code time} to start. */
   public static Errand of(ApiClient desk, String target, Object action, Duration time)
@@ -25,7 +25,8 @@ public record Errand(String target, JsonNode body) {
     JsonNode seen = body.path("seen");
     boolean blind = seen.isArray() && seen.isEmpty();
     String question = "/api/now?seconds=" + time.toSeconds() + "&seen=" + blind;
-    StatusRoutes.Now now = desk.read(desk.ask(question, null, AT_ONCE), StatusRoutes.Now.class);
+    StatusRoutes.Now now =
+        desk.read(desk.ask(question, null, blind ? AT_ONCE : time), StatusRoutes.Now.class);
     if (blind) {
       now.seen().forEach(((ArrayNode) seen)::add);
     }

@@ -22,28 +22,26 @@ public final class Deadline {
     return CLOCK + (System.nanoTime() + time.toNanos());
   }
 
-  /** Throws if it is this desk's, and has passed. */
-  static void require(String deadline) throws IOException {
-    if (!deadline.startsWith(CLOCK)) {
-      return;
-    }
+  /** Returns whether it is this desk's, and has passed. */
+  public static boolean isMissed(String deadline) {
     try {
-      if (System.nanoTime() - Long.parseLong(deadline.substring(CLOCK.length())) > 0) {
-        throw new IOException("not done, since it was held up for longer than its timeout");
-      }
-    } catch (NumberFormatException e) {
-      throw malformed();
+      return deadline.startsWith(CLOCK)
+          && System.nanoTime() - Long.parseLong(deadline.substring(CLOCK.length())) > 0;
+    } catch (NumberFormatException malformed) {
+      return false;
+    }
+  }
+
+  public static void require(String deadline) throws IOException {
+    if (isMissed(deadline)) {
+      throw new IOException("not done, since it was held up for longer than its timeout");
     }
   }
 
   /** Throws unless some desk can have given it out. */
   static void requireForm(String deadline) {
-    if (!deadline.matches("[-0-9a-f]{36}_-?\\d+")) {
-      throw malformed();
+    if (!deadline.matches("[-0-9a-f]{36}_-?\\d{1,19}")) {
+      throw new BadInputException(KEY + " must be as /api/now gave it");
     }
-  }
-
-  private static BadInputException malformed() {
-    return new BadInputException(KEY + " must be as /api/now gave it");
   }
 }

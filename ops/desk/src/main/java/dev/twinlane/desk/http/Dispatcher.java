@@ -187,16 +187,17 @@ public final class Dispatcher extends Handler.Abstract {
     /** A browser that was challenged would show a prompt of its own, and never sign out again. */
     private void turnAway(String path) throws IOException {
       boolean browser = request.getHeaders().contains("Sec-Fetch-Mode");
+      String why =
+          browser && !request.getHeaders().contains("Authorization")
+              ? "your sign-in has ended; reload the page to sign in again"
+              : "the name or secret is wrong or missing";
       Optional<Response> page = browser ? signInPage.at(path) : Optional.empty();
       if (!browser) {
         response
             .getHeaders()
             .put("WWW-Authenticate", "Basic realm=\"Twinlane\", charset=\"UTF-8\"");
       }
-      send(
-          page.isPresent()
-              ? page.get()
-              : Response.problem(401, "the name or secret is wrong or missing"));
+      send(page.isPresent() ? page.get() : Response.problem(401, why));
     }
 
     private void readBody(Users.User user, Route route) {
@@ -204,18 +205,17 @@ public final class Dispatcher extends Handler.Abstract {
       if (bytes > route.maxBodyBytes()) {
         throw tooLarge(route);
       } else if (bytes <= Route.MAX_JSON_BYTES) {
-        readAndAnswer(user, route, 0);
+        readAndAnswer(user, route);
         return;
       }
       // It may wait for longer than a connection may idle. A read that stalls still times out.
       request.addIdleTimeoutListener(timeout -> false);
-      long askedNs = System.nanoTime();
+
       bodies.take(
           bytes,
           () -> {
             roomTaken.set(bytes);
-            attempt(
-                () -> on(actions, () -> readAndAnswer(user, route, System.nanoTime() - askedNs)));
+            attempt(() -> on(actions, () -> readAndAnswer(user, route)));
           });
     }
 
@@ -223,8 +223,7 @@ public final class Dispatcher extends Handler.Abstract {
       return new Refusal(413, "a request may have at most " + route.maxBodyBytes() + " bytes");
     }
 
-    /** {@code heldNs} is how long the body has waited for room. */
-    private void readAndAnswer(Users.User user, Route route, long heldNs) {
+    private void readAndAnswer(Users.User user, Route route) {
       ExecutorService threads =
           switch (route.kind()) {
             case READ -> reads;
@@ -249,14 +248,13 @@ public final class Dispatcher extends Handler.Abstract {
                         // The route has its own timeout, which may be longer than a connection may
                         // idle.
                         request.addIdleTimeoutListener(timeout -> false);
-                        long readNs = System.nanoTime() - heldNs;
+
                         on(
                             threads,
                             () ->
                                 deliver(
                                     route,
-                                    router.answer(
-                                        user, request.getMethod(), target(), body, readNs)));
+                                    router.answer(user, request.getMethod(), target(), body)));
                       })));
     }
 

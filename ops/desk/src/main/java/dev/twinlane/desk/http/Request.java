@@ -9,7 +9,7 @@ import java.util.Map;
  *
  * @param values the query's, and those of the {@code {names}} in the route's path
  */
-public record Request(Users.User user, Map<String, String> values, byte[] body, Sight sight) {
+public record Request(Users.User user, Map<String, String> values, byte[] body) {
   /** Returns a value, which is empty if it was not given. */
   public String text(String name) {
     return values.getOrDefault(name, "");
@@ -40,7 +40,7 @@ public record Request(Users.User user, Map<String, String> values, byte[] body, 
   }
 
   /** Returns the name to record. It always ends in the one that the credentials prove. */
-  String author() {
+  public String author() {
     String claimed = text(Route.OPERATOR);
     if (claimed.isEmpty() || claimed.equals(user.name())) {
       return user.name();

@@ -33,13 +33,18 @@ public record Route(
   /** The query key by which a user says for whom they act. */
   public static final String OPERATOR = "operator";
 
+  private static final List<String> ACTION_KEYS = List.of(Reply.FORMAT, OPERATOR, Deadline.KEY);
+
   /** How the desk treats a request. Each kind has threads of its own. */
   public enum Kind {
     READ,
     /** A read that may take hours. */
     EXPORT,
     ACTION,
-    /** An action that never waits for another, and is done even if it cannot be recorded first. */
+    /**
+     * An action that never waits for another, and is done even if it cannot be recorded first. Its
+     * handler decides what a missed {@link Deadline} means.
+     */
     URGENT,
     /** It brings bytes that change nothing until an action names them, and is not recorded. */
     UPLOAD
@@ -60,11 +65,6 @@ public record Route(
     Reply run(T body, String user) throws IOException;
   }
 
-  /** Does what {@code user} asks, on the basis of what they saw. */
-  public interface BasedAction<T> {
-    Reply run(T body, String user, Sight sight) throws IOException;
-  }
-
   public static Route get(String path, Handler handler, String... keys) {
     return new Route(GET, path, List.of(keys), Kind.READ, MAX_JSON_BYTES, handler);
   }
@@ -83,21 +83,16 @@ public record Route(
 
   /** Makes an action whose body is a record. A key that is left out is empty, 0 or false. */
   public static <T> Route action(String path, Class<T> body, Action<T> action) {
-    return based(path, body, (given, user, sight) -> action.run(given, user));
-  }
-
-  /** Makes an action that must undo nothing which its sender had not seen. */
-  public static <T> Route based(String path, Class<T> body, BasedAction<T> action) {
     return restraining(path, body, given -> false, action);
   }
 
   /** Likewise, but a request that {@code onlyRestrains} is not refused for its {@link Blanks}. */
   public static <T> Route restraining(
-      String path, Class<T> body, Predicate<T> onlyRestrains, BasedAction<T> action) {
+      String path, Class<T> body, Predicate<T> onlyRestrains, Action<T> action) {
     return new Route(
         POST,
         path,
-        List.of(Reply.FORMAT, OPERATOR, Deadline.KEY),
+        ACTION_KEYS,
         Kind.ACTION,
         MAX_JSON_BYTES,
         request -> {
@@ -107,8 +102,19 @@ public record Route(
             Optional.ofNullable(request.values().get(Deadline.KEY))
                 .ifPresent(Deadline::requireForm);
           }
-          return action.run(given, request.author(), request.sight()).as(Reply.Format.of(request));
+          return action.run(given, request.author()).as(Reply.Format.of(request));
         });
+  }
+
+  /** Makes an {@link Kind#URGENT} action, which is not refused for its {@link Blanks}. */
+  public static Route urgent(String path, Reporter action) {
+    return new Route(
+        POST,
+        path,
+        ACTION_KEYS,
+        Kind.URGENT,
+        MAX_JSON_BYTES,
+        request -> action.report(request).as(Reply.Format.of(request)));
   }
 
   /** Makes a route under {@link #UPLOADS}, for operators, whose body is raw bytes. */
@@ -118,10 +124,6 @@ public record Route(
 
   public Route asExport() {
     return new Route(method, path, keys, Kind.EXPORT, maxBodyBytes, handler);
-  }
-
-  public Route asUrgent() {
-    return new Route(method, path, keys, Kind.URGENT, maxBodyBytes, handler);
   }
 
   public Route withBodyOfUpTo(int bytes) {

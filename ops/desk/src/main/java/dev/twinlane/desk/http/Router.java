@@ -12,25 +12,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Takes an authenticated request to its route. Every action passes the check of its role here. */
 public final class Router {
   private final List<Route> routes;
   private final ActionLog actions;
-  private final LongFunction<Sight> sights;
   private final Consumer<Throwable> onBug;
 
-  /**
-   * {@code sights} takes the time at which a request was read, and asks the log how far it goes.
-   */
-  public Router(
-      List<Route> routes,
-      ActionLog actions,
-      LongFunction<Sight> sights,
-      Consumer<Throwable> onBug) {
-    this.sights = sights;
+  public Router(List<Route> routes, ActionLog actions, Consumer<Throwable> onBug) {
     this.routes = List.copyOf(routes);
     this.actions = actions;
     this.onBug = onBug;
@@ -42,22 +32,12 @@ public final class Router {
 
   public Response answer(Users.User user, String method, URI target, byte[] body)
       throws IOException {
-    return answer(user, method, target, body, System.nanoTime());
-  }
-
-  /** Answers a request that may have waited since it was read. */
-  Response answer(Users.User user, String method, URI target, byte[] body, long readNs)
-      throws IOException {
     try {
       String path = Objects.requireNonNullElse(target.getPath(), "");
       Route route = find(user, method, path);
       Map<String, String> values = query(route, target.getRawQuery());
       values.putAll(route.match(path).orElseThrow());
-      Sight sight =
-          route.kind() == Route.Kind.ACTION
-              ? sights.apply(readNs)
-              : claimed -> sights.apply(readNs).basis(claimed);
-      Request request = new Request(user, values, body, sight);
+      Request request = new Request(user, values, body);
       Reply.Format.of(request);
       if (method.equals(Route.GET) || route.kind() == Route.Kind.UPLOAD) {
         return route.handler().handle(request);
@@ -67,7 +47,9 @@ public final class Router {
       return actions.record(
           new ActionLog.Wish(request.author(), action, asked, route.kind() == Route.Kind.URGENT),
           () -> {
-            Deadline.require(request.text(Deadline.KEY));
+            if (route.kind() != Route.Kind.URGENT) {
+              Deadline.require(request.text(Deadline.KEY));
+            }
             return route.handler().handle(request);
           },
           Response::text);

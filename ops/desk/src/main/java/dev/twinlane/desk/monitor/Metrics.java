@@ -96,7 +96,7 @@ public final class Metrics {
         "disk_size_bytes", "The size of that file system.", readings, r -> r.reading().diskBytes());
     out.gauge(
         "certificate_end_time_seconds",
-        "When a node's certificate or the authority's runs out.",
+        "When a node's certificate, the authority's or a desk's https.crt runs out.",
         relabel(monitor.certificateEndsMs(), Metrics::node),
         endMs -> endMs / 1e3);
     out.gauge(

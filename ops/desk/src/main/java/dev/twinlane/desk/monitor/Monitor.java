@@ -35,7 +35,7 @@ public final class Monitor {
 
   private final Topology topology;
   private final String name;
-  private final long certificateEndMs;
+  private long certificateEndMs;
   private final Consumer<String> output;
   private final Timeline timeline = new Timeline();
   private final LatencySeries latency = new LatencySeries();
@@ -89,6 +89,11 @@ public final class Monitor {
     board.update(Alert.tidy(conditions), timeMs, nowNs);
 
     countCancellations(survey);
+  }
+
+  /** Learns when the certificate ends that the desk shows to its clients. */
+  public synchronized void onServedCertificate(long endMs) {
+    certificateEndMs = Math.min(certificateEndMs, endMs);
   }
 
   /** Returns what to ask of an endpoint, so that no event comes twice. */

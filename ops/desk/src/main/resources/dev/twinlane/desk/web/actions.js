@@ -112,10 +112,15 @@ const haltWith = (strategy, { reason, cancelOrders }) => ({
     ),
   ],
   path: "/api/halt",
-  body: (form) => ({
+  // A halt that is late is still carried out, unless another was lifted since this click.
+  startMs: 200,
+  body: (form, board, key) => ({
     ...which(strategy),
     cancelOrders: form.has("cancel"),
     reason: form.get("reason"),
+    key,
+    newKey: true,
+    seen: seen(board),
   }),
   outcome: haltOutcome,
   elsewhere: haltAtOtherDesk,
@@ -124,8 +129,8 @@ const haltWith = (strategy, { reason, cancelOrders }) => ({
 export const halt = (strategy) => haltWith(strategy, { reason: "", cancelOrders: false });
 
 /** Returns each halt that the log holds over some strategies, with those under it. */
-function haltsOver(strategies) {
-  const halts = new Map();
+function haltsOver(strategies, idleHalts) {
+  const halts = new Map(idleHalts.map((one) => [one.id, { ...one, held: [] }]));
   for (const strategy of strategies) {
     for (const one of strategy.halts) {
       if (!halts.has(one.id)) halts.set(one.id, { ...one, held: [] });
@@ -145,11 +150,12 @@ export const lift = (strategy, board) => ({
     const halted = under("halted", strategy, board);
     const item = ({ id, text, held }) => {
       const whom = held.length > 1 ? `${whole(held.length)} strategies` : names(held);
-      return h("li", null, checkbox("halt", `${whom}, ${text}`, { value: id, defaultChecked: true }));
+      const label = `${whom || "New strategies"}, ${text}`;
+      return h("li", null, checkbox("halt", label, { value: id, defaultChecked: true }));
     };
     const latched = halted.filter(({ halts }) => halts.length === 0);
     return [
-      h("ul", { class: "choices" }, haltsOver(halted).map(item)),
+      h("ul", { class: "choices" }, haltsOver(halted, strategy ? [] : board.idleHalts).map(item)),
       latched.length > 0 &&
         line("warning", `Not in the log yet, and so not lifted: the halt of ${names(latched)}.`),
       stays(halted, ["halted"]),
@@ -221,7 +227,7 @@ export const acknowledge = (listed, all) => ({
   title: `Acknowledge ${counted(listed.count, "intent")} cancelled unsent`,
   verb: "Acknowledge",
   effect:
-    "Those that are listed leave the list at both desks, and stay in the audit trail. Check for unhedged positions first.",
+    "Those up to the end of this page leave the list at both desks, and stay in the audit trail. Check for unhedged positions first.",
   fields: () =>
     all.count > listed.count &&
     checkbox("all", `Also acknowledge the ${whole(all.count - listed.count)} that are not listed`),
@@ -239,13 +245,13 @@ export const siteGone = (site, board) => ({
   outcome: message,
 });
 
-export const handover = (target, obstacle) => ({
+export const handover = (target, obstacle, board) => ({
   title: `Hand over ${target}`,
   verb: "Hand over",
   effect: `Every emitter at ${target} moves to the other site until this is undone. It still steps in for a twin that is down or behind.`,
   fields: () => obstacle && line("warning", `The cluster is not whole: ${obstacle}.`),
   path: "/api/handover",
-  body: () => ({ target }),
+  body: () => ({ target, seen: seen(board) }),
   outcome: message,
 });
 
@@ -272,6 +278,7 @@ export const signOut = {
   verb: "Sign out",
   effect: "Trading goes on. You stay signed in at the other desk.",
   path: "/api/sign-out",
+  local: true,
   body: () => ({}),
   outcome: () => location.reload(),
 };

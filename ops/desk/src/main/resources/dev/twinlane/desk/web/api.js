@@ -21,6 +21,15 @@ async function request(path, options, patienceMs) {
   return body;
 }
 
+/**
+ * Returns the query by which the desk starts an action within `graceMs` from now, on its own clock.
+ * `board` is the feed whose answers tell that clock.
+ */
+export function startBy(board, graceMs) {
+  const [clock, ns] = board.value.now.split("_");
+  return `?startBy=${clock}_${BigInt(ns) + BigInt(board.ageMs + graceMs) * 1_000_000n}`;
+}
+
 export function act(path, body, moreHeaders) {
   const headers = { "Content-Type": "application/json", ...moreHeaders };
   return request(path, { method: "POST", headers, body: JSON.stringify(body) }, ACTION_PATIENCE_MS);

@@ -1,12 +1,17 @@
 // The intents that were cancelled unsent. They stay on the page until someone acknowledges them.
-import { h } from "./preact.js";
+import { Component, h } from "./preact.js";
 import { acknowledge } from "./actions.js";
-import { counted } from "./format.js";
-import { Live, count, price, table, text, time } from "./listing.js";
-import { actionButton, badge, note, panel } from "./parts.js";
+import { counted, whole } from "./format.js";
+import { Live, count, phrase, price, table, text, time } from "./listing.js";
+import { actionButton, badge, note, pageButton, panel } from "./parts.js";
+
+const PAGE_ROWS = 100;
+
+/** The desk lists at most 10,000. */
+const MAX_PAGES = 100;
 
 const COLUMNS = [
-  time("Cause", "causeTime"),
+  time("Made", "causeTime"),
   text("Strategy", "strategy"),
   text("Order", "orderId"),
   text("Kind", "kind"),
@@ -14,36 +19,69 @@ const COLUMNS = [
   text("Side", "side"),
   count("Shares", "quantity"),
   price("Price", "price"),
+  phrase("Why", "why"),
 ];
 
-export function cancelledPanel(board, confirm) {
-  const concerned = board.strategies.filter((strategy) => strategy.unacknowledged > 0);
-  const total = concerned.reduce((sum, strategy) => sum + strategy.unacknowledged, 0);
-  if (total === 0) return null;
-  const all = {
-    count: total,
-    seen: Object.fromEntries(concerned.map((one) => [one.name, one.cancelledUnsent])),
-  };
-  // The counts come with the rows, so that the button acknowledges exactly those.
-  const show = ({ orders, seen, gaps }) => [
-    table(COLUMNS, orders, gaps, "The audit trail does not have them yet."),
-    h(
+const sum = (strategies) => strategies.reduce((all, one) => all + one.unacknowledged, 0);
+
+export class Cancelled extends Component {
+  /** `only` is a strategy's name, or empty for all. */
+  state = { only: "", page: 0 };
+
+  #controls(concerned, only, page, pages) {
+    const onChange = (event) => this.setState({ only: event.target.value, page: 0 });
+    const turn = (words, step, disabled) =>
+      pageButton(words, disabled, () => this.setState({ page: page + step }));
+    return h(
       "div",
-      { class: "heading" },
-      note(
-        orders.length < total &&
-          `These are the first ${orders.length}. The next are listed once they are acknowledged.`,
+      { class: "controls" },
+      h(
+        "select",
+        { "aria-label": "Cancelled intents of", value: only, onChange },
+        h("option", { value: "" }, "All strategies"),
+        concerned.map((one) =>
+          h("option", { value: one.name }, `${one.name} (${whole(one.unacknowledged)})`),
+        ),
       ),
-      actionButton(confirm, acknowledge({ count: orders.length, seen }, all), "Acknowledge…"),
-    ),
-  ];
-  return panel(
-    "cancelled",
-    badge(
-      "warning",
-      `${counted(total, "intent")} cancelled unsent, of ${counted(concerned.length, "strategy", "strategies")}`,
-    ),
-    null,
-    h(Live, { path: "/api/unacknowledged?oldest=true", show }),
-  );
+      turn("Older", -1, page === 0),
+      turn("Newer", 1, page === pages - 1),
+    );
+  }
+
+  render({ board, confirm }) {
+    const concerned = board.strategies.filter((strategy) => strategy.unacknowledged > 0);
+    if (concerned.length === 0) return null;
+    const only = concerned.some(({ name }) => name === this.state.only) ? this.state.only : "";
+    const chosen = concerned.filter(({ name }) => only === "" || name === only);
+    const all = {
+      count: sum(chosen),
+      seen: Object.fromEntries(chosen.map((one) => [one.name, one.cancelledUnsent])),
+    };
+    const pages = Math.min(MAX_PAGES, Math.ceil(all.count / PAGE_ROWS));
+    const page = Math.min(this.state.page, pages - 1);
+    const first = page * PAGE_ROWS;
+    // The counts come with the rows, so that the button acknowledges exactly those. It cannot leave
+    // out a strategy's older intents, so it takes the earlier pages too.
+    const show = ({ orders, seen, gaps }) => [
+      table(COLUMNS, orders.slice(first), gaps, "The audit trail does not have them yet."),
+      h(
+        "div",
+        { class: "heading" },
+        note(
+          all.count > PAGE_ROWS &&
+            `${whole(first + 1)}–${whole(orders.length)} of ${whole(all.count)}, the oldest first.`,
+        ),
+        actionButton(confirm, acknowledge({ count: orders.length, seen }, all), "Acknowledge…"),
+      ),
+    ];
+    const query = new URLSearchParams({ oldest: true, limit: first + PAGE_ROWS, strategy: only });
+    const path = `/api/unacknowledged?${query}`;
+    const whose = counted(concerned.length, "strategy", "strategies");
+    return panel(
+      "cancelled",
+      badge("warning", `${counted(sum(concerned), "intent")} cancelled unsent, of ${whose}`),
+      this.#controls(concerned, only, page, pages),
+      h(Live, { key: path, path, show }),
+    );
+  }
 }

@@ -1,7 +1,7 @@
 // The last five minutes of latency, and of orders from each site.
 import { Component, createRef, h } from "./preact.js";
 import UPlot from "./uplot.js";
-import { clock, duration, whole } from "./format.js";
+import { clock, duration, whole, zonedClock } from "./format.js";
 import { note, panel } from "./parts.js";
 
 const HEIGHT = 140;
@@ -76,7 +76,7 @@ function options({ scale, format, tick, lines }) {
       { ...axis, grid: { ...rule, filter: labelled }, size: 54, space: 22, values: labels(tick) },
     ],
     series: [
-      { value: legend(clock) },
+      { value: legend(zonedClock) },
       ...lines.map((line) => ({
         ...line,
         dash: DASHES[line.style],

@@ -1,11 +1,14 @@
 // The dialog that stands before each action.
 import { Component, h } from "./preact.js";
-import { Refusal, act } from "./api.js";
+import { Refusal, act, startBy } from "./api.js";
 import { plain } from "./format.js";
 import { line, otherDesks } from "./parts.js";
 
 /** After this long without an answer, the dialog points to the other desk while it waits on. */
 const SLOW_MS = 1000;
+
+/** A desk that gets to an action later than this was held up, and the operator may have gone on. */
+const START_MS = 5000;
 
 function failureText(failure, board) {
   if (typeof failure === "string") return line("bad", failure);
@@ -21,6 +24,9 @@ function failureText(failure, board) {
 export class Confirmation extends Component {
   state = { busy: false, slow: false, outcome: null, failure: null, body: undefined };
 
+  /** It makes a halt count once, however often this dialog sends it. */
+  #key = crypto.getRandomValues(new BigUint64Array(2)).join("-");
+
   componentDidMount() {
     this.base.showModal();
     // A stray Enter must not confirm.
@@ -30,7 +36,8 @@ export class Confirmation extends Component {
 
   /** The way by the other desk takes along what has been filled in. */
   #readForm() {
-    const body = this.props.action.body(new FormData(this.base.querySelector("form")));
+    const { action, board } = this.props;
+    const body = action.body(new FormData(this.base.querySelector("form")), board, this.#key);
     this.setState({ body });
     return body;
   }
@@ -38,16 +45,19 @@ export class Confirmation extends Component {
   async #submit(event) {
     event.preventDefault();
     if (this.state.busy) return;
-    const { action, board } = this.props;
+    const { action, board, feed } = this.props;
     const body = this.#readForm();
     const objection = action.objection?.(body);
     if (objection) return this.setState({ failure: objection });
     this.setState({ busy: true, slow: false, failure: null });
     const timer = setTimeout(() => this.setState({ slow: true }), SLOW_MS);
     try {
-      const outcome = action.outcome(await act(action.path, body), body, board);
+      const query = action.local ? "" : startBy(feed, action.startMs ?? START_MS);
+      const outcome = action.outcome(await act(action.path + query, body), body, board);
       this.setState({ busy: false, outcome });
     } catch (failure) {
+      // A refusal is final, so the next try is a new wish.
+      if (failure instanceof Refusal && failure.status < 500) this.#key += "+";
       this.setState({ busy: false, failure });
     }
     clearTimeout(timer);

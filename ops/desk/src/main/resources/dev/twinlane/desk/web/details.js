@@ -1,11 +1,11 @@
 // The views that open over the page: one strategy, and the whole firm's exposure.
 import { Component, h } from "./preact.js";
 import { endReduceOnly, halt, lift, pause, reduceOnly, resume } from "./actions.js";
-import { TYPED, capital, plain, profit } from "./format.js";
+import { TYPED, capital, profit } from "./format.js";
 import { eventList } from "./lists.js";
 import { Live, count, money, price, shares, table, text, time } from "./listing.js";
 import { actionButton, badge, line, note } from "./parts.js";
-import { stateBadge } from "./strategies.js";
+import { reason, stateBadge } from "./strategies.js";
 
 const SYMBOL = text("Symbol", "symbol");
 const SIDE = text("Side", "side");
@@ -120,7 +120,7 @@ function concerns({ name, lane, worker }, { source, kind, text: full }) {
 }
 
 export function strategyDetails(strategy, board, problem, confirm, onClose) {
-  const { name, detail, emitter, away, worker, lane, dayPnl } = strategy;
+  const { name, emitter, away, worker, lane, dayPnl } = strategy;
   const live = (path, show, everyMs) =>
     h(Live, { path: `${path}strategy=${encodeURIComponent(name)}`, show, everyMs });
   const from = emitter
@@ -140,7 +140,7 @@ export function strategyDetails(strategy, board, problem, confirm, onClose) {
       { id: "state" },
       problem ? badge("unknown", `was ${strategy.state}`) : stateBadge(strategy),
       " ",
-      h("bdi", { class: "soft" }, plain(detail)),
+      h("bdi", { class: "soft" }, reason(strategy)),
     ),
     note(`Lane ${lane} · emits from ${from} · P&L today ${profit(dayPnl)}`),
     h(

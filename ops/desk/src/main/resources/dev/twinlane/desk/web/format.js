@@ -13,7 +13,7 @@ const PROFIT = new Intl.NumberFormat("en-US", {
   signDisplay: "exceptZero",
 });
 const SHORT = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 });
-const CLOCK = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
+const CLOCK = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium", timeZone: "UTC" });
 
 const orNone = (format) => (value) => (value == null ? NONE : format(value));
 
@@ -22,7 +22,16 @@ export const signed = orNone(SIGNED.format);
 export const profit = orNone(PROFIT.format);
 export const short = orNone(SHORT.format);
 export const clock = orNone(CLOCK.format);
-export const preciseClock = (ms) => `${clock(ms)}.${String(ms % 1000).padStart(3, "0")}`;
+export const zonedClock = orNone((ms) => `${clock(ms)} UTC`);
+
+/** Times are in UTC, as the commands give them. One of another day has its date. */
+export function preciseClock(ms) {
+  const [date, time] = new Date(ms).toISOString().split(/[TZ]/);
+  return `${new Date().toISOString().startsWith(date) ? "" : `${date} `}${time} UTC`;
+}
+
+/** Spells MAX_NOTIONAL or refused-as-late in words. */
+export const words = (constant) => constant.toLowerCase().replaceAll(/[_-]/g, " ");
 export const capital = (word) => word.charAt(0).toUpperCase() + word.slice(1);
 export const counted = (count, one, many = `${one}s`) =>
   `${whole(count)} ${count === 1 ? one : many}`;

@@ -1,7 +1,7 @@
 // Tables of what the desk's listings answer, kept up to date while they are on the page.
 import { Component, h } from "./preact.js";
 import { Feed, Refusal } from "./api.js";
-import { NONE, duration, plain, preciseClock, profit, signed, whole } from "./format.js";
+import { NONE, duration, plain, preciseClock, profit, signed, whole, words } from "./format.js";
 import { line, note } from "./parts.js";
 
 const MAX_ROWS = 200;
@@ -16,6 +16,7 @@ const PRICE = new Intl.NumberFormat("en-US", {
 /** Each kind of column takes its title, and the key of its cell in a row. */
 const column = (format, numeric) => (title, key) => ({ title, key, format, numeric });
 export const text = column(String, false);
+export const phrase = column(words, false);
 export const time = column((when) => preciseClock(Date.parse(when)), false);
 export const count = column(whole, true);
 export const shares = column(signed, true);

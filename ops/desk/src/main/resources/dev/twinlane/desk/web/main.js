@@ -11,7 +11,7 @@ import {
   signOut,
   under,
 } from "./actions.js";
-import { cancelledPanel } from "./cancelled.js";
+import { Cancelled } from "./cancelled.js";
 import { charts } from "./charts.js";
 import { Confirmation } from "./confirmation.js";
 import { exposureDetails, strategyDetails } from "./details.js";
@@ -54,7 +54,7 @@ function open(view) {
 function trouble(ageMs) {
   const { failure, value } = feeds.board;
   const desk = value?.desk ?? "The desk";
-  if (failure?.status === 401) return "Your credentials are no longer accepted. Reload to sign in.";
+  if (failure?.status === 401) return "Your sign-in has ended. Reload to sign in again.";
   if (failure instanceof Refusal)
     return `${desk} cannot give the cluster's state: ${plain(failure.message)}.`;
   if (failure) return `${desk} does not answer.`;
@@ -89,7 +89,8 @@ function header(board, ageMs, problem, confirm) {
       board && h("button", { class: "view", onClick: () => open(EXPOSURE) }, "Exposure"),
       any("reduce-only") && actionButton(confirm, endReduceOnly(null, board), "End reduce-only…"),
       actionButton(confirm, reduceOnly(null), "Reduce only…"),
-      any("halted") && actionButton(confirm, lift(null, board), "Lift all halts…"),
+      (any("halted") || board?.idleHalts.length > 0) &&
+        actionButton(confirm, lift(null, board), "Lift all halts…"),
       actionButton(confirm, halt(null), "Halt all…", { class: "danger" }),
     ),
     problem &&
@@ -118,7 +119,7 @@ function panels(board, stale, confirm) {
     "main",
     { class: stale ? "stale" : "" },
     summary(board, points, stale),
-    cancelledPanel(board, confirm),
+    h(Cancelled, { board, confirm }),
     h(
       "div",
       { class: "columns" },
@@ -158,6 +159,7 @@ function drawPage() {
         h(Confirmation, {
           action: pending,
           board,
+          feed: feeds.board,
           silent: feeds.board.silent,
           onClose: () => setPending(null),
         }),

@@ -27,6 +27,10 @@ export function actionButton(confirm, action, text, attributes) {
   return confirm && h("button", { "aria-label": action.title, ...attributes, onClick }, text);
 }
 
+/** It keeps the focus at the last page, which a button that is truly disabled would lose. */
+export const pageButton = (text, disabled, turn) =>
+  h("button", { "aria-disabled": disabled, onClick: () => disabled || turn() }, text);
+
 /** Links to the other site's dashboard. */
 export function otherDesks(board, { verb = "Open", hash = "" } = {}) {
   return Object.entries(board?.desks ?? {})

@@ -84,7 +84,7 @@ function siteButton({ name, nodes, handedOver, gone, obstacles }, board, confirm
   }
   return handedOver
     ? actionButton(confirm, takeBack(name, board), "Undo…")
-    : actionButton(confirm, handover(name, obstacles[0] && plain(obstacles[0])), "Hand over…");
+    : actionButton(confirm, handover(name, plain(obstacles[0] ?? ""), board), "Hand over…");
 }
 
 function site(place, board, confirm) {

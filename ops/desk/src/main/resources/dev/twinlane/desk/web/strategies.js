@@ -1,8 +1,8 @@
 // The table of strategies. It sorts and filters them all, and draws one page.
 import { Component, h } from "./preact.js";
 import { halt, lift, resume } from "./actions.js";
-import { NONE, capital, duration, plain, profit, signed, whole } from "./format.js";
-import { actionButton, badge, note, panel } from "./parts.js";
+import { NONE, capital, duration, plain, profit, signed, whole, words } from "./format.js";
+import { actionButton, badge, note, pageButton, panel } from "./parts.js";
 
 const PAGE_ROWS = 50;
 const BY_NAME = new Intl.Collator("en", { numeric: true }).compare;
@@ -29,7 +29,7 @@ const ACTIONS = {
 };
 const HASH_TONES = { differ: "bad", copied: "warning", unchecked: "unknown", agree: "good" };
 
-const sound = (s) => (s.state === "trading" || s.state === "closed") && s.standbyReady;
+const sound = (s) => (s.state === "trading" || s.state === "closed") && s.standbyReady && !s.denied;
 const needsAttention = (s) => s.state !== "retired" && !sound(s);
 const FILTERS = {
   "All strategies": () => true,
@@ -39,7 +39,16 @@ const FILTERS = {
   "Away from home": (s) => s.emitter !== "" && s.emitter !== s.home,
 };
 
-export const stateBadge = ({ state }) => badge(STATE_TONES[state], state);
+export function stateBadge({ state, denied }) {
+  const tone = STATE_TONES[state];
+  return denied && tone === "good" ? badge("warning", `${state}, denied`) : badge(tone, state);
+}
+
+/** Says why a strategy is in its state, and what denies its orders. */
+export function reason({ state, detail, denied }) {
+  const limit = denied && state !== "runaway" && `denied for ${words(denied)}`;
+  return [plain(detail), limit].filter(Boolean).join("; ");
+}
 
 function emitter({ emitter, home, worker, away: why }) {
   if (!emitter) return NONE;
@@ -54,7 +63,9 @@ function standby({ standbyReady, standbyLagMs }) {
 }
 
 function money(pnl, unpriced) {
-  const title = unpriced ? `${unpriced} positions have no live price, and are valued at their last, or at cost` : null;
+  const title = unpriced
+    ? `${unpriced} positions have no live price, and are valued at their last, or at cost`
+    : null;
   return h("span", { class: pnl < 0 ? "loss" : "", title }, unpriced ? "≈ " : "", profit(pnl));
 }
 
@@ -70,12 +81,8 @@ const COLUMNS = [
   { title: "Strategy", rank: (s) => s.name, cell: (s) => h("bdi", { title: s.name }, s.name) },
   {
     title: "State",
-    rank: (s) => 2 * STATES.indexOf(s.state) + s.standbyReady,
-    cell: (s) => [
-      stateBadge(s),
-      " ",
-      h("bdi", { class: "soft", title: plain(s.detail) }, plain(s.detail)),
-    ],
+    rank: (s) => 2 * STATES.indexOf(s.state) + (s.standbyReady && !s.denied),
+    cell: (s) => [stateBadge(s), " ", h("bdi", { class: "soft", title: reason(s) }, reason(s))],
   },
   { title: "Emitter", rank: (s) => `${s.emitter} ${s.worker}`, cell: emitter },
   { ...number("Lane", "lane"), minor: true },
@@ -95,7 +102,7 @@ const COLUMNS = [
   number("Net shares", "netShares", signed),
   { title: "Gross value", numeric: true, rank: gross, cell: (s) => whole(gross(s)), minor: true },
   { ...number("Day P&L", "dayPnl"), cell: (s) => money(s.dayPnl, s.unpriced) },
-  { ...number("Total P&L", "pnl"), cell: (s) => money(s.pnl, s.unpriced), minor: true },
+  { ...number("Total P&L", "pnl"), cell: (s) => money(s.pnl, s.unpriced) },
 ];
 
 /** A narrow window leaves out the minor columns, so that the reason for a state has room. */
@@ -110,10 +117,10 @@ function comparison({ rank }, direction) {
   };
 }
 
-function matches(strategy, words) {
+function matches(strategy, terms) {
   const { name, state, detail, emitter, worker, hashes } = strategy;
   const text = `${name} ${state} ${detail} ${emitter}.worker${worker} ${hashes}`.toLowerCase();
-  return words.every((word) => text.includes(word));
+  return terms.every((term) => text.includes(term));
 }
 
 function row(strategy, { board, confirm, open }) {
@@ -185,11 +192,11 @@ export class StrategyTable extends Component {
       return this.#listed.map(({ number }) => latest.get(number)).filter(Boolean);
     }
     const { search, filter, column, direction } = this.state;
-    const words = search.toLowerCase().split(/\s+/).filter(Boolean);
+    const terms = search.toLowerCase().split(/\s+/).filter(Boolean);
     this.listedFor = this.state;
     this.#listed = strategies
       .filter(
-        (strategy) => FILTERS[filter](strategy) && (words.length === 0 || matches(strategy, words)),
+        (strategy) => FILTERS[filter](strategy) && (terms.length === 0 || matches(strategy, terms)),
       )
       .sort(comparison(column, direction));
     return this.#listed;
@@ -208,14 +215,7 @@ export class StrategyTable extends Component {
     const first = page * PAGE_ROWS;
     const last = Math.min(count, first + PAGE_ROWS);
     const turn = (text, step, disabled) =>
-      h(
-        "button",
-        {
-          "aria-disabled": disabled,
-          onClick: () => disabled || this.#choose({ page: page + step }),
-        },
-        text,
-      );
+      pageButton(text, disabled, () => this.#choose({ page: page + step }));
     return h(
       "div",
       { class: "controls" },

@@ -28,10 +28,12 @@ function trading(board, stale) {
   const idle = [...tally(live, "state")].filter(([state]) => state !== "trading");
   const unseen = board.lanes.filter((lane) => lane.cutOff).length;
   const exposed = active.filter((strategy) => !strategy.standbyReady).length;
-  let tone = idle.length || exposed ? "warning" : "good";
+  const denied = active.filter((strategy) => strategy.denied).length;
+  const awaitsNew = board.idleHalts.length > 0;
+  let tone = idle.length || exposed || denied || awaitsNew ? "warning" : "good";
   if (active.length === 0) tone = "bad";
   const closed = live.length > 0 && live.every((strategy) => strategy.state === "closed");
-  if (closed) tone = "info";
+  if (closed && !awaitsNew) tone = "info";
   if (stale || unseen) tone = "unknown";
   const segments = [...shares, ["idle", live.length - active.length]].filter(
     ([, count]) => count > 0,
@@ -40,6 +42,7 @@ function trading(board, stale) {
     ...shares.map(([site, count]) => `${whole(count)} from ${capital(site)}`),
     ...idle.map(([state, count]) => `${whole(count)} ${state}`),
     ...(exposed ? [`${whole(exposed)} without a standby`] : []),
+    ...(denied ? [`${whole(denied)} with orders denied`] : []),
   ];
   return tile(
     "trading",
@@ -54,6 +57,7 @@ function trading(board, stale) {
     unseen > 0
       ? note("No leader is in reach. The nodes out of reach may be trading. ", otherDesks(board))
       : note(closed ? "The market is closed." : words.join(" · ")),
+    awaitsNew && note(badge("warning", "A halt of all stands for new strategies")),
   );
 }
 
@@ -109,12 +113,16 @@ function pnl({ strategies, lanes, day }) {
   const details = `Long ${short(sum("longValue"))} · short ${short(sum("shortValue"))}`;
   const gap =
     missing > 0 && badge("warning", `Without ${counted(missing, "strategy", "strategies")}`);
+  const unpriced = strategies.reduce((total, strategy) => total + strategy.unpriced, 0);
+  const about = unpriced > 0 ? "≈ " : "";
   return tile(
     "pnl",
     "",
     day ? `P&L, trading day ${day}` : "P&L today",
-    profit(sum("dayPnl")),
+    about + profit(sum("dayPnl")),
+    note(`Total ${about}${profit(sum("pnl"))}`),
     note(details),
+    unpriced > 0 && note(badge("warning", `${counted(unpriced, "position")} with no live price`)),
     gap && note(gap),
     lanes.some((lane) => lane.cutOff) && note(badge("warning", "May be old")),
   );

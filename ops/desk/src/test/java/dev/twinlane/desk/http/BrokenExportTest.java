@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Credentials;
 import dev.twinlane.admin.client.Users;
 import dev.twinlane.host.Address;
@@ -45,7 +44,6 @@ class BrokenExportTest {
         new Router(
             List.of(Route.get("/{end}", request -> export(request.text("end").equals("broken")))),
             new ActionLog(directory, "north.desk", alarm -> {}),
-            readNs -> Basis::new,
             bug -> {});
     server =
         new WebServer(

@@ -2,7 +2,6 @@ package dev.twinlane.desk.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.admin.client.Basis;
 import dev.twinlane.admin.client.Credentials;
 import dev.twinlane.admin.client.Users;
 import dev.twinlane.io.BadInputException;
@@ -64,11 +63,8 @@ class ParsingPropertiesTest {
                 Response.of("text/plain", request.text("q").getBytes(StandardCharsets.UTF_8)),
             "q");
     Router router =
-        new Router(
-            List.of(echo),
-            new ActionLog(Path.of("unused"), "", alarm -> {}),
-            readNs -> Basis::new,
-            bug -> {});
+        new Router(List.of(echo), new ActionLog(Path.of("unused"), "", alarm -> {}), bug -> {});
+
     URI target = URI.create("/echo?q=" + URLEncoder.encode(text, StandardCharsets.UTF_8));
 
     assertThat(router.answer(Users.operator("ann"), Route.GET, target, new byte[0]).text())

@@ -239,6 +239,21 @@ public sealed interface AdminMessage {
   record Latched(HaltStage stage, boolean known, boolean leads, boolean cancelAsked, String problem)
       implements AdminMessage {}
 
+  /** Asks a log node when the strategies that a halt would name were {@link Freed}. */
+  @Tag(75)
+  record GetFreed(String strategy) implements AdminMessage {}
+
+  /**
+   * Tells of those that are not halted now.
+   *
+   * @param position where the earliest of their last liftings stands. It is 0 if one was never
+   *     halted, and {@link #NONE} if none is free
+   */
+  @Tag(76)
+  record Freed(long position) implements AdminMessage {
+    public static final long NONE = Long.MAX_VALUE;
+  }
+
   /** How far a halt has got, as one node sees it. */
   enum HaltStage {
     /** The node knows no such strategy, and has done nothing. */
@@ -256,10 +271,6 @@ public sealed interface AdminMessage {
    */
   @Tag(19)
   record Vouch(boolean moved) implements AdminMessage {}
-
-  /** Begins or ends the witness's maintenance. That of a log node is an entry in its lanes. */
-  @Tag(24)
-  record StandAside(boolean aside) implements AdminMessage {}
 
   /**
    * Has a log node's lane check its copies, since another member is about to be stopped.
@@ -294,6 +305,7 @@ public sealed interface AdminMessage {
    * @param ticks how many ticks the log has held since its start
    * @param bytes how many payload bytes the log has held since its start
    * @param halt why the lane is halted, or empty
+   * @param haltsOfAll the halts that a newly deployed strategy would come under
    * @param drainedWorkers those that are {@code handedOver}, or kept idle by some {@code
    *     maintenance}
    * @param shortestAgeNs the least time for which the intents of any of its strategies last
@@ -311,6 +323,7 @@ public sealed interface AdminMessage {
       long ticks,
       long bytes,
       String halt,
+      List<Entry.Halt> haltsOfAll,
       String goneSite,
       List<String> drainedWorkers,
       List<String> handedOver,
@@ -334,6 +347,7 @@ public sealed interface AdminMessage {
           ticks,
           bytes,
           halt,
+          haltsOfAll,
           goneSite,
           drainedWorkers,
           handedOver,

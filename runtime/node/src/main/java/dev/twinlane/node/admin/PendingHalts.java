@@ -6,10 +6,12 @@ import dev.twinlane.io.Codec;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.SmallFiles;
+import dev.twinlane.node.lane.state.Halts;
 import dev.twinlane.wire.Entry.Halt;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -32,7 +34,7 @@ public final class PendingHalts {
   private final Environment environment;
   private final Background background;
   private final List<Halt> pending = new ArrayList<>();
-  private Set<Long> logged = Set.of();
+  private final Set<Long> logged = new LinkedHashSet<>();
 
   public PendingHalts(Environment environment) {
     this.environment = environment;
@@ -81,7 +83,11 @@ public final class PendingHalts {
   }
 
   public boolean isLogged(Halt halt) {
-    return logged.contains(halt.id());
+    return isLogged(halt.id());
+  }
+
+  public boolean isLogged(long id) {
+    return logged.contains(id);
   }
 
   /** Returns whether it would refuse another halt of a single strategy. */
@@ -101,9 +107,12 @@ public final class PendingHalts {
     return true;
   }
 
-  /** Lets go of the halts that the log now holds, and returns whether there were any. */
+  /** Learns of more halts that the log holds, and returns whether it let go of any. */
   public boolean onLogged(List<Long> ids) {
-    logged = Set.copyOf(ids);
+    logged.addAll(ids);
+    while (logged.size() > Halts.REMEMBERED) {
+      logged.remove(logged.iterator().next());
+    }
     boolean any = pending.removeIf(this::isLogged);
     if (any) {
       save(problem -> {});

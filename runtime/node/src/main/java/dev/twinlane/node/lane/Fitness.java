@@ -14,6 +14,8 @@ final class Fitness {
 
   private boolean caughtUp;
   private long caughtUpNs;
+  private boolean hasCaughtUp;
+  private long storedPosition;
   private String unfitness = "";
 
   Fitness(Environment environment, Inputs inputs, long readyLagNs) {
@@ -24,6 +26,7 @@ final class Fitness {
 
   void onApplied(boolean all, long nowNs) {
     caughtUp = all;
+    hasCaughtUp |= all;
     caughtUpNs = all ? nowNs : caughtUpNs;
   }
 
@@ -32,6 +35,15 @@ final class Fitness {
    */
   boolean caughtUp() {
     return caughtUp;
+  }
+
+  void onOpened(long lastPosition) {
+    storedPosition = lastPosition;
+  }
+
+  /** Returns whether an entry is neither read back after a start, nor part of the first backlog. */
+  boolean isNews(long position) {
+    return hasCaughtUp && position > storedPosition;
   }
 
   /** Returns whether it is fit. A leader that is not puts the reason on the timeline. */

@@ -32,6 +32,10 @@ import org.agrona.DirectBuffer;
  */
 final class HaltRelay implements LinkHandler {
   private static final int MOST_A_ROUND = 64;
+
+  /** Workers hear of so many of the latest halts unasked. */
+  private static final int MOST_TOLD = 1024;
+
   private static final int HALT_TAG = Entry.CODEC.tagOf(Halt.class);
 
   private final int lane;
@@ -79,19 +83,42 @@ final class HaltRelay implements LinkHandler {
     }
   }
 
-  /** Takes up a halt that a worker proposes, since it may have reached nobody else. */
+  AdminMessage.Freed freed(String strategy) {
+    return new AdminMessage.Freed(
+        state.get().strategies().stream()
+            .filter(
+                hosted -> strategy.equals(Halt.ALL) || strategy.equals(hosted.deployment.name()))
+            .filter(hosted -> !hosted.hold.stands())
+            .mapToLong(hosted -> hosted.hold.position())
+            .min()
+            .orElse(AdminMessage.Freed.NONE));
+  }
+
+  /**
+   * Takes up a halt that a worker proposes, since it may have reached nobody else. A worker that
+   * was away may not have heard that the log holds it.
+   */
   void onProposal(DirectBuffer buffer, int offset, int length) {
-    if (Codec.tag(buffer, offset) == HALT_TAG
-        && !latches.full()
-        && latch((Halt) Entry.CODEC.decode(buffer, offset, length))) {
+    if (Codec.tag(buffer, offset) != HALT_TAG) {
+      return;
+    }
+    Halt halt = (Halt) Entry.CODEC.decode(buffer, offset, length);
+    if (latches.isLogged(halt)) {
+      workers.accept(new Control.HaltsLogged(List.of(halt.id())));
+    } else if (!latches.full() && latch(halt)) {
       latches.save(problem -> {});
     }
   }
 
   /** Call it once the workers have been sent the standings that go with {@code halts}. */
   void onLogged(Halts halts) {
-    logged = halts.ids();
-    latches.onLogged(logged);
+    List<Long> ids = halts.ids();
+    int known = ids.size();
+    while (known > 0 && !latches.isLogged(ids.get(known - 1))) {
+      known--;
+    }
+    latches.onLogged(ids.subList(known, ids.size()));
+    logged = ids.subList(Math.max(0, ids.size() - MOST_TOLD), ids.size());
     loggedElsewhere.removeIf(latches::isLogged);
     workers.accept(new Control.HaltsLogged(logged));
   }

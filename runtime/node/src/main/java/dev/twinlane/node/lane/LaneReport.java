@@ -52,6 +52,7 @@ final class LaneReport {
             state.ticks,
             state.bytes,
             state.halt,
+            state.halts.all().halt(),
             state.gone == null ? "" : state.gone.label(),
             workers(state::drained, seats.workers()),
             workers(state.absences::handedOver, seats.workers()),

@@ -15,6 +15,7 @@ import dev.twinlane.log.Logs;
 import dev.twinlane.log.ReplicatedLog;
 import dev.twinlane.log.frame.Packing;
 import dev.twinlane.node.LaneHooks;
+import dev.twinlane.node.OldNews;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminService;
 import dev.twinlane.node.lane.artifact.ArtifactSweeper;
@@ -118,6 +119,7 @@ public final class LogLane implements Agent {
     trail = new TrailKeeper(environment, topology.clusterId(), lane, config.segmentBytes());
     packing = new RecordPacking(inputs.recent());
     log = Logs.open(environment, config, site, lane, events);
+    fitness.onOpened(log.lastPosition());
     hooks.onOpen(log);
     seats = new WorkerHealth(topology);
     long bytesPerSecond =
@@ -332,6 +334,8 @@ public final class LogLane implements Agent {
               get.names().stream().map(state.claims::get).filter(Objects::nonNull).toList()));
     } else if (request instanceof AdminMessage.Latch latch) {
       halts.onRequest(latch, leadership != null, answer -> AdminMessage.CODEC.send(link, answer));
+    } else if (request instanceof AdminMessage.GetFreed get) {
+      AdminMessage.CODEC.send(link, halts.freed(get.strategy()));
     } else if (request instanceof AdminMessage.Vouch vouch) {
       AdminMessage.CODEC.send(link, new AdminMessage.Answer(log.vouch(vouch.moved()), false));
     } else if (request instanceof AdminMessage.ReadBack wish) {
@@ -425,7 +429,7 @@ public final class LogLane implements Agent {
 
     @Override
     public void onAlarm(String message) {
-      environment.alarm(message);
+      OldNews.tell(environment, !fitness.isNews(state.position), message);
     }
 
     @Override

@@ -116,7 +116,7 @@ final class Emitter {
   boolean emit(long heldBelow, boolean halted) {
     while (!tooLate.isEmpty()) {
       long id = tooLate.pollLong();
-      proposeCancellation(id);
+      proposeCancellation(id, Report.Unsent.REFUSED_AS_LATE);
       lastCancelled |= id == lastFirstId;
     }
     if (!fenceSent && replica.epoch() == epoch) {
@@ -138,7 +138,7 @@ final class Emitter {
       Step step = decide(order, heldBelow, halted);
       switch (step) {
         case SEND -> send();
-        case CANCEL -> proposeCancellation(order.id);
+        case CANCEL -> proposeCancellation(order.id, whyCancelled(order, heldBelow));
         case CANCEL_WITH_FIRST -> {}
         case AWAIT_LIFTING -> {
           return true; // A new standing wakes the slot.
@@ -180,7 +180,7 @@ final class Emitter {
     Order order = submission.order;
     for (long id = 0; replica.outbox().next(id, order) && order.id <= answeredId; id = order.id) {
       if (!order.linked) {
-        proposeCancellation(order.id);
+        proposeCancellation(order.id, Report.Unsent.PASSED_OVER);
       }
     }
   }
@@ -193,7 +193,7 @@ final class Emitter {
       return Step.AWAIT_ECHO;
     }
     boolean stoppable = order.kind != Order.Kind.CANCEL;
-    boolean held = stoppable && OrderIds.position(order.id) < heldBelow;
+    boolean held = isHeld(order, heldBelow);
     if (halted && stoppable && !held) {
       return Step.AWAIT_LIFTING;
     } else if (!order.linked) {
@@ -238,7 +238,7 @@ final class Emitter {
   void repeatCancellations() {
     long id;
     while ((id = cancellations.takeLost(means.lease.askedNs())) != 0) {
-      proposeCancellation(id);
+      proposeCancellation(id, Report.Unsent.UNKNOWN);
     }
   }
 
@@ -252,11 +252,23 @@ final class Emitter {
     return means.venue.arrivalTimeNs(means.environment.nowNs()) - order.causeTimeNs;
   }
 
-  private void proposeCancellation(long id) {
+  private Report.Unsent whyCancelled(Order order, long heldBelow) {
+    if (isHeld(order, heldBelow)) {
+      return Report.Unsent.HALTED;
+    }
+    return overtaken(order) ? Report.Unsent.PASSED_OVER : Report.Unsent.EXPIRED;
+  }
+
+  private static boolean isHeld(Order order, long heldBelow) {
+    return order.kind != Order.Kind.CANCEL && OrderIds.position(order.id) < heldBelow;
+  }
+
+  private void proposeCancellation(long id, Report.Unsent reason) {
     if (replica.outbox().next(id - 1, cancellation.order) && cancellation.order.id == id) {
       long nowNs = means.environment.nowNs();
       replica.outbox().next(0, oldest);
       cancellation.sequence = oldest.id;
+      cancellation.setUnsent(reason);
       cancellation.timeNs = means.venue.arrivalTimeNs(nowNs);
       means.proposer.propose(cancellation, replica.outbox());
       cancellations.onProposed(id, nowNs);

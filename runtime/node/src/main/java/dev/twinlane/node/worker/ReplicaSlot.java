@@ -119,6 +119,9 @@ final class ReplicaSlot {
   final SecondRuns secondRuns = new SecondRuns();
   final DenialNotes denialNotes = new DenialNotes();
 
+  /** Whether its strategy had an emitter before this worker took it up, as after a restart. */
+  private final boolean ranBefore;
+
   private Entry.@Nullable SnapshotsHeld held;
 
   /** Whether a proposal of {@link #held} waits for the replica. */
@@ -133,6 +136,7 @@ final class ReplicaSlot {
   ReplicaSlot(Control.Assigned assigned, Control.Standing standing, Emitter.Means means) {
     this.deployment = assigned.deployment();
     this.deployedAt = assigned.position();
+    ranBefore = standing.epoch() > 0;
     this.standing = standing;
     proposer = means.proposer();
     right = new EmissionRight(this, means);
@@ -220,6 +224,11 @@ final class ReplicaSlot {
   /** Returns whether the replica has caught up once, so that renewals speak for it. */
   boolean serving() {
     return task == null ? served : task.serving();
+  }
+
+  /** Returns whether the replica is reading what was told when it happened. */
+  boolean isReliving() {
+    return ranBefore && !serving();
   }
 
   /** See {@link EmissionRight#emit}. */

@@ -7,6 +7,7 @@ import dev.twinlane.io.Background;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.node.OldNews;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.link.Control;
@@ -341,7 +342,7 @@ final class Replicas implements Agent {
   private void onCondition(ReplicaSlot slot, Replica replica) {
     String problem = WorkerReport.problem(replica);
     if (!problem.equals(slot.problem) && !problem.isEmpty() && replica.damage().isEmpty()) {
-      environment.alarm(replica.deployment().name() + ": " + problem);
+      OldNews.tell(environment, slot.isReliving(), replica.deployment().name() + ": " + problem);
     }
     slot.problem = problem;
     faultTraces.look(replica);
@@ -359,7 +360,8 @@ final class Replicas implements Agent {
     }
     letGoOfOlderState(slot, replica);
     hooks.onCheckpoint(replica);
-    slot.read(Replica::denials).ifPresent(sound -> slot.denialNotes.look(replica, environment));
+    slot.read(Replica::denials)
+        .ifPresent(sound -> slot.denialNotes.look(replica, environment, slot.isReliving()));
     long position = replica.position();
     long hash = replica.hash();
     if (!replica.damage().isEmpty()) {

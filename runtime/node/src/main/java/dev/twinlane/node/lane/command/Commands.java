@@ -130,7 +130,7 @@ public final class Commands {
         checkLifting(end.operator(), bytes);
         entries.addAll(HaltEndings.liftings(end, state));
       } else if (entry instanceof Entry.Maintenance order) {
-        checkWorker(order.worker(), 0);
+        checkWorker(order.isOfWitness() ? 0 : order.worker(), 0);
         checkOperator(order.operator());
       } else if (entry instanceof Finalize order) {
         checkOperator(order.operator());

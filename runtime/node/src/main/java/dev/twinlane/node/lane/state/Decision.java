@@ -44,8 +44,7 @@ public record Decision(Topic topic, String scope, int value, String operator, lo
       String scope = order.worker() == 0 ? EVERY : "" + order.worker();
       decision = turn(topic, scope, order.drained(), order.operator(), at);
     } else if (entry instanceof Entry.Maintenance order) {
-      Site site = order.site();
-      String node = order.worker() == 0 ? Names.logNode(site) : Names.worker(site, order.worker());
+      String node = order.node(Names.logNode(order.site()));
       decision = turn(Topic.MAINTENANCE, node, order.on(), order.operator(), at);
     } else if (entry instanceof Entry.DrainWorker order) {
       decision = turn(Topic.DRAIN, "" + order.worker(), order.retired(), "", at);

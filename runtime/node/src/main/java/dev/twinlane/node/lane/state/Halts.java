@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 public record Halts(List<Long> ids, HaltState all) {
   static final Halts NONE = new Halts(List.of(), HaltState.NONE);
 
-  private static final int REMEMBERED = 1024;
+  public static final int REMEMBERED = 65_536;
 
   /** Applies a halt or a lifting. */
   Halts with(Entry entry, long position) {

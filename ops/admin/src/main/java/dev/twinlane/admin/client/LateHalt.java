@@ -1,0 +1,40 @@
+package dev.twinlane.admin.client;
+
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.node.admin.AdminMessage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Judges a halt that was held up on its way. Its operator may have halted by another way, and
+ * lifted that. Otherwise it is still wanted, so whenever in doubt it is carried out.
+ */
+public final class LateHalt {
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  private LateHalt() {}
+
+  /** Returns whether it would stop only strategies whose halt was lifted after {@code seen}. */
+  public static boolean isOvertaken(Operator operator, String strategy, List<Long> seen) {
+    int lanes = operator.config().topology().lanes();
+    if (seen.size() != lanes) {
+      return false;
+    }
+    AdminMessage question = new AdminMessage.GetFreed(strategy);
+    try {
+      List<Long> freedAt =
+          Parallel.map(
+              IntStream.range(0, lanes).boxed().toList(),
+              lane ->
+                  operator.askBoth(lane, question, AdminMessage.Freed.class, PATIENCE).position());
+      // A lane of which nothing was seen makes every lifting look new.
+      return freedAt.stream().anyMatch(position -> position != AdminMessage.Freed.NONE)
+          && IntStream.range(0, lanes)
+              .allMatch(lane -> seen.get(lane) > 0 && freedAt.get(lane) > seen.get(lane));
+    } catch (IOException | BadInputException unknown) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package dev.twinlane.desk;
+
+import dev.twinlane.admin.client.Basis;
+import dev.twinlane.io.BadInputException;
+import java.util.List;
+
+/**
+ * Reads an action's {@code seen}. A link or a paused desk can hold a request for any time, so only
+ * its sender can say how far they had seen the log.
+ */
+final class Seen {
+  private Seen() {}
+
+  /** For an action that ends a restraint. */
+  static Basis required(Desk desk, List<Long> seen) {
+    if (seen.isEmpty()) {
+      throw new BadInputException(
+          "seen is missing, and this action must not end what came after you looked;"
+              + " send the seen that GET /api/now?seen=true gives");
+    }
+    return Basis.of(desk.operator(), seen);
+  }
+
+  /** For any other action, which may act on what stands when it starts. */
+  static Basis orNow(Desk desk, List<Long> seen) {
+    return seen.isEmpty() ? Basis.now(desk.operator()) : Basis.of(desk.operator(), seen);
+  }
+}
