@@ -21,7 +21,7 @@ public final class DataClient implements ArtifactClient, LinkHandler {
   /** The data sets that could not be taken in, which wait while the others are fetched. */
   private final Map<String, Refusal> refused = new HashMap<>();
 
-  private record Refusal(String why, long retryAtNs) {}
+  private record Refusal(DataIntake.Result result, long retryAtNs) {}
 
   private long askAtNs;
   private boolean answered;
@@ -47,8 +47,20 @@ public final class DataClient implements ArtifactClient, LinkHandler {
 
   /** Returns why a data set could not be taken in, if that was less than a pause ago, or empty. */
   public String refusal(String hash) {
+    return lastResult(hash).refusal();
+  }
+
+  /** Returns whether that refusal was for a lack of room. */
+  public boolean lackedRoomFor(String hash) {
+    DataIntake.Result last = lastResult(hash);
+    return !last.refusal().isEmpty() && !last.spoiled();
+  }
+
+  private DataIntake.Result lastResult(String hash) {
     Refusal last = refused.get(hash);
-    return last != null && environment.nowNs() < last.retryAtNs ? last.why : "";
+    return last != null && environment.nowNs() < last.retryAtNs
+        ? last.result
+        : DataIntake.Result.TAKEN;
   }
 
   @Override
@@ -90,18 +102,18 @@ public final class DataClient implements ArtifactClient, LinkHandler {
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
     PieceFrame piece = PieceFrame.read(buffer, offset, length);
     String hash = piece.hash();
-    if (wanted.contains(hash) && intake.accept(piece, refusal -> onTaken(hash, refusal))) {
+    if (wanted.contains(hash) && intake.accept(piece, result -> onTaken(hash, result))) {
       answered = true;
       askAtNs = Long.MAX_VALUE;
     }
   }
 
-  private void onTaken(String hash, String refusal) {
+  private void onTaken(String hash, DataIntake.Result result) {
     askAtNs = 0;
-    if (!refusal.isEmpty() && wanted.contains(hash)) {
-      refused.put(hash, new Refusal(refusal, environment.nowNs() + AFTER_FAILURE_NS));
+    if (!result.refusal().isEmpty() && wanted.contains(hash)) {
+      refused.put(hash, new Refusal(result, environment.nowNs() + AFTER_FAILURE_NS));
     }
-    if (refusal.equals(DataIntake.MISMATCH)) {
+    if (result.spoiled()) {
       DataMessage.CODEC.send(dialer.link(), new DataMessage.Spoiled(hash));
     }
   }

@@ -13,7 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes in one data set at a time, at a pace and off the agent's thread, and checks its hash. */
 public final class DataIntake implements Agent {
-  public static final String MISMATCH = "its content does not match its hash";
+  /**
+   * What became of a piece.
+   *
+   * @param refusal why the transfer was given up, or empty
+   * @param spoiled whether the sender's copy is to blame, and not a lack of room here
+   */
+  public record Result(String refusal, boolean spoiled) {
+    static final Result TAKEN = new Result("", false);
+  }
 
   /** A transfer that has stood still this long gives way to another. */
   private static final long IDLE_NS = 3_000_000_000L;
@@ -64,9 +72,9 @@ public final class DataIntake implements Agent {
 
   /**
    * Takes a piece if it is the next, and returns whether it did. If so, {@code done} runs when the
-   * next may come, with the reason why the transfer was given up, or empty.
+   * next may come.
    */
-  public boolean accept(PieceFrame piece, Consumer<String> done) {
+  public boolean accept(PieceFrame piece, Consumer<Result> done) {
     long nowNs = environment.nowNs();
     String named = piece.hash();
     boolean same = named.equals(hash) && piece.bytes() == bytes;
@@ -86,13 +94,13 @@ public final class DataIntake implements Agent {
     // Timers are coarse, so a piece that comes a little late does not delay the next.
     readyNs = Math.max(readyNs, nowNs - 4 * pieceNs) + pieceNs;
     long end = received + taken.remaining();
-    background.submit(() -> store(taken, end), refusal -> onStored(end, refusal, done));
+    background.submit(() -> store(taken, end), result -> onStored(end, result, done));
     return true;
   }
 
   /** A full disk or memory ends the transfer, not the node. */
-  private String store(ByteBuffer piece, long end) {
-    String refusal = MISMATCH;
+  private Result store(ByteBuffer piece, long end) {
+    Result failure = new Result("its content does not match its hash", true);
     try {
       if (received == 0) {
         digest.reset();
@@ -101,34 +109,34 @@ public final class DataIntake implements Agent {
       digest.update(piece);
       destination.write(received, piece.rewind());
       if (end < bytes) {
-        return "";
+        return Result.TAKEN;
       }
       if (StrategyCode.hash(digest).equals(hash)) {
         destination.finish(hash, bytes);
-        return "";
+        return Result.TAKEN;
       }
     } catch (IOException | OutOfMemoryError e) {
-      refusal = "it cannot be stored: " + e.getMessage();
+      failure = new Result("it cannot be stored: " + e.getMessage(), false);
     }
     try {
       destination.abandon();
     } catch (IOException readOnly) {
       // The next transfer starts afresh.
     }
-    return refusal;
+    return failure;
   }
 
-  private void onStored(long end, String refusal, Consumer<String> done) {
+  private void onStored(long end, Result result, Consumer<Result> done) {
     received = end;
     readyNs = Math.max(readyNs, environment.nowNs() - 4 * pieceNs);
-    if (!refusal.isEmpty()) {
-      environment.alarm("the data set " + hash + " is not used: " + refusal);
+    if (!result.refusal.isEmpty()) {
+      environment.alarm("the data set " + hash + " is not used: " + result.refusal);
       hash = "";
     } else if (end == bytes) {
       destination.onArrived(hash);
       hash = "";
     }
-    answer = () -> done.accept(refusal);
+    answer = () -> done.accept(result);
   }
 
   @Override

@@ -160,8 +160,7 @@ final class ArtifactCache implements Agent {
   }
 
   boolean lacksMemoryFor(Deployment deployment) {
-    String why = refusal(deployment);
-    return !why.isEmpty() && !why.equals(DataIntake.MISMATCH);
+    return deployment.data().values().stream().anyMatch(dataClient::lackedRoomFor);
   }
 
   @Override

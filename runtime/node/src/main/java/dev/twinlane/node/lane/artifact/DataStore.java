@@ -76,7 +76,7 @@ public final class DataStore extends FileStore {
         refusal ->
             DataMessage.CODEC.send(
                 link, new DataMessage.Progress(has(hash) ? bytes : intake.received(hash), refusal));
-    if (has(hash) || !intake.accept(piece, answer)) {
+    if (has(hash) || !intake.accept(piece, result -> answer.accept(result.refusal()))) {
       answer.accept("");
     }
   }
