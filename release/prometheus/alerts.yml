@@ -68,6 +68,18 @@ groups:
         annotations:
           summary: "{{ $labels.subject }}: Find out why it broke its limits, then resume it."
           runbook: docs/runbook.md#strategyrunaway
+      - alert: LoginStopped
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="LoginStopped"})
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.subject }}: Reconcile with the venue, then restart the login."
+          runbook: docs/runbook.md#loginstopped
+      - alert: OrderUnanswered
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="OrderUnanswered"})
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.subject }}: Ask the venue what became of it, then settle it."
+          runbook: docs/runbook.md#orderunanswered
       - alert: SiteLost
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="SiteLost"})
         labels: {severity: critical}
@@ -134,6 +146,12 @@ groups:
         annotations:
           summary: "{{ $labels.subject }}: Check the exchange, and the way to it from that site."
           runbook: docs/runbook.md#exchangeunheard
+      - alert: LoginDown
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="LoginDown"})
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: Check the venue, and the way to it from both sites."
+          runbook: docs/runbook.md#logindown
       - alert: MemberRecovering
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="MemberRecovering"})
         labels: {severity: warning}

@@ -81,6 +81,7 @@ public final class Main {
                     .addSubcommand(new ReleaseCommands.Finalize(out)));
     Menu.Deferred maintenance = () -> List.of(MaintenanceCommands.create(out));
     Menu.Deferred log = () -> List.of(LogVerifyCommand.family(out, err));
+    Menu.Deferred login = () -> List.of(VenueCommands.login(out));
     Menu.Deferred provided = () -> provided(out);
     Menu menu =
         new Menu()
@@ -132,6 +133,12 @@ public final class Main {
                 new ControlCommands.SiteGone(out),
                 new RestoreCommand(out))
             .section(
+                "Work with the venue",
+                new MarketCommands.Open(out),
+                new MarketCommands.Close(out),
+                new VenueCommands.Settle(out),
+                login)
+            .section(
                 "Look into the past",
                 new TrailCommands.Explain(out, err),
                 new TrailCommands.Export(out, err),
@@ -145,11 +152,7 @@ public final class Main {
                 new DoctorCommand(out),
                 new NodeCommand(out))
             .section("Write strategies", new StrategyCommands(out), new BacktestCommand(out))
-            .section(
-                "Try and test",
-                provided,
-                new MarketCommands.Open(out),
-                new MarketCommands.Close(out));
+            .section("Try and test", provided);
     return execute(menu.build(new Main(), arguments), out, err, arguments);
   }
 

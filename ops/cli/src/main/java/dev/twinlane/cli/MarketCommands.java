@@ -6,15 +6,13 @@ import java.io.IOException;
 import java.io.PrintStream;
 import picocli.CommandLine.Command;
 
-/** Begins and ends the simulated exchange's trading days. */
+/** Begins and ends trading days. */
 public final class MarketCommands {
   private static final int TIMEOUT_SECONDS = 10;
 
   private MarketCommands() {}
 
-  @Command(
-      name = "open-market",
-      description = "Has the simulated exchange open its next trading day, unless it is open.")
+  @Command(name = "open-market", description = "Opens the next trading day, unless one is open.")
   public static final class Open extends DeskAction {
     public Open(PrintStream out) {
       super(out, TIMEOUT_SECONDS);
@@ -28,8 +26,7 @@ public final class MarketCommands {
 
   @Command(
       name = "close-market",
-      description =
-          "Has the simulated exchange close its market now, which cancels all that rests.")
+      description = "Closes the trading day now, which cancels all that rests.")
   public static final class Close extends DeskAction {
     public Close(PrintStream out) {
       super(out, TIMEOUT_SECONDS);

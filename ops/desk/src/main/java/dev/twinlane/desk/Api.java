@@ -25,6 +25,7 @@ final class Api {
     routes.addAll(new ReleaseRoutes(desk).routes());
     routes.addAll(new PlacementRoutes(desk).routes());
     routes.addAll(new MarketRoutes(desk).routes());
+    routes.addAll(new VenueRoutes(desk).routes());
     routes.addAll(new HaltRoutes(desk).routes());
     routes.addAll(new FleetRoutes(desk).routes());
 

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param logins our CompIDs for orders
  * @param dataLogins our CompIDs for market data, of which one is in use at a time
  * @param symbols by their numbers, so the list may only grow
+ * @param trustedPem with TLS, the certificates that vouch for the venue, or empty for the JDK's
  */
 public record FixSettings(
     String name,
@@ -26,7 +27,8 @@ public record FixSettings(
     List<String> logins,
     List<String> dataLogins,
     int heartbeatSeconds,
-    List<Instrument> symbols) {
+    List<Instrument> symbols,
+    String trustedPem) {
   public static final int MAX_LOGINS = 16;
   public static final int MAX_NAME_LENGTH = 32;
   public static final int MAX_HEARTBEAT_SECONDS = 300;
@@ -53,14 +55,37 @@ public record FixSettings(
     checkNames("symbol", symbols.stream().map(Instrument::name).toList());
   }
 
+  /** Makes settings that trust the JDK's own authorities. */
+  public FixSettings(
+      String name,
+      String host,
+      int port,
+      boolean tls,
+      String target,
+      List<String> logins,
+      List<String> dataLogins,
+      int heartbeatSeconds,
+      List<Instrument> symbols) {
+    this(name, host, port, tls, target, logins, dataLogins, heartbeatSeconds, symbols, "");
+  }
+
   public ByteStream.Target address() {
-    return new ByteStream.Target(host, port, tls, "");
+    return new ByteStream.Target(host, port, tls, trustedPem);
   }
 
   /** Returns the same venue as a site that has its own way to it sees it. */
   public FixSettings at(String otherHost, int otherPort) {
     return new FixSettings(
-        name, otherHost, otherPort, tls, target, logins, dataLogins, heartbeatSeconds, symbols);
+        name,
+        otherHost,
+        otherPort,
+        tls,
+        target,
+        logins,
+        dataLogins,
+        heartbeatSeconds,
+        symbols,
+        trustedPem);
   }
 
   /** Throws {@link BadInputException} unless the names differ and each fits a FIX field. */

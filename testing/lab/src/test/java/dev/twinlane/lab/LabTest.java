@@ -68,6 +68,32 @@ class LabTest {
   }
 
   @Test
+  void everyPromiseHoldsAtAFixVenueThroughTheLossOfNorth() throws IOException {
+    Path out = directory.resolve("out");
+    String text =
+        SMALL.replace("\"4s\"", "\"8s\"")
+            + """
+            [exchange]
+            protocol = "fix"
+            [[faults]]
+            at = "1s"
+            do = "kill"
+            target = "north"
+            for = "5s"
+            """;
+
+    int exitCode =
+        Lab.run(Files.writeString(directory.resolve("fix.toml"), text), out, false, console);
+
+    assertThat(exitCode).as(output.toString(StandardCharsets.UTF_8)).isZero();
+    assertThat(Files.readAllLines(out.resolve("exchange.csv")))
+        .anyMatch(row -> row.matches("\\d+,order,market-maker-\\d,0,south,.*,tick,\\d+,accepted"));
+    assertThat(out.resolve("logins.csv"))
+        .content()
+        .contains("logon,ORDERS1,south", "logon,ORDERS2,south");
+  }
+
+  @Test
   void withTwoLogNodesASiteOneChoiceSettlesASplit() throws IOException {
     Path out = directory.resolve("out");
     String text =

@@ -70,6 +70,19 @@ class FixVenueTest {
   }
 
   @Test
+  void replaceThatComesTooLateIsRecordedWithWhatItWantedToRest() throws IOException {
+    start(0);
+    venue.open();
+    try (Client orders = new Client(port, "ORDERS", 1)) {
+      orders.send("D", "11=a 55=AAA 54=1 60=NOW 38=10 40=2 44=99999");
+      orders.await(" 39=2 ");
+      orders.send("G", "41=a 11=b 55=AAA 54=1 60=NOW 38=14 40=2 44=1");
+      assertThat(orders.await(" 11=b ")).contains(" 35=9 ");
+    }
+    assertThat(record().get(1)).endsWith(",replace,AAA,buy,4,10000,,,rejected");
+  }
+
+  @Test
   void disconnectCancelsAndTheResendTellsOfIt() throws Exception {
     start(0);
     try (Client first = new Client(port, "ORDERS", 1)) {

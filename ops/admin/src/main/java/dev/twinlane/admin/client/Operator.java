@@ -1,6 +1,7 @@
 package dev.twinlane.admin.client;
 
 import dev.twinlane.engine.sandbox.StrategyCode;
+import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.host.Console;
 import dev.twinlane.host.Identity;
 import dev.twinlane.io.BadInputException;
@@ -107,6 +108,11 @@ public final class Operator implements AutoCloseable {
   Calls.Call start(String endpoint, AdminMessage request, Duration timeout) {
     return calls.start(
         endpoint, AdminMessage.SERVICE, AdminMessage.CODEC.toBytes(request), timeout);
+  }
+
+  Calls.Call start(String endpoint, GatewayControl request, Duration timeout) {
+    return calls.start(
+        endpoint, GatewayControl.SERVICE, GatewayControl.CODEC.toBytes(request), timeout);
   }
 
   /** Asks every endpoint at once, and returns the readings of those that answer. */
@@ -261,14 +267,20 @@ public final class Operator implements AutoCloseable {
     if (node.equals(Names.EXCHANGE) || Names.workerOf(node) > 0) {
       throw new BadInputException("only a log node or the witness can be vouched for, not " + node);
     }
-    List<String> endpoints = ClusterConfig.laneEndpointsOf(config().topology(), node);
+    List<String> endpoints = ClusterConfig.endpointsOf(config().topology(), node);
     if (endpoints.stream().allMatch(this::serves)) {
       return false;
     }
     List<String> refusals = new ArrayList<>();
     for (String endpoint : endpoints) {
       try {
-        insist(List.of(endpoint), new AdminMessage.Vouch(moved), timeout, timeout);
+        if (!ClusterConfig.isGateway(config().topology(), endpoint)) {
+          insist(List.of(endpoint), new AdminMessage.Vouch(moved), timeout, timeout);
+        } else if (start(endpoint, new GatewayControl.Vouch(moved), timeout)
+                .await(GatewayControl.CODEC)
+            instanceof GatewayControl.Refused refused) {
+          refusals.add(refused.reason());
+        }
       } catch (BadInputException refused) {
         refusals.add(refused.getMessage()); // the other lanes may still need it
       }
@@ -283,6 +295,11 @@ public final class Operator implements AutoCloseable {
 
   private boolean serves(String endpoint) {
     try {
+      if (ClusterConfig.isGateway(config().topology(), endpoint)) {
+        return start(endpoint, new GatewayControl.GetStatus(), ATTEMPT).await(GatewayControl.CODEC)
+                instanceof GatewayControl.Status gateway
+            && !gateway.member().role().equals("recovering");
+      }
       AdminMessage status =
           start(endpoint, new AdminMessage.GetStatus(false, 0, 1), ATTEMPT)
               .await(AdminMessage.CODEC);

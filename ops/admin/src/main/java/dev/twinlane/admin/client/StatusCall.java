@@ -1,8 +1,10 @@
 package dev.twinlane.admin.client;
 
+import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
+import dev.twinlane.server.ClusterConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,8 +19,17 @@ import org.jspecify.annotations.Nullable;
 final class StatusCall {
   private static final int STRATEGIES_A_PART = 64;
 
-  /** A status, or else why there is none. */
-  record Result(@Nullable AdminMessage status, String failure) {}
+  /** A status or that of a member of the gateway, or else why there is none. */
+  record Result(
+      @Nullable AdminMessage status, GatewayControl.@Nullable Status gateway, String failure) {
+    Result(@Nullable AdminMessage status, String failure) {
+      this(status, null, failure);
+    }
+
+    boolean answered() {
+      return status != null || gateway != null;
+    }
+  }
 
   private final Operator operator;
   private final String endpoint;
@@ -38,8 +49,26 @@ final class StatusCall {
   static CompletableFuture<Result> start(
       Operator operator, String endpoint, boolean withPositions, Duration timeout) {
     StatusCall call = new StatusCall(operator, endpoint, withPositions, timeout);
-    call.ask(0);
+    if (ClusterConfig.isGateway(operator.config().topology(), endpoint)) {
+      call.askGateway();
+    } else {
+      call.ask(0);
+    }
     return call.result;
+  }
+
+  private void askGateway() {
+    Calls.Call call = operator.start(endpoint, new GatewayControl.GetStatus(), timeout);
+    var unused = call.ended().thenRun(() -> takeGateway(call));
+  }
+
+  private void takeGateway(Calls.Call call) {
+    try {
+      result.complete(
+          new Result(null, (GatewayControl.Status) call.await(GatewayControl.CODEC), ""));
+    } catch (IOException | RuntimeException e) {
+      result.complete(new Result(null, String.valueOf(e.getMessage())));
+    }
   }
 
   private void ask(int from) {

@@ -1,5 +1,6 @@
 package dev.twinlane.admin.client;
 
+import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
@@ -28,13 +29,31 @@ import org.jspecify.annotations.Nullable;
  * @param lanes by endpoint, such as {@code north.log/0}
  * @param workers by endpoint, such as {@code north.worker1/0}
  * @param unreachable by endpoint, why it did not answer
+ * @param gateways by endpoint, the gateway's members
  */
 public record Survey(
     Map<String, LaneStatus> lanes,
     Map<String, WorkerStatus> workers,
     @Nullable WitnessStatus witness,
-    Map<String, String> unreachable) {
+    Map<String, String> unreachable,
+    Map<String, GatewayControl.Status> gateways) {
   private static final long LATE_SECONDS = 2;
+
+  /** Makes the survey of a cluster that has no gateway. */
+  public Survey(
+      Map<String, LaneStatus> lanes,
+      Map<String, WorkerStatus> workers,
+      @Nullable WitnessStatus witness,
+      Map<String, String> unreachable) {
+    this(lanes, workers, witness, unreachable, Map.of());
+  }
+
+  /** Returns the most advanced view of the gateway, if a member is in touch with a leader. */
+  public Optional<GatewayControl.Status> gateway() {
+    return gateways.values().stream()
+        .filter(GatewayControl.Status::current)
+        .max(Comparator.comparingLong(status -> status.member().commitPosition()));
+  }
 
   /**
    * Returns the more advanced of the two sites' views of a lane, if either answered. A follower
@@ -98,8 +117,9 @@ public record Survey(
     return IntStream.range(0, count).allMatch(this::hasLeader);
   }
 
+  /** It also takes the number of the gateway's log. */
   public boolean hasLeader(int lane) {
-    return leader(lane).isPresent();
+    return leader(lane).isPresent() || gateway().filter(g -> g.member().lane() == lane).isPresent();
   }
 
   /** Returns whether a lane has no leader here, but may have one that does not answer. */

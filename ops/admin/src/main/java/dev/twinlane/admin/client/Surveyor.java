@@ -1,5 +1,6 @@
 package dev.twinlane.admin.client;
 
+import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
@@ -8,7 +9,6 @@ import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
 import dev.twinlane.node.admin.AdminMessage.WitnessStatus;
 import dev.twinlane.node.admin.AdminMessage.WorkerStatus;
-import dev.twinlane.server.ClusterConfig;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,8 +54,7 @@ public final class Surveyor {
   public Survey next() {
     Map<String, CompletableFuture<StatusCall.Result>> calls = new TreeMap<>();
     for (String endpoint : operator.config().endpoints().keySet()) {
-      if (!endpoint.equals(Names.EXCHANGE)
-          && !ClusterConfig.isGateway(operator.config().topology(), endpoint)) {
+      if (!endpoint.equals(Names.EXCHANGE)) {
         calls.put(endpoint, ask(endpoint));
       }
     }
@@ -63,6 +62,7 @@ public final class Surveyor {
     Map<String, LaneStatus> lanes = new TreeMap<>();
     Map<String, WorkerStatus> workers = new TreeMap<>();
     Map<String, String> unreachable = new TreeMap<>();
+    Map<String, GatewayControl.Status> gateways = new TreeMap<>();
     WitnessStatus witness = null;
     for (String endpoint : calls.keySet()) {
       CompletableFuture<StatusCall.Result> call = calls.get(endpoint);
@@ -74,16 +74,18 @@ public final class Surveyor {
         workers.put(endpoint, worker);
       } else if (answer instanceof WitnessStatus status) {
         witness = status;
+      } else if (result.gateway() != null) {
+        gateways.put(endpoint, result.gateway());
       } else {
         unreachable.put(endpoint, answer == null ? result.failure() : "it answered " + answer);
       }
-      if (answer == null) {
+      if (!result.answered()) {
         doubts.putIfAbsent(endpoint, new Doubt(result, call));
       } else {
         doubts.remove(endpoint);
       }
     }
-    return new Survey(lanes, workers, witness, unreachable);
+    return new Survey(lanes, workers, witness, unreachable, gateways);
   }
 
   /**
@@ -118,7 +120,7 @@ public final class Surveyor {
     var unused =
         call.thenAccept(
             result -> {
-              if (result.status() != null) {
+              if (result.answered()) {
                 patientUntilNs = System.nanoTime() + PATIENT_FOR_NS;
               }
             });
@@ -169,7 +171,7 @@ public final class Surveyor {
     }
     CompletableFuture<StatusCall.Result> call =
         StatusCall.start(operator, endpoint, withPositions, timeout);
-    if (doubt == null || doubt.call.join().status() != null) {
+    if (doubt == null || doubt.call.join().answered()) {
       doubts.remove(endpoint);
       return call;
     }

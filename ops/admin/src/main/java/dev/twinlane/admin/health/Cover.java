@@ -86,6 +86,7 @@ public record Cover(Topology topology, String node, Survey survey) {
     if (other != null && Names.isLogNode(node)) {
       RemainingWay.thinLink(other, survey).ifPresent(obstacles::add);
     }
+    checkGateway(node, matters, obstacles);
     RunningReplicas running = new RunningReplicas(survey);
     for (int lane : lanes(topology, node)) {
       Map<String, MemberStatus> others = new TreeMap<>();
@@ -174,6 +175,7 @@ public record Cover(Topology topology, String node, Survey survey) {
    */
   public List<String> notWhole() {
     List<String> obstacles = new ArrayList<>();
+    checkGateway("", any -> true, obstacles);
     for (int lane : lanes(topology, node)) {
       members(lane).forEach(member -> checkMember(member, lane, any -> true, obstacles));
 
@@ -187,6 +189,16 @@ public record Cover(Topology topology, String node, Survey survey) {
       }
     }
     return obstacles;
+  }
+
+  /** Checks the gateway's members but for {@code spared}, if the node is one of them. */
+  private void checkGateway(String spared, Predicate<Trouble> matters, List<String> obstacles) {
+    int log = topology.gatewayLog();
+    if (topology.hasGateway() && members(log).contains(node)) {
+      members(log).stream()
+          .filter(member -> !member.equals(spared))
+          .forEach(member -> checkMember(member, log, matters, obstacles));
+    }
   }
 
   /** The leader knows of a member's maintenance before that node does, and while it restarts. */
@@ -304,6 +316,8 @@ public record Cover(Topology topology, String node, Survey survey) {
         return Optional.empty();
       }
       status = survey.witness().lanes().get(lane);
+    } else if (survey.gateways().containsKey(endpoint)) {
+      status = survey.gateways().get(endpoint).member();
     } else {
       LaneStatus view = survey.lanes().get(endpoint);
       if (view == null) {

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param handedOver those of them that a handover keeps so
  * @param maintenance the nodes that are in maintenance
  * @param retired the workers that take no further strategies
+ * @param logins at the venue, if the cluster has a gateway and that has a leader
  * @param members by node, each lane's place in the log
  */
 public record Health(
@@ -45,6 +46,7 @@ public record Health(
     List<String> maintenance,
     List<Integer> retired,
     List<StrategyHealth> strategies,
+    List<GatewayHealth.Login> logins,
     Map<String, List<MemberStatus>> members,
     Map<String, WorkerHealth> workers,
     Map<String, String> unreachable,
@@ -158,6 +160,8 @@ public record Health(
     List<Alert> alerts = new ArrayList<>(NodeAlerts.of(topology, survey, members, spare));
     List<Alert> slow = SlowParts.of(topology, survey, members);
     alerts.addAll(slow);
+    GatewayHealth gateway = new GatewayHealth(topology, survey);
+    alerts.addAll(gateway.alerts(strategies));
     alerts.addAll(StrategyAlerts.of(topology.lanes(), survey, strategies, slow));
     Map<String, WorkerHealth> workers = new TreeMap<>();
     Set<Integer> ended =
@@ -181,6 +185,7 @@ public record Health(
         maintenance(topology, survey),
         List.copyOf(retired),
         strategies,
+        gateway.logins(),
         members,
         workers,
         survey.unreachable(),
@@ -219,6 +224,13 @@ public record Health(
                 members
                     .computeIfAbsent(Names.nodeOf(endpoint), node -> new ArrayList<>())
                     .add(lane.member()));
+    survey
+        .gateways()
+        .forEach(
+            (endpoint, gateway) ->
+                members
+                    .computeIfAbsent(Names.nodeOf(endpoint), node -> new ArrayList<>())
+                    .add(gateway.member()));
     if (survey.witness() != null) {
       members.put(Names.WITNESS, survey.witness().lanes());
     }

@@ -64,6 +64,7 @@ public final class StatusText {
     if (health.witness() != null) {
       lines.add("witness  " + health.witness().text());
     }
+    addLogins(health, lines);
     addMembers(health, lines);
     addWorkers(health, lines);
     return lines;
@@ -115,6 +116,28 @@ public final class StatusText {
           .forEach(text -> groups.computeIfAbsent(text, any -> new ArrayList<>()).add(one));
     }
     return groups;
+  }
+
+  private static void addLogins(Health health, List<String> lines) {
+    String row = "%-18s %-6s %-10s %-6s %10s %10s %10s";
+    if (!health.logins().isEmpty()) {
+      lines.addAll(
+          List.of(
+              "",
+              format(row, "login", "for", "stage", "holder", "next out", "next in", "unanswered")));
+    }
+    for (GatewayHealth.Login login : health.logins()) {
+      lines.add(
+          format(
+              row,
+              login.name(),
+              login.use(),
+              login.stage(),
+              login.holder(),
+              login.nextOutgoing(),
+              login.nextIncoming(),
+              login.unanswered()));
+    }
   }
 
   private static void addMembers(Health health, List<String> lines) {

@@ -24,6 +24,7 @@ final class StrategyDiagnosis {
   private final Topology topology;
   private final Survey survey;
   private final RiskHealth.Index risks;
+  private final GatewayHealth gateway;
   private final RunningReplicas running;
   private final Map<Integer, String> problems = new HashMap<>();
 
@@ -32,6 +33,7 @@ final class StrategyDiagnosis {
   StrategyDiagnosis(Topology topology, Survey survey) {
     this.topology = topology;
     this.survey = survey;
+    gateway = new GatewayHealth(topology, survey);
     risks = new RiskHealth.Index(survey);
     running = new RunningReplicas(survey);
     survey.workers().values().stream()
@@ -147,6 +149,8 @@ final class StrategyDiagnosis {
     String leader = Names.nodeOf(log.getKey()) + ", the leader of lane " + lane;
     if (member.has(Trouble.Kind.DISK_FULL)) {
       return Health.NOT_TRADING + leader + ", has a full disk, and logs no ticks";
+    } else if (!gateway.obstacle(status.strategy()).isEmpty()) {
+      return Health.NOT_TRADING + gateway.obstacle(status.strategy());
     } else if (!log.getValue().hasInputs()) {
       return held + leader + ", does not hear the exchange";
     }

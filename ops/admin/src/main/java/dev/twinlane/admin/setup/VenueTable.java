@@ -8,6 +8,14 @@ import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.host.Address;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Ticks;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +25,7 @@ import java.util.Set;
 /** Reads {@code [venues.NAME]}, and checks an edit of it against the cluster that exists. */
 final class VenueTable {
   private static final String KEYS =
-      "kind,host,port,tls,target,logins,data_logins,heartbeat,symbols,tick_size,lot_size,listings";
+      "kind,host,port,tls,trust,target,logins,data_logins,heartbeat,symbols,tick_size,lot_size,listings";
 
   /** The one that brokers most often ask for. */
   private static final long USUAL_HEARTBEAT_NS = 30 * SECOND_NS;
@@ -53,18 +61,21 @@ final class VenueTable {
             FixSettings.MAX_HEARTBEAT_SECONDS * SECOND_NS,
             USUAL_HEARTBEAT_NS);
     table.require(heartbeatNs % SECOND_NS == 0, "heartbeat", "FIX counts heartbeats in seconds");
+    boolean tls = table.flag("tls", !address.staysOnMachine() && !host.equals("localhost"));
+    table.require(tls || !table.has("trust"), "trust", "trust needs tls = true");
     Set<String> logins = new HashSet<>();
     return List.of(
         new FixSettings(
             name,
             host,
             address.port(),
-            table.flag("tls", !address.staysOnMachine() && !host.equals("localhost")),
+            tls,
             checked(table, "target", table.text("target")),
             names(table, "logins", FixSettings.MAX_LOGINS, logins),
             names(table, "data_logins", FixSettings.MAX_LOGINS, logins),
             (int) (heartbeatNs / SECOND_NS),
-            instruments(table)));
+            instruments(table),
+            table.has("trust") ? certificates(table) : ""));
   }
 
   /** The gateway's log counts symbols and logins by their places in these lists. */
@@ -95,6 +106,22 @@ final class VenueTable {
             "symbols can only be added at the end; keep %s in place %d"
                 .formatted(symbol, number + 1));
       }
+    }
+  }
+
+  /** Only the certificates are kept, so a key in the same file reaches no node's configuration. */
+  private static String certificates(Section table) {
+    Path file = table.path("trust");
+    try (InputStream bytes = Files.newInputStream(file)) {
+      StringBuilder pem = new StringBuilder();
+      for (Certificate one : CertificateFactory.getInstance("X.509").generateCertificates(bytes)) {
+        String text = Base64.getMimeEncoder().encodeToString(one.getEncoded());
+        pem.append("-----BEGIN CERTIFICATE-----\n" + text + "\n-----END CERTIFICATE-----\n");
+      }
+      table.require(!pem.isEmpty(), "trust", file + " holds no certificate");
+      return pem.toString();
+    } catch (IOException | CertificateException e) {
+      throw table.refusal("trust", file + " cannot be read as certificates: " + e.getMessage());
     }
   }
 

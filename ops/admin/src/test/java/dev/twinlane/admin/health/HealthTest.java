@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.admin.client.Aged;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.engine.orders.Denials;
+import dev.twinlane.gateway.GatewayControl;
+import dev.twinlane.gateway.GatewayControl.LoginStage;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
 import dev.twinlane.log.Trouble;
@@ -51,6 +53,56 @@ class HealthTest {
             "READY: 1 of 1 known strategies trading (1 from north, 0 from south), 1 with a ready standby")
         .contains("ALERT    NodeUnreachable (warning) witness: no answer in time");
     assertThat(StatusText.json(health)).contains("\"ready\" : true");
+  }
+
+  @Test
+  void theGatewaysTroublesAreNamedAndHoldBackWhomTheyConcern() {
+    lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
+    var stuck = new GatewayControl.Overdue("ID", 0, "A", 0);
+    var foreign = new GatewayControl.Overdue("ID", 7, "A", 0);
+
+    assertThat(throughGateway(LoginStage.OPEN, LoginStage.OPEN, foreign).get(0))
+        .startsWith("READY");
+    assertThat(throughGateway(LoginStage.OPEN, LoginStage.OPEN, stuck))
+        .contains(
+            "ALERT    OrderUnanswered (critical) ID: it was sent on A, and holds back maker",
+            "waiting  maker: not trading: the venue has not answered ID");
+    assertThat(throughGateway(LoginStage.STOPPED, LoginStage.OPEN))
+        .contains(
+            "ALERT    LoginStopped (critical) A: why",
+            "waiting  maker: not trading: no login for orders is open");
+    assertThat(throughGateway(LoginStage.OPEN, LoginStage.CONNECTING))
+        .contains(
+            "ALERT    LoginDown (warning) D: it is not logged on: why",
+            "waiting  maker: not trading: no login for market data is open");
+    Survey leaderless = new Survey(lanes, Map.of(), null, Map.of());
+    assertThat(StatusText.lines(Health.of(ONE_LANE.withGateway(), leaderless)))
+        .contains("waiting  maker: not trading: the gateway has no leader");
+  }
+
+  private List<String> throughGateway(
+      LoginStage orders, LoginStage data, GatewayControl.Overdue... overdue) {
+    List<GatewayControl.LoginStatus> logins =
+        List.of(
+            new GatewayControl.LoginStatus("A", false, orders, "south", "why", 1, 1, 0),
+            new GatewayControl.LoginStatus("D", true, data, "south", "why", 1, 1, 0));
+    var status =
+        new GatewayControl.Status(
+            member("leader", "", List.of()),
+            true,
+            0,
+            1,
+            true,
+            0,
+            false,
+            0,
+            0,
+            0,
+            0,
+            logins,
+            List.of(overdue));
+    Survey survey = new Survey(lanes, Map.of(), null, Map.of(), Map.of("south.log/1", status));
+    return StatusText.lines(Health.of(ONE_LANE.withGateway(), survey));
   }
 
   @Test

@@ -69,6 +69,19 @@ class VenueTableTest {
         .containsExactly("north.log", "south.log", "north.desk", "south.desk");
   }
 
+  @Test
+  void venuesOwnAuthorityIsCopiedIntoTheConfiguration() throws IOException {
+    apply(TOML);
+    Path authority = directory.resolve("prod/certificates/ca.crt");
+    ClusterConfig config =
+        apply(TOML + "tls = true\ntrust = 'prod/certificates/ca.crt'\n").config();
+
+    assertThat(config.venues().get(0).address().trustedPem())
+        .isEqualToIgnoringWhitespace(Files.readString(authority));
+    assertThatThrownBy(() -> apply(TOML + "tls = true\ntrust = 'cluster.toml'\n"))
+        .hasMessageContaining("cannot be read as certificates");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
