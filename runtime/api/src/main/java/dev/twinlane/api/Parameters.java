@@ -3,6 +3,7 @@ package dev.twinlane.api;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -13,6 +14,7 @@ public final class Parameters {
   /** Lets a computed amount such as 0.30000000000000004 count as exact. */
   private static final double FLOATING_POINT_NOISE = 1e-12;
 
+  private static final Pattern DECIMAL = Pattern.compile("[-+]?[0-9.]+([eE][-+]?[0-9]+)?");
   private static final Pattern DURATION = Pattern.compile("([0-9]+) ?(ns|us|ms|s|m|h)");
   private static final Map<String, Long> UNIT_NS =
       Map.of(
@@ -31,25 +33,31 @@ public final class Parameters {
 
   private final Map<String, String> values;
   private final Consumer<String> onRead;
-  private final Consumer<String> onRounded;
+  private final BiConsumer<String, String> onInexact;
 
   public Parameters(Map<String, String> values) {
     this(values, name -> {});
   }
 
   public Parameters(Map<String, String> values, Consumer<String> onRead) {
-    this(values, onRead, name -> {});
+    this(
+        values,
+        onRead,
+        (name, problem) -> {
+          throw new IllegalArgumentException(problem);
+        });
   }
 
   /**
    * {@code onRead} hears each name that is asked for, by which the runtime finds misspelt ones.
-   * {@code onRounded} hears each that was read as a price and is none.
+   * {@code onInexact} hears the name and the problem of a value that can be read only by dropping a
+   * part of it, such as {@code 5d} or a fifth decimal.
    */
   public Parameters(
-      Map<String, String> values, Consumer<String> onRead, Consumer<String> onRounded) {
+      Map<String, String> values, Consumer<String> onRead, BiConsumer<String, String> onInexact) {
     this.values = Map.copyOf(values);
     this.onRead = onRead;
-    this.onRounded = onRounded;
+    this.onInexact = onInexact;
   }
 
   public boolean has(String name) {
@@ -67,15 +75,21 @@ public final class Parameters {
   }
 
   public double decimal(String name, double otherwise) {
-    return parse(name, otherwise, Parameters::finite, "a number");
+    double value = parse(name, otherwise, Parameters::finite, "a number");
+    String text = values.get(name);
+    if (text != null && !DECIMAL.matcher(text.strip()).matches()) {
+      onInexact.accept(name, problem(name, "a number"));
+    }
+    return value;
   }
 
   /** Reads an amount such as {@code 0.25} as a fixed-point price. See {@link Prices}. */
   public long price(String name, double otherwise) {
     double amount = decimal(name, otherwise);
     long price = Prices.of(amount);
-    if (Math.abs(Prices.toDouble(price) - amount) > FLOATING_POINT_NOISE) {
-      onRounded.accept(name);
+    if (values.containsKey(name)
+        && Math.abs(Prices.toDouble(price) - amount) > FLOATING_POINT_NOISE) {
+      onInexact.accept(name, problem(name, "a price, with at most 4 decimals"));
     }
     return price;
   }
@@ -130,8 +144,11 @@ public final class Parameters {
     try {
       return value == null ? otherwise : parser.apply(value.strip());
     } catch (NumberFormatException | ArithmeticException e) {
-      throw new IllegalArgumentException(
-          "parameter " + name + " must be " + expected + ", not '" + value + "'", e);
+      throw new IllegalArgumentException(problem(name, expected), e);
     }
+  }
+
+  private String problem(String name, String expected) {
+    return "parameter " + name + " must be " + expected + ", not '" + values.get(name) + "'";
   }
 }

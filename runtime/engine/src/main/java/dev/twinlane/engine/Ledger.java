@@ -66,6 +66,7 @@ public final class Ledger {
     orders = new OpenOrders(take(OpenOrders.words(limits.openOrders())), positions);
     groupTable = new GroupTable(legs, orders, fields);
     restraints = new Restraints(fields);
+    subscription.parameterUse.refuseLateReadsWhile(() -> fields.follows(Rule.EXACT_PARAMETERS));
   }
 
   public Groups groups() {
@@ -181,13 +182,36 @@ public final class Ledger {
         positions.foldFills(symbol, prices.last(symbol));
       }
       long before = positions.held(symbol);
-      positions.setStartOfDay(symbol, held.quantity(), held.price());
+      if (fields.follows(Rule.SPLITS_BOOKED)
+          && positions.isSplit(symbol, held.quantity(), held.price())) {
+        bookSplit(symbol, held, open);
+      } else {
+        positions.setStartOfDay(symbol, held.quantity(), held.price());
+      }
       added[symbol] = positions.held(symbol) - before;
     }
     if (open && fields.follows(Rule.HEDGES_FOLLOW_GROUPS)) {
       groups().onCorrection(added);
     } else {
       groups().forgetEnded();
+    }
+  }
+
+  /**
+   * The prices so far may be from before the split or after it. If the day has had none, its first
+   * one settles that. Otherwise the latest shows whether the mark at the open must be split too.
+   */
+  private void bookSplit(int symbol, Deployment.Carried held, boolean open) {
+    long mark = positions.markAtOpen(symbol);
+    long splitMark = Math.round((double) mark * positions.startShares(symbol) / held.quantity());
+    long last = prices.last(symbol);
+    positions.forgetMarkAtOpen(symbol);
+    positions.setStartOfDay(symbol, held.quantity(), held.price());
+    if (open && prices.pricedNs(symbol) >= fields.get(ReplicaFields.Field.OPENED_NS)) {
+      boolean splits = Math.abs(splitMark - last) < Math.abs(mark - last);
+      positions.onFirstPrice(symbol, splits ? splitMark : mark);
+    } else {
+      prices.forget(symbol);
     }
   }
 

@@ -65,6 +65,10 @@ public enum Rule {
   GROUPS_KEEP_FACTS(3),
   /** Under reduce-only, a must-send order passes only as a hedge of exposure that stands. */
   ONLY_HEDGES_PASS(3),
+  /** A callback throws if it reads a parameter of which it would drop a part. */
+  EXACT_PARAMETERS(3),
+  /** A split that is booked by setting positions is no part of the day's profit. */
+  SPLITS_BOOKED(3),
   ;
 
   private final int since;

@@ -19,13 +19,14 @@ public final class SubscribedSymbols implements Configuration {
   private final int[] symbolIds;
   private final List<Instrument> instruments;
   private final Map<String, Integer> byName = new HashMap<>();
-  final ParameterUse parameterUse = new ParameterUse();
+  final ParameterUse parameterUse;
   private final BitSet dropped = new BitSet();
   private final Long2LongHashMap symbols = new Long2LongHashMap(-1);
 
   SubscribedSymbols(Deployment deployment) {
+    parameterUse = new ParameterUse(deployment.parameters());
     parameters =
-        new Parameters(deployment.parameters(), parameterUse::noteRead, parameterUse::noteRounded);
+        new Parameters(deployment.parameters(), parameterUse::noteRead, parameterUse::noteInexact);
     symbolIds = Arrays.stream(deployment.symbols()).distinct().toArray();
     for (int symbol = 0; symbol < symbolIds.length; symbol++) {
       symbols.put(symbolIds[symbol], symbol);

@@ -184,7 +184,7 @@ class HarnessTest {
     }
     for (String inexact : List.of("0.00004", "1.23456", "1e300")) {
       assertThatThrownBy(() -> dipper.parameter("dip", inexact).start())
-          .hasMessageEndingWith("parameter dip must be a price, with at most 4 decimals");
+          .hasMessageContaining("parameter dip must be a price, with at most 4 decimals");
     }
   }
 
@@ -288,6 +288,36 @@ class HarnessTest {
     try (Harness market = Harness.of(Counting.class).symbols("XYZ").start()) {
       market.bid("XYZ", 10, 1);
       assertThatThrownBy(() -> market.trade("XYZ", 10, 1)).hasMessageContaining("its field counts");
+    }
+  }
+
+  /** Reads its parameters only when it trades, and one of them by a name that it computes. */
+  public static class NumberReader implements Strategy {
+    @Override
+    public void onTrade(Context context, Tick trade) {
+      long edge = context.parameters().price("edge", 0.01);
+      double days = context.parameters().decimal("days", 1);
+      long own = context.parameters().price("edge." + context.symbolName(0), 0);
+      context.buy(0, (long) days, trade.price() - edge - own);
+    }
+  }
+
+  @Test
+  void aNumberWithAUnitAndAPriceWithFiveDecimalsAreRefusedInAnyCallback() {
+    assertThatThrownBy(
+            () -> Harness.of(NumberReader.class).symbols("X").parameter("days", "5d").start())
+        .hasMessage("parameter days must be a number, not '5d'");
+    assertThatThrownBy(
+            () -> Harness.of(NumberReader.class).symbols("X").parameter("edge", "0.12345").start())
+        .hasMessageContaining("parameter edge must be a price");
+    try (Harness market =
+        Harness.of(NumberReader.class).symbols("X").parameter("edge.X", "0.12345").start()) {
+      assertThatThrownBy(() -> market.trade("X", 10, 1))
+          .hasMessageContaining("edge.X must be a price");
+    }
+    try (Harness market =
+        Harness.of(NumberReader.class).symbols("X").parameter("days", "5e0").start()) {
+      market.trade("X", 10, 1).expectOrder("BUY 5 X at 9.99");
     }
   }
 }

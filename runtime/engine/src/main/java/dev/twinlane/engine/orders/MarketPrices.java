@@ -126,6 +126,12 @@ public final class MarketPrices {
     changed = true;
   }
 
+  /** Forgets all prices of one symbol. */
+  public void forget(int symbol) {
+    Arrays.fill(rows, symbol * WIDTH, (symbol + 1) * WIDTH, 0);
+    changed = true;
+  }
+
   /** Forgets all but the last price of one symbol, and takes that for old. */
   public void noteMissedTicks(int symbol) {
     rows[symbol * WIDTH + LAST] = -last(symbol);

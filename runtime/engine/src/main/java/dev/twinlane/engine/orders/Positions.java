@@ -32,6 +32,9 @@ public final class Positions {
   private static final int MARK_AT_OPEN = 6;
   private static final int TAIL_ROW_WORDS = 7;
 
+  /** Covers a split's odd shares and rounded price, as a part of what its new shares would cost. */
+  private static final double SPLIT_SLACK = 0.05;
+
   private final Region words;
   private final Region tail;
   private final ExactBooks exact;
@@ -99,7 +102,7 @@ public final class Positions {
   }
 
   /** With no earlier price, what the day's first position has gained so far is not today's. */
-  void onFirstPrice(int symbol, long price) {
+  public void onFirstPrice(int symbol, long price) {
     long at = tailRow(symbol);
     if (fields.follows(Rule.FIRST_PRICE_MARKS_THE_OPEN) && tail.get(at + MARK_AT_OPEN) == 0) {
       tail.update(at + MARK_AT_OPEN, price);
@@ -107,12 +110,38 @@ public final class Positions {
     }
   }
 
+  /** Returns the price from which the day's profit counts, or 0. */
+  public long markAtOpen(int symbol) {
+    return tail.get(tailRow(symbol) + MARK_AT_OPEN);
+  }
+
+  /** Undoes {@link #onFirstPrice}, for a symbol that has a mark. */
+  public void forgetMarkAtOpen(int symbol) {
+    long at = tailRow(symbol);
+    leaveOutOfToday(symbol, tail.get(at + START_COST) - startShares(symbol) * markAtOpen(symbol));
+    tail.update(at + MARK_AT_OPEN, 0);
+  }
+
+  /**
+   * Returns whether a new start-of-day position is the old one in other shares: its quantity has
+   * changed, but hardly its cost, or its value at the mark.
+   */
+  public boolean isSplit(int symbol, long shares, long price) {
+    long before = startShares(symbol);
+    double cost = (double) shares * price;
+    double slack = SPLIT_SLACK * Math.abs((double) (shares - before) * price);
+    return markAtOpen(symbol) != 0
+        && Long.signum(shares) * Long.signum(before) > 0
+        && (Math.abs(cost - (double) tail.get(tailRow(symbol) + START_COST)) < slack
+            || Math.abs(cost - (double) before * markAtOpen(symbol)) < slack);
+  }
+
   private void leaveOutOfToday(int symbol, long gain) {
     long at = row(symbol) + PNL_AT_OPEN;
     words.update(at, words.get(at) + gain);
   }
 
-  private long startShares(int symbol) {
+  public long startShares(int symbol) {
     return held(symbol) - tail.get(tailRow(symbol) + TODAY_HELD);
   }
 
