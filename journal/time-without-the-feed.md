@@ -1,0 +1,30 @@
+# Log time goes on without the feed
+
+**The problem (Z1, NK1).** Log time was the feed's. With both log nodes cut off from the exchange for 10 s, no clock entry was logged and no timer fired. Over half of 775 resting quotes filled
+while their strategies, each with a timer to pull them, stood still. A fill during a stalled feed was hedged at old prices, and a strategy had no way to know.
+
+**Whose clock.**
+
+| Option | Outcome |
+|---|---|
+| The leader's own clock, from the last tick on | Rejected by reading. A monotonic clock may run 10% fast. Log time would pass the exchange's, which workers take as proof that their own clock has stood still, and they would stop sending. Running it at 90% is safe, but loses a second in ten. |
+| The report stream's heartbeats | Not enough: the case cuts both streams. |
+| The latest time that any node has heard from the exchange | Chosen. Workers put the time of their last echo in each renewal. It is never ahead. If no node hears the exchange, time stands, and no cancel could be sent anyway. |
+
+**When.** After 0.5 s in which the exchange's clock ran and the feed did not. A leap of that clock counts as 100 ms at most, since it ends a pause of the leader or the exchange and the backlog is about to come.
+One site's loss of the feed moves the lanes much sooner, and is no silence.
+
+**The entry.** The first plan was a flag on `Clock`. A new component moves that record's time by a byte, and replay reads it in place, so `FeedSilence` is an entry of its own.
+
+**The end.** Ending at the feed's first move lets orders through on ticks that are seconds old. Keeping time at the exchange's until the feed is level never ends for a feed that stays late. Holding time still stops timers and the runtime's cancels for the
+whole catch-up. So time goes on at half the backlog's pace, and the silence ends when the feed reaches it.
+
+**What passes.** Denying must-send orders too, as after a gap, would leave a fill unhedged for the whole outage. They pass, and `priceAgeNs` lets the strategy price them. Other orders that open a position are denied, where they used to be saved and then expire.
+
+**Found on the way.** A new leader started neither stream until it heard both. With only the feed lost it logged no fence, so no new emitter could cancel. Reports now start alone.
+
+**Result.** On real processes, 777 quotes rested at the cut and none 1.5 s later. 70 filled meanwhile, and no intent expired. The tick's path gains one store, for the price's time, in a row that it writes anyway. That was not timed.
+
+**Left.** A feed that trickles is late and not silent, so timers are late with it. A backtest has no silences, since a file cannot tell one from a quiet market.
+
+**Tests.** `SequencerTest`, `FeedSilenceTest`, `LostInputTest`, `HarnessTest`.

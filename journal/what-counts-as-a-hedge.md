@@ -1,0 +1,24 @@
+# What counts as a hedge
+
+## `unhedged` (NY13, NK54)
+
+**The problem.** Replicas guessed at each fill which group it evened out, and rounded to whole shares. Rounding added up, closing a sound pair cleared a broken one, and every repair changed replay.
+
+| Option | Outcome |
+|---|---|
+| Positions and ratios alone | Rejected by reading. Any start-of-day or outright position looks unhedged, and so does a ratio that changes. |
+| A follower outside the replica | It would forget everything at a restart. |
+| Groups in the state, and for each symbol the net of unlinked fills since each group, counted only towards even | Built. It kept outright trades off the list, but a net has no order in time. It missed real exposure in 45 of the 100 seeds of `actingOnTheUnhedgedListLeavesNoExposure`. |
+| Groups in the state, with the fills of later unlinked orders added in both directions | Chosen. All seeded models pass. |
+
+`GroupTable` only adds. `Unhedged` judges a copy, in fractions of a share. Its first form offered each group to all older ones, and the seeded models took 73 s on a busy machine. It now keeps a queue for each symbol and side.
+Groups that unnamed hedges have evened out stay in the table, since dropping them is a judgement. Those of one shape are joined, when an order ends and so outside any callback's budget of writes.
+
+**The cost.** After a break that was hedged without a name, an outright trade in those symbols is listed. It is real exposure against the ratio, and a false alarm is the safer error. `hedges(id)` or `hedges(0)` avoids it.
+With pairs that share a symbol, an unnamed order can still count for the wrong one. The former classes are in `engine.former`, and `FormerGroupsTest` pins their hashes.
+
+## Reduce-only (Z8)
+
+Any must-send order passed. The runtime knows no ratio for a hedge of an unlinked fill, so it goes by net value. At exactly 1 times the exposure, a hedge is denied whole once the price has moved a cent.
+At 2 times, hedges of hedges never die away. At 1.5 they add up to at most 3 times the exposure. A hedge of another ratio, or on the same side, must name its linked group.
+Only must-send orders count as working, or a market maker's resting offers would block its own hedge.
