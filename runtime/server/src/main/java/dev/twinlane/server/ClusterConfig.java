@@ -42,6 +42,7 @@ public record ClusterConfig(
     Map<String, DeskConfig> desks,
     List<FixSettings> venues) {
   public static final int VERSION = 1;
+  public static final String GATEWAY_DIRECTORY = "gateway";
 
   /**
    * One process. Each of its endpoints has a directory of its own below these three.
@@ -288,7 +289,7 @@ public record ClusterConfig(
   /** The gateway's is no lane's, so that no reader of logs takes it for one. */
   String directoryName(String endpoint) {
     if (isGateway(topology, endpoint)) {
-      return "gateway";
+      return GATEWAY_DIRECTORY;
     }
     int slash = endpoint.indexOf('/');
     return slash < 0 ? "main" : "lane" + endpoint.substring(slash + 1);

@@ -41,6 +41,9 @@ public final class LogDirectories {
   private final Set<Path> seen = new HashSet<>();
   private final Map<Path, Integer> bare = new TreeMap<>();
 
+  /** The number of the gateway's log, which is no lane's. The witness keeps it among the others. */
+  private final Set<Integer> gatewayLogs = new HashSet<>();
+
   /** By lane, one data directory and one archive, where there is any. */
   final Map<Integer, Path> data = new TreeMap<>();
 
@@ -54,6 +57,7 @@ public final class LogDirectories {
       }
       search(root, MAX_DEPTH);
     }
+    Stream.of(lanes, data, archives).forEach(byLane -> byLane.keySet().removeAll(gatewayLogs));
     if (lanes.isEmpty()) {
       throw new BadInputException("there is no log and no archive in " + roots);
     } else if (clusters.size() > 1) {
@@ -162,6 +166,10 @@ public final class LogDirectories {
       }
     }
     searched.add(directory);
+    if (directory.toRealPath().endsWith(ClusterConfig.GATEWAY_DIRECTORY)) {
+      gatewayLogs.addAll(here);
+      return;
+    }
     Matcher named = LANE_DIRECTORY.matcher(String.valueOf(directory.getFileName()));
     if (here.isEmpty() && named.matches()) {
       int lane = Integer.parseInt(named.group(1));

@@ -1,0 +1,23 @@
+package dev.twinlane.admin.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LogDirectoriesTest {
+  @Test
+  void theGatewaysLogIsNoLaneEvenAtTheWitness(@TempDir Path data) throws IOException {
+    for (String name :
+        List.of("north.log/lane0/lane0", "north.log/gateway/lane1", "witness/main/lane1")) {
+      Path file = data.resolve(name + "-1-at1-after0-base.log1");
+      Files.createDirectories(file.getParent());
+      Files.createFile(file);
+    }
+    assertThat(new LogDirectories(List.of(data)).lanes()).containsOnlyKeys(0);
+  }
+}
