@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import bisect
+import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
@@ -56,7 +57,10 @@ def _nonzero(amounts: Mapping[str, int]) -> dict[str, int]:
 
 
 def listings_are_true(record: Record) -> Iterator[str]:
-    """Each strategy's rows were the exchange's at some moment within the answer's stated age."""
+    """Each strategy's rows were the exchange's at some moment within the answer's stated age.
+
+    Two FIX logins report apart, so rows may then have any part of what happened within that age.
+    """
     histories: dict[str, History] = defaultdict(History)
     for change in record.book:
         histories[change["strategy"]].add(change)
@@ -67,11 +71,12 @@ def listings_are_true(record: Record) -> Iterator[str]:
         span = _span(answer)
         books = {name: histories[name].between(*span) for name in sorted(names)}
         if answer.route == "open-orders":
-            untrue = _orders(answer, books)
+            untrue = _orders(answer, books, record.fix)
         elif answer.route == "positions":
-            untrue = _positions(answer, {name: books[name] for name in books.keys() - given})
+            compared = {name: books[name] for name in books.keys() - given}
+            untrue = _positions(answer, compared, record.fix)
         else:
-            untrue = _exposure(answer, books) if not given else iter(())
+            untrue = _exposure(answer, books, record.fix) if not given else iter(())
         said = f"{answer.desk}'s {answer.route} at {answer.start:.2f} s"
         for what in untrue:
             yield f"{said}, {answer.body['ageMs']} ms old, had {what}"
@@ -91,33 +96,49 @@ def _rows(answer: Answer, key: str, names: Mapping[str, object]) -> Iterator[tup
             yield name, rows
 
 
-def _positions(answer: Answer, books: Mapping[str, list[Book]]) -> Iterator[str]:
+def _bounds(books: list[Book], symbol: str, in_part: bool) -> tuple[int, int]:
+    """The least and the most shares that the books had, or that a part of their fills gives."""
+    held = [book.positions.get(symbol, 0) for book in books]
+    if not in_part:
+        return min(held), max(held)
+    fills = [later - earlier for earlier, later in itertools.pairwise(held)]
+    return held[0] + sum(min(0, n) for n in fills), held[0] + sum(max(0, n) for n in fills)
+
+
+def _positions(answer: Answer, books: Mapping[str, list[Book]], in_part: bool) -> Iterator[str]:
     for name, rows in _rows(answer, "positions", books):
         shown = _nonzero({row["symbol"]: int(row["quantity"]) for row in rows})
-        if all(book.positions != shown for book in books[name]):
+        true = any(book.positions == shown for book in books[name])
+        if in_part and not true:
+            symbols = shown.keys() | books[name][0].positions.keys()
+            bounds = {symbol: _bounds(books[name], symbol, in_part) for symbol in symbols}
+            true = all(least <= shown.get(s, 0) <= most for s, (least, most) in bounds.items())
+        if not true:
             yield f"positions of {name} that the exchange did not have then: {shown}"
 
 
-def _orders(answer: Answer, books: Mapping[str, list[Book]]) -> Iterator[str]:
+def _orders(answer: Answer, books: Mapping[str, list[Book]], in_part: bool) -> Iterator[str]:
     """An order that waits for an answer may or may not rest. None that rests may be missing."""
     for name, rows in _rows(answer, "orders", books):
         listed = {row["orderId"] for row in rows}
         settled = {r["orderId"]: int(r["leaves"]) for r in rows if r["state"] == "resting"}
-        if not any(
-            settled.items() <= book.resting.items() and book.resting.keys() <= listed
-            for book in books[name]
-        ):
+        own = books[name]
+        true = any(settled.items() <= b.resting.items() and b.resting.keys() <= listed for b in own)
+        if in_part and not true:
+            rested = all(any(item in b.resting.items() for b in own) for item in settled.items())
+            true = rested and own[0].resting.keys() & own[-1].resting.keys() <= listed
+        if not true:
             yield f"orders of {name} that were not those at the exchange then"
 
 
-def _exposure(answer: Answer, books: Mapping[str, list[Book]]) -> Iterator[str]:
+def _exposure(answer: Answer, books: Mapping[str, list[Book]], in_part: bool) -> Iterator[str]:
     """Each strategy may be seen at a moment of its own, so a sum has only bounds."""
     if answer.body["gaps"]:
         return
     shown = {row["symbol"]: row for row in answer.body["symbols"]}
     held = {symbol for own in books.values() for book in own for symbol in book.positions}
     for symbol in sorted(held | shown.keys()):
-        amounts = [[book.positions.get(symbol, 0) for book in own] for own in books.values()]
+        amounts = [_bounds(own, symbol, in_part) for own in books.values()]
         row = shown.get(symbol, {"net": 0, "long": 0, "short": 0})
         for column, sign in (("long", 1), ("short", -1)):
             sides = [[max(0, sign * amount) for amount in own] for own in amounts]

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+from collections import Counter
 from collections.abc import Iterator
 
 from .operators import CLOCK_ERROR_S, Command
@@ -39,12 +40,16 @@ def only_positions_shrink(record: Record) -> Iterator[str]:
         for intent in (i for i in record.intents if i["strategy"] == strategy):
             position = int(intent["position"])
             before = [reduction.on for reduction in logged if reduction.position < position]
-            # Hedges pass, and only they and cancels have no age limit.
-            if before and before[-1] and intent["kind"] == "new" and intent["max_age_ns"]:
-                own = (f for f in fills if f["symbol"] == intent["symbol"])
-                held = sum(_shares(f) for f in own if int(f["fill_position"]) <= position)
-                if not 0 < -held / _shares(intent) or abs(_shares(intent)) > abs(held):
-                    yield f"{strategy} saved {intent['order_id']} under reduce-only, holding {held}"
+            if before and before[-1] and intent["kind"] == "new":
+                held: Counter[str] = Counter()
+                for fill in (f for f in fills if int(f["fill_position"]) <= position):
+                    held[fill["symbol"]] += _shares(fill)
+                shares, own = _shares(intent), held.pop(intent["symbol"], 0)
+                fits = shares * own < 0 and abs(shares) <= abs(own)
+                # Only a must-send order has no age limit. No example names the group of a hedge.
+                hedges = not intent["max_age_ns"] and any(shares * n < 0 for n in held.values())
+                if not fits and not hedges:
+                    yield f"{strategy} saved {intent['order_id']} under reduce-only, holding {own}"
 
 
 def _shares(row: Row) -> int:

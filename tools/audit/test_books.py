@@ -66,6 +66,13 @@ class BooksTest(unittest.TestCase):
         record.report_delay = 5
         self.assertIn("books", checker.breaches(record))
 
+    def test_two_fix_logins_may_show_a_part_of_the_fills_within_the_age(self) -> None:
+        for quantity, fix, breach in ((6, False, True), (6, True, False), (11, True, True)):
+            rows = [{"strategy": "a", "symbol": "S", "quantity": quantity}]
+            record = told("positions", {"positions": rows, "gaps": [], "ageMs": 9000})
+            record.fix = fix
+            self.assertEqual(breach, any(books.listings_are_true(record)), (quantity, fix))
+
     def test_a_poll_has_exactly_the_fills_before_the_end_that_it_names(self) -> None:
         first, second = ({"time": f"1970-01-01T00:00:0{at}Z", "quantity": "1"} for at in (2, 6))
         for since, until, good, rows, breach in (

@@ -232,6 +232,15 @@ class LimitsTest(Judging):
             record.trail.fills = [fill("Rogue", shares) | {"fill_position": "10"}]
             self.assertEqual(breaches, len(list(reductions.only_positions_shrink(record))))
 
+    def test_a_must_send_order_needs_another_symbol_held_on_the_other_side(self) -> None:
+        for shares, breaches in ((-1, 0), (0, 1), (1, 1)):
+            record = rogue()
+            record.reductions = {Reduction(0, 9, "*", True, "a"), Reduction(0, 10, "*", False, "b")}
+            record.workers.pop("b")
+            find(record.intents, "a10")["max_age_ns"] = ""
+            record.trail.fills = [fill("Rogue", shares) | {"fill_position": "10", "symbol": "T"}]
+            self.assertEqual(breaches, len(list(reductions.only_positions_shrink(record))))
+
     def test_reduce_only_is_logged_just_if_it_was_not_refused(self) -> None:
         for code, logged, breaches in ((0, 1, 0), (0, 0, 1), (2, 1, 1), (2, 0, 0), (1, 1, 0)):
             record = rogue()
