@@ -19,17 +19,16 @@ def takeovers(record: Record) -> Iterator[tuple[float, float]]:
     for fault in record.faults if record.fix else ():
         # A login that had no site to go to is taken once a fault ends.
         for time in (time for time in (fault.start, fault.end) if time < math.inf):
-            site = _holder(record, time)
-            if not site or fault.hits("exchange"):
+            if not _holders(record, time) or fault.hits("exchange"):
                 yield time, time + AFTER_SILENCE_S
-            elif time == fault.start and _harms(record, fault, site):
-                crash = fault.do in KILLS and fault.hits(record.gateway(site))
-                yield time, time + (AFTER_CRASH_S if crash else AFTER_SILENCE_S)
+        for site in (s for s in _holders(record, fault.start) if _harms(record, fault, s)):
+            crash = fault.do in KILLS and fault.hits(record.gateway(site))
+            yield fault.start, fault.start + (AFTER_CRASH_S if crash else AFTER_SILENCE_S)
 
 
-def _holder(record: Record, time: float) -> str:
-    earlier = [row for row in record.logins if seconds(row["time_ns"]) < time]
-    return earlier[-1]["site"] if earlier and earlier[-1]["event"] == "logon" else ""
+def _holders(record: Record, time: float) -> set[str]:
+    last = {row["login"]: row for row in record.logins if seconds(row["time_ns"]) < time}
+    return {row["site"] for row in last.values() if row["event"] == "logon" and row["site"]}
 
 
 def _harms(record: Record, fault: Fault, site: str) -> bool:

@@ -13,7 +13,7 @@ from .test_checker import SECOND, expire, find, sound
 def at_a_fix_venue(*faults: Fault) -> Record:
     record = sound(*faults)
     record.fix = True
-    record.logins = [{"time_ns": "-1", "event": "logon", "site": "north"}]
+    record.logins = [{"time_ns": "-1", "event": "logon", "login": "main", "site": "north"}]
     record.grants = {("a", "1"): "north", ("b", "2"): "south"}
     record.exchange = [order | {"epoch": "0", "site": "north"} for order in record.orders()]
     return record

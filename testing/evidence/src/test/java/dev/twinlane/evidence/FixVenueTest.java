@@ -106,6 +106,7 @@ class FixVenueTest {
   @Test
   void intentsMayExpireOnlyForAWhileAfterTheHolderFails() throws IOException {
     s.failureTimeoutMs = 40;
+    s.add(Table.LOGINS, "1,logon,other,south").add(Table.LOGINS, "2,logout,other,south");
     s.fault("kill", "south", 1000, 2000).save(1100, "cancelled-unsent");
     assertThat(broken()).containsExactly("P9");
 

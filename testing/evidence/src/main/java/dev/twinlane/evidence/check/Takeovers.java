@@ -11,10 +11,11 @@ import dev.twinlane.io.Site;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 
@@ -29,8 +30,9 @@ public final class Takeovers {
   /** The venue must first give up a socket that is silent for three heartbeats. */
   private static final long AFTER_SILENCE_NS = 7_000_000_000L;
 
-  private final NavigableMap<Long, Optional<Site>> holderFromNs =
-      new TreeMap<>(Map.of(Long.MIN_VALUE, Optional.empty()));
+  private final Map<String, Site> holderByLogin = new HashMap<>();
+  private final NavigableMap<Long, Set<Site>> holdersFromNs =
+      new TreeMap<>(Map.of(Long.MIN_VALUE, Set.of()));
 
   private Takeovers() {}
 
@@ -44,30 +46,38 @@ public final class Takeovers {
     return takeovers.spans(run, reach);
   }
 
+  /** The venue knows no site for a socket that closed before it read the Logon. */
   private void add(Row row) {
     boolean logon = row.choice("event", List.of("logon", "logout")).equals("logon");
-    holderFromNs.put(
-        row.number("time_ns"), logon ? Optional.of(row.site("site")) : Optional.empty());
+    if (logon && !row.text("site").isEmpty()) {
+      holderByLogin.put(row.text("login"), row.site("site"));
+    } else {
+      holderByLogin.remove(row.text("login"));
+    }
+    holdersFromNs.put(row.number("time_ns"), Set.copyOf(holderByLogin.values()));
   }
 
   private List<Span> spans(Conditions run, Reach reach) {
     List<Span> spans = new ArrayList<>();
     for (Fault fault : run.faults()) {
       // A login that had no site to go to is taken once a fault ends.
-      for (long timeNs : LongStream.of(fault.startNs(), fault.endNs()).toArray()) {
-        if (timeNs == Fault.NEVER) {
-          continue;
-        }
-        Optional<String> holder = holderFromNs.lowerEntry(timeNs).getValue().map(run::gatewayNode);
-        if (holder.isEmpty() || fault.hits(Names.EXCHANGE)) {
-          spans.add(new Span(timeNs, timeNs + AFTER_SILENCE_NS));
-        } else if (timeNs == fault.startNs() && harms(fault, holder.get(), run, reach)) {
-          boolean crash = fault.kills() && fault.hits(holder.get());
-          spans.add(new Span(timeNs, timeNs + (crash ? AFTER_CRASH_NS : AFTER_SILENCE_NS)));
+      LongStream.of(fault.startNs(), fault.endNs())
+          .filter(timeNs -> timeNs != Fault.NEVER)
+          .filter(timeNs -> holders(timeNs).isEmpty() || fault.hits(Names.EXCHANGE))
+          .forEach(timeNs -> spans.add(new Span(timeNs, timeNs + AFTER_SILENCE_NS)));
+      for (Site site : holders(fault.startNs())) {
+        String holder = run.gatewayNode(site);
+        if (harms(fault, holder, run, reach)) {
+          long lastsNs = fault.kills() && fault.hits(holder) ? AFTER_CRASH_NS : AFTER_SILENCE_NS;
+          spans.add(new Span(fault.startNs(), fault.startNs() + lastsNs));
         }
       }
     }
     return Span.union(spans);
+  }
+
+  private Set<Site> holders(long timeNs) {
+    return holdersFromNs.lowerEntry(timeNs).getValue();
   }
 
   private static boolean harms(Fault fault, String holder, Conditions run, Reach reach) {
