@@ -43,10 +43,10 @@ public final class Ledger {
   private long headAt;
   private long tailAt;
 
-  Ledger(Deployment deployment, Memory memory) {
+  Ledger(Deployment deployment, SubscribedSymbols subscription, Memory memory) {
     Deployment.Limits limits = deployment.limits();
     this.memory = memory;
-    subscription = new SubscribedSymbols(deployment);
+    this.subscription = subscription;
     tailAt = tailOffset(deployment);
     fields = new ReplicaFields(take(ReplicaFields.WORDS), takeFromTail(ReplicaFields.TAIL_WORDS));
     headAt += DeploymentRecord.words(deployment) * Long.BYTES;
@@ -102,10 +102,13 @@ public final class Ledger {
             + OpenOrders.words(limits.openOrders()));
   }
 
-  /** Fills a zeroed ledger from one with the same limits and no other symbols. */
+  /**
+   * Fills a zeroed ledger from one with the same limits and no other symbols, which must lie in the
+   * memory that this one is filled from.
+   */
   void copyFrom(Ledger other) {
     for (int i = 0; i < regions.size(); i++) {
-      Region.copy(other.regions.get(i), regions.get(i));
+      regions.get(i).copyColumn(0, 1, other.regions.get(i), 0, 1);
     }
   }
 

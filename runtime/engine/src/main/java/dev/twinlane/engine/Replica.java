@@ -66,9 +66,18 @@ public final class Replica implements Stateful {
   }
 
   Replica(Deployment deployment, long position, Strategy code, Memory memory) {
+    this(deployment, position, code, new SubscribedSymbols(deployment), memory);
+  }
+
+  Replica(
+      Deployment deployment,
+      long position,
+      Strategy code,
+      SubscribedSymbols symbols,
+      Memory memory) {
     this.deployment = deployment;
     this.code = code;
-    ledger = new Ledger(deployment, memory);
+    ledger = new Ledger(deployment, symbols, memory);
     runner = new Runner(this, deployment, ledger, code, position);
     bookkeeper = new Bookkeeper(this, runner, ledger);
   }

@@ -102,8 +102,9 @@ final class Revision {
   private void tryOnCopy() {
     Strategy code = materials.code().get();
     Memory memory = room.apply(Replica.memoryBytes(next)).fillFrom(old.memory());
-    new Ledger(next, memory).copyFrom(old.ledger());
-    made = new Replica(next, position, code, memory);
+    SubscribedSymbols symbols = new SubscribedSymbols(next);
+    new Ledger(next, symbols, memory).copyFrom(old.ledger());
+    made = new Replica(next, position, code, symbols, memory);
     bug = made.declare(materials.data()).or(this::copyState).or(() -> settleIn(next.stateBytes()));
   }
 
@@ -165,7 +166,8 @@ final class Revision {
       before = before.withIndexesOf(next);
     }
     return next.isSameAs(before)
-        || next.isSameAs(before.with(draft -> draft.data.remove(SavedState.DATA_SET)));
+        || (before.data().containsKey(SavedState.DATA_SET)
+            && next.isSameAs(before.with(draft -> draft.data.remove(SavedState.DATA_SET))));
   }
 
   /**

@@ -51,7 +51,7 @@ public record Deployment(
   private static final Codec<Deployment> CODEC = Codec.of(Deployment.class);
 
   public Deployment {
-    if (!instruments.isEmpty() && instruments.unpack().size() != symbols.length) {
+    if (!instruments.isEmpty() && instruments.size() != symbols.length) {
       throw new BadInputException(name + " must describe all its symbols or none");
     }
     int[] named =
@@ -120,7 +120,7 @@ public record Deployment(
 
   /** Compares by content, which {@code equals} does not do for arrays. */
   public boolean isSameAs(Deployment other) {
-    return Arrays.equals(toBytes(), other.toBytes());
+    return Arrays.equals(symbols, other.symbols) && Arrays.equals(toBytes(), other.toBytes());
   }
 
   /** Returns whether its jar, or one of its data sets, has this hash. */

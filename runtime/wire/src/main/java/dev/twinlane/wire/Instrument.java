@@ -10,9 +10,22 @@ import dev.twinlane.io.BadInputException;
  */
 public record Instrument(String name, long tickSize, long lotSize) {
   public Instrument {
-    if (name.isEmpty() || name.chars().anyMatch(Character::isISOControl)) {
+    checkName(name, 0, name.length());
+    checkSizes(name, tickSize, lotSize);
+  }
+
+  /** Checks the part of a text that is a name. A deployment may have tens of thousands. */
+  static void checkName(String text, int from, int to) {
+    boolean printable = from < to;
+    for (int i = from; i < to; i++) {
+      printable &= !Character.isISOControl(text.charAt(i));
+    }
+    if (!printable) {
       throw new BadInputException("a symbol needs a name of printable characters");
     }
+  }
+
+  static void checkSizes(String name, long tickSize, long lotSize) {
     if (tickSize < 1 || tickSize > Ticks.MAX_PRICE || lotSize < 1 || lotSize > Ticks.MAX_SIZE) {
       throw new BadInputException(
           name + " needs a tick size of at least 0.0001, and a lot size of at least 1");

@@ -18,11 +18,24 @@ public record Instruments(String names, List<Run> runs) {
   /** The sizes of {@code count} instruments in a row. */
   public record Run(int count, long tickSize, long lotSize) {}
 
+  /** Every node decodes a change on its lane's thread, so this makes no object for each symbol. */
   public Instruments {
+    long named = 0;
+    for (int from = 0; from < names.length(); named++) {
+      int end = names.indexOf('\n', from);
+      int to = end < 0 ? names.length() : end;
+      Instrument.checkName(names, from, to);
+      from = to + 1;
+    }
+    runs.forEach(run -> Instrument.checkSizes("a symbol", run.tickSize, run.lotSize));
     if (runs.stream().anyMatch(run -> run.count < 1)
-        || runs.stream().mapToLong(Run::count).sum() != names.lines().count()) {
+        || runs.stream().mapToLong(Run::count).sum() != named) {
       throw new BadInputException("each symbol needs a name, a tick size and a lot size");
     }
+  }
+
+  public int size() {
+    return runs.stream().mapToInt(Run::count).sum();
   }
 
   public static Instruments of(List<Instrument> all) {
@@ -43,7 +56,6 @@ public record Instruments(String names, List<Run> runs) {
     return runs.isEmpty();
   }
 
-  /** Throws {@link BadInputException} if one of them is impossible. */
   public List<Instrument> unpack() {
     Iterator<String> name = names.lines().iterator();
     List<Instrument> all = new ArrayList<>();

@@ -88,14 +88,20 @@ class DayScriptsTest {
     Script script = retainingBriefly(seed);
     String running = upgrade(script, "2", "", List.of());
     script.runMs(300);
-    upgrade(script, "3", "upgrade", List.of());
-    // After a second failure, the running jar is no longer the one kept for a rollback.
+    String failed = upgrade(script, "3", "upgrade", List.of());
     upgrade(script, "3b", "upgrade", List.of());
     script.runMs(6000);
     assertThat(files(script, Script.NORTH_LOG)).contains(running);
 
     script.powerOff(300, Script.NORTH_WORKER, Script.SOUTH_WORKER);
     upgrade(script, "4", "", List.of());
+    script.runMs(6000);
+    assertThat(files(script, Script.NORTH_LOG))
+        .as("a rollback returns to it")
+        .contains(running)
+        .doesNotContain(failed);
+
+    upgrade(script, "5", "", List.of());
     script.finish();
     script.runMs(6000);
     assertThat(files(script, Script.NORTH_LOG)).doesNotContain(running);

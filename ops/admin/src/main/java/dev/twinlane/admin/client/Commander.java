@@ -9,11 +9,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Function;
 
 /** Has lanes' leaders log one command's entries: once, and over nothing that it has not seen. */
-record Commander(Operator operator, Duration timeout) {
+public record Commander(Operator operator, Duration timeout) {
   private static final int ENTRIES_A_COMMAND = 128;
   private static final int BYTES_A_COMMAND = 1 << 20;
 
@@ -44,13 +45,47 @@ record Commander(Operator operator, Duration timeout) {
                 .flatMap(List::stream)
                 .noneMatch(Entry.SiteGone.class::isInstance);
     if (tried) {
-      inLanes(byLane, true, (lane, entries) -> send(lane, entries, seen.position(lane), true));
+      tryOut(byLane, seen);
     }
-    inLanes(byLane, false, (lane, entries) -> send(lane, entries, seen.position(lane), false));
+    inLanes(byLane, (lane, entries) -> send(lane, entries, seen.position(lane), false));
+  }
+
+  /**
+   * Logs a handover in all lanes. Of two that cross, lane 0's leader refuses one before any other
+   * lane has it. If a later lane refuses, and {@code mayUndo}, the earlier ones take it back.
+   */
+  void handOver(Entry.Handover order, Map<Integer, List<Entry>> byLane, Basis seen, boolean mayUndo)
+      throws IOException {
+    tryOut(byLane, seen);
+    Progress<Integer> progress = new Progress<>("lanes", new TreeSet<>(byLane.keySet()));
+    for (int next = 0; next < byLane.size() && !progress.hasStopped(); next++) {
+      int lane = next;
+      progress.attempt(List.of(lane), () -> send(lane, List.of(order), seen.position(lane), false));
+    }
+    if (mayUndo && progress.wasRefused()) {
+      Entry undo = new Entry.Handover(order.site(), order.worker(), false, order.operator());
+      for (int lane : progress.done()) {
+        if (progress.attempt(
+            List.of(lane), () -> send(lane, List.of(undo), Long.MAX_VALUE, false))) {
+          progress.undone(List.of(lane));
+        }
+      }
+    }
+    progress.requireWhole();
+  }
+
+  private void tryOut(Map<Integer, List<Entry>> byLane, Basis seen) throws IOException {
+    Parallel.map(
+        byLane.entrySet(),
+        byLane.size(),
+        lane -> {
+          send(lane.getKey(), lane.getValue(), seen.position(lane.getKey()), true);
+          return lane;
+        });
   }
 
   void log(Map<Integer, List<Entry>> byLane) throws IOException {
-    inLanes(byLane, false, this::log);
+    inLanes(byLane, this::log);
   }
 
   private interface LaneCall {
@@ -61,43 +96,38 @@ record Commander(Operator operator, Duration timeout) {
    * All are asked at once: the lanes share the witness's quota, so one may be unable to commit
    * until another has heard that a site is gone.
    */
-  private static void inLanes(Map<Integer, List<Entry>> byLane, boolean trial, LaneCall call)
-      throws IOException {
-    List<Optional<BadInputException>> answers =
-        Parallel.map(
-            byLane.entrySet(),
-            Math.max(1, byLane.size()),
-            lane -> {
-              try {
-                call.make(lane.getKey(), lane.getValue());
-                return Optional.empty();
-              } catch (BadInputException refused) {
-                return Optional.of(refused);
-              }
-            });
-    List<BadInputException> refusals = answers.stream().flatMap(Optional::stream).toList();
-    if (!refusals.isEmpty()) {
-      BadInputException first = refusals.get(0);
-      if (trial || refusals.size() == answers.size()) {
-        throw first;
-      }
-      throw new IOException("it is done only in some lanes: " + first.getMessage(), first);
-    }
+  private static void inLanes(Map<Integer, List<Entry>> byLane, LaneCall call) throws IOException {
+    Progress<Integer> progress = new Progress<>("lanes", new TreeSet<>(byLane.keySet()));
+    Parallel.map(
+        byLane.entrySet(),
+        Math.max(1, byLane.size()),
+        lane ->
+            progress.attempt(
+                List.of(lane.getKey()), () -> call.make(lane.getKey(), lane.getValue())));
+    progress.requireWhole();
   }
 
   private void send(int lane, List<Entry> entries, long seen, boolean trial) throws IOException {
-    List<byte[]> part = new ArrayList<>();
+    for (List<Entry> part : inCommands(entries, entry -> entry)) {
+      long id = UUID.randomUUID().getLeastSignificantBits();
+      List<byte[]> encoded = part.stream().map(Entry.CODEC::toBytes).toList();
+      operator.askLeader(lane, new AdminMessage.Command(encoded, id, seen, trial), timeout);
+    }
+  }
+
+  /** Splits what is to be logged in one lane into parts that each fit one command. */
+  public static <T> List<List<T>> inCommands(List<T> all, Function<T, Entry> entry) {
+    List<List<T>> parts = new ArrayList<>();
+    int from = 0;
     int bytes = 0;
-    for (int i = 0; i < entries.size(); i++) {
-      byte[] encoded = Entry.CODEC.toBytes(entries.get(i));
-      part.add(encoded);
-      bytes += encoded.length;
-      if (part.size() == ENTRIES_A_COMMAND || bytes >= BYTES_A_COMMAND || i == entries.size() - 1) {
-        long id = UUID.randomUUID().getLeastSignificantBits();
-        operator.askLeader(lane, new AdminMessage.Command(part, id, seen, trial), timeout);
-        part.clear();
+    for (int to = 1; to <= all.size(); to++) {
+      bytes += Entry.CODEC.toBytes(entry.apply(all.get(to - 1))).length;
+      if (to - from == ENTRIES_A_COMMAND || bytes >= BYTES_A_COMMAND || to == all.size()) {
+        parts.add(all.subList(from, to));
+        from = to;
         bytes = 0;
       }
     }
+    return parts;
   }
 }

@@ -224,6 +224,15 @@ public final class Operator implements AutoCloseable {
     command(inEveryLane(entry), seen, timeout);
   }
 
+  /**
+   * Commits a handover in every lane. {@code mayUndo} says that none of its workers was handed over
+   * before, so that it can be taken back if some lane refuses.
+   */
+  public void handOver(Entry.Handover order, Basis seen, boolean mayUndo, Duration timeout)
+      throws IOException {
+    new Commander(this, timeout).handOver(order, inEveryLane(order), seen, mayUndo);
+  }
+
   private Map<Integer, List<Entry>> inEveryLane(Entry entry) {
     return IntStream.range(0, config().topology().lanes())
         .boxed()

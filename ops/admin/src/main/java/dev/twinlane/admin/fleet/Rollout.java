@@ -1,7 +1,9 @@
 package dev.twinlane.admin.fleet;
 
 import dev.twinlane.admin.client.Aged;
+import dev.twinlane.admin.client.Commander;
 import dev.twinlane.admin.client.Parallel;
+import dev.twinlane.admin.client.Progress;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health;
@@ -155,24 +157,25 @@ final class Rollout {
   /** Logs the steps. {@code done} says how a changed strategy then stands. */
   Outcome commit(String done) throws IOException {
     List<Outcome> outcomes = new ArrayList<>();
+    Progress<String> progress =
+        new Progress<>("strategies", steps.stream().map(Step::name).toList());
     try {
       List<Step> fresh = claim(steps.stream().filter(step -> step.before() == null).toList());
-      log(fresh);
+      log(fresh, progress);
       fresh.forEach(step -> outcomes.add(deployed(step)));
       for (List<Step> wave : waves()) {
-        Parallel.map(wave, this::readyCopy);
-        log(wave);
-        outcomes.addAll(Parallel.map(wave, step -> changed(step, done)));
+        if (!progress.hasStopped()) {
+          Parallel.map(wave, this::readyCopy);
+          log(wave, progress);
+        }
+        if (!progress.hasStopped()) {
+          outcomes.addAll(Parallel.map(wave, step -> changed(step, done)));
+        }
       }
-    } catch (BadInputException refused) {
-      // A refusal promises that nothing has changed, which only a single step can keep.
-      if (steps.size() == 1) {
-        throw refused;
-      }
-      throw new IOException(
-          "some steps may be done, and a repeat goes on from there: " + refused.getMessage(),
-          refused);
+    } catch (BadInputException | IOException failure) {
+      progress.stop(failure);
     }
+    progress.requireWhole();
     return Outcome.join(outcomes);
   }
 
@@ -226,16 +229,19 @@ final class Rollout {
     return step;
   }
 
-  private void log(List<Step> some) throws IOException {
+  private void log(List<Step> some, Progress<String> progress) throws IOException {
     Parallel.map(
-        some.stream().collect(Collectors.groupingBy(step -> step.next().lane())).entrySet(),
-        lane -> {
-          roster.operator.command(
-              lane.getKey(),
-              lane.getValue().stream().map(step -> step.entry(who)).toList(),
-              roster.timeout);
-          return lane;
-        });
+        some.stream().collect(Collectors.groupingBy(step -> step.next().lane())).values(),
+        ofLane ->
+            Commander.inCommands(ofLane, step -> step.entry(who)).stream()
+                .allMatch(part -> logInOneCommand(part, progress)));
+  }
+
+  private boolean logInOneCommand(List<Step> part, Progress<String> progress) {
+    List<Entry> entries = part.stream().map(step -> step.entry(who)).toList();
+    return progress.attempt(
+        part.stream().map(Step::name).toList(),
+        () -> roster.operator.command(part.get(0).next().lane(), entries, roster.timeout));
   }
 
   private static Outcome deployed(Step step) {
