@@ -300,6 +300,21 @@ public final class Replica implements Stateful {
     return revision.keep();
   }
 
+  /**
+   * Makes a change with the symbols of {@code next}, on no code and no state. A real one then runs
+   * compiled, and with tens of thousands of symbols stops its replica for a fraction of the time.
+   */
+  public static void practiseChange(Deployment next) {
+    Deployment bare = next.with(draft -> draft.stateBytes = 0);
+    Replica replica = blank(bare, 1, Artifacts.NONE.code().get());
+    try {
+      // One that has never started is always changed on a copy.
+      Rehearsal unused = replica.rehearse(Entry.Change.Action.REVISE, bare, Artifacts.NONE);
+    } finally {
+      replica.ledger.memory.free();
+    }
+  }
+
   /** Tries a change on the present state, which stays as it is. Slow, like {@link #revise}. */
   public Rehearsal rehearse(Entry.Change.Action action, Deployment next, Artifacts materials) {
     return new Revision(this, action, next, materials, Memory::toLoad).discard();

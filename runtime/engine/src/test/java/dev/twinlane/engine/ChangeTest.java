@@ -21,15 +21,18 @@ import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Entry.Change.Action;
+import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -202,6 +205,29 @@ class ChangeTest implements Replayer.Listener {
 
     assertThat(replica.position()).isEqualTo(2);
     assertThat(replica.hash()).isEqualTo(hash);
+  }
+
+  /** Both twins wait for a change, and its work grows with the objects that it makes. */
+  @Test
+  void aFurtherSymbolBesideFortyThousandCostsFewBytesForEach() {
+    int symbols = 40_000;
+    deployment =
+        deployment.with(
+            draft -> {
+              IntStream.range(100, 100 + symbols).forEach(draft::subscribe);
+              draft.describeSymbols(symbol -> Optional.of(Instrument.numbered(symbol)));
+            });
+    replica = Replica.start(deployment, 1, new First());
+    Deployment next = deployment.with(draft -> draft.subscribe(99));
+    Replica.practiseChange(next);
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    long before = threads.getCurrentThreadAllocatedBytes();
+    Replica.Rehearsal tried = replica.rehearse(Action.REVISE, next, new Artifacts(code, data));
+    long bytes = threads.getCurrentThreadAllocatedBytes() - before;
+
+    assertThat(tried.problem()).isEmpty();
+    assertThat(bytes / symbols).isLessThan(1);
   }
 
   @Test

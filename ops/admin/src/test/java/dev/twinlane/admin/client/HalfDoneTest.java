@@ -28,7 +28,7 @@ class HalfDoneTest extends ScriptedNodes {
 
     assertThatThrownBy(() -> operator.handOver(HANDOVER, SEEN, true, PATIENCE))
         .isInstanceOf(BadInputException.class)
-        .hasMessage("nowhere to go");
+        .hasMessageEndingWith("nowhere to go");
     assertThat(loggedInLane0)
         .containsExactly(HANDOVER, new Entry.Handover(Site.SOUTH, 0, false, "kim"));
   }

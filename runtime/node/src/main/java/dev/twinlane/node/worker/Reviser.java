@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * it alone waits. It then works off its backlog.
  */
 final class Reviser {
+  /** With fewer, a change takes a few milliseconds even the first time. */
+  private static final int MANY_SYMBOLS = 2_000;
+
   final Prospects prospects = new Prospects();
 
   private final Environment environment;
@@ -95,8 +98,23 @@ final class Reviser {
       answer.accept(new AdminMessage.Answer(noRoomToGrow(next), false));
     } else if (request.rehearse().isPresent()) {
       errands.add(() -> rehearse(slot, request.rehearse().get(), next, materials, answer));
+    } else if (slot != null && next.symbols().length >= MANY_SYMBOLS) {
+      bulk.submit(
+          () -> practise(next),
+          any ->
+              background.submit(() -> tryCode(request, materials, false, answer), Runnable::run));
     } else {
       background.submit(() -> tryCode(request, materials, slot == null, answer), Runnable::run);
+    }
+  }
+
+  /** Only the standby rehearses, so the emitter would otherwise make the change uncompiled. */
+  private static boolean practise(Deployment next) {
+    try {
+      Replica.practiseChange(next);
+      return true;
+    } catch (OutOfMemoryError noRoom) {
+      return false;
     }
   }
 
