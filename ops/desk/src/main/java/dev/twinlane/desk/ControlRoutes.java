@@ -40,14 +40,19 @@ public record ControlRoutes(Desk desk) {
   private Reply handover(Handover body, String user) throws IOException {
     Duration timeout = Timeouts.of(body.timeoutSeconds, 30);
     Workers workers = Workers.named(body.target, desk.config().topology());
-    Entry order = new Entry.Handover(workers.site(), workers.worker(), !body.undo, user);
+    Entry.Handover order = new Entry.Handover(workers.site(), workers.worker(), !body.undo, user);
     if (body.undo) {
       desk.operator().commandAllLanes(order, Seen.required(desk, body.seen), timeout);
       return Reply.message(undone(body.target, workers));
     }
     Basis seen = Seen.orNow(desk, body.seen);
-    requireTwinsAtWork(workers);
-    logInTurn(order, seen, timeout);
+    boolean isNew =
+        desk.views().fresh().health().handedOver().stream()
+            .noneMatch(
+                one ->
+                    Names.siteOf(one).orElseThrow() == workers.site()
+                        && workers.include(Names.workerOf(one)));
+    desk.operator().handOver(order, seen, isNew, timeout);
     long startNs = System.nanoTime();
     for (String left = left(workers); !left.isEmpty(); left = left(workers)) {
       if (System.nanoTime() - startNs > timeout.toNanos()
@@ -75,30 +80,6 @@ public record ControlRoutes(Desk desk) {
             : " STILL IN MAINTENANCE, which keeps them away until it is ended: "
                 + String.join(", ", away)
                 + ".");
-  }
-
-  /** Each leader checks this too, but only a log node's own lanes know of its maintenance. */
-  private void requireTwinsAtWork(Workers workers) {
-    for (String twin : desk.views().fresh().health().drained()) {
-      if (Names.siteOf(twin).orElseThrow() != workers.site()
-          && workers.include(Names.workerOf(twin))) {
-        throw new BadInputException(
-            twin
-                + " is handed over or in maintenance, so the emitters have nowhere to go; undo that first");
-      }
-    }
-  }
-
-  /** Of two handovers that cross, lane 0's leader refuses one, before any other lane has it. */
-  private void logInTurn(Entry order, Basis seen, Duration timeout) throws IOException {
-    desk.operator().command(Map.of(0, List.of(order)), seen, timeout);
-    try {
-      for (int lane = 1; lane < desk.config().topology().lanes(); lane++) {
-        desk.operator().command(Map.of(lane, List.of(order)), seen, timeout);
-      }
-    } catch (BadInputException refused) {
-      throw new IOException("it is done only in some lanes: " + refused.getMessage(), refused);
-    }
   }
 
   /** Returns what has not moved yet, or nothing. */

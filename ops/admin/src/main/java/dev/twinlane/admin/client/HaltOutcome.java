@@ -13,6 +13,7 @@ import java.util.Map;
  * @param cancelAsked whether a worker has asked the exchange to cancel resting orders
  * @param nameUnchecked whether no node could tell yet that there is a strategy of that name
  * @param liftedSince whether someone saw it and lifted it before this answer
+ * @param ids by which it can be lifted alone. Copies that took several ways may have one each
  */
 public record HaltOutcome(
     List<String> reached,
@@ -20,7 +21,8 @@ public record HaltOutcome(
     boolean logged,
     boolean cancelAsked,
     boolean nameUnchecked,
-    boolean liftedSince) {
+    boolean liftedSince,
+    List<String> ids) {
   /** Returns whether no node can go on sending, though some may be out of reach. */
   public boolean complete() {
     return !liftedSince && (logged || unreachable.isEmpty());

@@ -129,7 +129,8 @@ final class Halting {
         logged(),
         answers.values().stream().anyMatch(Latched::cancelAsked),
         answers.values().stream().noneMatch(Latched::known),
-        lifted());
+        lifted(),
+        List.of(halt.label()));
   }
 
   private void start(List<String> endpoints, Duration timeout) {

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Stops strategies and starts them again. One that cannot be dealt with does not hold up the rest.
@@ -52,15 +51,14 @@ public record Steering(Roster roster, Basis seen, String who) {
         });
   }
 
-  /** {@code shown} lists the restraints that the operator saw. Null means those that stand now. */
-  public Outcome resume(String selection, @Nullable List<String> shown) throws IOException {
+  /** {@code shown} lists the restraints that the operator saw. */
+  public Outcome resume(String selection, List<String> shown) throws IOException {
     return each(
         roster.select(selection),
         false,
         one -> {
           StrategyClient client = roster.client(one);
-          AdminMessage.Description now =
-              client.resume(seen, shown == null ? one.risk().restraints() : shown, who);
+          AdminMessage.Description now = client.resume(seen, shown, who);
           String suspended = roster.suspensions.reason(one.number());
           String runs =
               now.halt().isEmpty() ? "is running" : "waits only for its halt to be lifted,";

@@ -59,8 +59,6 @@ public final class RestoreCommand extends RolloutCommand {
   /** Half of what a desk takes in one request. */
   private static final int REQUEST_BYTES = 4 << 20;
 
-  private static final String OWN_HALT = "restored from a backup";
-
   private static final String SAME_CLUSTER =
       "the copy is of this very cluster, whose old nodes could still join; move its directory"
           + " away, and let twinlane cluster configure make a new one";
@@ -146,11 +144,12 @@ public final class RestoreCommand extends RolloutCommand {
       keepBooks(holders, venue, desk);
     }
     if (absent.isEmpty() && unfinished.isEmpty()) {
-      printLastStep(desk);
+      printOtherHalts(List.of(), desk);
       return 0;
     }
 
-    print(HaltRoutes.reply(halt(Entry.Halt.ALL, OWN_HALT, desks), false));
+    HaltOutcome own = halt(Entry.Halt.ALL, "restored from a backup", desks);
+    print(HaltRoutes.reply(own, false));
     restrain(Entry.Halt.ALL, restraints, desks);
     finish(unfinished, restraints, desks);
     List<Deployment> batch = new ArrayList<>();
@@ -166,29 +165,20 @@ public final class RestoreCommand extends RolloutCommand {
     if (!batch.isEmpty()) {
       start(batch, copy, restraints, desks);
     }
-    printLastStep(desk);
+    printOtherHalts(own.ids(), desk);
+    out.println(
+        "All trading is halted. Check twinlane positions, and then end the restore's own halt:");
+    out.println("  twinlane lift --all --halt " + String.join(",", own.ids()));
     return 0;
   }
 
-  /** Says how to end the restore's own halt and no other, while that stands. */
-  private void printLastStep(ApiClient desk) throws IOException {
+  private void printOtherHalts(List<String> own, ApiClient desk) throws IOException {
     Map<String, String> halts = new LinkedHashMap<>();
     for (JsonNode standing : view(desk, "/api/status").findValues("halts")) {
       standing.forEach(halt -> halts.put(halt.get("id").asText(), halt.get("text").asText()));
     }
-    List<String> own =
-        halts.entrySet().stream()
-            .filter(halt -> halt.getValue().matches("by [^:]*: " + OWN_HALT))
-            .map(Map.Entry::getKey)
-            .toList();
-    if (!own.isEmpty()) {
-      halts.keySet().removeAll(own);
-      halts.forEach((id, text) -> out.println("Halt " + id + " stands too, " + text));
-      out.println(
-          "All trading is halted. Check twinlane positions, and then end the restore's own halt:\n"
-              + "  twinlane lift --all --halt "
-              + String.join(",", own));
-    }
+    own.forEach(halts::remove);
+    halts.forEach((id, text) -> out.println("Halt " + id + " stands, " + text));
   }
 
   private JsonNode view(ApiClient desk, String route) throws IOException {

@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +82,8 @@ public final class HaltCall {
         first.logged() || second.logged(),
         first.cancelAsked() || second.cancelAsked(),
         first.nameUnchecked() && second.nameUnchecked(),
-        first.liftedSince() || second.liftedSince());
+        first.liftedSince() || second.liftedSince(),
+        Stream.concat(first.ids().stream(), second.ids().stream()).distinct().toList());
   }
 
   private boolean complete() {

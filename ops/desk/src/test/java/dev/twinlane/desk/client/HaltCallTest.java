@@ -12,16 +12,34 @@ class HaltCallTest {
   void theTwoSidesOfASplitAddUpToAWholeHalt() {
     HaltOutcome north =
         new HaltOutcome(
-            List.of("north.log"), Map.of("south.log", "silent"), false, true, false, false);
+            List.of("north.log"),
+            Map.of("south.log", "silent"),
+            false,
+            true,
+            false,
+            false,
+            List.of("7"));
     HaltOutcome south =
         new HaltOutcome(
-            List.of("south.log"), Map.of("north.log", "silent"), false, false, false, false);
+            List.of("south.log"),
+            Map.of("north.log", "silent"),
+            false,
+            false,
+            false,
+            false,
+            List.of("7"));
 
     assertThat(north.complete()).isFalse();
     assertThat(HaltCall.add(north, south))
         .isEqualTo(
             new HaltOutcome(
-                List.of("north.log", "south.log"), Map.of(), false, true, false, false));
+                List.of("north.log", "south.log"),
+                Map.of(),
+                false,
+                true,
+                false,
+                false,
+                List.of("7")));
     assertThat(HaltCall.add(north, north).complete()).isFalse();
   }
 }

@@ -96,13 +96,21 @@ final class Leadership {
     }
   }
 
-  /** Both twins repeat it until it commits, and the first has the word. */
+  /**
+   * Both twins repeat it until it commits, and the first has the word. It is logged even if nothing
+   * is pending here, since the other site may have gone on from an older release's summary.
+   */
   private void propose(ChangeEntry.Outcome outcome) {
     StrategyRecord hosted = state.find(outcome.strategy());
-    if (hosted != null
-        && hosted.changes.awaits(outcome)
-        && appender.hasRoom()
-        && outcomesThrough.getOrDefault(outcome.strategy(), 0L) < hosted.changes.pendingAt()) {
+    if (hosted == null || !appender.hasRoom()) {
+      return;
+    }
+    long change =
+        hosted.changes.pending().isPresent()
+            ? hosted.changes.pendingAt()
+            : hosted.changes.position();
+    if (outcome.through() >= change
+        && outcomesThrough.getOrDefault(outcome.strategy(), 0L) < change) {
       outcomesThrough.put(outcome.strategy(), outcome.through());
       appender.add(outcome);
     }

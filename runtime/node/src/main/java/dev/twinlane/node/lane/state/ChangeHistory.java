@@ -113,7 +113,7 @@ public record ChangeHistory(
 
   /** Settles the pending change to {@code asked}, if the outcome is of that one. */
   ChangeHistory with(ChangeEntry.Outcome outcome, Deployment asked) {
-    if (!awaits(outcome)) {
+    if (pending.isEmpty() || outcome.through() < pendingAt()) {
       return this;
     }
 
@@ -136,10 +136,6 @@ public record ChangeHistory(
         Optional.empty(),
         other.or(() -> kept),
         failed ? pendingAt() : failedAt);
-  }
-
-  public boolean awaits(ChangeEntry.Outcome outcome) {
-    return pending.isPresent() && outcome.through() >= pendingAt();
   }
 
   /** Returns the position of the pending change, or 0. */
