@@ -25,6 +25,6 @@ whole catch-up. So time goes on at half the backlog's pace, and the silence ends
 
 **Result.** On real processes, 777 quotes rested at the cut and none 1.5 s later. 70 filled meanwhile, and no intent expired. The tick's path gains one store, for the price's time, in a row that it writes anyway. That was not timed.
 
-**Left.** A feed that trickles is late and not silent, so timers are late with it. A backtest has no silences, since a file cannot tell one from a quiet market.
+**Left.** A feed that trickles is late and not silent, so timers are late with it. A backtest has a silence only on request, since a file cannot tell one from a quiet market.
 
 **Tests.** `SequencerTest`, `FeedSilenceTest`, `LostInputTest`, `HarnessTest`.

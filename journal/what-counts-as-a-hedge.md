@@ -20,5 +20,6 @@ With pairs that share a symbol, an unnamed order can still count for the wrong o
 ## Reduce-only (Z8)
 
 Any must-send order passed. The runtime knows no ratio for a hedge of an unlinked fill, so it goes by net value. At exactly 1 times the exposure, a hedge is denied whole once the price has moved a cent.
-At 2 times, hedges of hedges never die away. At 1.5 they add up to at most 3 times the exposure. A hedge of another ratio, or on the same side, must name its linked group.
+At 2 times, hedges of hedges never die away. 1.5 seemed bounded, but closing one side makes new exposure: closing and hedging in turn took 100 shares to 147,169 in 35 orders.
+So hedges also share an allowance, fixed when reduce-only begins. A hedge of another ratio, or on the same side, must name its linked group.
 Only must-send orders count as working, or a market maker's resting offers would block its own hedge.

@@ -77,6 +77,8 @@ final class LaneEvents {
 
   /** Applies one of the rare entries that are addressed to this replica. */
   void apply(Entry entry) {
+    boolean checkedHedges =
+        ledger.restraints.isReduceOnly() && fields.follows(Rule.ONLY_HEDGES_PASS);
     if (entry instanceof Entry.Grant) {
       replica.bookkeeper().grant();
     } else if (entry instanceof Entry.Change change) {
@@ -110,6 +112,9 @@ final class LaneEvents {
     } else if (ledger.restraints.apply(
         entry, replica.deployment().name(), runner.cursor().position)) {
       cancelOrders();
+    }
+    if (!checkedHedges) {
+      ledger.hedgeCheck.renewAllowance();
     }
   }
 

@@ -4,6 +4,7 @@ import dev.twinlane.engine.former.GuessedGroups;
 import dev.twinlane.engine.orders.ExactBooks;
 import dev.twinlane.engine.orders.GroupTable;
 import dev.twinlane.engine.orders.Groups;
+import dev.twinlane.engine.orders.HedgeCheck;
 import dev.twinlane.engine.orders.Intents;
 import dev.twinlane.engine.orders.MarketPrices;
 import dev.twinlane.engine.orders.MissedReports;
@@ -37,6 +38,7 @@ public final class Ledger {
   public final GroupTable groupTable;
   public final MissedReports missed;
   public final Restraints restraints;
+  public final HedgeCheck hedgeCheck;
 
   private final List<Region> regions = new ArrayList<>();
   private final Groups formerGroups;
@@ -66,6 +68,7 @@ public final class Ledger {
     orders = new OpenOrders(take(OpenOrders.words(limits.openOrders())), positions);
     groupTable = new GroupTable(legs, orders, fields);
     restraints = new Restraints(fields);
+    hedgeCheck = new HedgeCheck(this);
     subscription.parameterUse.refuseLateReadsWhile(() -> fields.follows(Rule.EXACT_PARAMETERS));
   }
 
@@ -198,6 +201,7 @@ public final class Ledger {
     } else {
       groups().forgetEnded();
     }
+    hedgeCheck.renewAllowance();
   }
 
   /**

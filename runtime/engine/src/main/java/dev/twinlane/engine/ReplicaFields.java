@@ -66,6 +66,8 @@ public final class ReplicaFields {
     FEED_SILENT(29),
     /** 1 while the strategy believes so. A faulted one hears nothing. */
     TOLD_SILENT(30),
+    /** Under reduce-only, how much more value its hedges may add to positions. */
+    HEDGE_ROOM(31),
     ;
 
     private final int slot;

@@ -139,6 +139,21 @@ class ExposureTest {
   }
 
   @Test
+  void closingAndHedgingInTurnCannotGrowAPosition() {
+    rig.priceSecond(100);
+    trade(Side.BUY, 0, 100);
+    reduceOnly("*", true);
+    assertThat(hedge(Side.SELL, 1, 150)).isEqualTo(Denial.NONE);
+    rig.report(Report.Type.ACCEPTED, rig.last());
+    rig.fill(rig.last(), 150, 0);
+    trade(Side.SELL, 0, 100);
+    reduceOnly("*", true);
+
+    assertThat(hedge(Side.BUY, 0, 1)).isEqualTo(Denial.REDUCE_ONLY);
+    assertThat(hedge(Side.BUY, 1, 150)).isEqualTo(Denial.NONE);
+  }
+
+  @Test
   void aHedgeThatNamesItsGroupPassesReduceOnlyUpToWhatThatLacks() {
     endedPair(Side.BUY, 1, 1000, 1, 400);
     long group = lastPair().get(1).id;

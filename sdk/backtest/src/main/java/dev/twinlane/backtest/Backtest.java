@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -64,10 +65,16 @@ public final class Backtest {
    */
   public static List<String> run(
       RecordedMarket market, Replica replica, long latencyNs, Path directory) throws IOException {
+    return run(market, replica, latencyNs, FeedOutage.none(), directory);
+  }
+
+  public static List<String> run(
+      RecordedMarket market, Replica replica, long latencyNs, FeedOutage outage, Path directory)
+      throws IOException {
     try (Blotter blotter = new Blotter(market, directory);
         TableWriter log = new TableWriter(directory.resolve("log.csv"), List.of("time", "text"))) {
       replica.log().follow(line -> log.row(Instant.EPOCH.plusNanos(line.timeNs()), line.text()));
-      new Backtest(market, replica, latencyNs, blotter).play();
+      new Backtest(market, replica, latencyNs, blotter).play(outage);
       replica
           .hiddenState()
           .ifPresent(
@@ -78,7 +85,8 @@ public final class Backtest {
     }
   }
 
-  private void play() {
+  private void play(FeedOutage outage) {
+    LongConsumer advance = this::advanceTo;
     long openNs = nowNs;
     open();
     for (long tick = 0; tick < market.tickCount() && replica.fault().isEmpty(); tick++) {
@@ -90,9 +98,12 @@ public final class Backtest {
         advanceTo(openNs + sinceNs);
         open();
       }
+      boolean lost = outage.loses(openNs, sinceNs, lane, advance);
       advanceTo(openNs + sinceNs);
       blotter.onTick(nowNs, firstWord, size);
-      lane.appendTick(nowNs, firstWord, size);
+      if (!lost) {
+        lane.appendTick(nowNs, firstWord, size);
+      }
       exchange.onTick(nowNs, firstWord, size);
       deliverReports();
     }
@@ -120,7 +131,7 @@ public final class Backtest {
 
   /** Fires the timers and lands the orders that are due by {@code timeNs}, in order of time. */
   private void advanceTo(long timeNs) {
-    while (true) {
+    while (timeNs >= nowNs) {
       long arrivalNs = orders.isEmpty() ? Long.MAX_VALUE : orders.peek().timeNs;
       long limitNs = Math.min(timeNs, arrivalNs);
       long timerNs = lane.nextTimerNs(limitNs);

@@ -5,6 +5,7 @@ import dev.twinlane.api.DataSet;
 import dev.twinlane.api.Prices;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.backtest.Backtest;
+import dev.twinlane.backtest.FeedOutage;
 import dev.twinlane.cli.Ranges;
 import dev.twinlane.cli.fleet.Terms;
 import dev.twinlane.cli.fleet.Uploads;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -92,6 +94,14 @@ public final class BacktestCommand implements Callable<Integer> {
       description =
           "From an event until its order reaches the exchange (default: ${DEFAULT-VALUE}).")
   long latencyUs = 3000;
+
+  @Option(
+      names = "--lose-feed",
+      arity = "2",
+      hideParamSyntax = true,
+      paramLabel = "AT FOR",
+      description = "Keeps the ticks from the strategy, so many seconds in and for so many.")
+  long[] lostFeed = {};
 
   @Mixin Terms terms = new Terms();
 
@@ -155,6 +165,7 @@ public final class BacktestCommand implements Callable<Integer> {
         limits.getOrDefault(
                 Limit.MAX_AGE_MS.key(), Deployment.Limits.DEFAULTS.maxAgeNs() / 1_000_000)
             * 1000);
+    FeedOutage outage = outage();
     Strategy code = load(Uploads.readJar(jarFile));
     Map<String, DataSet> data = new TreeMap<>();
     for (Map.Entry<String, Path> file : attached.entrySet()) {
@@ -188,7 +199,7 @@ public final class BacktestCommand implements Callable<Integer> {
     }
     replica.checkParameters();
     printSymbols(market, deployment.symbols());
-    Backtest.run(market, replica, latencyUs * 1000, directory).forEach(out::println);
+    Backtest.run(market, replica, latencyUs * 1000, outage, directory).forEach(out::println);
     double runSeconds = (double) (System.nanoTime() - readNs) / 1e9;
     out.println("Files   trades.csv, pnl.csv, pnl.svg and log.csv in " + directory);
     if (ReplayCommand.printFault(replica, out)) {
@@ -201,6 +212,18 @@ public final class BacktestCommand implements Callable<Integer> {
         runSeconds,
         (double) market.tickCount() / runSeconds);
     return 0;
+  }
+
+  private FeedOutage outage() {
+    if (lostFeed.length == 0) {
+      return FeedOutage.none();
+    } else if (lostFeed.length > 2) {
+      throw new BadInputException("--lose-feed can be given once");
+    }
+    Ranges.check("--lose-feed", lostFeed[0], 0, Integer.MAX_VALUE);
+    Ranges.check("--lose-feed", lostFeed[1], 1, Integer.MAX_VALUE);
+    return new FeedOutage(
+        TimeUnit.SECONDS.toNanos(lostFeed[0]), TimeUnit.SECONDS.toNanos(lostFeed[1]));
   }
 
   /** Returns the market's numbers of the strategy's symbols. */

@@ -192,6 +192,10 @@ public final class Bookkeeper {
     boolean open = findRoot(update);
     if (fill && update.symbol >= 0) {
       long shares = report.order.side.sign() * report.fillQuantity;
+      if (open && root.isMustSend()) {
+        ledger.hedgeCheck.onFill(
+            update.symbol, report.order.side, report.fillQuantity, report.fillPrice);
+      }
       if (!ledger.positions.fill(update.symbol, shares, report.fillPrice)) {
         runner.fault(
             "booking a fill", new IllegalStateException("a cost or profit is out of range"));

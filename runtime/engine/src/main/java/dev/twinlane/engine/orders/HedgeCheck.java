@@ -2,13 +2,18 @@ package dev.twinlane.engine.orders;
 
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.Ledger;
+import dev.twinlane.engine.ReplicaFields.Field;
+import dev.twinlane.engine.Rule;
 
 /**
  * Tells a hedge of exposure that stands from an order that is only marked must-send. It counts the
  * other must-send orders on its side as filled. It ignores ordinary ones, so that no resting quote
  * keeps a hedge back.
+ *
+ * <p>Closing one side of a hedged book makes new exposure, which could be hedged again without end.
+ * So all hedges also share one allowance, which nothing that the strategy does refills.
  */
-final class HedgeCheck {
+public final class HedgeCheck {
   /**
    * How many times the exposure a hedge may be worth, for prices that have moved and ratios above
    * one. Below 2, hedges of hedges die away.
@@ -18,7 +23,7 @@ final class HedgeCheck {
   private final Ledger ledger;
   private final OpenOrders.Row order;
 
-  HedgeCheck(Ledger ledger) {
+  public HedgeCheck(Ledger ledger) {
     this.ledger = ledger;
     order = ledger.orders.view();
   }
@@ -48,7 +53,36 @@ final class HedgeCheck {
       exposure += worth(held, shares, ledger.positions.averagePrice(held));
     }
     exposure -= worth(symbol, closing, price);
-    return worth(symbol, quantity - closing, price) <= MOST_RATIO * exposure;
+    return worth(symbol, quantity - closing, price)
+        <= Math.min(MOST_RATIO * exposure, (double) ledger.fields.get(Field.HEDGE_ROOM));
+  }
+
+  /** Under reduce-only, sets the allowance to what could hedge all that is held or open now. */
+  public void renewAllowance() {
+    if (!ledger.restraints.isReduceOnly() || !ledger.fields.follows(Rule.ONLY_HEDGES_PASS)) {
+      return;
+    }
+    double gross = 0;
+    for (int symbol = 0; symbol < ledger.subscription.symbolCount(); symbol++) {
+      gross +=
+          worth(
+              symbol,
+              Math.abs(ledger.positions.held(symbol)),
+              ledger.positions.averagePrice(symbol));
+    }
+    for (int row = 0; row < ledger.orders.size(); row++) {
+      gross += worth(order.at(row).symbol(), order.leavesQuantity(), order.price());
+    }
+    ledger.fields.set(Field.HEDGE_ROOM, (long) (MOST_RATIO * gross));
+  }
+
+  /** Notes a fill of a must-send order, before it is booked. */
+  void onFill(int symbol, Side side, long quantity, long price) {
+    long added = quantity - Math.max(0, -side.sign() * ledger.positions.held(symbol));
+    if (added > 0 && ledger.restraints.isReduceOnly()) {
+      double left = (double) ledger.fields.get(Field.HEDGE_ROOM) - worth(symbol, added, price);
+      ledger.fields.set(Field.HEDGE_ROOM, (long) Math.max(0, left));
+    }
   }
 
   /** Values shares at their last price, or with none at the one given. */

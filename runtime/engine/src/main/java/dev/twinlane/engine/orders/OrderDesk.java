@@ -55,7 +55,7 @@ public final class OrderDesk implements Ticket, Receipt {
     this.runner = runner;
     this.ledger = ledger;
     this.risk = new RiskLimits(limits, ledger, runner);
-    this.hedgeCheck = new HedgeCheck(ledger);
+    this.hedgeCheck = ledger.hedgeCheck;
     this.maxAgeNs = limits.maxAgeNs();
     this.target = ledger.orders.view();
   }
