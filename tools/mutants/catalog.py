@@ -9,7 +9,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
-GROUPS = ("takeover", "commit", "commands", "others")
+GROUPS = ("takeover", "commit", "commands", "gateway", "others")
 
 
 class CatalogError(Exception):

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway;
 
+import dev.twinlane.gateway.state.ReportStream;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Tag;
 import dev.twinlane.log.MemberStatus;
@@ -11,6 +12,8 @@ import java.util.List;
  */
 public sealed interface GatewayControl {
   String SERVICE = "gateway";
+
+  int MOST_KEPT_REPORTS = ReportStream.MOST_KEPT;
 
   Codec<GatewayControl> CODEC = Codec.of(GatewayControl.class);
 
@@ -56,6 +59,8 @@ public sealed interface GatewayControl {
    * @param openTimeNs when that day opened
    * @param settled whether the market is closed, and no order is queued, unanswered or resting
    * @param ticks how many ticks are published, over all days
+   * @param keptReports how many reports some lane has yet to log. At {@link #MOST_KEPT_REPORTS} no
+   *     new order goes out
    * @param overdue the oldest requests that the venue should have answered by now
    */
   @Tag(20)
@@ -71,6 +76,7 @@ public sealed interface GatewayControl {
       long nextFeedSequence,
       long nextReportSequence,
       long restingOrders,
+      int keptReports,
       List<LoginStatus> logins,
       List<Overdue> overdue)
       implements GatewayControl {}

@@ -36,9 +36,6 @@ final class FakeLane {
   long nextTick;
   long ticks;
 
-  /** Whether it tells the gateway how far it has read. */
-  boolean acknowledging = true;
-
   private final Map<Integer, Strategy> strategies = new TreeMap<>();
   private final Map<Long, byte[]> seen = new HashMap<>();
   private long position;

@@ -39,7 +39,7 @@ final class FakeLogLane implements Agent, ReplicatedLog.Owner {
 
   @Override
   public long poll(long nowNs) {
-    if (nowNs >= acknowledgeAtNs && lane.acknowledging) {
+    if (nowNs >= acknowledgeAtNs) {
       acknowledgeAtNs = nowNs + 100 * Rig.MS;
       StreamMessage.CODEC.send(
           reports.dialer.link(), new StreamMessage.Logged(0, lane.nextReport, false));

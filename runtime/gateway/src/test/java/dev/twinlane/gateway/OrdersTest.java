@@ -165,6 +165,7 @@ class OrdersTest {
     rig.grant(1, Site.NORTH);
     rig.await(() -> !venue.heard("H").isEmpty());
     report(id, "150=I|39=8|14=0|151=0|58=unknown order|");
+    report(id, "150=8|39=8|103=5|14=0|151=0|");
     rig.world.runFor(3 * SECOND);
     assertThat(rig.status(Site.NORTH).overdue())
         .extracting(GatewayControl.Overdue::clientOrderId)

@@ -262,6 +262,21 @@ class SessionTest {
   }
 
   @Test
+  void anOrderThatArrivesBetweenTheCutAndTheGapFillIsNotGivenBack() {
+    rig.venue.agent().oneLineOnly = false;
+    rig.world.network().cutOneWay("south.log", Rig.VENUE);
+    rig.save(Order.Kind.NEW, "", 100);
+    rig.world.runFor(20 * MS);
+    rig.node(Site.SOUTH).pause();
+    rig.world.runUntil(() -> venue.heard("A").size() == 2, 5 * SECOND);
+    rig.world.network().hiccup("north.log", Rig.VENUE, 100 * MS);
+    rig.world.network().healAll();
+    rig.await(() -> rig.login("A").stage() == LoginStage.OPEN);
+    assertThat(rig.market().consumed).hasSize(1);
+    assertThat(rig.login("A").unanswered()).as("unanswered orders").isEqualTo(1);
+  }
+
+  @Test
   void aSideWithoutAMajorityWritesNothingAndClosesItsSockets() {
     for (String other : List.of("north.log", Names.WITNESS)) {
       rig.world.network().cut("south.log", other);
@@ -274,6 +289,30 @@ class SessionTest {
     rig.grant(0, Site.NORTH);
     rig.await(() -> !rig.market().consumed.isEmpty());
     assertThat(rig.market().consumed).extracting(order -> order.get(11)).containsExactly(id);
+  }
+
+  @Test
+  void aSiteThatReturnsGetsALoginThatHasNoOrders() {
+    rig.resting();
+    rig.node(Site.NORTH).crash();
+    rig.world.runFor(SECOND);
+    rig.node(Site.NORTH).restart();
+    rig.awaitLogins();
+    assertThat(rig.login("B").holder()).isEqualTo("south");
+    rig.await(() -> rig.login("B").holder().equals("north"));
+    assertThat(rig.session("B").heard("5")).hasSize(1);
+    assertThat(venue.heard("A")).as("the Logons of the login in use").hasSize(1);
+  }
+
+  @Test
+  void otherStrategiesAvoidALoginOnWhichTheVenueOwesAnAnswerAndIsSilent() {
+    rig.grant(1, Site.NORTH);
+    rig.world.network().cut("south.log", Rig.VENUE);
+    rig.save(Order.Kind.NEW, "", 100);
+    rig.world.runFor(120 * MS);
+    rig.lane.save(1, Order.Kind.NEW, 0, 100, rig.timeNs(), 50 * MS);
+    rig.world.runFor(20 * MS);
+    assertThat(rig.session("B").heard("D")).hasSize(1);
   }
 
   @Test

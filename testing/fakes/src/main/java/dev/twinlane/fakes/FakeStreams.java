@@ -6,7 +6,6 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
@@ -21,7 +20,7 @@ public final class FakeStreams implements LinkHandler {
 
   private final ByteStream.Handler handler;
   private final RandomGenerator random;
-  private final Map<Link, Stream> streams = new IdentityHashMap<>();
+  private final IdentityHashMap<Link, Stream> streams = new IdentityHashMap<>();
 
   private FakeStreams(Environment environment, ByteStream.Handler handler) {
     this.handler = handler;

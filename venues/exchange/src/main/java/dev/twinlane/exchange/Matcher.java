@@ -33,11 +33,6 @@ final class Matcher {
   /** The symbols that have had a quote. */
   private final BitSet quoted = new BitSet();
 
-  /**
-   * By slot, what orders have taken of the quote since its price was set. The feed still shows it.
-   */
-  private long[] takenSizes = {};
-
   /** Null unless the matcher is {@linkplain #beStrict strict}. */
   private @Nullable Predicate<Order> listed;
 
@@ -62,7 +57,6 @@ final class Matcher {
    */
   void beStrict(Predicate<Order> listed) {
     this.listed = listed;
-    takenSizes = new long[2 * symbols];
   }
 
   /** Answers a fence. A repeat of the current epoch is answered again. */
@@ -120,13 +114,11 @@ final class Matcher {
       long timeNs = baseTimeNs + Ticks.timeOffsetNs(second);
       if (kind != TickKind.TRADE) {
         int slot = Ledger.slot(symbol, kind == TickKind.BID ? Side.BUY : Side.SELL);
-        if (listed != null) {
-          quoted.set(symbol);
-          takenSizes[slot] = price == quotePrices[slot] ? Math.min(size, takenSizes[slot]) : 0;
-          size -= takenSizes[slot];
-        }
         quotePrices[slot] = price;
         quoteSizes[slot] = size;
+        if (listed != null) {
+          quoted.set(symbol);
+        }
       }
       if (kind != TickKind.BID && ledger.reaches(symbol, Side.BUY, price)) {
         sweep(symbol, Side.BUY, kind, price, size, timeNs);
@@ -155,7 +147,6 @@ final class Matcher {
 
   void forgetQuotes() {
     Arrays.fill(quoteSizes, 0);
-    Arrays.fill(takenSizes, 0);
   }
 
   /** Cancels an immediate order that a crash left between its acceptance and its end. */
@@ -212,7 +203,8 @@ final class Matcher {
     long least = placed.root.fillOrKill ? placed.leavesQuantity : 1;
     if (quoteSizes[facing] >= least
         && (placed.root.isMarket() || placed.accepts(quotePrices[facing]))) {
-      take(facing, fill(placed, quotePrices[facing], quoteSizes[facing]));
+      long taken = fill(placed, quotePrices[facing], quoteSizes[facing]);
+      quoteSizes[facing] -= listed == null ? 0 : taken;
     }
     if ((closed || placed.root.immediate) && placed.leavesQuantity > 0) {
       cancel(placed);
@@ -236,15 +228,8 @@ final class Matcher {
       }
       order = next;
     }
-    if (kind != TickKind.TRADE) {
-      take(facing, size - left);
-    }
-  }
-
-  private void take(int slot, long quantity) {
-    if (listed != null) {
-      quoteSizes[slot] -= quantity;
-      takenSizes[slot] += quantity;
+    if (listed != null && kind != TickKind.TRADE) {
+      quoteSizes[facing] = left;
     }
   }
 

@@ -99,6 +99,7 @@ class HealthTest {
             0,
             0,
             0,
+            0,
             logins,
             List.of(overdue));
     Survey survey = new Survey(lanes, Map.of(), null, Map.of(), Map.of("south.log/1", status));

@@ -95,8 +95,8 @@ final class BookSide {
 
   /** A venue may add the new top before it deletes the old. */
   private static boolean namesAnother(DataEntry deletion, DataEntry top) {
-    return deletion.id.isEmpty() || top.id.isEmpty()
-        ? deletion.price > 0 && deletion.price != top.price
+    return (deletion.id.isEmpty() || top.id.isEmpty())
+        ? (deletion.price > 0 && deletion.price != top.price)
         : !deletion.id.equals(top.id);
   }
 

@@ -32,8 +32,9 @@ public final class Tags {
   public static final int TEXT = 58;
   public static final int TIME_IN_FORCE = 59;
   public static final int TRANSACT_TIME = 60;
-  public static final int POSS_RESEND = 97;
+
   public static final int ENCRYPT_METHOD = 98;
+  public static final int ORD_REJ_REASON = 103;
   public static final int HEART_BT_INT = 108;
   public static final int TEST_REQ_ID = 112;
   public static final int ORIG_SENDING_TIME = 122;
@@ -41,7 +42,7 @@ public final class Tags {
   public static final int RESET_SEQ_NUM_FLAG = 141;
   public static final int EXEC_TYPE = 150;
   public static final int LEAVES_QTY = 151;
-  public static final int BUSINESS_REJECT_REF_ID = 379;
+
   public static final int USERNAME = 553;
   public static final int PASSWORD = 554;
 

@@ -32,6 +32,9 @@ public final class Replica implements Agent {
   /** A member that has committed nothing for this long gives up its tenure, and all its sockets. */
   private static final long LEAST_PATIENCE_NS = 1_000_000_000L;
 
+  /** Pulses move the feed's time on, so they come this often whatever the failure timeout. */
+  private static final long PULSE_GAP_NS = 10_000_000L;
+
   private static final long SUMMARY_GAP_NS = 5_000_000_000L;
   private static final int APPLY_SLICE_BYTES = 1 << 20;
 
@@ -48,6 +51,7 @@ public final class Replica implements Agent {
   private @Nullable LogReader reader;
   private @Nullable Sequencer sequencer;
   private long term;
+  private long polledNs;
   private long joiningLife;
   private long joinAtNs;
   private long pulseAtNs;
@@ -113,6 +117,10 @@ public final class Replica implements Agent {
   /** Applies what is committed. The member then acts on that, and calls {@link #flush}. */
   @Override
   public long poll(long nowNs) {
+    if (proposer.joined() && nowNs - polledNs > patienceNs) {
+      endTenure("it stood still for " + (nowNs - polledNs) / 1_000_000 + " ms");
+    }
+    polledNs = nowNs;
     proposer.setTime(nowNs);
     flushSequencer();
     long deadlineNs = log.poll(nowNs);
@@ -240,14 +248,14 @@ public final class Replica implements Agent {
         Input.Join join = new Input.Join(state.tenure(site).generation(), logins);
         toLeader(Proposal.of(site, joiningLife, Proposal.JOIN, join));
       }
-      return nowNs + settings.renewalNs();
+      return nowNs + PULSE_GAP_NS;
     }
     if (!pulsing && nowNs >= pulseAtNs) {
       pulsing = true;
-      pulseAtNs = nowNs + settings.renewalNs();
+      pulseAtNs = nowNs + PULSE_GAP_NS;
       proposer.propose(new Input.Pulse(member.reportsLogged()), refusal -> onPulsed());
     }
-    return pulsing ? nowNs + settings.renewalNs() : pulseAtNs;
+    return pulsing ? nowNs + PULSE_GAP_NS : pulseAtNs;
   }
 
   /** A time in which this site could commit nothing either does not count against the other. */

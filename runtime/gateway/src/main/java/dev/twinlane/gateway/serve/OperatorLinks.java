@@ -21,6 +21,7 @@ import org.agrona.DirectBuffer;
 /** Answers {@link GatewayControl}. */
 public final class OperatorLinks implements LinkHandler {
   private static final int MOST_OVERDUE_SHOWN = 100;
+  private static final int MAX_REQUEST_BYTES = 1024;
 
   private final Replica replica;
   private final Holder holder;
@@ -35,7 +36,9 @@ public final class OperatorLinks implements LinkHandler {
   @Override
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
     GatewayControl request = GatewayControl.CODEC.decode(buffer, offset, length);
-    if (request instanceof GatewayControl.GetStatus) {
+    if (length > MAX_REQUEST_BYTES) {
+      answer(link, "no order or login has so long a name");
+    } else if (request instanceof GatewayControl.GetStatus) {
       answer(link, "");
     } else if (request instanceof GatewayControl.Vouch vouch) {
       answer(link, replica.log().vouch(vouch.moved()));
@@ -44,19 +47,15 @@ public final class OperatorLinks implements LinkHandler {
     } else if (request instanceof GatewayControl.Close close) {
       command(link, new Input.CloseDay(close.day()));
     } else if (request instanceof GatewayControl.Settle settle) {
-      checkLength(settle.clientOrderId());
+
       command(link, new Input.Settle(settle.clientOrderId(), settle.accepted()));
     } else if (request instanceof GatewayControl.Restart restart) {
-      checkLength(restart.login());
+
       command(
           link, new Input.Restart(restart.login(), restart.nextOutgoing(), restart.nextIncoming()));
     } else {
       throw new MalformedException("only the gateway sends an answer");
     }
-  }
-
-  private static void checkLength(String name) {
-    MalformedException.check(name.length() <= FixSettings.MAX_NAME_LENGTH, "a name is too long");
   }
 
   private void command(Link link, Input input) {
@@ -107,6 +106,7 @@ public final class OperatorLinks implements LinkHandler {
         feed.next(),
         state.reports().next(),
         state.restingOrders(),
+        state.reports().keptCount(),
         logins,
         state
             .overdue()

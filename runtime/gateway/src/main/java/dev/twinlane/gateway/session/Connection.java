@@ -56,6 +56,8 @@ abstract class Connection implements ByteStream.Handler {
   enum Cause {
     /** The log gave the login to another, or wants it no more. */
     RELEASED,
+    /** It was given up for the other site to take. */
+    LEFT,
     UNREACHABLE,
     BROKEN,
     /** The venue answered the Logon with a Logout. */
@@ -198,6 +200,9 @@ abstract class Connection implements ByteStream.Handler {
       means.proposer.propose(new Input.Disconnect(id, told, cause == Cause.NEEDS_OPERATOR));
     }
   }
+
+  /** Logs out, so that the other site can take the login. */
+  void leave() {}
 
   /** Returns the bytes of the message that is being heard. */
   final byte[] raw() {

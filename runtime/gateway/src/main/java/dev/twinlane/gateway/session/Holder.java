@@ -7,6 +7,7 @@ import dev.twinlane.gateway.data.FixMarketData;
 import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Holding;
+import dev.twinlane.gateway.state.Login;
 import dev.twinlane.gateway.state.Outgoing;
 import dev.twinlane.gateway.state.Tenure;
 import dev.twinlane.io.Environment;
@@ -32,12 +33,19 @@ public final class Holder {
 
   private static final long FAILURE_REMEMBERED_NS = 10 * Connection.SECOND_NS;
 
+  /** How long the other site must have been back before it is offered a login. */
+  private static final long FIRST_OFFER_NS = 5 * Connection.SECOND_NS;
+
+  private static final long LONGEST_OFFER_GAP_NS = 600 * Connection.SECOND_NS;
+
   private final Connection.Means means;
   private final Site site;
   private final Map<String, Slot> orderSlots = new LinkedHashMap<>();
   private final Slot dataSlot;
   private final List<Slot> slots = new ArrayList<>();
   private long unreachableUntilNs;
+  private long offerAtNs;
+  private long offerGapNs = FIRST_OFFER_NS;
 
   /**
    * The follower learns of a commit first, so the first order login is at home there. The data is
@@ -84,6 +92,32 @@ public final class Holder {
   public void poll(GatewayState state, long nowNs) {
     for (Slot slot : slots) {
       slot.poll(state, slot != dataSlot || state.feed().isOpen(), nowNs);
+    }
+    spread(state, nowNs);
+  }
+
+  /**
+   * A site that holds every login gives up one that has no orders, so that its loss leaves one
+   * open. If the other site cannot take it, it comes back, and is offered less and less often.
+   */
+  private void spread(GatewayState state, long nowNs) {
+    int held = 0;
+    Slot spare = null;
+    for (Login login : state.logins()) {
+      Slot slot = orderSlots.get(login.name());
+      if (slot != null && login.holding().isOpen()) {
+        boolean here = login.holding().isAt(site);
+        offerGapNs = here ? offerGapNs : FIRST_OFFER_NS;
+        held += here ? 1 : 0;
+        spare = login.hasOrders() ? spare : slot;
+      }
+    }
+    if (held < Math.max(2, orderSlots.size()) || !state.tenure(site.other()).present()) {
+      offerAtNs = nowNs + offerGapNs;
+    } else if (nowNs >= offerAtNs && spare != null && spare.connection != null) {
+      spare.connection.leave();
+      offerGapNs = Math.min(2 * offerGapNs, LONGEST_OFFER_GAP_NS);
+      offerAtNs = nowNs + offerGapNs;
     }
   }
 
@@ -161,6 +195,10 @@ public final class Holder {
       connection = null;
       switch (ending.cause()) {
         case RELEASED, NEEDS_OPERATOR -> {
+          return;
+        }
+        case LEFT -> {
+          retryAtNs = nowNs + 2 * RETRY_NS;
           return;
         }
         case REFUSED -> refusedRetryNs = Math.min(2 * refusedRetryNs, LONGEST_RETRY_NS);

@@ -91,6 +91,11 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   }
 
   @Override
+  void leave() {
+    say(Outgoing.Word.LOGOUT, "");
+  }
+
+  @Override
   void work(long nowNs) {
     boolean wrote = false;
     while (!withdrawing && !ended() && !numbered.isEmpty() && mayWrite(numbered.element())) {
@@ -143,7 +148,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private void write(Outgoing message) {
     write(encode(message), message.number());
     if (message instanceof Outgoing.Said said && said.word() == Outgoing.Word.LOGOUT) {
-      end(Cause.BROKEN, farewell);
+      end(farewell.isEmpty() ? Cause.LEFT : Cause.BROKEN, farewell);
     }
   }
 

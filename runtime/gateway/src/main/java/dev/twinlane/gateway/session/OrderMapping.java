@@ -19,6 +19,9 @@ final class OrderMapping {
   /** What FIX calls a symbol that has no name. The venue then refuses the order. */
   private static final String NO_SYMBOL = "[N/A]";
 
+  /** The OrdRejReason with which some venues answer an OrderStatusRequest. */
+  private static final String UNKNOWN_ORDER = "5";
+
   private final List<Instrument> symbols;
 
   OrderMapping(List<Instrument> symbols) {
@@ -118,7 +121,11 @@ final class OrderMapping {
     return switch (in.required(Tags.EXEC_TYPE)) {
       case "0", "5" -> Execution.Kind.ACCEPTED;
       case "A", "6", "E" -> Execution.Kind.PENDING;
-      case "8" -> Execution.Kind.REJECTED;
+      case "8" ->
+          in.text(Tags.ORD_REJ_REASON).equals(UNKNOWN_ORDER)
+                  && in.text(Tags.ORIG_CL_ORD_ID).isEmpty()
+              ? Execution.Kind.INCONCLUSIVE
+              : Execution.Kind.REJECTED;
       case "F", "1", "2" -> Execution.Kind.FILL;
       case "4", "C", "3" -> Execution.Kind.CANCELLED;
       case "H", "G" -> Execution.Kind.BUSTED;

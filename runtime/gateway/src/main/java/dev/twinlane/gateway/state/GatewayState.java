@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** All that the gateway knows, as of one position of its log. */
 public final class GatewayState {
-  /** New orders avoid a login whose holder has been silent for this long, if another is open. */
+  /**
+   * New orders avoid a login whose holder or venue has been silent for this long, if another is
+   * open.
+   */
   private static final long LIVELY_NS = 100_000_000L;
 
   private static final String VOID = "it names a connection that has ended";
@@ -331,7 +334,7 @@ public final class GatewayState {
   }
 
   private void receive(Login login, Input.Received received) {
-    if (!login.receive(received.number(), received.next())) {
+    if (!login.receive(received.number(), received.next(), timeNs)) {
       login.disconnect("its holder passed on message " + received.number() + " out of turn");
       return;
     }
@@ -356,7 +359,8 @@ public final class GatewayState {
     Login silent = null;
     for (Login login : logins.values()) {
       if (login.holding().isOpen()) {
-        if (timeNs - tenure(login.holding().holder().orElseThrow()).heardNs() <= LIVELY_NS) {
+        long holderSilentNs = timeNs - tenure(login.holding().holder().orElseThrow()).heardNs();
+        if (Math.max(holderSilentNs, login.silentNs(timeNs)) <= LIVELY_NS) {
           return login;
         }
         silent = silent == null ? login : silent;

@@ -35,7 +35,7 @@ public record Holding(
     return stage == Stage.OPEN;
   }
 
-  boolean isAt(Site site) {
+  public boolean isAt(Site site) {
     return holder.equals(Optional.of(site));
   }
 

@@ -2,6 +2,8 @@ package dev.twinlane.gateway.state;
 
 import dev.twinlane.io.Site;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** One order login's numbers, and the takeover that each of its connections goes through. */
@@ -33,9 +35,13 @@ public final class Login {
   /** The last cut that was not above the hole. */
   private long cut = NONE;
 
+  /** The number behind the last GapFill, which the echo shows to be consumed. */
+  private long filledTo;
+
   private long openedNs;
   private long readUpToNs;
   private long testedNs;
+  private long receivedNs;
 
   record Saved(
       Holding holding,
@@ -45,9 +51,11 @@ public final class Login {
       long consumedBelow,
       long hole,
       long cut,
+      long filledTo,
       long openedNs,
       long readUpToNs,
-      long testedNs) {}
+      long testedNs,
+      long receivedNs) {}
 
   Login(String name, Effects effects) {
     this.effects = effects;
@@ -63,9 +71,11 @@ public final class Login {
     consumedBelow = saved.consumedBelow;
     hole = saved.hole;
     cut = saved.cut;
+    filledTo = saved.filledTo;
     openedNs = saved.openedNs;
     readUpToNs = saved.readUpToNs;
     testedNs = saved.testedNs;
+    receivedNs = saved.receivedNs;
   }
 
   Saved saved() {
@@ -77,9 +87,11 @@ public final class Login {
         consumedBelow,
         hole,
         cut,
+        filledTo,
         openedNs,
         readUpToNs,
-        testedNs);
+        testedNs,
+        receivedNs);
   }
 
   public String name() {
@@ -100,6 +112,10 @@ public final class Login {
 
   public long nextIncoming() {
     return nextIncoming;
+  }
+
+  public boolean hasOrders() {
+    return liveOrders > 0;
   }
 
   public int unansweredCount() {
@@ -143,6 +159,7 @@ public final class Login {
       return;
     }
     cut = firstUnconsumed <= hole ? firstUnconsumed : cut;
+    filledTo = nextOutgoing;
     holding = holding.at(Holding.Stage.CUT);
     effects.onNumbered(holding.connection(), new Outgoing.GapFill(firstUnconsumed, nextOutgoing));
   }
@@ -159,7 +176,7 @@ public final class Login {
         cut == NONE
             ? List.of()
             : List.copyOf(unanswered.tailMap(Math.max(cut, consumedBelow)).values());
-    consumedBelow = Math.max(consumedBelow, hole + 1);
+    consumedBelow = filledTo + 1;
     hole = NONE;
     cut = NONE;
     openedNs = timeNs;
@@ -182,10 +199,19 @@ public final class Login {
   }
 
   /** Takes the venue's messages if they are the next. */
-  boolean receive(long number, long next) {
+  boolean receive(long number, long next, long timeNs) {
+    receivedNs = timeNs;
     boolean isNext = number == nextIncoming && next > number;
     nextIncoming = isNext ? next : nextIncoming;
     return isNext;
+  }
+
+  /** Returns for how long the venue has owed an answer and sent nothing at all. */
+  long silentNs(long timeNs) {
+    Map.Entry<Long, LiveOrder> oldest = unanswered.firstEntry();
+    return oldest == null
+        ? 0
+        : timeNs - Math.max(receivedNs, Objects.requireNonNull(oldest.getValue().request).sentNs());
   }
 
   void onReadUpTo(long venueNs) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The reports of all strategies, numbered without holes. Each is kept until every lane has it. */
 public final class ReportStream {
   /** With so many that some lane has not logged, no new order gets a number. */
-  static final int MOST_KEPT = 100_000;
+  public static final int MOST_KEPT = 100_000;
 
   private final TreeMap<Long, byte[]> kept = new TreeMap<>();
 
@@ -58,6 +58,10 @@ public final class ReportStream {
   /** Returns the number after the last report of a day so far. */
   public long endOf(int day) {
     return day <= dayEnds.size() ? dayEnds.get(day - 1) : next;
+  }
+
+  public int keptCount() {
+    return kept.size();
   }
 
   boolean isFull() {

@@ -26,7 +26,7 @@ public final class FakeFixVenue implements Agent, ByteStream.Handler {
 
   private final Environment environment;
   private final Map<String, FakeFixSession> sessions = new TreeMap<>();
-  private final Map<ByteStream, FakeFixSession.Line> lines = new IdentityHashMap<>();
+  private final IdentityHashMap<ByteStream, FakeFixSession.Line> lines = new IdentityHashMap<>();
 
   public FakeFixVenue(Environment environment) {
     this.environment = environment;

@@ -1,0 +1,295 @@
+package dev.twinlane.sim;
+
+import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import static dev.twinlane.fakes.World.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.api.Strategy;
+import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.artifact.Artifacts;
+import dev.twinlane.fakes.FakeEndpoint;
+import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.fakes.World;
+import dev.twinlane.fakes.fix.FakeFixMarket;
+import dev.twinlane.fakes.fix.FakeFixMessage;
+import dev.twinlane.fakes.fix.FakeFixVenue;
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.Gateway;
+import dev.twinlane.gateway.GatewayControl;
+import dev.twinlane.gateway.Passwords;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.LaneHooks;
+import dev.twinlane.node.Nodes;
+import dev.twinlane.node.WorkerHooks;
+import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.lane.feed.RecentFeed;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Report;
+import dev.twinlane.wire.Topology;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Real lanes, workers and strategies trade through the gateway at a FIX venue that never
+ * deduplicates. {@code -DgatewaySeeds=FIRST..LAST} plays other seeds.
+ */
+class FixClusterTest {
+  private static final String VENUE = "venue";
+
+  static LongStream seeds() {
+    String[] range = System.getProperty("gatewaySeeds", "1..2").split("\\.\\.", 2);
+    return LongStream.rangeClosed(Long.parseLong(range[0]), Long.parseLong(range[1]));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyStrategyTradesOnAfterEachFaultAndTheBooksAgreeWithTheVenue(long seed) {
+    FixCluster cluster = new FixCluster(seed);
+    cluster.command(new GatewayControl.Open(1));
+    cluster.awaitOrdersOfAll();
+    for (int fault = 0; fault < 5; fault++) {
+      cluster.strike();
+      cluster.awaitOrdersOfAll();
+    }
+    cluster.command(new GatewayControl.Close(1));
+    cluster.world.runFor(4 * SECOND_NS);
+    cluster.await("all is settled", () -> cluster.status().settled());
+    cluster.world.runFor(4 * SECOND_NS);
+    cluster.judge();
+  }
+
+  private static final class FixCluster {
+    final World world;
+    private final Plan plan;
+    private final Topology topology;
+    private final FakeFixMarket market;
+    private final List<FakeEndpoint<Gateway>> gateways = new ArrayList<>();
+    private final FakeEndpoint<AdminLine<GatewayControl>> control;
+    private final Map<List<Long>, Report.Type> outcomes = new HashMap<>();
+
+    /** By worker and strategy, what its replica held at the last checkpoint. */
+    private final Map<List<Object>, Books> books = new HashMap<>();
+
+    private record Books(int strategy, Map<Integer, Long> positions, int waiting, int open) {}
+
+    FixCluster(long seed) {
+      world = new World(seed);
+      Setting setting = new Setting(seed);
+      setting.timeoutMs = 40;
+      plan = setting.plan();
+      topology = plan.topology().withGateway();
+      FakeFixVenue venue = world.start(VENUE, FakeFixVenue::new).agent();
+      venue.oneLineOnly = seed % 4 < 2;
+      market = venue.market;
+      market.longestDelayNs = 20 * MILLISECOND_NS;
+      market.rejectRatio = 0.02;
+      FixSettings fix =
+          new FixSettings(
+              "broker",
+              VENUE,
+              FakeFixVenue.PORT,
+              false,
+              FakeFixVenue.COMP_ID,
+              seed % 2 == 0 ? List.of("A") : List.of("A", "B"),
+              List.of("DATA"),
+              1,
+              IntStream.range(0, 4).mapToObj(Instrument::numbered).toList());
+      world.start(Names.WITNESS, env -> Nodes.witness(env, topology));
+      for (Site site : Site.values()) {
+        startSite(site, fix);
+      }
+      world
+          .network()
+          .delay(
+              Names.logNode(Site.NORTH),
+              Names.logNode(Site.SOUTH),
+              MILLISECOND_NS,
+              MILLISECOND_NS / 4);
+      Operator operator = Operator.start(world, List.of());
+      List<Deployment> deployed = new ArrayList<>();
+      plan.deployments()
+          .forEach(one -> operator.deploy(one, Strategies.jar(), () -> deployed.add(one)));
+      control =
+          world.start(
+              Names.endpoint(Names.OPERATOR, 1),
+              env ->
+                  new AdminLine<>(
+                      env,
+                      topology.gatewayEndpoint(Site.NORTH),
+                      GatewayControl.SERVICE,
+                      GatewayControl.CODEC));
+      await(
+          "all are deployed",
+          () -> deployed.size() == plan.deployments().size() && status().current());
+    }
+
+    private void startSite(Site site, FixSettings fix) {
+      RecentFeed recent = new RecentFeed(topology.settings());
+      for (int number = 0; number < topology.lanes(); number++) {
+        int lane = number;
+        world.start(
+            topology.logNodes().endpoint(site, lane),
+            env -> Nodes.logLane(env, topology, site, lane, recent, new LaneHooks() {}));
+        world.start(
+            Names.endpoint(Names.worker(site, 1), lane),
+            env -> Nodes.workerLane(env, topology, new WorkerSeat(site, 1, lane), new Hooks(site)));
+      }
+      gateways.add(
+          world.start(
+              topology.gatewayEndpoint(site),
+              env -> (Gateway) Nodes.gateway(env, topology, site, fix, Passwords.NONE)));
+    }
+
+    GatewayControl.Status status() {
+      return gateways.get(0).agent().status();
+    }
+
+    void command(GatewayControl request) {
+      List<GatewayControl> answers = new ArrayList<>();
+      control.call(line -> line.ask(request, answers::add));
+      await("the gateway answers", () -> !answers.isEmpty());
+      assertThat(answers.get(0)).isInstanceOf(GatewayControl.Status.class);
+    }
+
+    void await(String what, BooleanSupplier condition) {
+      for (long endNs = world.nowNs() + 20 * SECOND_NS; !condition.getAsBoolean(); ) {
+        assertThat(world.nowNs()).as(() -> "not until " + what + ": " + status()).isLessThan(endNs);
+        world.runFor(20 * MILLISECOND_NS);
+      }
+    }
+
+    void awaitOrdersOfAll() {
+      int from = market.consumed.size();
+      await(
+          "the jugglers trade",
+          () ->
+              status().current()
+                  && taken(from).stream()
+                          .map(OrderIds.Parts::strategy)
+                          .filter(strategy -> strategy < 2)
+                          .distinct()
+                          .count()
+                      == 2);
+      world.runFor(world.random().nextLong(SECOND_NS));
+    }
+
+    private List<OrderIds.Parts> taken(int from) {
+      return market.consumed.stream()
+          .skip(from)
+          .map(order -> order.get(11))
+          .filter(id -> !id.startsWith("X"))
+          .map(OrderIds::parse)
+          .toList();
+    }
+
+    /** Inflicts one fault, and mends it. */
+    void strike() {
+      RandomGenerator random = world.random();
+      Site site = Site.values()[random.nextInt(2)];
+      FakeNode log = world.node(Names.logNode(site));
+      List<FakeNode> both = List.of(log, world.node(Names.worker(site, 1)));
+      switch (random.nextInt(7)) {
+        case 0 -> both.forEach(FakeNode::powerLoss);
+        case 1 -> log.crash();
+        case 2 -> both.forEach(FakeNode::pause);
+        case 3 -> world.network().cut(log.name(), Names.logNode(site.other()));
+        case 4 -> world.network().cut(log.name(), VENUE);
+        case 5 -> world.network().isolate(log.name());
+        default -> log.pauseFor(350 * MILLISECOND_NS);
+      }
+      world.runFor(random.nextLong(SECOND_NS / 10, 4 * SECOND_NS));
+      world.network().healAll();
+      both.forEach(FakeNode::resume);
+      both.stream().filter(node -> !node.up()).forEach(FakeNode::restart);
+    }
+
+    void judge() {
+      List<OrderIds.Parts> taken = taken(0);
+      assertThat(taken).as("P2").doesNotHaveDuplicates();
+      for (OrderIds.Parts order : taken) {
+        assertThat(outcomes.get(List.of((long) order.strategy(), order.id())))
+            .as("P1: %s", order)
+            .isIn(Report.Type.ACCEPTED, Report.Type.REJECTED);
+      }
+      assertThat(books).hasSize(2 * plan.deployments().size());
+      for (Books held : books.values()) {
+        assertThat(
+                taken.stream()
+                    .filter(order -> order.strategy() == held.strategy)
+                    .map(OrderIds.Parts::id))
+            .as("P3")
+            .isSorted();
+        assertThat(held)
+            .as("P1 and P8")
+            .isEqualTo(new Books(held.strategy, positionsAtVenue(held.strategy), 0, 0));
+      }
+      assertThat(market.restingOrders()).isZero();
+    }
+
+    private Map<Integer, Long> positionsAtVenue(int strategy) {
+      Map<Integer, Long> positions = new TreeMap<>();
+      for (FakeFixMessage order : market.consumed) {
+        if (order.type().equals("D") && OrderIds.parse(order.get(11)).strategy() == strategy) {
+          positions.merge(
+              (int) order.whole(55), market.filled.getOrDefault(order.get(11), 0L), Long::sum);
+        }
+      }
+      positions.values().removeIf(quantity -> quantity == 0);
+      return positions;
+    }
+
+    private final class Hooks implements WorkerHooks {
+      private final Site site;
+
+      Hooks(Site site) {
+        this.site = site;
+      }
+
+      @Override
+      public Function<String, Strategy> load(byte[] jar) {
+        return Strategies::create;
+      }
+
+      @Override
+      public void warm(Deployment deployment, Artifacts materials) {}
+
+      @Override
+      public void requireHeapBelow(int percent, boolean retried) {}
+
+      @Override
+      public long cpuNs() {
+        return 0;
+      }
+
+      @Override
+      public void onOutcome(Replica replica, Order order, Report.Type outcome) {
+        outcomes.put(List.of((long) order.strategy, order.id), outcome);
+      }
+
+      @Override
+      public void onCheckpoint(Replica replica) {
+        assertThat(replica.contradiction() + replica.fault()).isEmpty();
+        Map<Integer, Long> positions = new TreeMap<>(replica.positions());
+        positions.values().removeIf(quantity -> quantity == 0);
+        int waiting = replica.outbox().next(0, new Order()) ? 1 : 0;
+        books.put(
+            List.of(site, replica.strategy()),
+            new Books(replica.strategy(), positions, waiting, replica.openOrderCount()));
+      }
+    }
+  }
+}
