@@ -61,7 +61,10 @@ public record Releases(
   /** Throws {@link BadInputException} if a node could not follow the {@link #target}. */
   public void requireAllUpgraded(boolean withoutSilent) {
     List<String> behind =
-        nodes.keySet().stream().filter(node -> nodes.get(node).newest() < target()).toList();
+        nodes.entrySet().stream()
+            .filter(node -> node.getValue().newest() < target())
+            .map(Map.Entry::getKey)
+            .toList();
     if (!behind.isEmpty()) {
       throw new BadInputException(
           "version %s would stop what still runs an earlier release: %s"

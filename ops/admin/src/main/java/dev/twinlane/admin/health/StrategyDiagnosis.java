@@ -30,6 +30,15 @@ final class StrategyDiagnosis {
 
   private record Verdict(StrategyState state, String detail) {}
 
+  /** What a strategy waits for, and whether that keeps it from trading. */
+  private record Wait(boolean stops, String words) {
+    static final Wait NONE = new Wait(false, "");
+
+    static Wait held(boolean flowing, String cause) {
+      return new Wait(!flowing, (flowing ? "delayed: " : Health.NOT_TRADING) + cause);
+    }
+  }
+
   StrategyDiagnosis(Topology topology, Survey survey) {
     this.topology = topology;
     this.survey = survey;
@@ -46,7 +55,7 @@ final class StrategyDiagnosis {
     int lane = view.member().lane();
     RiskHealth risk = risks.of(status);
     String stopped = risks.stopped(status, risk);
-    String waiting = stopped.equals("retired") ? "" : waiting(status, lane);
+    Wait waiting = stopped.equals("retired") ? Wait.NONE : waiting(status, lane);
     Verdict verdict = judge(view, status, stopped, risk, waiting);
     return new StrategyHealth(
         status.strategy(),
@@ -70,7 +79,7 @@ final class StrategyDiagnosis {
         status.code(),
         status.emission().away(),
         stopped,
-        waiting,
+        waiting.words,
         risk);
   }
 
@@ -112,7 +121,7 @@ final class StrategyDiagnosis {
   }
 
   private Verdict judge(
-      LaneStatus view, StrategyStatus status, String stopped, RiskHealth risk, String waiting) {
+      LaneStatus view, StrategyStatus status, String stopped, RiskHealth risk, Wait waiting) {
     int lane = view.member().lane();
     String problem = problems.getOrDefault(status.strategy(), "");
     if (!stopped.equals("retired") && survey.mayBeLedUnseen(topology, lane)) {
@@ -126,8 +135,8 @@ final class StrategyDiagnosis {
     } else if (!problem.isEmpty()) {
       return new Verdict(StrategyState.FAULTED, problem);
     }
-    String detail = risk.halt().isEmpty() ? waiting : "a halt is on its way " + risk.halt();
-    if (waiting.startsWith(Health.NOT_TRADING)) {
+    String detail = risk.halt().isEmpty() ? waiting.words : "a halt is on its way " + risk.halt();
+    if (waiting.stops) {
       return new Verdict(StrategyState.WAITING, detail);
     } else if (status.reduceOnly()) {
       return new Verdict(StrategyState.REDUCE_ONLY, detail);
@@ -135,34 +144,36 @@ final class StrategyDiagnosis {
     return new Verdict(view.marketOpen() ? StrategyState.TRADING : StrategyState.CLOSED, detail);
   }
 
-  private String waiting(StrategyStatus status, int lane) {
+  private Wait waiting(StrategyStatus status, int lane) {
     Site emitter = emitter(status);
     if (!status.suspended().isEmpty()) {
-      return Health.SUSPENDED + status.suspended();
+      return new Wait(false, Health.SUSPENDED + status.suspended());
     }
-    String held = status.emission().flowing() ? "delayed: " : Health.NOT_TRADING;
+    boolean flowing = status.emission().flowing();
     Map.Entry<String, LaneStatus> log = survey.leader(lane).orElse(null);
     if (log == null) {
-      return Health.NOT_TRADING + "lane " + lane + " has no leader";
+      return Wait.held(false, "lane " + lane + " has no leader");
     }
     MemberStatus member = log.getValue().member();
     String leader = Names.nodeOf(log.getKey()) + ", the leader of lane " + lane;
     if (member.has(Trouble.Kind.DISK_FULL)) {
-      return Health.NOT_TRADING + leader + ", has a full disk, and logs no ticks";
+      return Wait.held(false, leader + ", has a full disk, and logs no ticks");
     } else if (!gateway.obstacle(status.strategy()).isEmpty()) {
-      return Health.NOT_TRADING + gateway.obstacle(status.strategy());
+      return Wait.held(false, gateway.obstacle(status.strategy()));
     } else if (!log.getValue().hasInputs()) {
-      return held + leader + ", does not hear the exchange";
+      return Wait.held(flowing, leader + ", does not hear the exchange");
     }
     if (!status.trading()) {
-      return held + status.emission().obstacle();
+      return Wait.held(flowing, status.emission().obstacle());
     }
     if (running.lacks(emitter, lane, status)) {
-      return held + obstacle(emitter, status, lane);
+      return Wait.held(flowing, obstacle(emitter, status, lane));
     }
-    return standbyReady(status, lane)
-        ? Copies.single(topology, survey, lane, status)
-        : "no standby: " + obstacle(emitter.other(), status, lane);
+    return new Wait(
+        false,
+        standbyReady(status, lane)
+            ? Copies.single(topology, survey, lane, status)
+            : "no standby: " + obstacle(emitter.other(), status, lane));
   }
 
   /** Returns the first thing amiss on the way from the log to one site's replica. */

@@ -50,7 +50,7 @@ class EntryKindsTest {
         Rebuild TakeSnapshots Handover SiteGone HistoryLost Sources SiteBack Move Moved DrainWorker
         Change Halt Lift TrustAlone Rules Claim LeaseLimit ReduceOnly Acknowledge LateStart Abandon
         Commanded EndHalts Maintenance LoneStateCopied Unanswered Recheck"""
-            .split("\\s");
+            .split("\\s", -1);
     for (int i = 0; i < stored.length; i++) {
       assertThat(Entry.CODEC.typeOf(FIRST_TAG + i).getSimpleName()).isEqualTo(stored[i]);
     }
