@@ -28,3 +28,11 @@ A snapshot names its own deployment, so the copy needs no log. It is not replaye
 lane the log's end is exactly what cannot be trusted.
 
 `RestoreTest` does all this on real processes, with a dropped symbol, a data set, a timer and a resting order. It was not tried with gigabytes of state.
+
+## Restraints, and which snapshot
+
+A restore dropped single strategies' halts, and its last step was `lift --all` (Z6). A snapshot knows only that a strategy was halted, not by whom, and nothing given after it. So restraints now come from three places:
+every sound newest or chosen snapshot, the end of the audit trail, and the nodes' files of latched halts. The last was missed at first, though it is the usual case: the halt before a restore is given when the majority is gone.
+A restraint that was ended after the snapshot comes back too, since the code or setting that ended it is lost with that change.
+
+The newest snapshot was preferred even if no twin had checked it. A replica that went wrong is one reason to restore, so the checked one is now the default. It can be days older at a site that ran alone, which is what `--unchecked` is for.

@@ -52,3 +52,19 @@ They go through the log nodes, as jars do, since any worker that a strategy move
 the pace, one 64 KiB piece at a time, and reads each piece in place: decoding 1.5 GB into arrays would have meant collections
 in a log node. Workers load a data set before the entry is logged, so the strategy stands still only for the change itself.
 Mapping a file would spare a worker the fetch after a restart, but would put page faults on the tick path.
+
+## A change with 40,000 symbols
+
+One more symbol held such a strategy up for 489 ms of its 500 (COPY). A profile of the worker showed no single cause: the symbols were unpacked several times, the ledger was copied word by word, and the emitter ran
+all of it uncompiled, since only the standby rehearses. Thread time for one change with no strategy code, in three fresh JVMs each, on a busy machine:
+
+| | First change | Later changes | Decoding the entry | Bytes made for each symbol |
+|---|---|---|---|---|
+| `d0432f56` | 114 to 172 ms | 86 to 129 ms | 4 to 14 ms | 1,980 |
+| Symbols unpacked once, and the ledger filled as it is used | 86 to 97 ms | 17 to 44 ms | 0 to 5 ms | 650 |
+
+Both workers now also practise the change on an empty replica when it is prepared, so that the real one is a later change. That part has no figure of its own. A cluster run before it, under a load of over 100 on 32 cores,
+still showed 451 ms for the first change and 188 ms for the second, and is no measure.
+
+**Not built.** A long `onUpgrade`, and a new capacity for a large map or ring, still stop both twins. One twin cannot trade meanwhile, since every later order must come from the new state.
+Running `onUpgrade` early on a frozen copy would be right only if nothing that it read has changed since, which needs every read tracked, and fails for just the state that is worth converting.

@@ -23,7 +23,7 @@ import org.apache.commons.csv.CSVRecord;
 final class VenueFile {
   private static final long MAX_BYTES = 64 << 20;
   private static final int MAX_TITLE_LINES = 20;
-  private static final String DELIMITERS = ",;\t|";
+  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
 
   private static final Pattern WITH_POINT =
       Pattern.compile("[+-]?((\\d{1,18}|[1-9]\\d{0,2}(,\\d{3}){1,5})(\\.\\d{0,18})?|\\.\\d{1,18})");
@@ -122,7 +122,7 @@ final class VenueFile {
 
   private static Header header(List<String> lines, List<String> columns) throws IOException {
     for (int line = 0; line < Math.min(lines.size(), MAX_TITLE_LINES); line++) {
-      for (char delimiter : DELIMITERS.toCharArray()) {
+      for (char delimiter : DELIMITERS) {
         List<String> names = names(lines.get(line), delimiter);
         if (columns.stream().allMatch(column -> Collections.frequency(names, column) == 1)) {
           return new Header(line, delimiter, names);
