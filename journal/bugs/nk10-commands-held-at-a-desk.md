@@ -27,3 +27,5 @@ A lower limit would refuse a command that follows another whenever a desk is bri
 **Left.** A request with no `seen` that a link held has the same bytes and timing at the desk as a fresh one. So no fix exists but to refuse all such requests,
 which would break every program that follows the released API. `HeldRequestsTest` shows it. A desk also ignores a pause of under 0.3 s, or a busy one would
 refuse a program that halts and then lifts. A command has seen what was logged while it started and found a desk, for up to 2.5 s of the desk's time.
+
+[A later design](../naming-what-was-seen.md) closes what this left.

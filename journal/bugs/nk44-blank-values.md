@@ -14,3 +14,5 @@ that `GET /api/fleet` gives so. The commands leave blank keys out.
 
 **Cost.** A program that sends null for a key that it does not use gets a 400 that names the key. One whose JSON library drops an unset `halts` still ends
 all halts that it can have seen.
+
+[A later design](../naming-what-was-seen.md) closes what this left.

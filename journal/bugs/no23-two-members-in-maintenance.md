@@ -10,3 +10,5 @@ With both stopped, no lane had a leader.
 **Test.** Both tests of `MaintenanceScriptsTest` fail without it. The race has no test of its own. On real processes, the tester's script now passes in both its modes.
 
 **Cost.** Of two `begin` at once, both may be refused, and stay in maintenance until ended. A witness that gets an empty disk forgets its maintenance.
+
+[A later design](../naming-what-was-seen.md) closes what this left.

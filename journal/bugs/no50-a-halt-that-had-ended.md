@@ -9,3 +9,5 @@ Found by the tester of the operator's tools, on real processes. A halt of all wa
 **Test.** `DayIndexTest`.
 
 **Cost.** None. Of more than eight halts that stood at once, the lane ends the oldest under a shared ID, which `explain` does not know.
+
+[A later design](../naming-what-was-seen.md) closes what this left.

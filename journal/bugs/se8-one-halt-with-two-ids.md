@@ -13,3 +13,5 @@ This is read from the code: the failing run's log was not kept.
 **Test.** `HaltIdTest`, against scripted followers. Two of its three cases fail without the fix.
 
 **Cost.** The API has one more field. A program that sends one key to both desks without `newKey` can still get two IDs, which `status` lists.
+
+[A later design](../naming-what-was-seen.md) closes what this left.

@@ -207,7 +207,7 @@ class DashboardRestraintsTest extends DashboardRig {
   private void listsTheOldestOfAllLanesAPageAtATime() {
     cluster.run("acknowledge --all").succeeded();
     cluster.run("lift maker-10").succeeded();
-    cluster.run("set maker-2 --runaway-denials 1000").succeeded();
+    cluster.run("set * --runaway-denials 100000").succeeded();
     List<String> byLane =
         operator.config().topology().preferredLeaders().get(0) == Site.SOUTH
             ? List.of("maker-2", "maker-10")

@@ -342,7 +342,11 @@ class AccessTest {
           own.resolve("https.crt"), secure.operatorDirectory.resolve("certificates/https.crt"));
       secure.restart();
 
-      try (ApiClients api = new ApiClients(secure.operatorDirectory, user, System.err)) {
+      try (ApiClients api =
+          new ApiClients(
+              secure.operatorDirectory,
+              user,
+              new PrintStream(secure.output, true, StandardCharsets.UTF_8))) {
         String metrics = api.best().ask("/metrics", null, Duration.ofSeconds(30)).text();
         Matcher end =
             Pattern.compile("certificate_end_time_seconds\\{node=\"north.desk\"} (\\S+)")

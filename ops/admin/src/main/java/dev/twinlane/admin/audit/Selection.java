@@ -168,7 +168,7 @@ public final class Selection {
     boolean known =
         chosen().stream()
             .allMatch(lane -> lane.reported.beforeNs() > 0 && lane.reported.position() <= lane.end);
-    return known ? Optional.of(Spelling.time(endNs)) : Optional.empty();
+    return known ? Optional.ofNullable(Spelling.time(endNs)) : Optional.empty();
   }
 
   private List<LaneReader> chosen() {

@@ -1,6 +1,5 @@
 package dev.twinlane.desk.client;
 
-import dev.twinlane.desk.http.ActionLog;
 import dev.twinlane.desk.http.Response;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
@@ -22,9 +21,10 @@ record Detour(ApiClients ways, ApiClient chosen) implements ApiClient {
     if (body == null || response.status() != 503) {
       return response;
     }
-    String reason = read(response, Response.Problem.class).error();
+    Response.Problem problem = read(response, Response.Problem.class);
+    String reason = problem.error();
     Optional<ApiClients> others = ways.without(chosen);
-    if (!reason.startsWith(ActionLog.UNRECORDED) || others.isEmpty()) {
+    if (!problem.notStarted() || others.isEmpty()) {
       return Response.problem(response.status(), reason);
     }
     ApiClient next;

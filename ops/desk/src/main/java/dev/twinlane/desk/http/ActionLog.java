@@ -34,8 +34,14 @@ public final class ActionLog {
   public static final String FILE = "actions.jsonl";
   public static final String STARTED = "started";
 
-  /** How the answer begins when an action was not even started. Another desk may do it. */
-  public static final String UNRECORDED = "not done, since it cannot be recorded: ";
+  /** An action was not even started. Another desk may do it. */
+  static final class Unrecorded extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Unrecorded(IOException cause) {
+      super("not done, since it cannot be recorded: " + Failures.reason(cause), cause);
+    }
+  }
 
   /** How long an urgent action's answer waits for its record. */
   private static final long PATIENCE_MS = 1000;
@@ -144,7 +150,7 @@ public final class ActionLog {
       try {
         append(asked);
       } catch (IOException e) {
-        throw new IOException(UNRECORDED + Failures.reason(e), e);
+        throw new Unrecorded(e);
       }
     }
     try {

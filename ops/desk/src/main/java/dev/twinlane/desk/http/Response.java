@@ -1,5 +1,6 @@
 package dev.twinlane.desk.http;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.twinlane.server.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -32,8 +33,13 @@ public record Response(
     void writeTo(OutputStream out) throws IOException;
   }
 
-  /** The body of every answer but a 200. */
-  public record Problem(String error) {}
+  /**
+   * The body of every answer but a 200.
+   *
+   * @param notStarted whether the desk failed before it began an action, which another may do
+   */
+  public record Problem(
+      String error, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean notStarted) {}
 
   public static Response json(Object value) throws IOException {
     return ofAnySize(JSON, out -> Json.write(value, false, out), true);
@@ -63,7 +69,11 @@ public record Response(
   }
 
   public static Response problem(int status, String reason) throws IOException {
-    return of(status, JSON, Json.compact(new Problem(reason)), false);
+    return of(status, JSON, Json.compact(new Problem(reason, false)), false);
+  }
+
+  public static Response notStarted(String reason) throws IOException {
+    return of(503, JSON, Json.compact(new Problem(reason, true)), false);
   }
 
   /** Returns the whole body. */

@@ -57,6 +57,8 @@ public final class Router {
       return Response.problem(refusal.status(), String.valueOf(refusal.getMessage()));
     } catch (BadInputException mistake) {
       return Response.problem(400, Failures.reason(mistake));
+    } catch (ActionLog.Unrecorded unrecorded) {
+      return Response.notStarted(Failures.reason(unrecorded));
     } catch (IOException | RuntimeException failure) {
       if (Failures.isBug(failure)) {
         onBug.accept(failure);

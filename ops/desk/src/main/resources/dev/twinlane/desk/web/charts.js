@@ -1,7 +1,7 @@
 // The last five minutes of latency, and of orders from each site.
 import { Component, createRef, h } from "./preact.js";
 import UPlot from "./uplot.js";
-import { clock, duration, whole, zonedClock } from "./format.js";
+import { clock, duration, whole } from "./format.js";
 import { note, panel } from "./parts.js";
 
 const HEIGHT = 140;
@@ -76,7 +76,7 @@ function options({ scale, format, tick, lines }) {
       { ...axis, grid: { ...rule, filter: labelled }, size: 54, space: 22, values: labels(tick) },
     ],
     series: [
-      { value: legend(zonedClock) },
+      { value: legend(clock) },
       ...lines.map((line) => ({
         ...line,
         dash: DASHES[line.style],
@@ -125,5 +125,5 @@ export function charts(points) {
   const content = points?.length
     ? [LATENCY, ORDERS].map((kind) => h(Chart, { kind, points }))
     : note(points ? "Nothing is measured yet." : "The desk gives no figures.");
-  return panel("charts", "The last five minutes", null, content);
+  return panel("charts", "The last five minutes, in UTC", null, content);
 }

@@ -22,7 +22,6 @@ export const signed = orNone(SIGNED.format);
 export const profit = orNone(PROFIT.format);
 export const short = orNone(SHORT.format);
 export const clock = orNone(CLOCK.format);
-export const zonedClock = orNone((ms) => `${clock(ms)} UTC`);
 
 /** Times are in UTC, as the commands give them. One of another day has its date. */
 export function preciseClock(ms) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.desk.StatusRoutes;
-import dev.twinlane.desk.http.ActionLog;
 import dev.twinlane.desk.http.Response;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,7 +14,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
 class DetourTest {
-  private static final String FULL = ActionLog.UNRECORDED + "No space left on device";
+  private static final String FULL =
+      "not done, since it cannot be recorded: No space left on device";
 
   private final List<String> asked = new CopyOnWriteArrayList<>();
 
@@ -68,6 +68,9 @@ class DetourTest {
       }
       String failure = failures.get(asked.size());
       asked.add(name);
+      if (failure.equals(FULL)) {
+        return Response.notStarted(failure);
+      }
       return failure.isEmpty() ? Response.json(Map.of()) : Response.problem(503, failure);
     }
 

@@ -73,7 +73,7 @@ class ActionLogTest {
             () ->
                 log(directory)
                     .record(wish("pause", false), () -> done.add("pause"), String::valueOf))
-        .hasMessageStartingWith(ActionLog.UNRECORDED);
+        .isInstanceOf(ActionLog.Unrecorded.class);
 
     assertThat(Files.readString(pipe)).contains(ActionLog.STARTED);
     assertThat(done).isEmpty();

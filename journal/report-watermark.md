@@ -1,0 +1,30 @@
+# Books and exports go by the exchange's reports, not by log time
+
+## Problem
+
+With the log nodes' way to the exchange 2 s slow, positions that were 4 s old showed an age of 67 ms, and an export lacked 97 fills and passed for whole (Z14).
+A poller of fills missed 2,503 of 6,443, because each lane ended at its own time (Z15). Both have one root: nothing knew how much of the report stream a log holds.
+Log time cannot say. The feed advances it, and it now goes on with no input at all.
+
+## Options
+
+| Option | Against |
+|---|---|
+| The time of the last logged report | A quiet market looks late. |
+| The round trip of the log node's pings | It misses an exchange that holds reports back, and a backlog that waits for credit. |
+| A time in each `Clock` entry | It changes the commonest stored entry, and the trail keeps no clocks. |
+| Cut all lanes at one report number | The number means nothing to a client, and gives no age. |
+| **Wait for the log to reach a heartbeat** | It can overstate lateness up to twice, since one heartbeat is awaited at a time. |
+
+Only the last was built. A heartbeat of the report stream says that no later report is older than its time. Once the committed log has passed its number, the log holds everything before that
+time (`ReportWatch`). Both log nodes hear heartbeats, so it needs no leader, no entry and no queue. A lane whose market is closed and that has no open order awaits nothing, and goes by log time.
+
+## What was wrong on the way
+
+- The exchange's heartbeats did not keep that promise. They bore the present time while reports waited for the disk or for `report_delay`. They now bear the time of the oldest unpublished entry. A gateway must do the same.
+- A log node's files trail its memory by a batch. So the status also gives the position of the last report, and an export waits for the files to reach it, or names no end.
+- The first version named an end before the request's own start when the poller changed to a desk that was behind. The audit's poller got 2 s of fills twice. The end now lies within the times asked for.
+
+## Left
+
+An intent that is cancelled unsent bears its emitter's time, and can be logged after an export has passed it. Exports from files name no end.
