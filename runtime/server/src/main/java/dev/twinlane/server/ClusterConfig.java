@@ -149,11 +149,13 @@ public record ClusterConfig(
     return venues.stream().findFirst().map(venue -> new GatewayVenue(topology, venue));
   }
 
-  /** Returns the address at which a log node reaches a venue. */
-  public Address venueAddress(String from, FixSettings venue) {
-    return node(from)
-        .routes()
-        .getOrDefault(Names.EXCHANGE, new Address(venue.host(), venue.port()));
+  /** Returns the venues that a process connects to, each at the address that it dials. */
+  public List<FixSettings> venuesOf(String process) {
+    if (!isGateway(topology, Names.endpoint(process, topology.gatewayLog()))) {
+      return List.of();
+    }
+    Address route = node(process).routes().get(Names.EXCHANGE);
+    return venues.stream().map(v -> route == null ? v : v.at(route.host(), route.port())).toList();
   }
 
   /** Returns the names of all nodes, and then of the desks. */

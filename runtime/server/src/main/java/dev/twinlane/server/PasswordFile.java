@@ -16,13 +16,13 @@ import java.util.Optional;
  * The passwords of a venue's logins, as {@code LOGIN=password} lines in a log node's directory.
  * They stay out of {@code cluster.json}, which every node and user has. No error quotes a line.
  */
-final class PasswordFile {
+public final class PasswordFile {
   static final String NAME = "venue-passwords";
 
   private PasswordFile() {}
 
   /** Reads the file if there is one, or throws {@link BadInputException}. */
-  static Passwords read(Path directory, FixSettings venue) {
+  public static Passwords read(Path directory, FixSettings venue) {
     Path file = directory.resolve(NAME);
     if (Files.notExists(file)) {
       return Passwords.NONE;

@@ -1,8 +1,6 @@
 package dev.twinlane.server;
 
-import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.Passwords;
-import dev.twinlane.host.Address;
 import dev.twinlane.host.Console;
 import dev.twinlane.host.Host;
 import dev.twinlane.host.HostConfig;
@@ -61,9 +59,10 @@ final class RunningNode implements Closeable {
     Identity identity = ClusterFiles.identity(clusterDirectory, config, node);
     recentFeed = new RecentFeed(config.topology().settings());
     passwords =
-        config.venues().isEmpty()
-            ? Passwords.NONE
-            : PasswordFile.read(clusterDirectory, config.venues().get(0));
+        config.venuesOf(node).stream()
+            .map(venue -> PasswordFile.read(clusterDirectory, venue))
+            .findFirst()
+            .orElse(Passwords.NONE);
     directories = new NodeDirectories(config, node);
     addresses = new AddressBook(clusterDirectory, config, node, identity, console);
     if (Names.workerOf(node) > 0) {
@@ -113,10 +112,7 @@ final class RunningNode implements Closeable {
     Site site = Names.siteOf(node).orElseThrow();
     int worker = Names.workerOf(node);
     if (ClusterConfig.isGateway(topology, Names.endpoint(node, lane))) {
-      FixSettings venue = config.venues().get(0);
-      Address route = config.venueAddress(node, venue);
-      return Nodes.gateway(
-          environment, topology, site, venue.at(route.host(), route.port()), passwords);
+      return Nodes.gateway(environment, topology, site, config.venuesOf(node).get(0), passwords);
     } else if (worker == 0) {
       String endpoint = Names.endpoint(node, lane);
       List<Disk> disks =

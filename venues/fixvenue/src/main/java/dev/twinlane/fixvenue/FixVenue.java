@@ -67,7 +67,7 @@ public final class FixVenue implements Closeable {
   private long nextTick;
   private long ticksSent;
   private boolean closed;
-  private volatile boolean stopped;
+  private boolean stopped;
 
   /** Starts the venue, where an earlier one in its directory left off. */
   public FixVenue(VenueConfig config, Consumer<String> log) throws IOException {
@@ -149,10 +149,12 @@ public final class FixVenue implements Closeable {
   /** Stops trading. The record can still be written. */
   @Override
   public void close() throws IOException {
-    stopped = true;
-    // A market thread that holds the lock ends its step first.
     lock.lock();
-    lock.unlock();
+    try {
+      stopped = true;
+    } finally {
+      lock.unlock();
+    }
     sessions.close();
     journal.close();
   }

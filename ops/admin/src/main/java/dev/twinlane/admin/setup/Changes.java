@@ -56,24 +56,18 @@ final class Changes {
 
   private boolean hasNews(String node) {
     boolean settingsDiffer = !before.topology().settings().equals(after.topology().settings());
-    boolean venuesDiffer = !before.venues().equals(after.venues());
     if (Names.isDesk(node)) {
       return settingsDiffer
-          || venuesDiffer
+          || !before.venues().equals(after.venues())
           || !Objects.equals(exchangeBefore, exchangeAfter)
           || !before.desk(node).equals(after.desk(node));
     }
     return (node.equals(Names.EXCHANGE)
             ? !Objects.equals(exchangeBefore, exchangeAfter)
             : settingsDiffer)
-        || (venuesDiffer && holdsGateway(node))
+        || !before.venuesOf(node).equals(after.venuesOf(node))
         || !before.node(node).equals(after.node(node))
         || !first(before, node).equals(first(after, node));
-  }
-
-  private boolean holdsGateway(String node) {
-    Topology topology = after.topology();
-    return ClusterConfig.isGateway(topology, Names.endpoint(node, topology.gatewayLog()));
   }
 
   private void checkShape(Topology was, Topology is) {

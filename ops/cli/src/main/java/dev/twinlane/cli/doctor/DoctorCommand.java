@@ -71,6 +71,7 @@ public final class DoctorCommand implements Callable<Integer> {
         LinkCheck.peers(config, name)
             .forEach(peer -> report(LinkCheck.of(config, name, peer, echo)));
       }
+      VenueCheck.of(cluster.directory, config, name, identity).forEach(this::report);
     } catch (BadInputException | UncheckedIOException e) {
       report(Finding.fail(CertificateCheck.SUBJECT, Failures.reason(e)));
     }

@@ -1,6 +1,7 @@
 package dev.twinlane.desk.board;
 
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
@@ -27,9 +28,29 @@ public record Link(String from, String to, String state) {
           survey.lanes().entrySet().stream()
               .filter(lane -> place(lane.getKey()).equals(site.label()))
               .map(lane -> lane.getValue().hasInputs());
-      links.add(of(site.label(), Names.EXCHANGE, hearsExchange));
+      links.add(
+          of(
+              site.label(),
+              Names.EXCHANGE,
+              topology.hasGateway() ? hearsVenue(survey, site) : hearsExchange));
     }
     return links;
+  }
+
+  /** A site that holds no login has not tried the way, unless no site can open one. */
+  private static Stream<Boolean> hearsVenue(Survey survey, Site site) {
+    return survey.gateway().stream()
+        .flatMap(
+            gateway -> {
+              List<String> holders =
+                  gateway.logins().stream()
+                      .filter(login -> login.stage() == GatewayControl.LoginStage.OPEN)
+                      .map(GatewayControl.LoginStatus::holder)
+                      .toList();
+              return holders.isEmpty()
+                  ? Stream.of(false)
+                  : holders.stream().filter(site.label()::equals).map(here -> true);
+            });
   }
 
   private static Link between(Topology topology, Survey survey, String from, String to) {
