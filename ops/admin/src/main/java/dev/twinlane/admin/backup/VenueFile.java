@@ -23,10 +23,12 @@ import org.apache.commons.csv.CSVRecord;
 final class VenueFile {
   private static final long MAX_BYTES = 64 << 20;
   private static final int MAX_TITLE_LINES = 20;
+  private static final int MAX_DIGITS = 18;
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
 
   private static final Pattern WITH_POINT =
-      Pattern.compile("[+-]?((\\d{1,18}|[1-9]\\d{0,2}(,\\d{3}){1,5})(\\.\\d{0,18})?|\\.\\d{1,18})");
+      Pattern.compile(
+          "[+-]?((\\d{1,18}|[1-9]\\d{0,2}(,\\d{3}){1,5})(\\.\\d{0,18})?|\\.\\d{1,18})([eE][+-]?0?\\d)?");
   private static final Pattern WITH_COMMA =
       Pattern.compile("[+-]?(\\d{1,18}|[1-9]\\d{0,2}(\\.\\d{3}){1,5})(,\\d{1,18})?");
 
@@ -60,7 +62,7 @@ final class VenueFile {
     Optional<BigDecimal> number(String column) {
       String text =
           text(column)
-              .replaceAll("^\\((.*)\\)$", "-$1")
+              .replaceAll("^\\((.*)\\)$|^(.+)-$", "-$1$2")
               .replace('\u2212', '-')
               .replaceAll("(?<=\\d)[\\h'\u2019](?=\\d{3}(\\D|$))", "");
       List<BigDecimal> readings =
@@ -69,6 +71,7 @@ final class VenueFile {
                   WITH_COMMA.matcher(text).matches() ? text.replace(".", "").replace(',', '.') : "")
               .filter(plain -> !plain.isEmpty())
               .map(plain -> new BigDecimal(plain).stripTrailingZeros())
+              .filter(number -> number.precision() - number.scale() <= MAX_DIGITS)
               .distinct()
               .toList();
       if (readings.size() > 1 && header.delimiter != ',') {

@@ -51,6 +51,7 @@ class VenueBookTest {
     List<Holding> books = List.of(new Holding(1, -1300, 0, 0), new Holding(2, 7, 0, 0));
     for (String text :
         List.of(
+            "strategy,symbol,quantity,price\na,1,1300-,1.25E+01\na,2,7,1\n",
             "Strategy,SYMBOL,Quantity,Price\na,1,-1300.0,12.5\n,,,\n\na,2,7,1\n",
             "\ufeffstrategy;symbol;quantity;price\r\na;1;-1.300,00;12,5\r\n;;;\r\na;2;+7;1\r\n",
             "Positions\n\nprice\tquantity\tsymbol\tstrategy\n12.50\t(1300)\t1\ta\n1\t7\t2\ta",
