@@ -238,6 +238,7 @@ class FixClusterTest {
             .isEqualTo(new Books(held.strategy, positionsAtVenue(held.strategy), 0, 0));
       }
       assertThat(market.restingOrders()).isZero();
+      assertThat(status().keptReports()).as("reports that some lane has not acknowledged").isZero();
     }
 
     private Map<Integer, Long> positionsAtVenue(int strategy) {

@@ -232,7 +232,9 @@ public final class LogLane implements Agent {
       state.apply(batch);
       trail.offer(batch);
     }
-    log.setPeerGoneThrough(peerGoneThrough());
+    long goneThrough = peerGoneThrough();
+    log.setPeerGoneThrough(goneThrough);
+    inputs.source(Input.REPORTS).onLogged(lane, state.cursors.next(Input.REPORTS), goneThrough > 0);
     return bytes >= APPLY_SLICE_BYTES;
   }
 
