@@ -163,7 +163,7 @@ def _draw_steps(
         "rollback": (probe,),
         "attach": (probe, "--data", f"mark=probe/{mark}.data", *one_site),
         "subscribe": (probe, "--add", symbol),
-        "set-positions": (probe, f"{symbol}={mark}@10"),
+        "set-positions": (probe, f"{symbol}={mark}@10", "--clear-others"),
         "pause": (anyone, *rng.choice([(), ("--cancel-orders",)])),
         "retire": (anyone, "--keep-positions"),
         "move": (anyone, worker),

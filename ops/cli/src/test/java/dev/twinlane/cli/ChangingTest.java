@@ -100,6 +100,15 @@ class ChangingTest {
     assertThat(run("set-positions looper 1=-200@12.5 --dry-run"))
         .contains("S1 -200, cost -2500.00");
     run("set-positions looper 1=-300@12.5");
+    cluster.run("set-positions looper 2=5@10 --dry-run").refused("S1 -300");
+    cluster.run("set-positions looper 2=5@10").refused("--clear-others");
+    assertThat(run("set-positions looper 2=5@10 --clear-others --dry-run"))
+        .contains("It zeroes", "now hold S1 -300.");
+    run("set-positions looper 2=5@10 --only");
+    assertThat(run("set-positions looper 2=0@0 --only"))
+        .contains("S1 -300, cost")
+        .doesNotContain("S2");
+    assertThat(run("show looper")).contains("position value 20000000");
     cluster.run("set-positions looper 7=1@1").refused("never subscribed");
 
     cluster.powerOff("north.log");

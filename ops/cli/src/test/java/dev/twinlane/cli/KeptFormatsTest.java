@@ -99,7 +99,7 @@ class KeptFormatsTest {
         // before.
         cluster.run("pause --cancel-orders " + name).succeeded();
         cluster.run("close-market").succeeded();
-        assertThat(cluster.run("set-positions " + name + " 0=260@50").succeeded())
+        assertThat(cluster.run("set-positions " + name + " 0=260@50 --clear-others").succeeded())
             .contains(" 260, cost 13000.00");
         assertThat(run("replay " + name + " --cluster DIR --out DIR/both"))
             .contains("are the replay's");

@@ -30,7 +30,10 @@ public enum Denial {
   NO_MARKET_PRICE,
   /** Too many new orders and replaces were saved lately. */
   RATE,
-  /** If it and all working orders on its side filled, the position would pass its limit. */
+  /**
+   * If it and all working orders on its side filled, the position would pass its limit in shares or
+   * value.
+   */
   POSITION,
   OPEN_ORDERS,
   /** Too many requests await their outcome. */

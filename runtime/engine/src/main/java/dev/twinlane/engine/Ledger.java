@@ -169,10 +169,10 @@ public final class Ledger {
   }
 
   /**
-   * Makes these the positions with which the day began, and every other zero. While the market is
-   * closed they are for the day to come, which has no fills yet.
+   * Makes these the positions with which the day began, and unless {@code alone} every other zero.
+   * While the market is closed they are for the day to come, which has no fills yet.
    */
-  void setStartOfDay(List<Deployment.Carried> typed) {
+  void setStartOfDay(List<Deployment.Carried> typed, boolean alone) {
     boolean open = fields.get(ReplicaFields.Field.MARKET_OPEN) != 0;
     if (open && fields.get(ReplicaFields.Field.DAYS_FILLS_UNKNOWN) != 0) {
       throw new IllegalStateException(
@@ -183,6 +183,9 @@ public final class Ledger {
     long[] added = new long[subscription.symbolCount()];
     for (int symbol = 0; symbol < subscription.symbolCount(); symbol++) {
       int id = subscription.symbolId(symbol);
+      if (alone && !byId.containsKey(id)) {
+        continue;
+      }
       Deployment.Carried held = byId.getOrDefault(id, new Deployment.Carried(id, 0, 0));
       if (!open) {
         positions.foldFills(symbol, prices.last(symbol));
@@ -196,7 +199,7 @@ public final class Ledger {
       }
       added[symbol] = positions.held(symbol) - before;
     }
-    if (open && fields.follows(Rule.HEDGES_FOLLOW_GROUPS)) {
+    if (alone || (open && fields.follows(Rule.HEDGES_FOLLOW_GROUPS))) {
       groups().onCorrection(added);
     } else {
       groups().forgetEnded();

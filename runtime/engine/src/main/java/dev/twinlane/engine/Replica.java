@@ -58,10 +58,12 @@ public final class Replica implements Stateful {
    * @param fate which state it keeps, adds and drops
    * @param holdings the positions that it would leave, if it sets them
    * @param copies whether it needs a new memory
+   * @param erased the present positions that it would change without naming them
    */
-  public record Rehearsal(String problem, String fate, List<Holding> holdings, boolean copies) {
+  public record Rehearsal(
+      String problem, String fate, List<Holding> holdings, boolean copies, List<Holding> erased) {
     public static Rehearsal failed(String problem) {
-      return new Rehearsal(problem, "", List.of(), false);
+      return new Rehearsal(problem, "", List.of(), false, List.of());
     }
   }
 
@@ -324,7 +326,7 @@ public final class Replica implements Stateful {
     switch (change.action()) {
       case PAUSE -> ledger.restraints.pause();
       case CANCEL_ORDERS -> runner.cancelOrders();
-      case REVISE, RESUME, SET_POSITIONS, UPGRADE, ROLLBACK -> {
+      case REVISE, RESUME, SET_POSITIONS, CORRECT_POSITIONS, UPGRADE, ROLLBACK -> {
         stoppedBy = change;
         ReplayCursor cursor = runner.cursor();
         runner.standAt(cursor.position - 1);

@@ -2,6 +2,7 @@ package dev.twinlane.engine;
 
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.artifact.Artifacts;
+import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
@@ -11,7 +12,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * One attempt to put a replica under another deployment. Until {@link #keep}, the old replica is
@@ -28,6 +32,7 @@ final class Revision {
   private final boolean started;
   private final boolean upgrade;
   private final long position;
+  private final List<Holding> heldBefore;
 
   /** The new replica, or the old one until there is another. */
   private Replica made;
@@ -52,6 +57,7 @@ final class Revision {
     position = old.position() + 1;
     this.materials = materials;
     made = old;
+    heldBefore = action.setsPositions() ? old.holdings() : List.of();
     started = old.ledger().fields.get(ReplicaFields.Field.STARTED) != 0;
     upgrade = !next.hasSameCode(old.deployment());
     former = new FormerState(started ? old.state() : List.of());
@@ -130,7 +136,8 @@ final class Revision {
             made.ledger().carry(old.deployment().carried(), next.carried());
           } else if (setsPositions()) {
             step = "setting positions";
-            made.ledger().setStartOfDay(next.carried());
+            made.ledger()
+                .setStartOfDay(next.carried(), action == Entry.Change.Action.CORRECT_POSITIONS);
           }
           step = hook;
           if (!started) {
@@ -175,7 +182,7 @@ final class Revision {
    */
   private boolean setsPositions() {
     boolean keepsBooks = next.retired() && old.ledger().fields.follows(Rule.RETIREMENT_KEEPS_BOOKS);
-    return action == Entry.Change.Action.SET_POSITIONS
+    return action.setsPositions()
         || (!keepsBooks && !next.carried().equals(old.deployment().carried()));
   }
 
@@ -187,9 +194,21 @@ final class Revision {
                 .orElseGet(this::unusedParameters),
             former.fate(made.state()),
             setsPositions() ? made.holdings() : List.of(),
-            !sharesMemory());
+            !sharesMemory(),
+            erased());
     release();
     return outcome;
+  }
+
+  /** Returns the positions, as they were, that it changes without naming them. */
+  private List<Holding> erased() {
+    Set<Integer> named =
+        next.carried().stream().map(Deployment.Carried::symbol).collect(Collectors.toSet());
+    return IntStream.range(0, heldBefore.size())
+        .filter(symbol -> made.ledger().positions.held(symbol) != heldBefore.get(symbol).quantity())
+        .mapToObj(heldBefore::get)
+        .filter(held -> !named.contains(held.symbolId()))
+        .toList();
   }
 
   private void release() {

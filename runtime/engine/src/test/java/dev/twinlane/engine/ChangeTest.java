@@ -313,7 +313,8 @@ class ChangeTest implements Replayer.Listener {
                 "",
                 "state kept [ring, map, table], new [ticks], dropped [ticks]",
                 List.of(),
-                true));
+                true,
+                List.of()));
     assertThat(good.problem()).isEmpty();
     assertThat(bad.problem()).isEqualTo("onReconfigure threw java.lang.ArithmeticException");
     assertThat(replica.hash()).isEqualTo(hash);

@@ -29,6 +29,8 @@ import java.util.stream.Stream;
  *     corrected
  * @param instruments what each of its symbols is, or none if only their numbers are known
  * @param series what its {@link OrderIds} start with, or 0 for the cluster's ID
+ * @param maxPositionValue the most that its position in one symbol may be worth, in whole units of
+ *     currency, or 0 for no limit
  */
 public record Deployment(
     int strategy,
@@ -47,7 +49,8 @@ public record Deployment(
     List<Carried> carried,
     boolean retired,
     @Since(2) Instruments instruments,
-    @Since(3) int series) {
+    @Since(3) int series,
+    @Since(4) long maxPositionValue) {
   private static final Codec<Deployment> CODEC = Codec.of(Deployment.class);
 
   public Deployment {
@@ -99,6 +102,7 @@ public record Deployment(
         List.of(),
         false,
         Instruments.NONE,
+        0,
         0);
   }
 
@@ -181,6 +185,12 @@ public record Deployment(
     Draft draft = new Draft(this);
     edit.accept(draft);
     return draft.finish();
+  }
+
+  /** Gives a new deployment that sets no limit on positions one of twice its largest order. */
+  public Deployment withUsualPositionLimit() {
+    boolean chosen = maxPositionValue != 0 || limits.maxPosition != Limits.DEFAULTS.maxPosition;
+    return chosen ? this : with(draft -> draft.maxPositionValue = 2 * limits.guards.maxNotional());
   }
 
   public Deployment withWorker(int other) {

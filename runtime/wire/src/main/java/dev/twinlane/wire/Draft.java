@@ -23,6 +23,7 @@ public final class Draft {
   public String jarHash;
   public String className;
   public long stateBytes;
+  public long maxPositionValue;
   public Deployment.Limits limits;
   int strategy;
   int worker;
@@ -42,6 +43,7 @@ public final class Draft {
     jarHash = base.jarHash();
     className = base.className();
     stateBytes = base.stateBytes();
+    maxPositionValue = base.maxPositionValue();
     limits = base.limits();
     strategy = base.strategy();
     worker = base.worker();
@@ -117,7 +119,8 @@ public final class Draft {
         instruments.isEmpty()
             ? Instruments.NONE
             : Instruments.of(symbols.stream().map(this::instrument).toList()),
-        series);
+        series,
+        maxPositionValue);
   }
 
   private Instrument instrument(int symbol) {

@@ -195,7 +195,13 @@ public sealed interface Entry
       /** Like {@link #REVISE}, and a rollback will return to what it replaces. */
       UPGRADE,
       /** Like {@link #REVISE}, and leaves no earlier code to return to. */
-      ROLLBACK;
+      ROLLBACK,
+      /** Like {@link #SET_POSITIONS}, but the symbols that it does not name stay as they are. */
+      CORRECT_POSITIONS;
+
+      public boolean setsPositions() {
+        return this == SET_POSITIONS || this == CORRECT_POSITIONS;
+      }
 
       /** Returns whether it takes up its deployment, which can fail. The others ignore theirs. */
       public boolean revises() {

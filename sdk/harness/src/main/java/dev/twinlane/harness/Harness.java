@@ -389,6 +389,7 @@ public final class Harness implements AutoCloseable {
     private long maxPosition = Deployment.Limits.DEFAULTS.maxPosition();
 
     private long maxQuantity = Deployment.Limits.DEFAULTS.maxOrderQuantity();
+    private long maxPositionValue;
     private Guards guards = Guards.DEFAULTS;
     private long maxSteps = Deployment.Limits.DEFAULTS.steps();
 
@@ -433,6 +434,12 @@ public final class Harness implements AutoCloseable {
 
     public Builder maxPosition(long shares) {
       maxPosition = shares;
+      return this;
+    }
+
+    /** Sets the most that a position in one symbol may be worth, in whole units of currency. */
+    public Builder maxPositionValue(long amount) {
+      maxPositionValue = amount;
       return this;
     }
 
@@ -485,7 +492,9 @@ public final class Harness implements AutoCloseable {
                   usual.outboxIntents(),
                   maxSteps,
                   guards))
-          .with(draft -> draft.describeSymbols(symbol -> Optional.of(instruments.get(symbol))));
+          .with(draft -> draft.describeSymbols(symbol -> Optional.of(instruments.get(symbol))))
+          .with(draft -> draft.maxPositionValue = maxPositionValue)
+          .withUsualPositionLimit();
     }
   }
 }

@@ -320,4 +320,28 @@ class HarnessTest {
       market.trade("X", 10, 1).expectOrder("BUY 5 X at 9.99");
     }
   }
+
+  /** Buys 90,000 at every trade. */
+  public static class Greedy implements Strategy {
+    @Override
+    public void onTrade(Context context, Tick trade) {
+      context.buy(0, 90_000, trade.price());
+    }
+  }
+
+  @Test
+  void byDefaultAPositionMayBeWorthTwoOfTheLargestOrders() {
+    assertThat(ordersOfFour(Harness.of(Greedy.class))).isEqualTo(2);
+    assertThat(ordersOfFour(Harness.of(Greedy.class).maxPositionValue(27_000_000))).isEqualTo(3);
+    assertThat(ordersOfFour(Harness.of(Greedy.class).maxPosition(400_000))).isEqualTo(4);
+  }
+
+  private static int ordersOfFour(Harness.Builder setup) {
+    try (Harness market = setup.symbols("X").start()) {
+      for (int i = 0; i < 4; i++) {
+        market.trade("X", 100, 1);
+      }
+      return market.takeOrders().size();
+    }
+  }
 }

@@ -89,7 +89,7 @@ final class ChangeFaults {
       case 7 ->
           change(
               strategy,
-              Action.SET_POSITIONS,
+              strategy % 2 == 0 ? Action.SET_POSITIONS : Action.CORRECT_POSITIONS,
               draft ->
                   draft.carry(
                       List.of(

@@ -99,6 +99,11 @@ record Difference(
       Deployment first =
           spec.start(running.strategy(), running.lane(), home, worker, symbols)
               .withSeries(running.series());
+      if (running.maxPositionValue() == 0
+          && !spec.limits().containsKey(Limit.MAX_POSITION_VALUE.key())) {
+        // An earlier release deployed it, which set no such limit.
+        first = first.with(draft -> draft.maxPositionValue = 0);
+      }
       if (running.retired()) {
         throw new BadInputException(Spec.RETIRED);
       } else if (now.changes() > 0 && !first.isSameAs(running.withWorker(worker))) {

@@ -25,8 +25,10 @@ import org.jspecify.annotations.Nullable;
  * @param limits by {@link Limit#key}
  * @param add symbols to subscribe to
  * @param data the SHA-256 of each data set to attach
- * @param positions start-of-day positions, each as {@code AAPL=-300@187.25}, in place of all
- *     earlier ones, or null to leave those
+ * @param positions start-of-day positions, each as {@code AAPL=-300@187.25}, or null to leave those
+ * @param only whether the symbols that {@code positions} does not name stay as they are
+ * @param clearOthers whether those may be zeroed. With neither, it is refused if that would erase
+ *     any
  * @param rollback whether to go back to the code before the last upgrade
  */
 public record Edit(
@@ -41,6 +43,8 @@ public record Edit(
     Map<String, String> data,
     List<String> detach,
     @JsonSetter(nulls = Nulls.SET, contentNulls = Nulls.FAIL) @Nullable List<String> positions,
+    boolean only,
+    boolean clearOthers,
     boolean rollback) {
   private static final Pattern POSITION =
       Pattern.compile("(.+)=([-+]?\\d{1,10})(?:\\.0*)?@(\\d{1,9}(?:\\.\\d{1,4})?)");
@@ -60,7 +64,10 @@ public record Edit(
     boolean setsPositions = action.equals("set-positions");
     require(
         !setsPositions || positions != null,
-        "set-positions needs positions; an empty list zeroes all");
+        "set-positions needs positions; an empty list with clearOthers zeroes all");
+    require(!only || !clearOthers, "the other positions can stay or be cleared, not both");
+    require(
+        setsPositions || !(only || clearOthers), "only set-positions takes only or clearOthers");
     require(
         setsPositions || positions == null || positions.isEmpty(),
         "only set-positions takes positions");
@@ -79,6 +86,8 @@ public record Edit(
         data,
         detach,
         setsPositions ? positions : null,
+        only,
+        clearOthers,
         action.equals("rollback"));
   }
 
@@ -94,7 +103,10 @@ public record Edit(
     } else if (!jar.isEmpty() && positions == null) {
       return Entry.Change.Action.UPGRADE;
     }
-    return positions == null ? Entry.Change.Action.REVISE : Entry.Change.Action.SET_POSITIONS;
+    if (positions == null) {
+      return Entry.Change.Action.REVISE;
+    }
+    return only ? Entry.Change.Action.CORRECT_POSITIONS : Entry.Change.Action.SET_POSITIONS;
   }
 
   Deployment applyTo(AdminMessage.Description now, SymbolNames symbols) {
@@ -114,11 +126,7 @@ public record Edit(
                   Arrays.stream(symbols.numbers("--add", add)).forEach(draft::subscribe);
                   Arrays.stream(symbols.numbers("--drop", drop)).forEach(draft::unsubscribe);
                   if (positions != null) {
-                    draft.carry(
-                        positions.stream()
-                            .map(text -> parse(text, symbols))
-                            .filter(held -> held.quantity() != 0)
-                            .toList());
+                    draft.carry(positions.stream().map(text -> parse(text, symbols)).toList());
                   }
                 });
     return symbols.describe(next, now.deployment());

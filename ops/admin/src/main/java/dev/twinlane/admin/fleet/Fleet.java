@@ -76,7 +76,8 @@ public record Fleet(Roster roster, Basis seen, String who) {
     Map<Boolean, List<Step>> byIdle =
         steps(edit).stream().collect(Collectors.partitioningBy(Step::changesNothing));
     requireSeen(byIdle.getOrDefault(false, List.of()));
-    Rollout rollout = new Rollout(roster, who, byIdle.getOrDefault(false, List.of()));
+    Rollout rollout =
+        new Rollout(roster, who, byIdle.getOrDefault(false, List.of())).erasing(edit.clearOthers());
     List<Outcome> outcomes = new ArrayList<>(List.of(rollout.rehearse(dataBytes)));
     if (!dryRun) {
       outcomes.add(rollout.commit(done));

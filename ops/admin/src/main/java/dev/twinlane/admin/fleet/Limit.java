@@ -6,9 +6,11 @@ import dev.twinlane.wire.Deployment.Limits;
 import dev.twinlane.wire.Guards;
 import dev.twinlane.wire.Ticks;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The limits of a strategy that an operator can set, each under its key and in its unit. */
@@ -21,7 +23,8 @@ public enum Limit {
   MAX_NOTIONAL(Guards.MOST_NOTIONAL, 1),
   PRICE_BAND_BPS(Guards.MOST_BPS, 1),
   MAX_ORDER_RATE(Guards.MOST_A_SECOND, 1),
-  RUNAWAY_DENIALS(Guards.MOST_A_SECOND, 1);
+  RUNAWAY_DENIALS(Guards.MOST_A_SECOND, 1),
+  MAX_POSITION_VALUE(2 * Guards.MOST_NOTIONAL, 1);
 
   public static final long USUAL_STATE_MB = 8;
 
@@ -48,22 +51,25 @@ public enum Limit {
     for (Limit limit : values()) {
       all.put(limit.key(), (limit.in(deployment) + limit.unit - 1) / limit.unit);
     }
+    all.remove(MAX_POSITION_VALUE.key(), 0L);
     return all;
   }
 
   /** Returns a deployment with the limits that are given by key, and its others as they were. */
   public static Deployment apply(Map<String, Long> given, Deployment old) {
     Map<String, Long> shown = of(old);
+    List<String> keys = Stream.of(values()).map(Limit::key).toList();
     for (String key : given.keySet()) {
-      if (!shown.containsKey(key)) {
+      if (!keys.contains(key)) {
         throw new BadInputException(
-            "there is no limit " + key + "; there are " + String.join(", ", shown.keySet()));
+            "there is no limit " + key + "; there are " + String.join(", ", keys));
       }
     }
     ToLongFunction<Limit> next = limit -> limit.choose(given.get(limit.key()), shown, old);
     return old.with(
         draft -> {
           draft.stateBytes = next.applyAsLong(STATE_MB);
+          draft.maxPositionValue = next.applyAsLong(MAX_POSITION_VALUE);
           draft.limits =
               new Limits(
                   next.applyAsLong(MAX_AGE_MS),
@@ -96,6 +102,7 @@ public enum Limit {
       case MAX_AGE_MS -> limits.maxAgeNs();
       case MAX_QUANTITY -> limits.maxOrderQuantity();
       case MAX_POSITION -> limits.maxPosition();
+      case MAX_POSITION_VALUE -> deployment.maxPositionValue();
       case MAX_STEPS -> limits.steps();
       case MAX_NOTIONAL -> limits.guards().maxNotional();
       case PRICE_BAND_BPS -> limits.guards().priceBandBps();

@@ -9,6 +9,7 @@ import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.admin.placement.Layout;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.lane.command.LaneRoom;
@@ -46,11 +47,18 @@ final class Rollout {
   private final Roster roster;
   private final String who;
   private final List<Step> steps;
+  private boolean mayErase;
 
   Rollout(Roster roster, String who, List<Step> steps) {
     this.roster = roster;
     this.who = who;
     this.steps = steps;
+  }
+
+  /** Says whether the operator consents to the loss of positions that a step does not name. */
+  Rollout erasing(boolean consents) {
+    mayErase = consents;
+    return this;
   }
 
   /**
@@ -138,13 +146,14 @@ final class Rollout {
       }
       String whose = steps.size() == 1 ? "" : " for " + step.name();
       Outcome passed = Outcome.of("The dry run passed" + whose + ": " + rehearsal.fate() + ".");
-      if (step.action() != Entry.Change.Action.SET_POSITIONS) {
+      if (!step.action().setsPositions()) {
         return passed;
       }
       boolean flat = rehearsal.holdings().stream().allMatch(held -> held.quantity() == 0);
       return Outcome.join(
               List.of(
                   passed,
+                  erasure(step, rehearsal.erased()),
                   Outcome.of(
                       flat ? "That leaves no position." : "With today's fills, that gives:")))
           .followedBy(rehearsal.holdings(), roster.symbols)
@@ -152,6 +161,30 @@ final class Rollout {
     } catch (BadInputException refused) {
       throw Difference.refusal(step.where(), String.valueOf(refused.getMessage()));
     }
+  }
+
+  /** Lists the positions that a step erases, and refuses it unless the operator has consented. */
+  private Outcome erasure(Step step, List<Holding> erased) {
+    if (erased.isEmpty()) {
+      return Outcome.join(List.of());
+    }
+    String listed =
+        erased.stream()
+            .map(held -> roster.symbols.name(held.symbolId()) + " " + held.quantity())
+            .collect(Collectors.joining(", "));
+    String what =
+        "the start-of-day positions of "
+            + erased.size()
+            + " symbols that it does not name, which now hold "
+            + listed;
+    if (!mayErase) {
+      throw new BadInputException(
+          step.name()
+              + " is unchanged, since this would zero "
+              + what
+              + ". Give --only to leave them as they are, or --clear-others to zero them");
+    }
+    return Outcome.of("It zeroes " + what + ".");
   }
 
   /** Logs the steps. {@code done} says how a changed strategy then stands. */

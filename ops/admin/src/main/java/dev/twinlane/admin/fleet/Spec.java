@@ -166,7 +166,7 @@ public record Spec(
             Deployment.Limits.DEFAULTS);
     Deployment first = edit(blank, names);
     return origin == null
-        ? names.describe(first, blank)
+        ? names.describe(first.withUsualPositionLimit(), blank)
         : first.with(draft -> origin.applyTo(draft, first.symbols()));
   }
 

@@ -69,10 +69,7 @@ record Step(
 
   /** The same start-of-day positions mean something new on each day, so they always count. */
   boolean changesNothing() {
-    return before != null
-        && !before.pending()
-        && action != Entry.Change.Action.SET_POSITIONS
-        && !differsFromLog();
+    return before != null && !before.pending() && !action.setsPositions() && !differsFromLog();
   }
 
   boolean differsFromLog() {

@@ -87,7 +87,7 @@ public final class StrategyText {
     Deployment.Limits limits = deployment.limits();
     return String.format(
         Locale.ROOT,
-        "state %d bytes, age %d ms, quantity %d, position %d, steps %d, notional %d, band %d bps, rate %d/s, runaway %d/s",
+        "state %d bytes, age %d ms, quantity %d, position %d, steps %d, notional %d, band %d bps, rate %d/s, runaway %d/s, position value %s",
         deployment.stateBytes(),
         limits.maxAgeNs() / 1_000_000,
         limits.maxOrderQuantity(),
@@ -96,7 +96,8 @@ public final class StrategyText {
         limits.guards().maxNotional(),
         limits.guards().priceBandBps(),
         limits.guards().ordersPerSecond(),
-        limits.guards().runawayDenials());
+        limits.guards().runawayDenials(),
+        deployment.maxPositionValue() == 0 ? "any" : Long.toString(deployment.maxPositionValue()));
   }
 
   static List<String> holdings(List<Holding> holdings, SymbolNames symbols) {

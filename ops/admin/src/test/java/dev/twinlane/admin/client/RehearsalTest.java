@@ -80,7 +80,7 @@ class RehearsalTest extends ScriptedNodes {
             request instanceof AdminMessage.Describe
                 ? new AdminMessage.Books(position, age, "", "", 0, List.of(), Denials.NONE)
                 : new AdminMessage.Rehearsed(
-                    new Replica.Rehearsal("", endpoint, List.of(), false), age, 0));
+                    new Replica.Rehearsal("", endpoint, List.of(), false, List.of()), age, 0));
   }
 
   private static AdminMessage.WorkerStatus worker(boolean emitting) {

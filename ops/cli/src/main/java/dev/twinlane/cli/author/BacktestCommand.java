@@ -189,6 +189,7 @@ public final class BacktestCommand implements Callable<Integer> {
                     inNamedOrder(market),
                     Limit.USUAL_STATE_MB << 20,
                     Deployment.Limits.DEFAULTS))
+            .withUsualPositionLimit()
             .with(
                 draft ->
                     draft.describeSymbols(

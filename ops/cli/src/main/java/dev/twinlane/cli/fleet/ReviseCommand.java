@@ -29,6 +29,8 @@ abstract class ReviseCommand extends RolloutCommand {
     List<String> drop = List.of();
     List<String> detach = List.of();
     List<String> positions = List.of();
+    boolean only;
+    boolean clearOthers;
     boolean rollback;
   }
 
@@ -55,6 +57,8 @@ abstract class ReviseCommand extends RolloutCommand {
             parts.data.hashes(),
             parts.detach,
             parts.positions,
+            parts.only,
+            parts.clearOthers,
             parts.rollback);
     FleetRoutes.Change change = change(null, edit, dryRun, parts.data.uploads);
     ApiClient desk = desks.best();

@@ -89,8 +89,7 @@ public final class ReviseCommands {
   @Command(
       name = "set-positions",
       sortOptions = false,
-      description =
-          "Sets a strategy's start-of-day positions, in place of all earlier ones. Today's fills add to them.")
+      description = "Sets a strategy's start-of-day positions. Today's fills add to them.")
   public static final class Positions extends ReviseCommand {
     @Parameters(index = "0", paramLabel = "STRATEGY", description = "The strategy's name.")
     String name = "";
@@ -103,6 +102,12 @@ public final class ReviseCommands {
             "A position and the price that its profit counts from, such as AAPL=-300@187.25.")
     List<String> positions = new ArrayList<>();
 
+    @Option(names = "--only", description = "Leaves its other positions as they are.")
+    boolean only;
+
+    @Option(names = "--clear-others", description = "Zeroes its other start-of-day positions.")
+    boolean clearOthers;
+
     public Positions(PrintStream out) {
       super(out, "set-positions");
     }
@@ -111,6 +116,8 @@ public final class ReviseCommands {
     void fill(Parts parts) {
       parts.strategy = name;
       parts.positions = positions;
+      parts.only = only;
+      parts.clearOthers = clearOthers;
     }
   }
 

@@ -41,6 +41,13 @@ public final class Terms {
   @Nullable Long maxPosition;
 
   @Option(
+      names = "--max-position-value",
+      paramLabel = "N",
+      description =
+          "The most that a position in a symbol may be worth (at first twice --max-notional, unless --max-position is given).")
+  @Nullable Long maxPositionValue;
+
+  @Option(
       names = "--max-notional",
       paramLabel = "N",
       description = "The most that one order may be worth (at first 10000000).")
@@ -79,6 +86,7 @@ public final class Terms {
     put(given, Limit.MAX_AGE_MS, maxAgeMs);
     put(given, Limit.MAX_QUANTITY, maxQuantity);
     put(given, Limit.MAX_POSITION, maxPosition);
+    put(given, Limit.MAX_POSITION_VALUE, maxPositionValue);
     put(given, Limit.MAX_STEPS, maxSteps);
     put(given, Limit.MAX_NOTIONAL, maxNotional);
     put(given, Limit.PRICE_BAND_BPS, priceBandBps);

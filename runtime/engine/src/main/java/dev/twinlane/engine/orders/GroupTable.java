@@ -287,7 +287,7 @@ public final class GroupTable implements Groups {
     return (rows.get(row, CODES) & flag) != 0;
   }
 
-  private int sign(int row) {
+  private long sign(int row) {
     return Long.signum(rows.get(row, SHARES));
   }
 

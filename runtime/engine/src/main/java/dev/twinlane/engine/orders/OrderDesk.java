@@ -51,12 +51,12 @@ public final class OrderDesk implements Ticket, Receipt {
   private Denial denial = Denial.NONE;
   private long orderId;
 
-  public OrderDesk(Runner runner, Ledger ledger, Deployment.Limits limits) {
+  public OrderDesk(Runner runner, Ledger ledger, Deployment deployment) {
     this.runner = runner;
     this.ledger = ledger;
-    this.risk = new RiskLimits(limits, ledger, runner);
+    this.risk = new RiskLimits(deployment, ledger, runner);
     this.hedgeCheck = ledger.hedgeCheck;
-    this.maxAgeNs = limits.maxAgeNs();
+    this.maxAgeNs = deployment.limits().maxAgeNs();
     this.target = ledger.orders.view();
   }
 

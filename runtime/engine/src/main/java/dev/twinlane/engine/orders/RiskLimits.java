@@ -23,12 +23,18 @@ final class RiskLimits {
   private static final long BPS = 10_000;
 
   private final Deployment.Limits limits;
+  private final double mostValue;
   private final Runner runner;
   private final Allowance orders;
   private final Allowance breaches;
   private final Ledger ledger;
 
-  RiskLimits(Deployment.Limits limits, Ledger ledger, Runner runner) {
+  RiskLimits(Deployment deployment, Ledger ledger, Runner runner) {
+    limits = deployment.limits();
+    mostValue =
+        deployment.maxPositionValue() == 0
+            ? Double.MAX_VALUE
+            : (double) deployment.maxPositionValue() * Prices.UNIT;
     this.runner = runner;
     orders =
         new Allowance(
@@ -36,7 +42,6 @@ final class RiskLimits {
     breaches =
         new Allowance(
             ledger.fields, ReplicaFields.Field.BREACHES_PAID_NS, limits.guards().runawayDenials());
-    this.limits = limits;
     this.ledger = ledger;
   }
 
@@ -82,7 +87,8 @@ final class RiskLimits {
         side.sign() * ledger.positions.held(symbol)
             + ledger.positions.working(symbol, side)
             + alongside;
-    if (exposure > limits.maxPosition() - quantity) {
+    if (exposure > limits.maxPosition() - quantity
+        || (double) (exposure + quantity) * (double) Math.max(worth, market) > mostValue) {
       return Denial.POSITION;
     }
     return revised && !costFits(symbol, side, exposure + quantity, worth)

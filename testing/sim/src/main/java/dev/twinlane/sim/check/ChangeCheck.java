@@ -55,7 +55,8 @@ public final class ChangeCheck {
         switch (change.action()) {
           case PAUSE -> true;
           case RESUME -> false;
-          case REVISE, CANCEL_ORDERS, SET_POSITIONS, UPGRADE, ROLLBACK -> before.paused;
+          case REVISE, CANCEL_ORDERS, SET_POSITIONS, CORRECT_POSITIONS, UPGRADE, ROLLBACK ->
+              before.paused;
         };
     histories
         .computeIfAbsent(strategy, unused -> new TreeMap<>())
