@@ -35,3 +35,7 @@ Alarms that a node meets while it catches up after a start are printed as notes.
 - Why an intent was cancelled, in a field that cancellations did not use. Times alone could not tell an order that was held back from one that the exchange refused as too late (LD12).
 
 `explain` had its own copy of the rules for halts, which erred past eight (NO50). It now replays them through `HaltState`.
+
+## What failed
+
+The first version took any number as `seen`. A huge one, which is the obvious way for a script to get past the refusal, ended every later halt again. The desk now asks how far the log goes, and refuses a position beyond it.

@@ -248,6 +248,9 @@ class OvertakenCommandsTest {
     cluster.await("halt b --reason own --operator dee", "The log holds");
     Matcher id = Pattern.compile("halt of all, ID (\\w+)").matcher(cluster.run("status").out());
     assertThat(id.find()).isTrue();
+    refused(
+        post("/api/lift", Map.of("strategy", "*", "seen", List.of(Long.MAX_VALUE, Long.MAX_VALUE))),
+        "which its log has not reached");
     cluster.run("lift --all --halt nonsense").refused("is not a halt's ID");
     refused(post("/api/lift", Map.of("strategy", "*", "halts", List.of())), "names no halt");
     refused(

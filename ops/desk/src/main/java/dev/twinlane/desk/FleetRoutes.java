@@ -163,12 +163,13 @@ public record FleetRoutes(Desk desk) {
         Steer.class,
         any -> action.equals("pause"),
         (body, user) -> {
-          Basis seen = basis(action, body.seen, false);
+          // A pause undoes nothing, so no seen may hold it up.
+          Basis seen = basis(action, action.equals("pause") ? List.of() : body.seen, false);
           return reply(work.run(new Steering(roster(body.timeoutSeconds), seen, user), body));
         });
   }
 
-  private Basis basis(String action, List<Long> seen, boolean dryRun) {
+  private Basis basis(String action, List<Long> seen, boolean dryRun) throws IOException {
     return END_RESTRAINTS.contains(action) && !dryRun
         ? Seen.required(desk, seen)
         : Seen.orNow(desk, seen);

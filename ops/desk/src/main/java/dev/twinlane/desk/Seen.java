@@ -2,6 +2,7 @@ package dev.twinlane.desk;
 
 import dev.twinlane.admin.client.Basis;
 import dev.twinlane.io.BadInputException;
+import java.io.IOException;
 import java.util.List;
 
 /**
@@ -12,7 +13,7 @@ final class Seen {
   private Seen() {}
 
   /** For an action that ends a restraint. */
-  static Basis required(Desk desk, List<Long> seen) {
+  static Basis required(Desk desk, List<Long> seen) throws IOException {
     if (seen.isEmpty()) {
       throw new BadInputException(
           "seen is missing, and this action must not end what came after you looked;"
@@ -22,7 +23,7 @@ final class Seen {
   }
 
   /** For any other action, which may act on what stands when it starts. */
-  static Basis orNow(Desk desk, List<Long> seen) {
+  static Basis orNow(Desk desk, List<Long> seen) throws IOException {
     return seen.isEmpty() ? Basis.now(desk.operator()) : Basis.of(desk.operator(), seen);
   }
 }

@@ -3,6 +3,7 @@ package dev.twinlane.admin.client;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminMessage.LaneStatus;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -21,23 +22,43 @@ public record Basis(List<Long> positions) {
             .toList());
   }
 
-  /** Returns what a request says that it has seen. */
-  public static Basis of(Operator operator, List<Long> seen) {
+  /**
+   * Returns what a request says that it has seen. A position that the log has yet to reach would
+   * end whatever comes until then, so it is refused.
+   */
+  public static Basis of(Operator operator, List<Long> seen) throws IOException {
     int lanes = operator.config().topology().lanes();
     if (seen.size() != lanes) {
       throw new BadInputException(
           "seen must have one position for each of the " + lanes + " lanes");
+    }
+    List<Glance> glances = glances(operator);
+    for (int lane = 0; lane < lanes; lane++) {
+      Glance glance = glances.get(lane);
+      if (seen.get(lane) > glance.end() && glance.led()) {
+        throw new BadInputException(
+            "seen names position "
+                + seen.get(lane)
+                + " of lane "
+                + lane
+                + ", which its log has not reached");
+      } else if (seen.get(lane) > glance.end()) {
+        throw new IOException(
+            "nothing was done, since lane " + lane + " has no leader in reach to check seen");
+      }
     }
     return new Basis(seen);
   }
 
   /** Returns how far the log goes, by the word of the log nodes that answer at once. */
   public static Basis now(Operator operator) {
-    List<Glance> glances =
-        IntStream.range(0, operator.config().topology().lanes())
-            .mapToObj(lane -> new Glance(operator, lane))
-            .toList();
-    return new Basis(glances.stream().map(Glance::position).toList());
+    return new Basis(glances(operator).stream().map(Glance::position).toList());
+  }
+
+  private static List<Glance> glances(Operator operator) {
+    return IntStream.range(0, operator.config().topology().lanes())
+        .mapToObj(lane -> new Glance(operator, lane))
+        .toList();
   }
 
   public long position(int lane) {

@@ -48,6 +48,14 @@ final class Glance {
         applied, views.stream().mapToLong(view -> view.member().lastPosition()).min().orElse(0));
   }
 
+  /** Returns the last position that those who answered have stored, committed or not. */
+  long end() {
+    return heard.join().stream()
+        .mapToLong(view -> Math.max(view.position(), view.member().lastPosition()))
+        .max()
+        .orElse(0);
+  }
+
   private void take(Calls.Call call) {
     try {
       if (call.await(AdminMessage.CODEC) instanceof LaneStatus view) {
