@@ -17,4 +17,6 @@ Found by trying the product as a new user would. The backtest borrowed the simul
 A cluster keeps the reading that it was made with, so the refusals belong to `Reading.FOURTH`, and `PriceGaps` stays for the third. The tests of the guess now require the refusal, the same trades
 once the role is given, and the same from the third reading.
 
-**Left.** A future's multiplier needs the table of instruments. A new quote at a price that was used up offers its whole size again.
+**Left.** A future's multiplier needs the table of instruments.
+
+The first fix refilled a quote whenever its size changed, which its tester found. What was taken now counts until the price changes.

@@ -188,6 +188,14 @@ class BacktestTest {
   }
 
   @Test
+  void aQuoteThatGrowsAtOnePriceOffersOnlyWhatWasAdded() throws IOException {
+    String quotes = "time,bid,ask,bid_size,ask_size\n9:30,8,10,5,5\n9:31,8,9,5,500\n9:32,8,9,5,501";
+
+    assertThat(run(atTheOpen(context -> context.buy(0, 2000, Prices.of(9))), quotes, MS))
+        .contains("Fills   2; quantity 501");
+  }
+
+  @Test
   void aPriceOffTheTickAndAQuantityOffTheLotAreRejected() throws IOException {
     instrument = new Instrument("X", Prices.of(0.01), 10);
     Strategy careless =

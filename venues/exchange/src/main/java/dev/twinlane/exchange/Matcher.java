@@ -33,6 +33,11 @@ final class Matcher {
   /** The symbols that have had a quote. */
   private final BitSet quoted = new BitSet();
 
+  /**
+   * By slot, what orders have taken of the quote since its price was set. The feed still shows it.
+   */
+  private long[] takenSizes = {};
+
   /** Null unless the matcher is {@linkplain #beStrict strict}. */
   private @Nullable Predicate<Order> listed;
 
@@ -57,6 +62,7 @@ final class Matcher {
    */
   void beStrict(Predicate<Order> listed) {
     this.listed = listed;
+    takenSizes = new long[2 * symbols];
   }
 
   /** Answers a fence. A repeat of the current epoch is answered again. */
@@ -114,11 +120,13 @@ final class Matcher {
       long timeNs = baseTimeNs + Ticks.timeOffsetNs(second);
       if (kind != TickKind.TRADE) {
         int slot = Ledger.slot(symbol, kind == TickKind.BID ? Side.BUY : Side.SELL);
-        quotePrices[slot] = price;
-        quoteSizes[slot] = size;
         if (listed != null) {
           quoted.set(symbol);
+          takenSizes[slot] = price == quotePrices[slot] ? Math.min(size, takenSizes[slot]) : 0;
+          size -= takenSizes[slot];
         }
+        quotePrices[slot] = price;
+        quoteSizes[slot] = size;
       }
       if (kind != TickKind.BID && ledger.reaches(symbol, Side.BUY, price)) {
         sweep(symbol, Side.BUY, kind, price, size, timeNs);
@@ -147,6 +155,7 @@ final class Matcher {
 
   void forgetQuotes() {
     Arrays.fill(quoteSizes, 0);
+    Arrays.fill(takenSizes, 0);
   }
 
   /** Cancels an immediate order that a crash left between its acceptance and its end. */
@@ -203,8 +212,7 @@ final class Matcher {
     long least = placed.root.fillOrKill ? placed.leavesQuantity : 1;
     if (quoteSizes[facing] >= least
         && (placed.root.isMarket() || placed.accepts(quotePrices[facing]))) {
-      long taken = fill(placed, quotePrices[facing], quoteSizes[facing]);
-      quoteSizes[facing] -= listed == null ? 0 : taken;
+      take(facing, fill(placed, quotePrices[facing], quoteSizes[facing]));
     }
     if ((closed || placed.root.immediate) && placed.leavesQuantity > 0) {
       cancel(placed);
@@ -228,8 +236,15 @@ final class Matcher {
       }
       order = next;
     }
-    if (listed != null && kind != TickKind.TRADE) {
-      quoteSizes[facing] = left;
+    if (kind != TickKind.TRADE) {
+      take(facing, size - left);
+    }
+  }
+
+  private void take(int slot, long quantity) {
+    if (listed != null) {
+      quoteSizes[slot] -= quantity;
+      takenSizes[slot] += quantity;
     }
   }
 

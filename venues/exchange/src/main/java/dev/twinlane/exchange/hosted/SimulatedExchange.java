@@ -47,11 +47,13 @@ public record SimulatedExchange(ExchangeConfig config, @Nullable PinnedFile pinn
       if (stored.path("market") instanceof ObjectNode market) {
         market.putIfAbsent("listings", market.arrayNode());
         if (market.path("options") instanceof ObjectNode options) {
-          Reading reading = Reading.LATEST;
-          if (pinned == null && market.hasNonNull("file")) {
-            reading = options.has("timeZone") ? Reading.SECOND : Reading.FIRST;
+          if (market.hasNonNull("file")) {
+            Reading unpinned = options.has("timeZone") ? Reading.SECOND : Reading.FIRST;
+            options.putIfAbsent("reading", Json.tree(pinned == null ? unpinned : Reading.THIRD));
+          } else {
+            // A generated market reads no file, so it is the same market under every reading.
+            options.set("reading", Json.tree(Reading.LATEST));
           }
-          options.putIfAbsent("reading", Json.tree(reading));
           options.putIfAbsent("timeZone", options.textNode(""));
         }
       }
