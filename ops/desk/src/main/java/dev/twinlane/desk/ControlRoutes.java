@@ -82,6 +82,13 @@ public record ControlRoutes(Desk desk) {
                 + ".");
   }
 
+  /** Its state does not tell, since a halt or a pause hides a suspension. */
+  private static boolean isSuspended(View view, Health.StrategyHealth strategy) {
+    return view.survey().lane(strategy.lane()).stream()
+        .flatMap(lane -> lane.strategies().stream())
+        .anyMatch(one -> one.strategy() == strategy.number() && !one.suspended().isEmpty());
+  }
+
   /** Returns what has not moved yet, or nothing. */
   private String left(Workers workers) {
     View view = desk.views().fresh();
@@ -95,7 +102,7 @@ public record ControlRoutes(Desk desk) {
                 s ->
                     workers.include(s.worker())
                         && s.state() != StrategyState.RETIRED
-                        && !s.waiting().startsWith(Health.SUSPENDED))
+                        && !isSuspended(view, s))
             .filter(s -> !s.canSend() || !s.emitter().equals(other))
             .count();
     return left == 0 ? "" : left + " strategies do not trade from " + other + " yet";

@@ -52,7 +52,7 @@ public record Health(
     Map<String, String> unreachable,
     @Nullable WitnessRoom witness) {
   /** How the {@code waiting} of a suspended strategy starts. */
-  public static final String SUSPENDED = "suspended: ";
+  static final String SUSPENDED = "suspended: ";
 
   /** The same of one whose orders have stopped, and are not merely delayed. */
   static final String NOT_TRADING = "not trading: ";

@@ -1,0 +1,44 @@
+# Upgrading the runtime while it trades
+
+## The problem
+
+Each release took a full stop, with no way back. Nodes of two releases refused each other, the codec always wrote its newest form, and a new leader logged its own rules of replay at once,
+so one upgraded node changed the log for all. A replica that met rules of a later release replayed by the old ones and said nothing (Z4).
+
+## The design
+
+| Part | Choice | Instead of |
+|---|---|---|
+| The version | `Entry.Rules`, which replicas already follow. The lane's state now keeps it too. | A second number, which could disagree with the first |
+| Who may meet | A dialer names its range of versions, and is refused if the ranges do not overlap. | Equal wire versions. That number now changes only with a full stop. |
+| A new leader | Keeps the log's version. It raises one only to the oldest that it can run under, which is how the last full stop brings in version 3. | Logging its newest |
+| The old form | **The codec writes each value in the oldest version that holds it.** A new component is invisible until something sets it. | Handing the cluster's version to every encoder. Not built: the witness, the desks and the commands have no log to learn it from. |
+| The end | `cluster finalize` asks every node for its range, and has each lane log `Finalize` and the new `Rules` in one batch. | Raising it once all nodes are new, which would leave no time to go back |
+
+The codec's rule was already there for deployments, by hand, because their bytes are hashed. `Rules` names a release that knows its version, since the release that must refuse it cannot know what came later.
+
+The first `finalize` counted the simulated exchange as a node. It cannot restart while strategies trade, so no upgrade could have ended. It stands for a venue, and is left out.
+
+## A run on real processes
+
+The next release was this one with version 4, a new entry for all replicas twice a second, a rule that changes every replica's hash at each clock, and a new component of the summary.
+The load was 200,000 ticks and 300 orders a second, for 40 strategies in two lanes, with a failure timeout of 500 ms. Every node and desk went to the next release, back, and forward again, under `maintenance`.
+South was then stopped on the old release, and the cluster was finalized without it.
+
+RESULTS
+
+South's old log node stopped on its return, and named the release that it needed. On the new one it caught up, and all 40 strategies' hashes agreed.
+The new release replayed a strategy across the change to all its logged hashes, and the old one refused to.
+
+## Open
+
+- The simulator runs one build, so it has no mixed cluster yet. CI checks the parts, and that `finalize` changes nothing when there is nothing to raise.
+- Nothing checks that a release leaves its new components zero until the version is raised. A run against the former release's archive would.
+- `finalize` cannot see the other desk's release, the gateway's own log has no version, and the status leaves releases to `cluster releases`.
+
+## Seams that were left out
+
+**Limits as their own entry.** Its user is a firm's limit that is allotted to strategies, which does not exist yet. For today's limits it would be a second source beside `Deployment`,
+which `explain`, `rollback`, `apply` and `restore` all read. An allotment should be an entry for one strategy's replicas, kept in slots of `ReplicaFields`, and checked beside the deployment's limits.
+
+**A lane's table of instruments.** Each deployment already logs the names and sizes of its own symbols. Nothing would read a second table until symbols can be listed or renamed with no restart.
