@@ -25,7 +25,11 @@ The next release was this one with version 4, a new entry for all replicas twice
 The load was 200,000 ticks and 300 orders a second, for 40 strategies in two lanes, with a failure timeout of 500 ms. Every node and desk went to the next release, back, and forward again, under `maintenance`.
 South was then stopped on the old release, and the cluster was finalized without it.
 
-RESULTS
+| Load average, on 32 cores | Requests | Expired | Median | 99% | Over 100 ms | Longest |
+|---|---|---|---|---|---|---|
+| 150 to 200 | 95,521 | 0 | 7.9 ms | 60 ms | 153 | 355 ms |
+
+The times are from cause to outcome, and include the loss of South. The goal that none waits over 100 ms was not met on this busy machine, and has yet to be measured on a quiet one.
 
 South's old log node stopped on its return, and named the release that it needed. On the new one it caught up, and all 40 strategies' hashes agreed.
 The new release replayed a strategy across the change to all its logged hashes, and the old one refused to.

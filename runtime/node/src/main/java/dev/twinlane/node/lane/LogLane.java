@@ -18,16 +18,11 @@ import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.OldNews;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.admin.AdminService;
-import dev.twinlane.node.lane.artifact.ArtifactSweeper;
-import dev.twinlane.node.lane.artifact.DataStore;
-import dev.twinlane.node.lane.artifact.JarStore;
-import dev.twinlane.node.lane.artifact.NeededArtifacts;
 import dev.twinlane.node.lane.command.CommandNotes;
 import dev.twinlane.node.lane.command.Commands;
 import dev.twinlane.node.lane.command.LaneRoom;
 import dev.twinlane.node.lane.feed.RecordPacking;
 import dev.twinlane.node.lane.peer.PeerLog;
-import dev.twinlane.node.lane.peer.PeerLogServer;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.lane.stream.WorkerStreams;
@@ -35,8 +30,6 @@ import dev.twinlane.node.link.Control;
 import dev.twinlane.node.link.DataMessage;
 import dev.twinlane.node.link.JarClient;
 import dev.twinlane.node.link.Streaming;
-import dev.twinlane.trail.TrailKeeper;
-import dev.twinlane.trail.TrailMirror;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Input;
 import dev.twinlane.wire.Topology;
@@ -60,14 +53,8 @@ public final class LogLane implements Agent {
   private final LaneHooks hooks;
   private final RecordPacking packing;
   private final ReplicatedLog log;
-  private final PeerLog peerLog;
-  private final PeerLogServer peerLogServer;
-  private final TrailKeeper trail;
-  private final TrailMirror mirror;
-  private final JarStore jars;
-  private final DataStore data;
-  private final NeededArtifacts artifacts;
-  private final ArtifactSweeper sweeper;
+  private final LaneFiles files;
+  private final Housekeeping housekeeping;
   private final WorkerHealth seats;
   private final LeaseTraffic traffic;
   private final WorkerControls controls;
@@ -77,10 +64,6 @@ public final class LogLane implements Agent {
   private final Events events = new Events();
   private final ReportWatch reportWatch = new ReportWatch();
   private final Fitness fitness;
-  private final LogRetention retention;
-  private final Rechecks rechecks;
-  private final Trimmer trimmer;
-  private final OpeningPreparation opening;
   private final CommandNotes notes;
   private LaneState state;
   private @Nullable LogReader reader;
@@ -111,30 +94,17 @@ public final class LogLane implements Agent {
     fitness = new Fitness(environment, inputs, topology.settings().readyLagNs());
     notes = new CommandNotes(environment, () -> leadership != null);
     proposals = new Proposals();
-    sweeper = new ArtifactSweeper(environment, topology.settings().archiveRetentionMs());
-    long fileBytesPerSecond = topology.settings().snapshotBytesPerSecond();
-    jars = new JarStore(environment, Names.endpoint(peer, lane), fileBytesPerSecond, sweeper);
-    data = new DataStore(environment, Names.endpoint(peer, lane), fileBytesPerSecond, sweeper);
-    artifacts = new NeededArtifacts(jars, data);
-    trail = new TrailKeeper(environment, topology.clusterId(), lane, config.segmentBytes());
+    files =
+        LaneFiles.open(
+            environment, topology, lane, Names.endpoint(peer, lane), config.segmentBytes());
     packing = new RecordPacking(inputs.recent());
     log = Logs.open(environment, config, site, lane, events);
     fitness.onOpened(log.lastPosition());
     hooks.onOpen(log);
     seats = new WorkerHealth(topology);
-    long bytesPerSecond =
-        Math.max(1, topology.settings().snapshotBytesPerSecond() / topology.lanes());
-    peerLog =
-        new PeerLog(environment, Names.endpoint(peer, lane), log, this::safeFrom, bytesPerSecond);
-    peerLogServer = new PeerLogServer(log, this::safeFrom, this::neededAnywhere);
-    mirror = new TrailMirror(environment, trail, log, peer, lane, bytesPerSecond);
-    retention =
-        new LogRetention(
-            environment, topology, site, lane, log, peerLog, seats, artifacts, mirror, inputs);
-    rechecks = new Rechecks(retention, peerLog);
-    trimmer = new Trimmer(environment, log, retention);
-    opening = new OpeningPreparation(log);
-    controls = new WorkerControls(site, log, peerLog, retention, this::onWorkerFrame);
+    housekeeping = new Housekeeping(environment, topology, site, lane, log, files, seats, inputs);
+    PeerLog peerLog = housekeeping.peerLog;
+    controls = new WorkerControls(site, log, peerLog, housekeeping.retention, this::onWorkerFrame);
     traffic = new LeaseTraffic(topology.settings(), site, log, seats, controls::send);
     halts =
         new HaltRelay(
@@ -152,9 +122,10 @@ public final class LogLane implements Agent {
     Network network = environment.network();
     network.listen(Control.SERVICE, workers, controls);
     network.listen(Streaming.SERVICE, workers, streams);
-    network.listen(PeerLogServer.SERVICE, peer::equals, peerLogServer);
-    network.listen(JarClient.SERVICE, workers.or(peer::equals), jars);
-    network.listen(DataMessage.SERVICE, workers.or(peer::equals).or(Names::mayOperate), data);
+
+    network.listen(JarClient.SERVICE, workers.or(peer::equals), files.jars());
+    network.listen(
+        DataMessage.SERVICE, workers.or(peer::equals).or(Names::mayOperate), files.data());
     AdminService.listen(environment, this::onRequest);
   }
 
@@ -162,7 +133,7 @@ public final class LogLane implements Agent {
    * One round: take in input and peers' messages, apply what has been committed, lead, and stream
    * to workers. The order matters. A worker must hear of a recall before the lease behind it, and
    * what leading has appended is sent by a second poll of the log, so that it waits for no further
-   * round.
+   * round, nor for the housekeeping.
    */
   @Override
   public long poll(long nowNs) {
@@ -183,29 +154,15 @@ public final class LogLane implements Agent {
       controls.tellTime(state.timeNs);
       traffic.poll(state, nowNs);
       deadlineNs = Math.min(deadlineNs, streams.pump(state, nowNs));
-      peerLogServer.poll();
     }
     if (applying) {
-      retention.measure(state, nowNs);
       reportWatch.poll(inputs.source(Input.REPORTS), state);
-      trimmer.poll(state, nowNs);
-      deadlineNs = Math.min(deadlineNs, trail.poll(log, state.position, nowNs));
-      deadlineNs = Math.min(deadlineNs, mirror.poll(nowNs));
-    }
-    if (fitness.caughtUp()) {
-      sweeper.poll(state, jars, data, nowNs);
-      retention.poll(state, events, nowNs);
-      rechecks.poll(state, events, nowNs);
-      opening.poll(state, nowNs);
     }
     if (log.lastPosition() != lastPosition) {
       logDeadlineNs = log.poll(nowNs);
     }
-    deadlineNs = Math.min(deadlineNs, Math.min(logDeadlineNs, jars.poll(nowNs)));
-    deadlineNs = Math.min(deadlineNs, data.poll(nowNs));
-    deadlineNs = Math.min(deadlineNs, peerLog.poll(nowNs));
-    deadlineNs = Math.min(deadlineNs, retention.pollCopies(nowNs));
-    artifacts.poll();
+    long choresNs = housekeeping.poll(state, applying, fitness.caughtUp(), events, nowNs);
+    deadlineNs = Math.min(deadlineNs, Math.min(logDeadlineNs, choresNs));
     return more ? nowNs : deadlineNs;
   }
 
@@ -218,7 +175,7 @@ public final class LogLane implements Agent {
       LaneState saved = new LaneState(log.summary(), events);
       if (saved.position > state.position) {
         state = saved;
-        state.strategies().forEach(artifacts::need);
+        state.strategies().forEach(files.needed()::need);
         controls.startOver();
         halts.onLogged(state.halts);
       }
@@ -230,20 +187,12 @@ public final class LogLane implements Agent {
       bytes += batch.length();
       hooks.onCommitted(batch);
       state.apply(batch);
-      trail.offer(batch);
+      files.trail().offer(batch);
     }
     long goneThrough = peerGoneThrough();
     log.setPeerGoneThrough(goneThrough);
     inputs.source(Input.REPORTS).onLogged(lane, state.cursors.next(Input.REPORTS), goneThrough > 0);
     return bytes >= APPLY_SLICE_BYTES;
-  }
-
-  private long safeFrom() {
-    return retention.safeFrom();
-  }
-
-  private long neededAnywhere() {
-    return retention.neededAnywhere();
   }
 
   private long peerGoneThrough() {
@@ -316,7 +265,7 @@ public final class LogLane implements Agent {
               fitness.caughtUp(),
               state,
               traffic,
-              retention,
+              housekeeping.retention,
               nowNs));
     } else if (request instanceof AdminMessage.Describe describe) {
       StrategyRecord hosted = state.find(describe.strategy());
@@ -341,10 +290,7 @@ public final class LogLane implements Agent {
     } else if (request instanceof AdminMessage.Vouch vouch) {
       AdminMessage.CODEC.send(link, new AdminMessage.Answer(log.vouch(vouch.moved()), false));
     } else if (request instanceof AdminMessage.ReadBack wish) {
-      log.readBack();
-      jars.lookAgain();
-      data.lookAgain();
-      mirror.lookAgain(wish.withArchivedLog());
+      housekeeping.readBack(wish.withArchivedLog());
       AdminMessage.CODEC.send(link, AdminMessage.Answer.DONE);
 
     } else if (request instanceof AdminMessage.PutJar put) {
@@ -352,9 +298,11 @@ public final class LogLane implements Agent {
         throw new BadInputException(
             "a jar may have at most " + AdminMessage.MAX_JAR_BYTES + " bytes");
       }
-      jars.put(
-          put.jar(),
-          refusal -> AdminMessage.CODEC.send(link, new AdminMessage.Answer(refusal, false)));
+      files
+          .jars()
+          .put(
+              put.jar(),
+              refusal -> AdminMessage.CODEC.send(link, new AdminMessage.Answer(refusal, false)));
     } else if (!(request instanceof AdminMessage.Command command)) {
       throw new BadInputException("a log node does not take that request");
     } else {
@@ -373,7 +321,9 @@ public final class LogLane implements Agent {
     }
     try {
       leadership.command(
-          new Commands(seats.workers(), lane, jars, data).check(command, state, site), link);
+          new Commands(seats.workers(), lane, files.jars(), files.data())
+              .check(command, state, site),
+          link);
     } catch (BadInputException e) {
       leadership.refuse(String.valueOf(e.getMessage()), link);
     }
@@ -388,7 +338,7 @@ public final class LogLane implements Agent {
 
     @Override
     public void onDeployed(StrategyRecord hosted) {
-      artifacts.need(hosted);
+      files.needed().need(hosted);
       controls.changed(state, hosted);
     }
 
@@ -413,7 +363,7 @@ public final class LogLane implements Agent {
       if (entry instanceof Entry.TakeSnapshots wish && wish.site() == site) {
         controls.send(wish.worker(), new Control.SnapshotsDue(state.position));
       } else if (entry instanceof Entry.Unanswered waiting) {
-        trail.keep(waiting, state.position);
+        files.trail().keep(waiting, state.position);
       } else if (entry instanceof Entry.Halt halt) {
         halts.onLogged(state.halts);
         notes.halted(halt, state.position);
@@ -424,7 +374,7 @@ public final class LogLane implements Agent {
       } else if (entry instanceof Entry.EndHalts end) {
         notes.ended(end, state.position);
       } else if (entry instanceof Entry.Change change) {
-        artifacts.need(Objects.requireNonNull(state.find(change.deployment().strategy())));
+        files.needed().need(Objects.requireNonNull(state.find(change.deployment().strategy())));
         notes.changed(change, state.position);
       }
     }
@@ -476,12 +426,12 @@ public final class LogLane implements Agent {
 
     @Override
     public long irreplaceableFrom() {
-      return retention.irreplaceableFrom();
+      return housekeeping.retention.irreplaceableFrom();
     }
 
     @Override
     public void onExpired(long position) {
-      sweeper.onExpired(position);
+      files.sweeper().onExpired(position);
     }
 
     @Override
@@ -493,13 +443,13 @@ public final class LogLane implements Agent {
 
     @Override
     public void beforeExpiry(long first, long last, Iterable<Batch> batches) throws IOException {
-      trail.beforeExpiry(first, last, batches);
+      files.trail().beforeExpiry(first, last, batches);
     }
 
     @Override
     public void beforeDrop(long first, long last, Iterable<Batch> batches, boolean archived)
         throws IOException {
-      trail.beforeDrop(first, last, batches, archived);
+      files.trail().beforeDrop(first, last, batches, archived);
     }
   }
 }
