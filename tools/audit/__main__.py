@@ -44,6 +44,8 @@ QUICK_LEAST = {
 }  # fmt: skip
 # On 2 cores it takes about 4 s just to start three log members at once.
 SHORT_GRACE_S = 8
+# Twice what the scenarios with the long timeout need.
+SHORT_CORES = 4
 
 
 def _pair(separator: str, text: str) -> tuple[int, int]:
@@ -96,13 +98,16 @@ def _short() -> list[Scenario]:
     slow, quick = {"failure_timeout": "500ms"}, {"failure_timeout": "40ms"}
     ticks = SHORT_TICKS_PER_SECOND
     scenarios = [operated(seed, slow, ticks) for seed in SHORT_OPERATED]
-    if _has_cores():
-        scenarios += [operated(seed, quick, ticks) for seed in QUICK_OPERATED]
-        scenarios += [s for s in systematic(quick, ticks) if s.name in QUICK_SET]
     scenarios += [s for s in systematic(slow, ticks) if s.name in SHORT_SET]
     scenarios += [drawn(seed, slow, ticks) for seed in SHORT_SEEDS]
     scenarios += [next(late_reports(slow))]
-    return [replace(s, grace=SHORT_GRACE_S) for s in scenarios] + [*untimed(slow, ticks // 5)]
+    scenarios = [replace(s, grace=SHORT_GRACE_S) for s in scenarios] + [*untimed(slow, ticks // 5)]
+    scenarios = [replace(s, cores=SHORT_CORES) for s in scenarios]
+    if _has_cores():
+        more = [operated(seed, quick, ticks) for seed in QUICK_OPERATED]
+        more += [s for s in systematic(quick, ticks) if s.name in QUICK_SET]
+        scenarios += [replace(s, grace=SHORT_GRACE_S) for s in more]
+    return scenarios
 
 
 def _least(options: argparse.Namespace) -> dict[str, int]:

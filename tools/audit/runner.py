@@ -62,15 +62,17 @@ def run_all(scenarios: Sequence[Scenario], out: Path, jobs: int | None) -> list[
     """Keeps only the failed runs' directories, and a line for each run in results.jsonl."""
     prepare(scenarios, out)
     results = []
-    pool = shares.pool(jobs)
-    try:
-        with open(out / RESULTS, "w", encoding="utf-8") as file:
-            for done in as_completed([pool.submit(_run, scenario, out) for scenario in scenarios]):
-                results.append(done.result())
-                print(json.dumps(asdict(results[-1])), file=file, flush=True)
-                print(results[-1].lines(), flush=True)
-    finally:
-        pool.shutdown(cancel_futures=True)
+    with open(out / RESULTS, "w", encoding="utf-8") as file:
+        for cores in sorted({scenario.cores for scenario in scenarios}):
+            pool = shares.pool(cores, jobs)
+            try:
+                runs = [pool.submit(_run, s, out) for s in scenarios if s.cores == cores]
+                for done in as_completed(runs):
+                    results.append(done.result())
+                    print(json.dumps(asdict(results[-1])), file=file, flush=True)
+                    print(results[-1].lines(), flush=True)
+            finally:
+                pool.shutdown(cancel_futures=True)
     return results
 
 

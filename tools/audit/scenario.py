@@ -37,6 +37,8 @@ class Scenario:
     shifts: Sequence[Sequence[Step]] = ()
     days: int = 1
     night: float = 0
+    # What its lab is given, where several share a machine.
+    cores: int = 8
 
     def names(self) -> list[str]:
         labels = (g.get("kind") or g["class"] for g in self.strategies for _ in range(g["count"]))

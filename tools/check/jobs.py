@@ -73,7 +73,7 @@ def run_all(jobs: Iterable[Job], cores_each: int = CORES_PER_CLUSTER) -> list[Re
     """Gives each job that is not patient cores of its own. The patient ones give way to those."""
     cores = len(os.sched_getaffinity(0))
     known = _known_seconds()
-    pinned = shares.pool(max(1, cores // cores_each))
+    pinned = shares.pool(cores_each)
     # With few cores a patient job would get none for minutes, so it takes its turn instead.
     floating = ThreadPoolExecutor(cores * 5 // 8) if cores >= 2 * cores_each else pinned
     results = []
