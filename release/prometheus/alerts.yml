@@ -152,6 +152,12 @@ groups:
         annotations:
           summary: "{{ $labels.subject }}: Check the venue, and the way to it from both sites."
           runbook: docs/runbook.md#logindown
+      - alert: ReportsUnlogged
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="ReportsUnlogged"})
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: Mend the lane that has no leader, is halted or is behind."
+          runbook: docs/runbook.md#reportsunlogged
       - alert: MemberRecovering
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="MemberRecovering"})
         labels: {severity: warning}

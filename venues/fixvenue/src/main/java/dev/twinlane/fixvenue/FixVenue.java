@@ -80,6 +80,7 @@ public final class FixVenue implements Closeable {
     journal = new VenueJournal(config.directory(), restart::add);
     restart.catchUpStores();
     openNs = restart.openNs;
+    ticksSent = restart.ticksSent;
     unsent = restart.unsent;
     ended = restart.ended;
     sites = restart.connected;
@@ -232,7 +233,8 @@ public final class FixVenue implements Closeable {
             request,
             order,
             fillQuantity,
-            fillPrice);
+            fillPrice,
+            ticksSent);
     journal.append(happening);
     ended.add(happening);
     if (happening.hasReply()) {

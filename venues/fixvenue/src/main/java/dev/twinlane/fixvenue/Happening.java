@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param site where the login's socket came from
  * @param request what it answers, if anything
  * @param order the order as it is afterwards, unless there is none
+ * @param ticksSent so far, from which a restart counts on
  */
 record Happening(
     long number,
@@ -21,7 +22,8 @@ record Happening(
     @Nullable Request request,
     @Nullable OrderState order,
     long fillQuantity,
-    long fillPrice) {
+    long fillPrice,
+    long ticksSent) {
   enum Kind {
     OPEN,
     LOGON,

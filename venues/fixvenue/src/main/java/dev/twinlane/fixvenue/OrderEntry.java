@@ -102,7 +102,9 @@ final class OrderEntry {
             : TimeInForce.DAY;
     boolean supported =
         (type == OrdType.MARKET || (type == OrdType.LIMIT && request.price() != 0))
-            && (life == TimeInForce.DAY || life == TimeInForce.IMMEDIATE_OR_CANCEL);
+            && (life == TimeInForce.DAY
+                || life == TimeInForce.IMMEDIATE_OR_CANCEL
+                || life == TimeInForce.FILL_OR_KILL);
     boolean fitsTarget =
         target != null
             && target.symbol().equals(request.symbol())
@@ -120,7 +122,8 @@ final class OrderEntry {
     intent.side = request.side();
     intent.quantity = request.quantity();
     intent.price = request.price();
-    intent.immediate = type == OrdType.MARKET || life == TimeInForce.IMMEDIATE_OR_CANCEL;
+    intent.immediate = type == OrdType.MARKET || life != TimeInForce.DAY;
+    intent.fillOrKill = life == TimeInForce.FILL_OR_KILL;
     asking = request;
     matcher.onOrder(Wire.nowNs(), intent);
   }

@@ -24,6 +24,7 @@ final class Restart {
   long openNs;
 
   long lastOrderId;
+  long ticksSent;
 
   /** The last word on each order that still rests. */
   final Map<Long, Happening> resting = new TreeMap<>();
@@ -49,6 +50,7 @@ final class Restart {
 
   void add(Happening happening) {
     String login = happening.login();
+    ticksSent = happening.ticksSent();
     switch (happening.kind()) {
       case OPEN -> openNs = happening.timeNs();
       case LOGON -> connected.put(login, happening.site());

@@ -46,6 +46,9 @@ class FixVenueTest {
         assertThat(orders.await(" 150=F ")).contains(" 11=" + ID, " 32=1 ", " 39=2 ");
       }
     }
+    venue.close();
+    start(0);
+    assertThat(venue.status().ticks()).isPositive();
     assertThat(venue.positions()).isEqualTo(Map.of(0, Map.of("AAA", 2L)));
     assertThat(record())
         .hasSize(2)
@@ -78,6 +81,8 @@ class FixVenueTest {
       orders.await(" 39=2 ");
       orders.send("G", "41=a 11=b 55=AAA 54=1 60=NOW 38=14 40=2 44=1");
       assertThat(orders.await(" 11=b ")).contains(" 35=9 ");
+      orders.send("D", "11=c 55=AAA 54=5 60=NOW 38=1000000 40=2 44=0.01 59=4");
+      assertThat(orders.await(" 150=4 ")).contains(" 11=c ", " 14=0 ");
     }
     assertThat(record().get(1)).endsWith(",replace,AAA,buy,4,10000,,,rejected");
   }

@@ -65,6 +65,9 @@ public final class GatewayHealth {
     } else if (status.open() && !anyOpen(true)) {
       return "no login for market data is open";
     }
+    if (status.keptReports() >= GatewayControl.MOST_KEPT_REPORTS) {
+      return "the gateway waits for a lane to log its reports";
+    }
     return status.overdue().stream()
         .filter(request -> request.strategy() == strategy)
         .map(request -> "the venue has not answered " + request.clientOrderId())
@@ -87,6 +90,12 @@ public final class GatewayHealth {
         String why = login.problem().isEmpty() ? "" : ": " + login.problem();
         alerts.add(Alert.of(AlertKind.LOGIN_DOWN, login.name(), "it is not logged on" + why));
       }
+    }
+    if (status.keptReports() >= GatewayControl.MOST_KEPT_REPORTS / 2) {
+      String text =
+          "a lane has yet to log %d reports, and new orders stop at %d"
+              .formatted(status.keptReports(), GatewayControl.MOST_KEPT_REPORTS);
+      alerts.add(Alert.of(AlertKind.REPORTS_UNLOGGED, "gateway", text));
     }
     for (GatewayControl.Overdue request : status.overdue()) {
       String strategy =

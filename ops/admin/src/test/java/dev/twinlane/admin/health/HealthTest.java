@@ -40,6 +40,7 @@ class HealthTest {
   private boolean marketOpen = true;
   private boolean hasInputs = true;
   private long ticks;
+  private int keptReports;
 
   @Test
   void readyWhenAllTradeWithStandbysThoughTheWitnessIsDown() throws IOException {
@@ -75,6 +76,9 @@ class HealthTest {
         .contains(
             "ALERT    LoginDown (warning) D: it is not logged on: why",
             "waiting  maker: not trading: no login for market data is open");
+    keptReports = GatewayControl.MOST_KEPT_REPORTS / 2;
+    assertThat(throughGateway(LoginStage.OPEN, LoginStage.OPEN))
+        .anyMatch(line -> line.startsWith("ALERT    ReportsUnlogged"));
     Survey leaderless = new Survey(lanes, Map.of(), null, Map.of());
     assertThat(StatusText.lines(Health.of(ONE_LANE.withGateway(), leaderless)))
         .contains("waiting  maker: not trading: the gateway has no leader");
@@ -99,7 +103,7 @@ class HealthTest {
             0,
             0,
             0,
-            0,
+            keptReports,
             logins,
             List.of(overdue));
     Survey survey = new Survey(lanes, Map.of(), null, Map.of(), Map.of("south.log/1", status));
