@@ -385,3 +385,16 @@ Each change was read by a model that did not write it, except the first table's,
 | `RollbackTest` stops the workers before the change that stays pending | Yes. The log now knows an outcome that a replica has seen. | Yes. The refusals are the same, and `fleet` must also be right once the workers are gone again. |
 | `RestoreTest` has a checked and an unchecked snapshot | No | Stricter. The copy with only an unchecked one is still in it. |
 | `AccessTest` asks for its 405s first | Yes. It reused a connection that the desk was closing as idle. | Yes. The same routes get the same request. |
+| `HeldRequestsTest` and `RouterTest` are gone | They tested `Hindsight`, which is gone. | Yes. `AccessTest` demands a 400 without `seen`. |
+| `HaltIdTest` expects no second ID for a key that may have been lifted | No, but the behaviour changed: that halt is now unconfirmed. | Yes, for the new rule. |
+| The test of C10 expects a site that was handed over to step in, with an alert | Yes. It marked intended behaviour as a bug. | Yes |
+| `HiddenStateTest` lost W37's mark | No | Stricter, for the harness and a worker. The check of a jar still passes such code. |
+
+The first checks of a FIX run were wrong in four ways, each found by a run and mended by their own author. Nobody else has read these changes.
+
+| It assumed | But | Now |
+|---|---|---|
+| A killed holder's login returns in 3 s, and a frozen one's in 7 s. | The lab's kills close no socket, so the venue waits three heartbeats either way. The login came back after 3.1 s. | 5 s for both |
+| A paused venue causes nothing. | The gateway's clock goes on, and timers with it. | The pause holds any order. |
+| A listing is the venue's state at one moment, and its age counts the report delay. | Two logins report apart, and FIX does not show a delay inside the venue. | Any part of what happened within the age and that delay |
+| A late order left late. | A venue that waits for a core reads it late. | Its measured waits are taken off. |

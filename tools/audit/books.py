@@ -68,7 +68,8 @@ def listings_are_true(record: Record) -> Iterator[str]:
     # The exchange does not hear of positions that an operator sets.
     given = {c.words[1] for c in record.commands if c.words[0] == "set-positions"}
     for answer in (a for a in record.answers if "gaps" in a.body):
-        span = _span(answer)
+        # A FIX venue dates what it has told by when it sent that, so nobody can know its delay.
+        span = _span(answer, record.report_delay if record.fix else 0)
         books = {name: histories[name].between(*span) for name in sorted(names)}
         if answer.route == "open-orders":
             untrue = _orders(answer, books, record.fix)
@@ -82,10 +83,10 @@ def listings_are_true(record: Record) -> Iterator[str]:
             yield f"{said}, {answer.body['ageMs']} ms old, had {what}"
 
 
-def _span(answer: Answer) -> tuple[float, float]:
+def _span(answer: Answer, hidden: float) -> tuple[float, float]:
     """When the exchange must have been in the state that an answer shows, however late it tells."""
     age = max(CACHED_S, answer.body["ageMs"] / 1000 + AGE_ERROR_S)
-    return answer.start - age - ALLOWANCE_S, answer.end + ALLOWANCE_S
+    return answer.start - age - hidden - ALLOWANCE_S, answer.end + ALLOWANCE_S
 
 
 def _rows(answer: Answer, key: str, names: Mapping[str, object]) -> Iterator[tuple[str, list[Row]]]:

@@ -5,13 +5,13 @@ from __future__ import annotations
 import math
 from collections.abc import Iterator
 
-from .faults import DISK_BLOCKS, KILLS, Fault, Phase
+from .faults import DISK_BLOCKS, Fault, Phase
 from .record import Record, seconds
 
-# A second of silence, an election and the logon.
-AFTER_CRASH_S = 3.0
-# The venue must first give up a socket that is silent for three heartbeats.
-AFTER_SILENCE_S = 7.0
+# The venue keeps a silent socket for three heartbeats, and the lab's kills are silent too.
+TAKEOVER_S = 5.0
+# The venue itself may have to start first.
+RECONNECTION_S = 7.0
 
 
 def takeovers(record: Record) -> Iterator[tuple[float, float]]:
@@ -20,10 +20,9 @@ def takeovers(record: Record) -> Iterator[tuple[float, float]]:
         # A login that had no site to go to is taken once a fault ends.
         for time in (time for time in (fault.start, fault.end) if time < math.inf):
             if not _holders(record, time) or fault.hits("exchange"):
-                yield time, time + AFTER_SILENCE_S
-        for site in (s for s in _holders(record, fault.start) if _harms(record, fault, s)):
-            crash = fault.do in KILLS and fault.hits(record.gateway(site))
-            yield fault.start, fault.start + (AFTER_CRASH_S if crash else AFTER_SILENCE_S)
+                yield time, time + RECONNECTION_S
+        if any(_harms(record, fault, site) for site in _holders(record, fault.start)):
+            yield fault.start, fault.start + TAKEOVER_S
 
 
 def _holders(record: Record, time: float) -> set[str]:

@@ -57,7 +57,7 @@ class FixTest(unittest.TestCase):
         self.assertIn("P5", broken(at_a_fix_venue(cut_off)))
 
     def test_intents_may_expire_only_for_a_while_after_the_holder_fails(self) -> None:
-        for site, time, breach in (("north", 3, False), ("north", 5.5, True), ("south", 3, True)):
+        for site, time, breach in (("north", 3, False), ("north", 7.5, True), ("south", 3, True)):
             record = at_a_fix_venue(Fault("kill", site, 2, 9))
             for order in record.exchange:
                 moved = site == "north" and int(order["time_ns"]) > 2 * SECOND

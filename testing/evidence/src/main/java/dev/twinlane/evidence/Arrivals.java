@@ -29,7 +29,7 @@ public final class Arrivals {
   Arrivals(Conditions run, Replayed log, List<? extends Listener> listeners) {
     this.run = run;
     this.log = log;
-    this.holds = new Holds(run.faults());
+    this.holds = new Holds(run);
     this.listeners = listeners;
     log.strategies.forEach(strategy -> fenceTimeByEpoch.add(new TreeMap<>()));
   }

@@ -91,6 +91,10 @@ class FixVenueTest {
 
     s.cut("north.log", "exchange", false, 1000, 2000);
     assertThat(broken()).isEmpty();
+
+    s.faults.clear();
+    s.fault("pause", "exchange", 500, 2000);
+    assertThat(broken()).isEmpty();
   }
 
   @Test
@@ -114,7 +118,7 @@ class FixVenueTest {
     s.fault("kill", "north", 1000, NEVER).without("north");
     assertThat(broken()).isEmpty();
 
-    s.save(4100, "cancelled-unsent");
+    s.save(6100, "cancelled-unsent");
     assertThat(broken()).containsExactly("P9");
   }
 

@@ -1,5 +1,6 @@
 package dev.twinlane.evidence.check;
 
+import dev.twinlane.evidence.Conditions;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.evidence.Span;
 import dev.twinlane.io.Names;
@@ -15,9 +16,11 @@ public final class Holds {
   private static final long STOP_NS = 10_000_000;
 
   private final List<Fault> faults;
+  private final boolean fix;
 
-  public Holds(List<Fault> faults) {
-    this.faults = faults;
+  public Holds(Conditions run) {
+    faults = run.faults();
+    fix = run.fix();
   }
 
   /**
@@ -44,8 +47,11 @@ public final class Holds {
     return Math.max(0, Math.min(heldNs, arrivalNs - notBeforeNs));
   }
 
-  private static boolean holds(Fault fault, String sender, long notBeforeNs) {
-    if (fault.stops(sender) || (fault.pauses() && fault.hits(Names.EXCHANGE))) {
+  private boolean holds(Fault fault, String sender, long notBeforeNs) {
+    boolean pausesExchange = fault.pauses() && fault.hits(Names.EXCHANGE);
+    if (fix && pausesExchange) {
+      return true; // the gateway's clock goes on, and timers with it
+    } else if (fault.stops(sender) || pausesExchange) {
       // A stopped sender decides nothing, and a paused exchange causes nothing. So only an order
       // from before the fault can be waiting on it.
       return notBeforeNs <= fault.startNs() + (fault.stops(sender) ? STOP_NS : ALLOWANCE_NS);

@@ -24,11 +24,11 @@ import java.util.stream.LongStream;
  * healthy while the other takes it over. The limits are fixed, however long a takeover really took.
  */
 public final class Takeovers {
-  /** A second of silence, an election and the logon. */
-  private static final long AFTER_CRASH_NS = 3_000_000_000L;
+  /** The venue keeps a silent socket for three heartbeats, and the lab's kills are silent too. */
+  private static final long TAKEOVER_NS = 5_000_000_000L;
 
-  /** The venue must first give up a socket that is silent for three heartbeats. */
-  private static final long AFTER_SILENCE_NS = 7_000_000_000L;
+  /** The venue itself may have to start first. */
+  private static final long RECONNECTION_NS = 7_000_000_000L;
 
   private final Map<String, Site> holderByLogin = new HashMap<>();
   private final NavigableMap<Long, Set<Site>> holdersFromNs =
@@ -64,13 +64,10 @@ public final class Takeovers {
       LongStream.of(fault.startNs(), fault.endNs())
           .filter(timeNs -> timeNs != Fault.NEVER)
           .filter(timeNs -> holders(timeNs).isEmpty() || fault.hits(Names.EXCHANGE))
-          .forEach(timeNs -> spans.add(new Span(timeNs, timeNs + AFTER_SILENCE_NS)));
-      for (Site site : holders(fault.startNs())) {
-        String holder = run.gatewayNode(site);
-        if (harms(fault, holder, run, reach)) {
-          long lastsNs = fault.kills() && fault.hits(holder) ? AFTER_CRASH_NS : AFTER_SILENCE_NS;
-          spans.add(new Span(fault.startNs(), fault.startNs() + lastsNs));
-        }
+          .forEach(timeNs -> spans.add(new Span(timeNs, timeNs + RECONNECTION_NS)));
+      if (holders(fault.startNs()).stream()
+          .anyMatch(site -> harms(fault, run.gatewayNode(site), run, reach))) {
+        spans.add(new Span(fault.startNs(), fault.startNs() + TAKEOVER_NS));
       }
     }
     return Span.union(spans);
