@@ -23,3 +23,12 @@ Cancellations are still all sent, because only the reader can tell which are voi
 ## Measured
 
 `LargeListingTest` lists 28,000 open orders through a desk with a heap of 40 MB.
+
+These are single runs on 32 cores that other work kept busy, so they are upper bounds. The figures before the change are from the bug's report.
+
+| Listing | Before | After |
+|---|---|---|
+| `orders --json`, 280,000 open orders, twice | The desk ended | 3.3 and 3.1 s |
+| The last 100 of 2.4 to 2.5 million orders, three times | 24 s | 2.7, 2.6 and 2.2 s |
+
+The count still reads every report of the window at the log node, one lane after another. Counts in each volume's header would remove that, at the price of a new format.

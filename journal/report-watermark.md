@@ -24,6 +24,7 @@ time (`ReportWatch`). Both log nodes hear heartbeats, so it needs no leader, no 
 - The exchange's heartbeats did not keep that promise. They bore the present time while reports waited for the disk or for `report_delay`. They now bear the time of the oldest unpublished entry. A gateway must do the same.
 - A log node's files trail its memory by a batch. So the status also gives the position of the last report, and an export waits for the files to reach it, or names no end.
 - The first version named an end before the request's own start when the poller changed to a desk that was behind. The audit's poller got 2 s of fills twice. The end now lies within the times asked for.
+- The first version counted lateness as of the last survey. Reports that stopped after it made books 0.5 s older than they said. A listing's age is now at least that of its survey's word on the reports.
 
 ## Left
 

@@ -166,7 +166,7 @@ public record Survey(
    * Returns how far a lane's reports trail its log time. That is 0 if nothing is known of them, for
    * which there is a {@link #doubt}.
    */
-  long reportsLateNs(int lane) {
+  public long reportsLateNs(int lane) {
     long beforeNs = reported(lane).beforeNs();
     long timeNs = lane(lane).map(LaneStatus::timeNs).orElse(0L);
     return beforeNs == 0 ? 0 : Math.max(0, timeNs - beforeNs);
