@@ -128,7 +128,7 @@ final class ExplanationText {
     lines.addAll(table.lines());
     for (Explanation.Event event : life.events()) {
       if (!event.reason().isEmpty()) {
-        lines.add("At position " + event.position() + " the venue said: " + event.reason());
+        lines.add("At position " + event.position() + " the reason given was: " + event.reason());
       }
     }
   }

@@ -88,7 +88,9 @@ public sealed interface GatewayControl {
     CONNECTING,
     OPEN,
     /** It waits for an operator. */
-    STOPPED
+    STOPPED,
+    /** It is logged on, but the venue has not answered for a second. Only cancels are sent. */
+    SILENT
   }
 
   /**

@@ -214,6 +214,19 @@ class OrdersTest {
   }
 
   @Test
+  void onlyCancelsAreWrittenToAVenueThatHasBeenSilentForASecond() {
+    String id = rig.resting();
+    rig.world.network().cutOneWay(Rig.VENUE, "south.log");
+    rig.await(() -> rig.login("A").stage() == LoginStage.SILENT);
+    rig.save(Order.Kind.CANCEL, id, 0);
+    rig.save(Order.Kind.NEW, "", 100);
+    rig.world.runFor(100 * MS);
+    assertThat(rig.market().consumed).extracting(FakeFixMessage::type).containsExactly("D", "F");
+    rig.world.network().healAll();
+    rig.await(() -> rig.market().consumed.size() == 3);
+  }
+
+  @Test
   void theLegsOfALateOrderShareItsFate() {
     rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs() - SECOND, 100 * MS);
     rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs(), Order.NEVER_EXPIRES).linked = true;

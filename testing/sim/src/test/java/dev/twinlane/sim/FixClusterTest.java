@@ -23,8 +23,10 @@ import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerSeat;
+import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
@@ -40,6 +42,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -58,9 +61,7 @@ class FixClusterTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyStrategyTradesOnAfterEachFaultAndTheBooksAgreeWithTheVenue(long seed) {
-    FixCluster cluster = new FixCluster(seed);
-    cluster.command(new GatewayControl.Open(1));
-    cluster.awaitOrdersOfAll();
+    FixCluster cluster = FixCluster.trading(seed);
     for (int fault = 0; fault < 5; fault++) {
       cluster.strike();
       cluster.awaitOrdersOfAll();
@@ -72,11 +73,52 @@ class FixClusterTest {
     cluster.judge();
   }
 
+  @Test
+  void aWorkerWhoseOrderDiedOnTheWayGivesUpItsEpochAndTradesOn() {
+    FixCluster cluster = FixCluster.trading(2);
+    cluster.world.network().cutOneWay(Names.logNode(Site.SOUTH), VENUE);
+    cluster.world.runFor(SECOND_NS / 2);
+    cluster.venue.call(venue -> venue.session("A").disconnect());
+    cluster.awaitOrdersOfAll();
+  }
+
+  @Test
+  void whatTheGatewayHasQueuedDoesNotPassAHalt() {
+    FixCluster cluster = FixCluster.trading(2);
+    cluster.venue.call(venue -> venue.session("A").disconnect());
+    cluster.world.runFor(150 * MILLISECOND_NS);
+    int before = cluster.market.consumed.size();
+    cluster.haltAll();
+    cluster.world.runFor(2 * SECOND_NS);
+    assertThat(cluster.status().logins().get(0).stage()).isEqualTo(GatewayControl.LoginStage.OPEN);
+    assertThat(cluster.market.consumed.stream().skip(before))
+        .allMatch(order -> order.type().equals("F"));
+  }
+
+  @Test
+  void strategiesHearOfAFeedThatIsSilentAndNotOfOneThatIsQuiet() {
+    FixCluster cluster = FixCluster.trading(2);
+    cluster.market.quoteRatio = 0;
+    cluster.world.runFor(3 * SECOND_NS);
+    assertThat(cluster.feedWasSilent).isFalse();
+    cluster.venue.agent().session("DATA").losing = message -> true;
+    cluster.world.runFor(2 * SECOND_NS);
+    assertThat(cluster.feedWasSilent).isTrue();
+    assertThat(cluster.status().logins().get(1).stage())
+        .isEqualTo(GatewayControl.LoginStage.SILENT);
+    cluster.venue.agent().session("DATA").losing = message -> false;
+    cluster.market.quoteRatio = 0.2;
+    cluster.awaitOrdersOfAll();
+  }
+
   private static final class FixCluster {
     final World world;
     private final Plan plan;
     private final Topology topology;
     private final FakeFixMarket market;
+    private final FakeEndpoint<FakeFixVenue> venue;
+    private final Operator operator;
+    private boolean feedWasSilent;
     private final List<FakeEndpoint<Gateway>> gateways = new ArrayList<>();
     private final FakeEndpoint<AdminLine<GatewayControl>> control;
     private final Map<List<Long>, Report.Type> outcomes = new HashMap<>();
@@ -92,9 +134,9 @@ class FixClusterTest {
       setting.timeoutMs = 40;
       plan = setting.plan();
       topology = plan.topology().withGateway();
-      FakeFixVenue venue = world.start(VENUE, FakeFixVenue::new).agent();
-      venue.oneLineOnly = seed % 4 < 2;
-      market = venue.market;
+      venue = world.start(VENUE, FakeFixVenue::new);
+      venue.agent().oneLineOnly = seed % 4 < 2;
+      market = venue.agent().market;
       market.longestDelayNs = 20 * MILLISECOND_NS;
       market.rejectRatio = 0.02;
       FixSettings fix =
@@ -119,7 +161,7 @@ class FixClusterTest {
               Names.logNode(Site.SOUTH),
               MILLISECOND_NS,
               MILLISECOND_NS / 4);
-      Operator operator = Operator.start(world, List.of());
+      operator = Operator.start(world, List.of());
       List<Deployment> deployed = new ArrayList<>();
       plan.deployments()
           .forEach(one -> operator.deploy(one, Strategies.jar(), () -> deployed.add(one)));
@@ -135,6 +177,24 @@ class FixClusterTest {
       await(
           "all are deployed",
           () -> deployed.size() == plan.deployments().size() && status().current());
+    }
+
+    /** Even seeds have one login, and odd ones two. */
+    static FixCluster trading(long seed) {
+      FixCluster cluster = new FixCluster(seed);
+      cluster.command(new GatewayControl.Open(1));
+      cluster.awaitOrdersOfAll();
+      return cluster;
+    }
+
+    void haltAll() {
+      var latch =
+          new AdminMessage.Latch(new Entry.Halt(1, Entry.Halt.ALL, false, "ann", ""), false);
+      for (Site site : Site.values()) {
+        for (int lane = 0; lane < topology.lanes(); lane++) {
+          operator.ask(Names.endpoint(Names.worker(site, 1), lane), latch, answer -> {});
+        }
+      }
     }
 
     private void startSite(Site site, FixSettings fix) {
@@ -284,6 +344,7 @@ class FixClusterTest {
       @Override
       public void onCheckpoint(Replica replica) {
         assertThat(replica.contradiction() + replica.fault()).isEmpty();
+        feedWasSilent |= replica.runner().isFeedSilent();
         Map<Integer, Long> positions = new TreeMap<>(replica.positions());
         positions.values().removeIf(quantity -> quantity == 0);
         int waiting = replica.outbox().next(0, new Order()) ? 1 : 0;

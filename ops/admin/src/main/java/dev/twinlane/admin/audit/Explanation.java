@@ -92,7 +92,7 @@ public record Explanation(
    *
    * @param site whose grant stood
    * @param executionId the venue's name for a fill, or empty
-   * @param reason what the venue said, or empty
+   * @param reason what the venue or the gateway said, or empty
    */
   public record Event(
       long position,

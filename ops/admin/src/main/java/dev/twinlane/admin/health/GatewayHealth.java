@@ -18,7 +18,7 @@ public final class GatewayHealth {
    * One login at the venue.
    *
    * @param use "orders" or "data"
-   * @param stage "idle", "connecting", "open" or "stopped"
+   * @param stage "idle", "connecting", "open", "silent" or "stopped"
    * @param holder the site that has its socket, or empty
    * @param problem why it is not open, or empty
    */
@@ -88,7 +88,12 @@ public final class GatewayHealth {
         alerts.add(Alert.of(AlertKind.LOGIN_STOPPED, login.name(), login.problem()));
       } else if (needed && login.stage() != LoginStage.OPEN) {
         String why = login.problem().isEmpty() ? "" : ": " + login.problem();
-        alerts.add(Alert.of(AlertKind.LOGIN_DOWN, login.name(), "it is not logged on" + why));
+        alerts.add(
+            Alert.of(
+                AlertKind.LOGIN_DOWN,
+                login.name(),
+                (login.stage() == LoginStage.SILENT ? "it is of no use" : "it is not logged on")
+                    + why));
       }
     }
     if (status.keptReports() >= GatewayControl.MOST_KEPT_REPORTS / 2) {

@@ -21,9 +21,6 @@ public final class FeedServer extends StreamServer {
   /** What a run costs in memory besides its bytes. */
   private static final int RUN_OVERHEAD_BYTES = 80;
 
-  /** Ticks bear the venue's times, which lie a little behind the log's when they get there. */
-  private static final long TICK_LAG_NS = 10_000_000L;
-
   private final TreeMap<Long, DirectBuffer> runs = new TreeMap<>();
   private long bytes;
 
@@ -48,7 +45,7 @@ public final class FeedServer extends StreamServer {
 
   @Override
   long timeNs(GatewayState state) {
-    return state.timeNs() - TICK_LAG_NS;
+    return state.feed().timeNs(state.timeNs());
   }
 
   @Override

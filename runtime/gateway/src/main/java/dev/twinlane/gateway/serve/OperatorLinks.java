@@ -120,12 +120,13 @@ public final class OperatorLinks implements LinkHandler {
 
   private GatewayControl.LoginStatus status(Login login) {
     Holding holding = login.holding();
+    boolean silent = login.isSilent(replica.state().timeNs());
     return new GatewayControl.LoginStatus(
         login.name(),
         false,
-        stage(holding),
+        stage(holding, silent),
         holding.holder().map(Site::label).orElse(""),
-        problem(holding, holder.problem(login.name())),
+        problem(holding, silent, holder.problem(login.name())),
         login.nextOutgoing(),
         login.nextIncoming(),
         login.unansweredCount());
@@ -133,6 +134,7 @@ public final class OperatorLinks implements LinkHandler {
 
   private GatewayControl.LoginStatus status(String name, Feed feed) {
     Holding holding = feed.holding();
+    boolean silent = feed.isSilent(replica.state().timeNs());
     String inUse =
         venue.dataLogins().contains(holding.login()) ? holding.login() : venue.dataLogins().get(0);
     if (!feed.isOpen() || !name.equals(inUse)) {
@@ -141,18 +143,28 @@ public final class OperatorLinks implements LinkHandler {
     }
     String site = holding.holder().map(Site::label).orElse("");
     return new GatewayControl.LoginStatus(
-        name, true, stage(holding), site, problem(holding, holder.dataProblem()), 0, 0, 0);
+        name,
+        true,
+        stage(holding, silent),
+        site,
+        problem(holding, silent, holder.dataProblem()),
+        0,
+        0,
+        0);
   }
 
   /** A failure to dial never gets into the log, so only this site knows of it. */
-  private static String problem(Holding holding, String local) {
+  private static String problem(Holding holding, boolean silent, String local) {
+    if (holding.isOpen() && silent) {
+      return "the venue does not answer";
+    }
     return holding.isFree() && !local.isEmpty() ? local : holding.problem();
   }
 
-  private static GatewayControl.LoginStage stage(Holding holding) {
+  private static GatewayControl.LoginStage stage(Holding holding, boolean silent) {
     return switch (holding.stage()) {
       case FREE, LOGGING_ON, CUT -> GatewayControl.LoginStage.CONNECTING;
-      case OPEN -> GatewayControl.LoginStage.OPEN;
+      case OPEN -> silent ? GatewayControl.LoginStage.SILENT : GatewayControl.LoginStage.OPEN;
       case STOPPED -> GatewayControl.LoginStage.STOPPED;
     };
   }

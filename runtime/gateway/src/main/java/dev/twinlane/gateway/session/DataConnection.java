@@ -4,6 +4,7 @@ import dev.twinlane.api.TickKind;
 import dev.twinlane.gateway.data.MarketData;
 import dev.twinlane.gateway.fix.Fields;
 import dev.twinlane.gateway.fix.FixReader;
+import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.gateway.fix.MsgTypes;
 import dev.twinlane.gateway.fix.Tags;
 import dev.twinlane.gateway.state.Input;
@@ -20,12 +21,19 @@ final class DataConnection extends Connection implements MarketData.TickSink {
   private static final int MAX_FIELDS = 8192;
   private static final int MAX_VALUE_BYTES = 512;
 
+  /** Together these stay well within the time for which the feed goes on without the venue. */
+  private static final long QUIET_NS = 400_000_000L;
+
+  private static final long TELLING_GAP_NS = 100_000_000L;
+
   private final MarketData mapping;
   private final ExpandableArrayBuffer run = new ExpandableArrayBuffer();
   private long nextOutgoing = 1;
   private long nextIncoming = 1;
   private long runNs;
   private int ticks;
+  private long tellAtNs;
+  private long testAtNs = Long.MAX_VALUE;
 
   DataConnection(Means means, String login, MarketData mapping) {
     super(means, login);
@@ -55,6 +63,10 @@ final class DataConnection extends Connection implements MarketData.TickSink {
   @Override
   void work(long nowNs) {
     proposeRun();
+    if (nowNs >= testAtNs) {
+      testAtNs = Long.MAX_VALUE;
+      say(Outgoing.Word.TEST_REQUEST, "quiet");
+    }
     if (means.proposer().busy()) {
       end(Cause.BROKEN, "market data comes faster than the gateway's log commits it");
     }
@@ -83,6 +95,14 @@ final class DataConnection extends Connection implements MarketData.TickSink {
       case MsgTypes.REJECT, MsgTypes.BUSINESS_REJECT ->
           end(Cause.REFUSED, "the venue refused a request for data: " + message.remark());
       default -> mapping.decode(message.message(), this);
+    }
+    long nowNs = means.environment().nowNs();
+    testAtNs = nowNs + QUIET_NS;
+    if (nowNs >= tellAtNs && !ended()) {
+      tellAtNs = nowNs + TELLING_GAP_NS;
+      proposeRun();
+      long sentNs = FixValues.timestampNs(message.required(Tags.SENDING_TIME));
+      means.proposer().propose(new Input.Heard(id, means.clock().believe(sentNs)));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.twinlane.gateway.state;
 
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
@@ -12,17 +13,24 @@ import org.agrona.concurrent.UnsafeBuffer;
  * ticks, then the close. A number that no tick has stands for a gap.
  */
 public final class Feed {
+  /** Ticks bear the venue's times, which lie a little behind the log's when they get there. */
+  private static final long TICK_LAG_NS = 10_000_000L;
+
+  /** A quiet connection shows within this that it lives. */
+  private static final long GRACE_NS = 750_000_000L;
+
   private final Effects effects;
   private final List<Day> days = new ArrayList<>();
   private Holding holding;
   private long next;
   private long ticks;
+  private long heardNs;
 
   /** {@code closeSequence} is {@link Long#MAX_VALUE} while it is open. */
   public record Day(long openNs, long closeNs, long closeSequence) {}
 
-  record Saved(List<Day> days, Holding holding, long next, long ticks) {
-    static final Saved EMPTY = new Saved(List.of(), Holding.free(""), 0, 0);
+  record Saved(List<Day> days, Holding holding, long next, long ticks, long heardNs) {
+    static final Saved EMPTY = new Saved(List.of(), Holding.free(""), 0, 0, 0);
   }
 
   Feed(Saved saved, Effects effects) {
@@ -31,10 +39,11 @@ public final class Feed {
     holding = saved.holding;
     next = saved.next;
     ticks = saved.ticks;
+    heardNs = saved.heardNs;
   }
 
   Saved saved() {
-    return new Saved(List.copyOf(days), holding, next, ticks);
+    return new Saved(List.copyOf(days), holding, next, ticks, heardNs);
   }
 
   /** Returns the data login that is in use, or was last. */
@@ -68,7 +77,25 @@ public final class Feed {
     return today() > 1 ? day(today()).openNs : 0;
   }
 
+  /**
+   * Returns the time up to which the prices are known. It stands while the venue is silent on an
+   * open market, so that the lanes tell their strategies.
+   */
+  public long timeNs(long logTimeNs) {
+    return Math.min(logTimeNs - TICK_LAG_NS, isOpen() ? heardNs + GRACE_NS : Long.MAX_VALUE);
+  }
+
+  /** Returns whether its time has stood for so long that the lanes count it as silent. */
+  public boolean isSilent(long logTimeNs) {
+    return logTimeNs - timeNs(logTimeNs) > FeedSilence.AFTER_NS;
+  }
+
+  void onHeard(long sentNs) {
+    heardNs = Math.max(heardNs, sentNs);
+  }
+
   void open(long timeNs) {
+    onHeard(timeNs);
     days.add(new Day(timeNs, 0, Long.MAX_VALUE));
     next = Sequences.first(today()) + 1;
   }

@@ -305,6 +305,9 @@ public final class GatewayState {
   private void onDataConnection(Input.OnConnection news) {
     if (news instanceof Input.Ticked ticked) {
       timeNs = Math.max(timeNs, feed.publish(ticked.run()));
+    } else if (news instanceof Input.Heard heard) {
+      timeNs = Math.max(timeNs, heard.sentNs());
+      feed.onHeard(heard.sentNs());
     } else if (news instanceof Input.Opened) {
       feed.onOpened();
       noteOpen(feed.holding());
@@ -334,7 +337,7 @@ public final class GatewayState {
   }
 
   private void receive(Login login, Input.Received received) {
-    if (!login.receive(received.number(), received.next(), timeNs)) {
+    if (!login.receive(received.number(), received.next())) {
       login.disconnect("its holder passed on message " + received.number() + " out of turn");
       return;
     }
@@ -358,7 +361,7 @@ public final class GatewayState {
     }
     Login silent = null;
     for (Login login : logins.values()) {
-      if (login.holding().isOpen()) {
+      if (login.holding().isOpen() && !login.isSilent(timeNs)) {
         long holderSilentNs = timeNs - tenure(login.holding().holder().orElseThrow()).heardNs();
         if (Math.max(holderSilentNs, login.silentNs(timeNs)) <= LIVELY_NS) {
           return login;

@@ -97,6 +97,10 @@ public sealed interface Input {
   @Tag(28)
   record Ticked(long connection, byte[] run) implements OnConnection {}
 
+  /** All that the venue sent on a data connection up to a time of its clock is logged. */
+  @Tag(29)
+  record Heard(long connection, long sentNs) implements OnConnection {}
+
   /** Opens the market. */
   @Tag(40)
   record OpenDay(int day) implements Input {}

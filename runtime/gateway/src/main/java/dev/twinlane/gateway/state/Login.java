@@ -2,14 +2,13 @@ package dev.twinlane.gateway.state;
 
 import dev.twinlane.io.Site;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /** One order login's numbers, and the takeover that each of its connections goes through. */
 public final class Login {
   private static final long NONE = 0;
   private static final long QUIET_NS = 500_000_000L;
+  private static final long SILENT_NS = 1_000_000_000L;
 
   /** The orders whose request has a number and no answer, by that number. */
   final TreeMap<Long, LiveOrder> unanswered = new TreeMap<>();
@@ -41,7 +40,9 @@ public final class Login {
   private long openedNs;
   private long readUpToNs;
   private long testedNs;
-  private long receivedNs;
+
+  /** When it first asked for an answer since the venue's last message, or 0. */
+  private long askedNs;
 
   record Saved(
       Holding holding,
@@ -55,7 +56,7 @@ public final class Login {
       long openedNs,
       long readUpToNs,
       long testedNs,
-      long receivedNs) {}
+      long askedNs) {}
 
   Login(String name, Effects effects) {
     this.effects = effects;
@@ -75,7 +76,7 @@ public final class Login {
     openedNs = saved.openedNs;
     readUpToNs = saved.readUpToNs;
     testedNs = saved.testedNs;
-    receivedNs = saved.receivedNs;
+    askedNs = saved.askedNs;
   }
 
   Saved saved() {
@@ -91,7 +92,7 @@ public final class Login {
         openedNs,
         readUpToNs,
         testedNs,
-        receivedNs);
+        askedNs);
   }
 
   public String name() {
@@ -199,8 +200,8 @@ public final class Login {
   }
 
   /** Takes the venue's messages if they are the next. */
-  boolean receive(long number, long next, long timeNs) {
-    receivedNs = timeNs;
+  boolean receive(long number, long next) {
+    askedNs = 0;
     boolean isNext = number == nextIncoming && next > number;
     nextIncoming = isNext ? next : nextIncoming;
     return isNext;
@@ -208,10 +209,16 @@ public final class Login {
 
   /** Returns for how long the venue has owed an answer and sent nothing at all. */
   long silentNs(long timeNs) {
-    Map.Entry<Long, LiveOrder> oldest = unanswered.firstEntry();
-    return oldest == null
-        ? 0
-        : timeNs - Math.max(receivedNs, Objects.requireNonNull(oldest.getValue().request).sentNs());
+    return askedNs == 0 ? 0 : timeNs - askedNs;
+  }
+
+  /** Returns whether an order that is written now would only grow old on its way. */
+  public boolean isSilent(long timeNs) {
+    return silentNs(timeNs) > SILENT_NS;
+  }
+
+  void onAsked(long timeNs) {
+    askedNs = askedNs == 0 ? timeNs : askedNs;
   }
 
   void onReadUpTo(long venueNs) {
@@ -227,6 +234,7 @@ public final class Login {
       onReadUpTo(timeNs);
     } else if (holding.isOpen() && timeNs - Math.max(readUpToNs, testedNs) > QUIET_NS) {
       testedNs = timeNs;
+      onAsked(timeNs);
       say(Outgoing.Word.TEST_REQUEST, "quiet");
     }
   }

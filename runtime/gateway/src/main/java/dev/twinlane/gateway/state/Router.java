@@ -160,7 +160,10 @@ final class Router {
     } else if (bygone || isNew != (order == null)) {
       long leaves = isNew || order == null ? 0 : order.leavesQuantity;
       return refuse(
-          account, intent, leaves, bygone ? "its trading day is over" : "no such order rests");
+          account,
+          intent,
+          leaves,
+          bygone ? "the gateway found its day over" : "the gateway knows no such resting order");
     }
     Login login =
         order != null
@@ -170,6 +173,9 @@ final class Router {
     if (login == null
         || !login.holding().isOpen()
         || (account.unanswered > 0 && login != account.login)) {
+      return false;
+    }
+    if (intent.kind != Order.Kind.CANCEL && login.isSilent(state.timeNs())) {
       return false;
     }
     String id = account.clientOrderId(intent);
@@ -215,6 +221,7 @@ final class Router {
             + (intent.kind == Order.Kind.CANCEL ? order.leavesQuantity : intent.quantity);
     long number =
         order.login.send(next -> new Outgoing.Request(next, id, order.subject(), intent, total));
+    order.login.onAsked(state.timeNs());
     book.await(order, new LiveOrder.Request(number, id, bytes, epoch, state.timeNs(), false));
   }
 
