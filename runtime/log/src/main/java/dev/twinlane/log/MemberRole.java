@@ -37,6 +37,11 @@ public interface MemberRole {
     return false;
   }
 
+  /** See {@link ReplicatedLog.Owner#crowded}. */
+  default boolean crowded() {
+    return false;
+  }
+
   /** Returns up to which position the other site is declared gone, or 0. */
   default long peerGoneThrough() {
     return 0;

@@ -63,6 +63,10 @@ public final class Peer implements LinkHandler {
     this.session = new Session(member.environment, node, hello, member.limits, this);
   }
 
+  int flags() {
+    return flags;
+  }
+
   boolean has(int flag) {
     return (flags & flag) != 0;
   }

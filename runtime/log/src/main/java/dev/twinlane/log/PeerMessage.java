@@ -5,6 +5,7 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Tag;
 import dev.twinlane.log.frame.Frames;
 import dev.twinlane.log.store.BatchView;
+import dev.twinlane.log.store.TermEnds;
 
 /** The rare messages between members. The frequent ones are in {@link Frames}. */
 public sealed interface PeerMessage {
@@ -38,7 +39,7 @@ public sealed interface PeerMessage {
    * @param floor the sender's, after which the witness should still have the log
    */
   @Tag(20)
-  record Summary(long base, long baseTerm, long keepFrom, long floor, byte[] bytes)
+  record Summary(long base, long baseTerm, long keepFrom, long floor, byte[] bytes, TermEnds ends)
       implements PeerMessage {
     public Summary {
       MalformedException.check(
@@ -68,7 +69,7 @@ public sealed interface PeerMessage {
    */
   @Tag(23)
   record Share(long mostBytes, long presentBytes) implements PeerMessage {
-    /** Twice what any leader leaves uncommitted. It holds on a link until the witness says less. */
+    /** Twice what any leader leaves uncommitted. It holds until the witness has said less. */
     static final Share AMPLE = new Share(32 << 20, 32 << 20);
   }
 

@@ -139,6 +139,7 @@ final class Puller {
           "starting again after position " + summary.base() + ", from the other site's summary");
       member.election.resign("its log is out of date");
       member.follower.forget();
+      store.commitThrough(member.summaries.ends());
       store.restartAfter(summary.base(), summary.baseTerm());
       witnessLacksNext = false;
     } else {

@@ -9,6 +9,7 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.frame.Flags;
 import dev.twinlane.log.frame.Frames;
+import dev.twinlane.log.store.TermEnds;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -286,7 +287,8 @@ class RulesTest implements ReplicatedLog.Owner {
         north,
         puppet ->
             puppet.send(
-                PeerMessage.CODEC.toBytes(new PeerMessage.Summary(5, 1, 6, 5, new byte[1]))));
+                PeerMessage.CODEC.toBytes(
+                    new PeerMessage.Summary(5, 1, 6, 5, new byte[1], TermEnds.NONE))));
 
     assertThat(southNode.alarms()).anyMatch(alarm -> alarm.contains("unreadable summary"));
     assertThat(south.agent().lastPosition()).isEqualTo(1);

@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.FakeVolume;
+import dev.twinlane.fakes.World;
 import dev.twinlane.log.store.ArchivedSegment;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site starts again from the other's summary, and its old log may be the only copy. */
 class StartingAgainTest {
@@ -22,6 +25,39 @@ class StartingAgainTest {
     cluster.node(NORTH).restart();
     awaitStartingAgain(cluster);
 
+    checkNothingIsLost(cluster);
+  }
+
+  /**
+   * No batch on North's disk names its last ones as committed, and South's log is of a new term.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 6, 9, 12})
+  void lastBatchesThatTheOtherSiteDroppedAreArchivedToo(int callsBeforePowerLoss)
+      throws IOException {
+    Cluster cluster = Cluster.running(1);
+    FakeNode north = cluster.node(NORTH);
+    cluster.runMs(2_000);
+    cluster.appendGapNs = 0;
+    cluster.runMs(200);
+    cluster
+        .endpoint(SOUTH, 0)
+        .call(driver -> IntStream.range(0, 3).forEach(i -> driver.append(9_000)));
+    cluster.runMs(200);
+    north.crashSilently();
+    cluster.appendGapNs = 2 * World.MILLISECOND_NS;
+    cluster.node(SOUTH).restart();
+    cluster.await(() -> cluster.leads(SOUTH, 0));
+    long held = cluster.log(NORTH).lastPosition();
+    dropAtSouthAndDeclareNorthGone(cluster, () -> cluster.log(SOUTH).oldestPosition() > held - 10);
+
+    north.restart();
+    awaitStartingAgain(cluster);
+    if (callsBeforePowerLoss > 0) {
+      north.afterDiskCalls(callsBeforePowerLoss, north::powerLoss);
+      cluster.await(() -> !north.up());
+      north.restart();
+    }
     checkNothingIsLost(cluster);
   }
 
@@ -83,10 +119,17 @@ class StartingAgainTest {
     FakeNode south = cluster.node(SOUTH);
     cluster.runMs(2_000);
     cluster.node(NORTH).crashSilently();
+    dropAtSouthAndDeclareNorthGone(
+        cluster, () -> south.alarms().stream().anyMatch(alarm -> alarm.contains("was dropped")));
+    return cluster;
+  }
+
+  private static void dropAtSouthAndDeclareNorthGone(Cluster cluster, BooleanSupplier dropped) {
+    FakeNode south = cluster.node(SOUTH);
     south.archive().setReadOnly(true);
     south.data().setCapacityBytes(south.data().usedBytes() * 2);
     cluster.keptPositions = 200;
-    cluster.await(() -> south.alarms().stream().anyMatch(alarm -> alarm.contains("was dropped")));
+    cluster.await(dropped);
     south.archive().setReadOnly(false);
     south.data().setCapacityBytes(1L << 30);
     cluster.endpoint(SOUTH, 0).call(driver -> driver.log.setPeerGoneThrough(Long.MAX_VALUE));
@@ -94,7 +137,6 @@ class StartingAgainTest {
     assertThat(cluster.log(SOUTH).oldestPosition()).isGreaterThan(1);
     // Or North would trim its old log before it hears of the summary.
     cluster.keptPositions = 0;
-    return cluster;
   }
 
   private static void awaitStartingAgain(Cluster cluster) {

@@ -14,16 +14,10 @@ sealed interface MirrorMessage {
   @Tag(16)
   record GetGaps() implements MirrorMessage {}
 
-  /**
-   * What a site can supply neither from volumes nor from its log.
-   *
-   * @param archived what its archive keeps the whole trail of
-   * @param shelved what it has both kinds of volume of, on either disk
-   */
+  /** What a site can supply neither from volumes nor from its log. */
   @Tag(17)
-  record Gaps(List<Span> trail, List<Span> causes, List<Span> archived, List<Span> shelved)
-      implements MirrorMessage {
-    static final Gaps NONE = new Gaps(List.of(), List.of(), List.of(), List.of());
+  record Gaps(List<Span> trail, List<Span> causes) implements MirrorMessage {
+    static final Gaps NONE = new Gaps(List.of(), List.of());
 
     Positions of(Kind kind) {
       return Positions.of((kind == Kind.TRAIL ? trail : causes).stream());

@@ -60,8 +60,6 @@ public final class TrailKeeper {
     expiring = new CauseFinder(both, lane, segmentBytes, named);
     rescue =
         new TrailRescue(
-            data,
-            lane,
             new Archivist(data, clusterId, lane, volumeBytes, true),
             new CauseFinder(List.of(data), lane, segmentBytes, named),
             expiring);

@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class TrailMirror {
   private static final String SERVICE = "trail-copy";
   private static final long ASK_EVERY_NS = 500_000_000L;
-  private static final long SILENCE_NS = 2_000_000_000L;
 
   /** The other site may have to make a volume before it answers. */
   private static final long PATIENCE_NS = 30_000_000_000L;
@@ -63,7 +62,6 @@ public final class TrailMirror {
   private int failures;
   private long lookAtNs;
   private long askAtNs;
-  private long heardNs;
   private long getAtNs;
   private long giveUpAtNs;
   private String arriving = "";
@@ -98,7 +96,7 @@ public final class TrailMirror {
   /**
    * Learns up to where {@linkplain TrailKeeper#onCausesKnown all causes are known}.
    *
-   * @param there the same for the other site, if this one drops log on its word, or else 0
+   * @param there the same for the other site, which is ahead if this one has no room to catch up
    */
   public void onCausesKnown(long here, long there) {
     keeper.onCausesKnown(here);
@@ -139,9 +137,6 @@ public final class TrailMirror {
       askAtNs = nowNs + ASK_EVERY_NS;
       MirrorMessage.CODEC.send(dialer.link(), new MirrorMessage.GetGaps());
       askForCauses();
-      if (nowNs - heardNs > SILENCE_NS) {
-        rescue.forgetPeer();
-      }
     }
     if (asked != null && nowNs >= giveUpAtNs) {
       dialer.redial();
@@ -175,29 +170,22 @@ public final class TrailMirror {
   }
 
   private Optional<MirrorMessage.Gaps> ownGaps() {
-    // A look that hangs has checked nothing, so the other site must not count on this archive.
-    boolean fresh = environment.nowNs() < lookAtNs + SILENCE_NS;
-    TrailShelf.Stock sure = fresh ? stock : TrailShelf.Stock.NONE;
     return looked
         ? Optional.of(
             new MirrorMessage.Gaps(
-                gaps(Kind.TRAIL, lastSeen).spans(),
-                gaps(Kind.CAUSES, lastSeen).spans(),
-                sure.archivedWhole().spans(),
-                sure.shelved().spans()))
+                gaps(Kind.TRAIL, lastSeen).spans(), gaps(Kind.CAUSES, lastSeen).spans()))
         : Optional.empty();
   }
 
   private void look() {
     looking = true;
-    boolean hasRoom = log.archiveRoomBytes() > 0;
     Span recent = new Span(log.oldestPosition(), log.commitPosition());
     Positions logged =
         Positions.of(Stream.concat(log.spansBeforeGap().stream(), Stream.of(recent)));
     Positions lostThere = rescue.causesLostThere;
     ReadBackPass.Step step = pass.next();
     background.submit(
-        () -> attempt(() -> new Look(shelf.readBack(step), shelf.look(logged, hasRoom, lostThere))),
+        () -> attempt(() -> new Look(shelf.readBack(step), shelf.look(logged, lostThere))),
         look -> {
           long nowNs = environment.nowNs();
           look.ifPresentOrElse(
@@ -297,9 +285,6 @@ public final class TrailMirror {
       MirrorMessage message = MirrorMessage.CODEC.decode(buffer, offset, length);
       if (message instanceof MirrorMessage.Gaps told) {
         theirs = told;
-        heardNs = environment.nowNs();
-        rescue.archivedThere = Positions.of(told.archived().stream());
-        rescue.shelvedThere = Positions.of(told.shelved().stream());
         rescue.causesLostThere = told.of(Kind.CAUSES);
         mayLack = true;
       } else if (message instanceof MirrorMessage.Causes told) {
@@ -314,7 +299,6 @@ public final class TrailMirror {
     @Override
     public void onClose(Link link) {
       asked = null;
-      rescue.forgetPeer();
     }
   }
 }

@@ -57,27 +57,12 @@ final class TrailShelf {
    * @param trail what sound volumes cover, or the log from which they can be made
    * @param causes the same for the volumes of causes
    * @param archivedTrail what the sound volumes of the trail in the archive cover
-   * @param archivedWhole the part of that whose causes the archive has too, or has room for
-   * @param shelved what has sound volumes of both kinds, on either disk
    * @param damaged the volumes that were newly found damaged
    */
   record Stock(
-      Positions trail,
-      Positions causes,
-      Positions archivedTrail,
-      Positions archivedWhole,
-      Positions shelved,
-      int files,
-      List<String> damaged) {
+      Positions trail, Positions causes, Positions archivedTrail, int files, List<String> damaged) {
     static final Stock NONE =
-        new Stock(
-            Positions.NONE,
-            Positions.NONE,
-            Positions.NONE,
-            Positions.NONE,
-            Positions.NONE,
-            0,
-            List.of());
+        new Stock(Positions.NONE, Positions.NONE, Positions.NONE, 0, List.of());
 
     Positions of(Kind kind) {
       return kind == Kind.TRAIL ? trail : causes;
@@ -86,8 +71,8 @@ final class TrailShelf {
     Stock with(TrailFileName spine) {
       Positions more = of(spine.kind()).plus(Positions.of(spine.first(), spine.last()));
       return spine.kind() == Kind.TRAIL
-          ? new Stock(more, causes, archivedTrail, archivedWhole, shelved, files, damaged)
-          : new Stock(trail, more, archivedTrail, archivedWhole, shelved, files, damaged);
+          ? new Stock(more, causes, archivedTrail, files, damaged)
+          : new Stock(trail, more, archivedTrail, files, damaged);
     }
   }
 
@@ -131,7 +116,7 @@ final class TrailShelf {
    *
    * @param lostThere the positions whose causes the other site cannot supply
    */
-  Stock look(Positions logged, boolean archiveHasRoom, Positions lostThere) throws IOException {
+  Stock look(Positions logged, Positions lostThere) throws IOException {
     waitingBytes = bytesOnDataDisk();
     List<Shelved> trail = volumes(Kind.TRAIL);
     List<Shelved> causes = volumes(Kind.CAUSES);
@@ -142,22 +127,13 @@ final class TrailShelf {
     }
     Positions usable = logged.minus(barren);
     Positions archivedTrail = cover(trail.stream().filter(this::isArchived));
-    Positions archivedCauses =
-        cover(causes.stream().filter(this::isArchived))
-            .plus(archiveHasRoom ? usable : Positions.NONE);
     List<String> news = List.copyOf(newlyDamaged);
     newlyDamaged.clear();
     Positions covered = cover(trail.stream());
     tidy(all, covered, usable);
     settle(causes, lostThere);
     return new Stock(
-        covered.plus(usable),
-        cover(causes.stream()).plus(usable),
-        archivedTrail,
-        archivedTrail.within(archivedCauses),
-        covered.within(cover(causes.stream())),
-        all.size(),
-        news);
+        covered.plus(usable), cover(causes.stream()).plus(usable), archivedTrail, all.size(), news);
   }
 
   /** A provisional volume that nothing can complete is the best there is, and so gets copied. */

@@ -423,7 +423,7 @@ public sealed interface Entry
    * @param rebuild the position of the rebuild that failed. After a later one this has no effect
    */
   @Tag(53)
-  @Handling(from = LOG_NODE, replicas = NONE, laneState = true, audited = true)
+  @Handling(from = NOBODY, replicas = NONE, laneState = true, audited = true)
   record Recheck(int strategy, long rebuild) implements Entry {}
 
   /** An operator has a worker start its snapshots now. Worker 0 means all at the site. */

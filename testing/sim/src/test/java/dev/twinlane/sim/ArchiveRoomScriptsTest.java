@@ -122,15 +122,37 @@ class ArchiveRoomScriptsTest {
     assertThat(script.node(NORTH_LOG).notes()).noneMatch(note -> note.contains("starting again"));
   }
 
+  /** It copies South's snapshots, so that it need not count on South's log. */
   @Test
-  void siteWhoseLogFilledItsDiskFreesItOnceTheOtherHasRoom() {
+  void siteWhoseArchiveIsFullCatchesUpWithMoreLogThanItsDiskHolds() {
     Script script = onSmallDisks(setting(1));
     script.node(SOUTH_LOG).data().setCapacityBytes(1L << 30);
-    FakeVolume archive = script.node(NORTH_LOG).archive();
-    archive.setCapacityBytes(archive.usedBytes() + 1);
+    script.node(NORTH_LOG).data().setCapacityBytes(2 * DISK_BYTES);
+    SmallDisks.fill(script.node(NORTH_LOG).archive());
+    script.runMs(1000);
     script.node(NORTH_LOG).pauseFor(15 * SECOND_NS);
     script.runMs(15_000 + 20_000);
 
+    assertNorthIsLevel(script);
+  }
+
+  /** Its backlog takes the room for copies before it has seen that its archive is full. */
+  @Test
+  void siteWithNoRoomForCopiesKeepsItsLogWhileTheOtherTrades() {
+    Script script = onSmallDisks(setting(1));
+    script.node(SOUTH_LOG).data().setCapacityBytes(1L << 30);
+    SmallDisks.fill(script.node(NORTH_LOG).archive());
+    script.node(NORTH_LOG).pauseFor(15 * SECOND_NS);
+    script.runMs(15_000 + 8000);
+    assertThat(script.lane(NORTH_LOG).retention().unrestorable()).isEmpty();
+    assertThat(ordersIn(script, 2000)).isGreaterThan(100);
+
+    script.node(NORTH_LOG).archive().setCapacityBytes(1L << 30);
+    script.runMs(15_000);
+    assertNorthIsLevel(script);
+  }
+
+  private static void assertNorthIsLevel(Script script) {
     assertThat(script.lane(NORTH_LOG).member().lastPosition())
         .isGreaterThan(script.lane(SOUTH_LOG).member().lastPosition() - 1000);
   }
@@ -141,6 +163,7 @@ class ArchiveRoomScriptsTest {
     LOGS.stream()
         .map(log -> script.node(log).archive())
         .forEach(archive -> archive.setCapacityBytes(archive.usedBytes() + (2 << 20)));
+    LOGS.forEach(log -> SmallDisks.addRoomForCopies(script, log));
     script.stage.checks.replicas().slow(Site.NORTH, 1, 100 * MILLISECOND_NS);
     script.runMs(25_000);
 
@@ -169,20 +192,6 @@ class ArchiveRoomScriptsTest {
 
     assertThat(segmentsInSouthsArchive(script)).containsAll(before);
     assertThat(script.lane(SOUTH_LOG).retention().unrestorable()).isEmpty();
-  }
-
-  @Seeds
-  void siteThatCouldStoreNothingMoreLearnsThatItsLogMayGo(long seed) {
-    Setting setting = setting(seed + 1);
-    setting.workers = 2;
-    setting.marketNs = 60 * SECOND_NS;
-    Script script = onSmallDisks(setting);
-    fillArchives(script);
-    script.node(SOUTH_LOG).data().setCapacityBytes(2 * DISK_BYTES);
-    script.powerOff(40_000, NORTH_WORKER, SOUTH_WORKER);
-    script.runMs(40_000);
-
-    script.finish();
   }
 
   @Test

@@ -5,7 +5,6 @@ import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.NORTH_WORKER;
 import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_WORKER;
-import static dev.twinlane.sim.SmallDisks.DISK_BYTES;
 import static dev.twinlane.sim.SmallDisks.LOGS;
 import static dev.twinlane.sim.SmallDisks.fillArchives;
 import static dev.twinlane.sim.SmallDisks.shrinkDisks;
@@ -76,13 +75,19 @@ class LastStartScriptsTest {
   }
 
   @Seeds
-  void siteThatCouldStoreNothingMoreLearnsThatItsLogMayGo(long seed) {
-    Script script = onSmallDisks(seed, 60);
-    script.node(SOUTH_LOG).data().setCapacityBytes(2 * DISK_BYTES);
+  void ticksPauseForTheSiteWithTheSmallerDisk(long seed) {
+    Script script = onSmallDisks(seed, 70);
+    SmallDisks.addRoomForCopies(script, NORTH_LOG);
+    script.node(SOUTH_LOG).data().setCapacityBytes(1L << 30);
     fillArchives(script);
     script.powerOff(2 * OUTAGE_MS, NORTH_WORKER, SOUTH_WORKER);
-    script.runMs(2 * OUTAGE_MS);
+    script.runMs(2 * OUTAGE_MS - 3000);
+    long ticks = script.lane(SOUTH_LOG).ticks();
+    script.runMs(2000);
 
+    assertThat(script.lane(SOUTH_LOG).ticks()).isEqualTo(ticks);
+    assertThat(script.lane(NORTH_LOG).ticks()).isEqualTo(ticks);
+    assertThat(script.lane(NORTH_LOG).retention().unrestorable()).isEmpty();
     finish(script);
   }
 

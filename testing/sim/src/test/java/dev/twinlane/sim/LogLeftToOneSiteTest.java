@@ -6,14 +6,13 @@ import static dev.twinlane.sim.Script.SOUTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.admin.health.Alert;
+import dev.twinlane.admin.health.AlertKind;
 import dev.twinlane.wire.Entry;
 import org.junit.jupiter.api.Test;
 
 /** A strategy whose replicas differ waits for a rebuild, and one log node loses its disks. */
 class LogLeftToOneSiteTest {
-  /** Nearly all that a small disk takes before it is low. */
-  private static final long KEPT_BYTES = SmallDisks.DISK_BYTES * 13 / 16;
-
   @Test
   void otherSitesLogRebuildsIt() {
     rebuildAfterNorthsLoss(false);
@@ -24,27 +23,30 @@ class LogLeftToOneSiteTest {
     rebuildAfterNorthsLoss(true);
   }
 
+  /** Nothing renews the strategy's starts, and North has room for all of its log. */
   @Test
-  void logStaysWhileATwinIsAwayAndTheDataDiskHasRoom() {
-    Script script = waitingForAnOperator(true, 25);
-    script.powerOff(5000, SOUTH_WORKER);
-    script.runUntil(() -> script.node(SOUTH_LOG).data().usedBytes() > KEPT_BYTES);
+  void siteWithNoRoomKeepsTheLogAndTicksPauseUntilARebuild() {
+    Script script = waitingForAnOperator(true, 45);
+    script.runMs(20_000);
 
-    rebuildAfterNorthsLoss(script);
+    assertThat(script.lane(SOUTH_LOG).retention().unrestorable()).isEmpty();
+    assertThat(script.tap.sentSince(script.nowNs() - 2 * SECOND_NS)).isEmpty();
+    assertThat(script.health().alerts())
+        .extracting(Alert::name)
+        .contains(AlertKind.LOG_IRREPLACEABLE);
+    assertThat(script.count("entry TrustAlone")).isZero();
+    script.command(new Entry.Rebuild(0));
+    script.finish();
   }
 
   @Test
-  void recheckThatFailsIsNotRepeatedAndFillsNoDisk() {
+  void logOutlastsATwinThatStaysAwayUntilTheDiskIsLow() {
     Script script = waitingForAnOperator(true, 45);
-    script.runUntil(() -> script.count("entry Recheck") > 0);
-    spoilSouth(script);
-    long rechecks = script.count("entry Recheck");
+    script.powerOff(20_000, SOUTH_WORKER);
+    script.runMs(20_000);
 
-    onlyTheOthersTrade(script);
-    assertThat(script.count("entry Recheck")).isEqualTo(rechecks);
-    assertThat(script.node(SOUTH_LOG).alarms()).noneMatch(a -> a.contains("stores nothing more"));
-    script.command(new Entry.Rebuild(0));
-    script.finish();
+    assertThat(script.lane(SOUTH_LOG).retention().unrestorable()).isEmpty();
+    rebuildAfterNorthsLoss(script);
   }
 
   private static Script waitingForAnOperator(boolean fullArchive, int marketSeconds) {
@@ -61,7 +63,11 @@ class LogLeftToOneSiteTest {
 
   private static void rebuildAfterNorthsLoss(boolean fullArchive) {
     Script script = waitingForAnOperator(fullArchive, 45);
-    onlyTheOthersTrade(script);
+    if (fullArchive) {
+      script.runMs(20_000);
+    } else {
+      onlyTheOthersTrade(script);
+    }
     rebuildAfterNorthsLoss(script);
   }
 

@@ -179,18 +179,20 @@ class RebuildScriptsTest {
   }
 
   @Seeds
-  void siteWithAFullArchiveLeavesTheLogToTheOtherAndTradesOn(long seed) {
+  void siteWithAFullArchiveCopiesSnapshotsAndTradesOn(long seed) {
     Script script = start(seed);
     script.node(NORTH_LOG).archive().setCapacityBytes(256 << 10);
-    script.node(NORTH_LOG).data().setCapacityBytes(768 << 10);
+    SmallDisks.addRoomForCopies(script, NORTH_LOG);
     script.powerOff(20_000, SOUTH_WORKER);
     script.stage.checks.replicas().plant("north.worker1/0", 0, () -> {});
     script.runMs(18_000);
     script.awaitTradingFrom(Site.NORTH);
-    assertThat(script.lane(NORTH_LOG).retention().unrestorable()).contains(0);
+    assertThat(script.firstLane(NORTH_LOG).disk().list()).anyMatch(n -> n.endsWith(".snapshot"));
 
+    // South has room, so it still has the log by which the twins are compared.
     script.finish();
-    assertCuredByComparison(script);
+    assertThat(script.count("spoiled replica cured")).isOne();
+    assertThat(script.count("entry LoneStateCopied")).isZero();
   }
 
   @Seeds

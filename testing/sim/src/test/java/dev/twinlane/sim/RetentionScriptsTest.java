@@ -94,6 +94,7 @@ class RetentionScriptsTest {
     Script script = onSmallDisks(setting(seed));
     List.of(NORTH_LOG, SOUTH_LOG)
         .forEach(log -> script.node(log).archive().setCapacityBytes(DISK_BYTES));
+    SmallDisks.LOGS.forEach(log -> SmallDisks.addRoomForCopies(script, log));
     script.powerOff(OUTAGE_MS, SOUTH_WORKER);
     outlast(script);
     assertThat(alerts(script, AlertKind.LOG_HELD))

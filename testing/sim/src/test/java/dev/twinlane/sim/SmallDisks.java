@@ -4,6 +4,7 @@ import static dev.twinlane.sim.Script.NORTH_LOG;
 import static dev.twinlane.sim.Script.SOUTH_LOG;
 
 import dev.twinlane.fakes.FakeVolume;
+import dev.twinlane.io.Disk;
 import java.util.List;
 
 /** Log nodes whose data disks hold a few seconds of log. */
@@ -23,6 +24,14 @@ final class SmallDisks {
 
   static void shrinkDisks(Script script) {
     LOGS.forEach(log -> script.node(log).data().setCapacityBytes(DISK_BYTES));
+  }
+
+  /**
+   * Makes a log node's disk hold a copy of each strategy's snapshot and one more, beside its log.
+   */
+  static void addRoomForCopies(Script script, String log) {
+    long eachBytes = script.lane(log).strategies().get(0).stateBytes() + 2 * Disk.BLOCK_BYTES;
+    script.node(log).data().setCapacityBytes(DISK_BYTES + (Setting.KINDS.size() + 1) * eachBytes);
   }
 
   static void fillArchives(Script script) {

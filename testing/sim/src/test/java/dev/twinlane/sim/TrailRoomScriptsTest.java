@@ -29,7 +29,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While both archives are full, the audit trail fills the data disks. None of it is given up. */
 class TrailRoomScriptsTest {
@@ -63,20 +62,20 @@ class TrailRoomScriptsTest {
   }
 
   @Test
-  void fullArchivesStopNoTradingWhileTheDataDisksHoldTheTrail() {
-    assertThat(ordersOnceTheArchivesWereFullFor(30)).isGreaterThan(100);
-  }
+  void fullArchivesPauseTradingOnlyOnceTheTrailHasFilledTheDataDisks() {
+    Script script = withFullArchives(1, 600);
+    script.runMs(30_000);
+    assertThat(ordersIn(script, 2000)).isGreaterThan(100);
+    while (ordersIn(script, 5000) > 0) {
+      assertThat(script.nowNs()).isLessThan(500 * SECOND_NS);
+    }
+    long ticks = script.lane(SOUTH_LOG).ticks();
+    script.runMs(2000);
+    assertThat(script.lane(SOUTH_LOG).ticks()).isEqualTo(ticks);
 
-  @Test
-  @ExpectedToFail("S11: trading stops once the audit trail has filled both data disks too")
-  void fullArchivesStopNoTrading() {
-    assertThat(ordersOnceTheArchivesWereFullFor(130)).isGreaterThan(100);
-  }
-
-  private static int ordersOnceTheArchivesWereFullFor(long seconds) {
-    Script script = withFullArchives(1, seconds + 25);
-    script.runMs(1000 * seconds);
-    return ordersIn(script, 2000);
+    LOGS.forEach(log -> script.node(log).archive().setCapacityBytes(1L << 30));
+    script.awaitHealth();
+    assertThat(ordersIn(script, 2000)).isGreaterThan(100);
   }
 
   @Test
@@ -115,8 +114,8 @@ class TrailRoomScriptsTest {
   }
 
   @Test
-  void siteThatLeftItsLogToTheOtherGetsTheCausesThatReplayFindsLater() throws IOException {
-    Script script = afterSouthDroppedUnreplayedLog();
+  void siteWhoseArchiveWasFullGetsTheCausesThatReplayFindsLater() throws IOException {
+    Script script = afterSouthHadNoRoomForUnreplayedLog();
     script.awaitHealth();
     script.runMs(5000);
 
@@ -126,7 +125,7 @@ class TrailRoomScriptsTest {
 
   @Test
   void causesThatCannotBeCompletedAreCopiedAsTheyAre() throws IOException {
-    Script script = afterSouthDroppedUnreplayedLog();
+    Script script = afterSouthHadNoRoomForUnreplayedLog();
     script.node(NORTH_LOG).crash();
     script.node(NORTH_LOG).data().wipe();
     script.node(NORTH_LOG).archive().wipe();
@@ -137,13 +136,18 @@ class TrailRoomScriptsTest {
     assertThat(lostCauses(script, NORTH_LOG, answered)).isEmpty();
   }
 
-  /** South keeps the log, until it is too full to store the entries that name the causes in it. */
+  /**
+   * North's copies of snapshots free log whose causes are named in entries that it has yet to get.
+   */
   @Test
-  void siteThatCanStoreNothingMoreIsToldWhichCausesToKeep() throws IOException {
-    Script script = withFullArchives(2, 60);
-    script.node(SOUTH_LOG).data().setCapacityBytes(2 * DISK_BYTES);
-    script.powerOff(40_000, NORTH_WORKER, SOUTH_WORKER);
-    script.runMs(40_000);
+  void siteThatIsBehindIsToldWhichCausesToKeep() throws IOException {
+    Script script = withFullArchives(2, 40);
+    SmallDisks.addRoomForCopies(script, NORTH_LOG);
+    script.node(SOUTH_LOG).data().setCapacityBytes(1L << 30);
+    script.runMs(1000);
+    script.node(NORTH_LOG).pauseFor(20 * SECOND_NS);
+    script.powerOff(10_000, NORTH_WORKER, SOUTH_WORKER);
+    script.runMs(20_000);
     script.finish();
     LOGS.forEach(log -> script.node(log).archive().setCapacityBytes(1L << 30));
     script.runMs(5000);
@@ -155,7 +159,7 @@ class TrailRoomScriptsTest {
   }
 
   /** No worker runs for 20 s, and they are about to return. South's archive was full meanwhile. */
-  private static Script afterSouthDroppedUnreplayedLog() {
+  private static Script afterSouthHadNoRoomForUnreplayedLog() {
     Setting setting = Setting.northTrades(1);
     setting.marketNs = 60 * SECOND_NS;
     Script script = onSmallDisks(setting);

@@ -73,6 +73,9 @@ public final class Flags {
   /** The sender's input waits behind what a standstill left. Only the tie-break asks. */
   public static final int DRAWS_BACKLOG = 1 << 25;
 
+  /** Five bits from here on tell of the sender's room for ticks. See {@code TickRoom}. */
+  public static final int TICK_ROOM_SHIFT = 26;
+
   private Flags() {}
 
   public static int when(boolean condition, int flag) {

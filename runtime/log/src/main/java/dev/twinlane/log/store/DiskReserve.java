@@ -42,6 +42,7 @@ public final class DiskReserve implements Job {
   private boolean busy;
   private boolean wasLow;
   private volatile long summaryBytes;
+  private long keptBytes;
 
   // These belong to the job while it runs.
   private Disk.Space measured;
@@ -69,6 +70,11 @@ public final class DiskReserve implements Job {
   /** Returns how much more all lanes together may store before the disk is low. */
   public long roomBytes() {
     return Math.max(0, freeBytes() - bytesOf(space.totalBytes()));
+  }
+
+  /** Returns whether a lane with so much log, and not some other program, is filling the disk. */
+  public boolean isMuch(long logBytes) {
+    return limits.lanesPerDisk * (logBytes + keptBytes) > space.totalBytes() / 4;
   }
 
   public boolean low() {
@@ -104,6 +110,14 @@ public final class DiskReserve implements Job {
   /** Has the last room hold a summary of this size, without which nothing can be trimmed. */
   public void expectSummary(int bytes) {
     summaryBytes = bytes;
+  }
+
+  /** See {@link dev.twinlane.log.ReplicatedLog#keepRoom}. */
+  public long keepRoom(long bytes) {
+    long mostBytes = roomBytes() / limits.lanesPerDisk + keptBytes;
+    boolean modest = limits.lanesPerDisk * bytes <= space.totalBytes() / 2;
+    keptBytes = modest ? Math.min(bytes, mostBytes) : 0;
+    return keptBytes;
   }
 
   void appended(int bytes) {
@@ -147,7 +161,7 @@ public final class DiskReserve implements Job {
 
   /** The other lanes on the disk are taken to have written as much as this one. */
   private long freeBytes() {
-    return space.freeBytes() - limits.lanesPerDisk * (appendedBytes - measuredBytes);
+    return space.freeBytes() - limits.lanesPerDisk * (appendedBytes - measuredBytes + keptBytes);
   }
 
   private String describe() {

@@ -56,6 +56,13 @@ public final class Segments {
     }
   }
 
+  /** Returns the last entries of the segments that lie wholly below a position. */
+  Stream<TermEnds.End> endsBelow(long position) {
+    return live.stream()
+        .filter(next -> next.first <= position)
+        .map(next -> new TermEnds.End(next.previousTerm, next.first - 1));
+  }
+
   int count() {
     return live.size();
   }

@@ -1,16 +1,20 @@
 package dev.twinlane.log.store;
 
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Disk;
+import dev.twinlane.io.Since;
 import dev.twinlane.io.SmallFiles;
 import dev.twinlane.log.PeerMessage;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the owner's summary of the trimmed log. A site must have one that covers all it lacks. */
 public final class Summaries {
   private static final Codec<Stored> CODEC = Codec.of(Stored.class);
-  private static final Stored NONE = new Stored(0, 0, 1, new byte[0]);
+  static final String SUFFIX = ".summary";
+  private static final Stored NONE = new Stored(0, 0, 1, new byte[0], TermEnds.NONE);
 
   private final LogStore store;
   private final String name;
@@ -21,7 +25,7 @@ public final class Summaries {
 
   public Summaries(LogStore store) throws IOException {
     this.store = store;
-    this.name = store.prefix + ".summary";
+    this.name = store.prefix + SUFFIX;
     Optional<Stored> read = SmallFiles.read(store.disk, name).map(CODEC::fromBytes);
     damaged = read.isEmpty() && store.disk.exists(name);
     stored = read.orElse(NONE);
@@ -31,6 +35,15 @@ public final class Summaries {
       store.commit(stored.base());
       store.forgetThrough(stored.base(), stored.baseTerm());
     }
+  }
+
+  /** Reads the summary on a disk. One that is missing or damaged covers nothing. */
+  static Stored storedOn(Disk disk, String prefix) throws IOException {
+    return SmallFiles.read(disk, prefix + SUFFIX).map(CODEC::fromBytes).orElse(NONE);
+  }
+
+  public TermEnds ends() {
+    return stored.ends();
   }
 
   public boolean wasDamaged() {
@@ -47,12 +60,17 @@ public final class Summaries {
 
   public PeerMessage.Summary message() {
     return new PeerMessage.Summary(
-        store.first() - 1, store.baseTerm(), stored.keepFrom(), store.floor(), bytes());
+        store.first() - 1,
+        store.baseTerm(),
+        stored.keepFrom(),
+        store.floor(),
+        bytes(),
+        stored.ends());
   }
 
   /** Stores the owner's summary. Of those that wait, only the newest is kept. */
   public void trim(long keepFrom, byte[] summary) {
-    queued = new Stored(0, 0, keepFrom, summary);
+    queued = new Stored(0, 0, keepFrom, summary, TermEnds.NONE);
     writeQueued();
   }
 
@@ -61,10 +79,15 @@ public final class Summaries {
     if (writing) {
       return;
     }
+    TermEnds.End base = new TermEnds.End(theirs.baseTerm(), theirs.base());
+    TermEnds ends =
+        stored.ends().with(Stream.concat(theirs.ends().ends().stream(), Stream.of(base)));
     if (theirs.keepFrom() > stored.keepFrom()) {
-      write(new Stored(theirs.base(), theirs.baseTerm(), theirs.keepFrom(), theirs.bytes()), then);
+      write(
+          new Stored(theirs.base(), theirs.baseTerm(), theirs.keepFrom(), theirs.bytes(), ends),
+          then);
     } else if (theirs.base() > stored.base()) {
-      write(stored.after(theirs.base(), theirs.baseTerm()), then);
+      write(stored.after(theirs.base(), theirs.baseTerm(), ends), then);
     } else {
       then.run();
     }
@@ -81,7 +104,8 @@ public final class Summaries {
       queued = null;
       // An owner that has not yet seen the peer's summary must not replace it with an older one.
       if (next.keepFrom() >= store.first()) {
-        write(next.after(store.first() - 1, store.baseTerm()), () -> {});
+        TermEnds ends = stored.ends().with(store.segments.endsBelow(next.keepFrom()));
+        write(next.after(store.first() - 1, store.baseTerm(), ends), () -> {});
       }
     }
   }
@@ -110,9 +134,9 @@ public final class Summaries {
    *
    * @param base the position up to which this site has given the log up
    */
-  record Stored(long base, long baseTerm, long keepFrom, byte[] bytes) {
-    Stored after(long position, long term) {
-      return new Stored(position, term, keepFrom, bytes);
+  record Stored(long base, long baseTerm, long keepFrom, byte[] bytes, @Since(4) TermEnds ends) {
+    Stored after(long position, long term, TermEnds known) {
+      return new Stored(position, term, keepFrom, bytes, known);
     }
   }
 }

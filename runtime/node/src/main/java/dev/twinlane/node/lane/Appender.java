@@ -39,12 +39,13 @@ public final class Appender {
   }
 
   /**
-   * Returns how many ticks may be on their way, so that they leave the data disk the reserve with
+   * Returns how many ticks may be on their way, so that they leave the data disks the reserve with
    * which the log gets trimmed, and so that the witness can hold all that is uncommitted.
    */
   long roomForTicks() {
+    long roomBytes = Math.min(log.dataRoomBytes(), log.peerRoomBytes());
     return Math.min(
-        (log.dataRoomBytes() + DISK_BYTES_PER_TICK - 1) / DISK_BYTES_PER_TICK,
+        (roomBytes + DISK_BYTES_PER_TICK - 1) / DISK_BYTES_PER_TICK,
         log.witnessRoomBytes() / Ticks.TICK_BYTES);
   }
 

@@ -22,7 +22,6 @@ final class Housekeeping {
   private final LaneFiles files;
   private final PeerLogServer peerLogServer;
   private final TrailMirror mirror;
-  private final Rechecks rechecks;
   private final Trimmer trimmer;
   private final OpeningPreparation opening;
 
@@ -41,13 +40,13 @@ final class Housekeeping {
     long bytesPerSecond =
         Math.max(1, topology.settings().snapshotBytesPerSecond() / topology.lanes());
     peerLog =
-        new PeerLog(environment, Names.endpoint(peer, lane), log, this::safeFrom, bytesPerSecond);
-    peerLogServer = new PeerLogServer(log, this::safeFrom, this::neededAnywhere);
+        new PeerLog(
+            environment, Names.endpoint(peer, lane), log, this::crowdedBelow, bytesPerSecond);
+    peerLogServer = new PeerLogServer(log);
     mirror = new TrailMirror(environment, files.trail(), log, peer, lane, bytesPerSecond);
     retention =
         new LogRetention(
             environment, topology, site, lane, log, peerLog, seats, files.needed(), mirror, inputs);
-    rechecks = new Rechecks(retention, peerLog);
     trimmer = new Trimmer(environment, log, retention);
     opening = new OpeningPreparation(log);
     environment.network().listen(PeerLogServer.SERVICE, peer::equals, peerLogServer);
@@ -72,8 +71,7 @@ final class Housekeeping {
     }
     if (caughtUp) {
       files.sweeper().poll(state, files.jars(), files.data(), nowNs);
-      retention.poll(state, output, nowNs);
-      rechecks.poll(state, output, nowNs);
+      retention.poll(state, peerLogServer.crowdedBelow(), output, nowNs);
       opening.poll(state, nowNs);
     }
     deadlineNs = Math.min(deadlineNs, files.jars().poll(nowNs));
@@ -92,11 +90,7 @@ final class Housekeeping {
     mirror.lookAgain(withArchivedLog);
   }
 
-  private long safeFrom() {
-    return retention.safeFrom();
-  }
-
-  private long neededAnywhere() {
-    return retention.neededAnywhere();
+  private long crowdedBelow() {
+    return retention.crowdedBelow();
   }
 }

@@ -430,6 +430,11 @@ public final class LogLane implements Agent {
     }
 
     @Override
+    public boolean crowded() {
+      return housekeeping.retention.crowdedBelow() > 0;
+    }
+
+    @Override
     public void onExpired(long position) {
       files.sweeper().onExpired(position);
     }

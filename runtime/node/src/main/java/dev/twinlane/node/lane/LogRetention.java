@@ -25,9 +25,10 @@ import java.util.Optional;
 /**
  * Decides where the log that replicas may still need is kept. It stays on the data disk until it
  * has taken half of the room there, and then goes on to the archive, from which workers can replay
- * too. If even the archive cannot keep it, each strategy's {@linkplain LastStarts last start} stays
- * until snapshots take its place. Workers are asked for those at once, and a replica whose twin is
- * absent is trusted by itself and has its snapshots {@linkplain SecondCopies copied}.
+ * too. If even the archive cannot keep it, it stays until {@link LastStarts} lets it go, and ticks
+ * pause once the disk is low. To forestall that, workers are asked for snapshots at once, and a
+ * replica whose twin is absent is trusted by itself and has its snapshots {@linkplain SecondCopies
+ * copied}.
  */
 final class LogRetention {
   private static final long LOOK_EVERY_NS = 250_000_000L;
@@ -46,7 +47,7 @@ final class LogRetention {
   private final TrailMirror mirror;
   private final Inputs inputs;
   private final LogRoom room;
-  private final LastStarts lastStarts;
+  private final PeerLog peerLog;
   private final LoneTrust loneTrust;
   private final SnapshotCopies copies;
   private final SecondCopies secondCopies;
@@ -59,7 +60,7 @@ final class LogRetention {
   private long safeFrom;
   private long measureAtNs;
   private long irreplaceableFrom = 1;
-  private long neededAnywhere = 1;
+  private long crowdedBelow;
 
   /** What a look leads to. */
   interface Output {
@@ -89,7 +90,8 @@ final class LogRetention {
     this.here = here;
     this.log = log;
     this.seats = seats;
-    loneTrust = new LoneTrust(here, this, peerLog);
+    this.peerLog = peerLog;
+    loneTrust = new LoneTrust(here, this);
     room = new LogRoom(log, topology.lanes());
     String someWorker = Names.endpoint(Names.worker(here, 1), lane);
     long bytesPerSecond =
@@ -98,8 +100,7 @@ final class LogRetention {
         new SnapshotCopies(
             environment,
             new Snapshots.Config(topology.clusterId(), someWorker, Long.MAX_VALUE, bytesPerSecond));
-    secondCopies = new SecondCopies(log, peerLog, this, copies, lane);
-    lastStarts = new LastStarts(here, log, peerLog, seats, copies);
+    secondCopies = new SecondCopies(here, log, this, copies, lane);
     overdueNs =
         OVERDUE_INTERVALS * topology.settings().snapshotIntervalMs() * 1_000_000L
             + OVERDUE_GRACE_NS;
@@ -134,9 +135,35 @@ final class LogRetention {
     return irreplaceableFrom;
   }
 
-  /** Returns the position from which one site or the other must keep the log. */
-  long neededAnywhere() {
-    return neededAnywhere;
+  /** Returns the position below which neither disk has room for the log, or 0. */
+  long crowdedBelow() {
+    return crowdedBelow;
+  }
+
+  /** Retiring a strategy that is suspended, or that nobody runs, is the way to free its log. */
+  private boolean isGivenUp(StrategyRecord hosted) {
+    return hosted.current().retired() && (!hosted.agreement.settled() || runsNowhere(hosted));
+  }
+
+  private boolean runsNowhere(StrategyRecord hosted) {
+    return absent(hosted, Site.NORTH) && absent(hosted, Site.SOUTH);
+  }
+
+  /** Returns the lowest position that this site must keep for a strategy. */
+  private long keptFor(LaneState state, StrategyRecord hosted) {
+    return isGivenUp(hosted)
+        ? LastStarts.NONE
+        : LastStarts.keepFrom(
+            state, hosted, copies.position(hosted.strategy()), log.oldestPosition());
+  }
+
+  /** Returns whether a retired strategy runs nowhere, and no snapshot of it can be continued. */
+  private boolean isBeyondRecall(LaneState state, StrategyRecord hosted) {
+    return hosted.current().retired()
+        && hosted.needsLog()
+        && runsNowhere(hosted)
+        && (peerLog.known() || state.gone == here.other())
+        && LastStarts.keepFrom(state, hosted, 0, peerLog.oldestPosition()) == LastStarts.NONE;
   }
 
   /** Returns how far the lane had come so long ago that snapshots should have passed it, or 0. */
@@ -158,18 +185,19 @@ final class LogRetention {
         && !seat.latest().ready(hosted.strategy());
   }
 
-  /** Looks at a state that is up to date. */
-  void poll(LaneState state, Output output, long nowNs) {
-    secondCopies.poll(state, nowNs);
+  /**
+   * Looks at a state that is up to date.
+   *
+   * @param crowdedThere the other site's {@link #crowdedBelow}
+   */
+  void poll(LaneState state, long crowdedThere, Output output, long nowNs) {
     if (nowNs < lookAtNs) {
       return;
     }
     lookAtNs = nowNs + LOOK_EVERY_NS;
-
     mark(state.position, nowNs);
-    long oldest = log.oldestPosition();
-    safeFrom = room.archiveIsShort(state.keepFrom()) ? affordableFrom(state) : oldest;
-    secondCopies.review(state);
+    long lostBelow = peerLog.known() ? peerLog.oldestPosition() : 0;
+    long unkeptBelow = Math.max(lostBelow, Math.max(crowdedBelow, crowdedThere));
     List<StrategyRecord> strategies = state.strategies();
     for (int i = 0; i < strategies.size(); i++) {
       StrategyRecord hosted = strategies.get(i);
@@ -181,10 +209,10 @@ final class LogRetention {
                   || hosted.agreement.alone().isPresent()))) {
         output.refresh(hosted);
       }
-      Optional<Site> alone = loneTrust.judge(state, hosted, nowNs);
+      Optional<Site> alone = loneTrust.judge(state, hosted, unkeptBelow, nowNs);
       if (alone.isPresent()) {
         output.propose(new Entry.TrustAlone(hosted.strategy(), alone.get()));
-      } else if (lastStarts.beyondRecall(state, hosted, nowNs)) {
+      } else if (isBeyondRecall(state, hosted)) {
         output.propose(new Entry.Abandon(hosted.strategy()));
       }
     }
@@ -195,31 +223,37 @@ final class LogRetention {
     return copies.poll(nowNs);
   }
 
-  /** Measures the disks, which a lane that is still catching up needs too. */
+  /** Decides what may go, which a lane that is still catching up needs too. */
   void measure(LaneState state, long nowNs) {
     room.poll(nowNs);
-    if (nowNs >= measureAtNs) {
-      measureAtNs = nowNs + LOOK_EVERY_NS;
-      irreplaceableFrom = lastStarts.lowest(state, nowNs);
-      neededAnywhere = lastStarts.lowestAnywhere(state, nowNs);
-      // Log that neither site must keep is not replayed, and so causes nothing more.
-      long known = Math.max(causesKnownThrough(state), neededAnywhere - 1);
-      mirror.onCausesKnown(known, lastStarts.freedByPeer(state) - 1);
+    secondCopies.poll(state, nowNs);
+    if (nowNs < measureAtNs) {
+      return;
     }
-  }
+    measureAtNs = nowNs + LOOK_EVERY_NS;
+    boolean archiveIsShort = room.archiveIsShort(state.keepFrom());
+    safeFrom = archiveIsShort ? affordableFrom(state) : log.oldestPosition();
+    crowdedBelow = archiveIsShort && room.dataIsShort() ? safeFrom : 0;
+    secondCopies.review(state, archiveIsShort, nowNs);
 
-  /** With each snapshot a worker names the causes of the intents before it that still wait. */
-  private static long causesKnownThrough(LaneState state) {
-    long known = state.position;
+    // Entries that are yet to be applied may need any later position.
+    irreplaceableFrom = state.position + 1;
+    long causesKnown = state.position;
+    long causesKnownThere = state.position;
     List<StrategyRecord> strategies = state.strategies();
     for (int i = 0; i < strategies.size(); i++) {
       StrategyRecord hosted = strategies.get(i);
-      if (hosted.needsLog()) {
+      irreplaceableFrom = Math.min(irreplaceableFrom, keptFor(state, hosted));
+      if (!isGivenUp(hosted)) {
+        // With each snapshot a worker names the causes of the intents before it that still wait.
         long newest = Math.max(hosted.held(Site.NORTH).newer(), hosted.held(Site.SOUTH).newer());
-        known = Math.min(known, Math.max(hosted.deployedAt, newest));
+        long named = Math.max(hosted.deployedAt, newest);
+        causesKnown = Math.min(causesKnown, named);
+        causesKnownThere =
+            Math.min(causesKnownThere, Math.max(named, copies.position(hosted.strategy())));
       }
     }
-    return known;
+    mirror.onCausesKnown(causesKnown, causesKnownThere);
   }
 
   private void mark(long position, long nowNs) {
@@ -260,14 +294,14 @@ final class LogRetention {
             .limit(MAX_HOLDERS)
             .toList(),
         room.secondsLeft(state.keepFrom()),
-        filling(state, nowNs),
+        filling(state),
         mirror.lacking(),
         artifacts.readingBack() || mirror.readingBack(),
         inputs.venueHasOneCopy(nowNs));
   }
 
   /** Returns the strategies whose last starts keep a data disk that is low from being trimmed. */
-  private List<Integer> filling(LaneState state, long nowNs) {
+  private List<Integer> filling(LaneState state) {
     // Where the audit trail has taken the room, giving a strategy up would not help.
     if (log.dataRoomBytes() > 0
         || !room.archiveIsShort(state.keepFrom())
@@ -276,7 +310,7 @@ final class LogRetention {
     }
     long affordable = affordableFrom(state);
     return state.strategies().stream()
-        .filter(hosted -> lastStarts.of(state, hosted, nowNs) < affordable)
+        .filter(hosted -> keptFor(state, hosted) < affordable)
         .map(StrategyRecord::strategy)
         .toList();
   }

@@ -1,15 +1,15 @@
 package dev.twinlane.node.lane;
 
 import dev.twinlane.io.Site;
-import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import java.util.Optional;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * Decides when a replica is trusted without its twin. That makes any divergence in it permanent, so
- * it waits until neither site can keep the log from which a second replica would be rebuilt.
+ * Decides when a replica is trusted without its twin. That can make a divergence in it permanent,
+ * so it waits until a site has no room for the log from which a second replica would be rebuilt, or
+ * both have lost it. Of replicas that are known to differ, only an operator may choose one.
  */
 final class LoneTrust {
   /** A twin that only restarts is back sooner, and can then still be compared. */
@@ -17,24 +17,23 @@ final class LoneTrust {
 
   private final Site here;
   private final LogRetention retention;
-  private final PeerLog peerLog;
 
   /** By strategy, since when only one of its replicas has run. */
   private final Long2LongHashMap aloneSinceNs = new Long2LongHashMap(Long.MIN_VALUE);
 
-  LoneTrust(Site here, LogRetention retention, PeerLog peerLog) {
+  LoneTrust(Site here, LogRetention retention) {
     this.here = here;
     this.retention = retention;
-    this.peerLog = peerLog;
   }
 
-  /** Returns the site whose replica of a strategy must now be trusted by itself, if any. */
-  Optional<Site> judge(LaneState state, StrategyRecord hosted, long nowNs) {
+  /**
+   * Returns the site whose replica of a strategy must now be trusted by itself, if any.
+   *
+   * @param unkeptBelow the position below which the log is lost, or leaves a site no room
+   */
+  Optional<Site> judge(LaneState state, StrategyRecord hosted, long unkeptBelow, long nowNs) {
     Site running = retention.absent(hosted, here) ? here.other() : here;
-    long start = hosted.restorableFrom(running);
-    // It cannot have been rebuilt, so it may be the very replica that went wrong.
-    boolean suspect = hosted.agreement.differs() && start < peerLog.oldestPosition();
-    if (suspect
+    if (hosted.agreement.differs()
         || retention.absent(hosted, running)
         || !retention.absent(hosted, running.other())
         || state.gone == running.other()) {
@@ -43,8 +42,7 @@ final class LoneTrust {
     }
     boolean due =
         nowNs - aloneSinceNs.computeIfAbsent(hosted.strategy(), s -> nowNs) > ABSENCE_NS
-            && start < retention.safeFrom()
-            && peerLog.gaveUp(start)
+            && hosted.restorableFrom(running) < unkeptBelow
             && !hosted.trustedAlone(running);
     return due ? Optional.of(running) : Optional.empty();
   }

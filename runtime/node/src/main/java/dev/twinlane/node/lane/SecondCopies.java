@@ -1,9 +1,9 @@
 package dev.twinlane.node.lane;
 
+import dev.twinlane.io.Disk;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.ReplicatedLog;
-import dev.twinlane.node.lane.peer.PeerLog;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.state.snapshot.SnapshotCopies;
@@ -21,8 +21,8 @@ final class SecondCopies {
   /** Both twins are asked for a snapshot when room is short, and one is always done first. */
   private static final long TWIN_PATIENCE_NS = 1_000_000_000L;
 
+  private final Site here;
   private final ReplicatedLog log;
-  private final PeerLog peerLog;
   private final LogRetention retention;
   private final SnapshotCopies copies;
   private final int lane;
@@ -35,22 +35,69 @@ final class SecondCopies {
 
   private final ArrayDeque<StrategyRecord> due = new ArrayDeque<>();
 
+  /** How much of the data disk the log leaves to the copies. */
+  private long keptBytes;
+
+  /** What the copies took when that was last settled. */
+  private long reviewedBytes;
+
   private record Attempt(long position, long atNs) {}
 
   SecondCopies(
-      ReplicatedLog log, PeerLog peerLog, LogRetention retention, SnapshotCopies copies, int lane) {
+      Site here, ReplicatedLog log, LogRetention retention, SnapshotCopies copies, int lane) {
     this.log = log;
-    this.peerLog = peerLog;
+    this.here = here;
     this.retention = retention;
     this.copies = copies;
     this.lane = lane;
   }
 
-  /** Has all strategies looked at again, unless the last round is still under way. */
-  void review(LaneState state) {
+  /**
+   * Has all strategies looked at again, unless the last round is still under way. While the archive
+   * is short, it keeps room for the copies that may become due, or the log would take it first.
+   */
+  void review(LaneState state, boolean archiveIsShort, long nowNs) {
     if (due.isEmpty()) {
       due.addAll(state.strategies());
     }
+    if (!copies.isIdle()) {
+      return; // A copy on its way has taken an unknown part of the room.
+    }
+    long storedBytes = 0;
+    long firstBytes = 0;
+    long largestBytes = 0;
+    for (StrategyRecord hosted : state.strategies()) {
+      if (copies.position(hosted.strategy()) != 0) {
+        storedBytes += diskBytes(hosted);
+      } else if (lacksSecond(state, hosted, nowNs)) {
+        firstBytes += diskBytes(hosted);
+      } else {
+        continue;
+      }
+      largestBytes = Math.max(largestBytes, diskBytes(hosted));
+    }
+    // New copies have used up room that was kept. One that replaces another needs room beside it.
+    log.keepRoom(Math.max(0, keptBytes - Math.max(0, storedBytes - reviewedBytes)));
+    keptBytes = log.keepRoom(archiveIsShort ? firstBytes + largestBytes : 0);
+    reviewedBytes = storedBytes;
+  }
+
+  private static long diskBytes(StrategyRecord hosted) {
+    return hosted.memoryBytes() + 2L * Disk.BLOCK_BYTES;
+  }
+
+  /** Returns whether one of the workers will not renew its start in time. */
+  private boolean lacksSecond(LaneState state, StrategyRecord hosted, long nowNs) {
+    long lesser = lesserStart(hosted);
+    return state.gone == null
+        && hosted.needsLog()
+        && (retention.absent(hosted, Site.NORTH)
+            || retention.absent(hosted, Site.SOUTH)
+            || (lesser < retention.safeFrom() && isOverdue(hosted.strategy(), lesser, nowNs)));
+  }
+
+  private static long lesserStart(StrategyRecord hosted) {
+    return Math.min(hosted.restorableFrom(Site.NORTH), hosted.restorableFrom(Site.SOUTH));
   }
 
   void poll(LaneState state, long nowNs) {
@@ -62,30 +109,21 @@ final class SecondCopies {
   private void look(LaneState state, StrategyRecord hosted, long nowNs) {
     int strategy = hosted.strategy();
     long copy = copies.position(strategy);
-    Site best =
-        hosted.restorableFrom(Site.NORTH) >= hosted.restorableFrom(Site.SOUTH)
-            ? Site.NORTH
-            : Site.SOUTH;
-    long lesser = hosted.restorableFrom(best.other());
+    long lesser = lesserStart(hosted);
     if (copy != 0 && (lesser > copy || !hosted.needsLog())) {
       copies.discard(strategy);
       return;
     }
-    boolean fits = hosted.memoryBytes() < log.dataRoomBytes() / 2;
-    if (fits && copies.isWaiting(strategy)) {
-      copies.store(strategy);
-      return;
-    }
     long second = Math.max(lesser, copy + 1);
-    if (state.gone == null
-        && hosted.restorableFrom(best) > second
-        && second < retention.safeFrom()
-        && !peerLog.takesOver(second)
-        && (retention.absent(hosted, best.other()) || isOverdue(strategy, lesser, nowNs))
-        && !retention.absent(hosted, best)
-        && (fits || copies.couldWait(hosted.memoryBytes()))
-        && mayTry(strategy, hosted.held(best).trusted(), nowNs)) {
-      copies.fetch(strategy, Names.endpoint(Names.worker(best, hosted.worker()), lane), fits);
+    boolean ownIsBetter =
+        !retention.absent(hosted, here)
+            && (hosted.restorableFrom(here) > lesser || retention.absent(hosted, here.other()));
+    Site donor = ownIsBetter ? here : here.other();
+    if (second < retention.safeFrom()
+        && lacksSecond(state, hosted, nowNs)
+        && diskBytes(hosted) <= keptBytes + log.dataRoomBytes() / 2
+        && mayTry(strategy, hosted.held(donor).trusted(), nowNs)) {
+      copies.fetch(strategy, second, Names.endpoint(Names.worker(donor, hosted.worker()), lane));
     }
   }
 

@@ -3,9 +3,9 @@ package dev.twinlane.state.snapshot;
 import dev.twinlane.io.Job;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.state.Memory;
-import dev.twinlane.state.WordHash;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,6 @@ final class Download {
   private final SnapshotContext context;
   private final Header header;
   private final boolean loads;
-  private final boolean stores;
   private final ArrayDeque<Piece> spare = new ArrayDeque<>();
 
   // The agent's.
@@ -34,7 +33,6 @@ final class Download {
 
   Download(SnapshotContext context, Header header, Restore restore) {
     loads = restore.loads;
-    stores = restore.stores;
     this.context = context;
     this.header = header;
   }
@@ -144,7 +142,7 @@ final class Download {
       if (offset == 0) {
         try {
           memory = loads ? Memory.toLoad(header.bytes()) : null;
-          writer = stores ? new SlotWriter(shelf.toOverwrite(), header.bytes()) : null;
+          writer = new SlotWriter(shelf.toOverwrite(), header.bytes());
         } catch (OutOfMemoryError e) {
           failure = "there is no memory for it";
           lackedMemory = true;
@@ -156,7 +154,8 @@ final class Download {
         return;
       }
 
-      long share = writer == null ? WordHash.of(offset, content, 0, length) : write(writer);
+      SlotWriter to = Objects.requireNonNull(writer);
+      long share = write(to);
       hash += share;
       if (memory != null) {
         memory.load(offset, content, length, share);
@@ -165,8 +164,8 @@ final class Download {
       if (isLast()) {
         if (!isSound()) {
           drop();
-        } else if (writer != null) {
-          writer.seal(header);
+        } else {
+          to.seal(header);
         }
         held = shelf.held();
       }

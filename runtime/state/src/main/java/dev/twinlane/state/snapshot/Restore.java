@@ -14,9 +14,6 @@ final class Restore {
   /** Whether fetched state is wanted in memory. */
   boolean loads = true;
 
-  /** Whether it is wanted on this disk. */
-  boolean stores = true;
-
   /** When this disk turned out to have nothing. */
   long missedNs;
 

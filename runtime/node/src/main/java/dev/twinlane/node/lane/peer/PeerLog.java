@@ -30,7 +30,7 @@ public final class PeerLog implements LogReader.Source, Agent {
 
   private final Environment environment;
   private final ReplicatedLog own;
-  private final LongSupplier ownSafeFrom;
+  private final LongSupplier crowdedBelow;
   private final long bytesPerSecond;
   private final Dialer dialer;
 
@@ -48,16 +48,16 @@ public final class PeerLog implements LogReader.Source, Agent {
   private boolean reading;
   private int readers;
 
-  /** {@code ownSafeFrom} gives the lowest position that this site is not about to drop. */
+  /** {@code crowdedBelow} gives the position below which this site has no room, or 0. */
   public PeerLog(
       Environment environment,
       String peerEndpoint,
       ReplicatedLog own,
-      LongSupplier ownSafeFrom,
+      LongSupplier crowdedBelow,
       long bytesPerSecond) {
     this.environment = environment;
     this.own = own;
-    this.ownSafeFrom = ownSafeFrom;
+    this.crowdedBelow = crowdedBelow;
     this.bytesPerSecond = bytesPerSecond;
     dialer = new Dialer(environment, peerEndpoint, PeerLogServer.SERVICE, new Events());
   }
@@ -77,35 +77,6 @@ public final class PeerLog implements LogReader.Source, Agent {
     return oldest;
   }
 
-  /**
-   * Returns whether the other site is known to have lost a position, or to be about to. Log that
-   * the two sites hold in pieces counts as kept while neither is short of room.
-   */
-  public boolean gaveUp(long position) {
-    if (extent == null || position >= extent.safeFrom()) {
-      return false;
-    }
-    return position < oldestPosition()
-        || extent.safeFrom() > extent.oldest()
-        || ownSafeFrom.getAsLong() > own.oldestPosition();
-  }
-
-  /**
-   * Returns whether this site may drop a position because the other keeps it. Archives tend to fill
-   * together, and each site could drop it on the other's last word. So only an answer counts whose
-   * question said that this site would not keep it: of two such questions, one gets a no.
-   */
-  public boolean takesOver(long position) {
-    return extent != null
-        && position >= extent.safeFrom()
-        && position < Math.min(extent.askerSafeFrom(), ownSafeFrom.getAsLong());
-  }
-
-  /** Returns from where on the log is needed, if the other site is past a position, or else 1. */
-  public long neededPast(long position) {
-    return extent != null && extent.last() > position ? extent.neededFrom() : 1;
-  }
-
   @Override
   public LogReader replayReader(long position) {
     return new Reader(position);
@@ -122,7 +93,7 @@ public final class PeerLog implements LogReader.Source, Agent {
     }
     if (nowNs >= askAtNs) {
       askAtNs = nowNs + ASK_EVERY_NS;
-      send(new PeerLogMessage.GetExtent(ownSafeFrom.getAsLong()));
+      send(new PeerLogMessage.GetExtent(crowdedBelow.getAsLong()));
     }
     long dueNs = Math.min(askAtNs, dialer.poll(nowNs));
     if (reading || queue.isEmpty() || dialer.link() == null) {

@@ -14,27 +14,21 @@ import org.agrona.concurrent.UnsafeBuffer;
 sealed interface PeerLogMessage {
   Codec<PeerLogMessage> CODEC = Codec.of(PeerLogMessage.class);
 
-  /** Asks for an {@link Extent}, and says from where on the asker keeps the log safely. */
+  /**
+   * Asks for an {@link Extent}.
+   *
+   * @param crowdedBelow the position below which the asker has no room for the log, or 0
+   */
   @Tag(16)
-  record GetExtent(long safeFrom) implements PeerLogMessage {}
+  record GetExtent(long crowdedBelow) implements PeerLogMessage {}
 
   /**
    * The committed log that a site has.
    *
    * @param earlier what it has before a gap
-   * @param safeFrom the lowest position that it is not about to drop
-   * @param askerSafeFrom what the question said
-   * @param neededFrom the lowest position that it knows either site to need for a rebuild
    */
   @Tag(17)
-  record Extent(
-      List<Span> earlier,
-      long oldest,
-      long safeFrom,
-      long last,
-      long askerSafeFrom,
-      long neededFrom)
-      implements PeerLogMessage {}
+  record Extent(List<Span> earlier, long oldest, long last) implements PeerLogMessage {}
 
   /** Asks for the next batches of a numbered reader. A link has one such request at a time. */
   @Tag(18)

@@ -8,7 +8,6 @@ import dev.twinlane.log.LogReader;
 import dev.twinlane.log.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -21,14 +20,13 @@ public final class PeerLogServer implements LinkHandler {
   private static final int ANSWER_BYTES = 128 << 10;
 
   private final ReplicatedLog log;
-  private final LongSupplier safeFrom;
-  private final LongSupplier neededFrom;
 
   /** They stay open between requests, since each reads the archive ahead. */
   private final Int2ObjectHashMap<Cursor> cursors = new Int2ObjectHashMap<>();
 
   private @Nullable Link client;
   private @Nullable Cursor asked;
+  private long crowdedBelow;
 
   private static final class Cursor {
     final LogReader reader;
@@ -40,11 +38,13 @@ public final class PeerLogServer implements LinkHandler {
     }
   }
 
-  /** The suppliers give the fields of {@link PeerLogMessage.Extent} that have their names. */
-  public PeerLogServer(ReplicatedLog log, LongSupplier safeFrom, LongSupplier neededFrom) {
-    this.neededFrom = neededFrom;
+  public PeerLogServer(ReplicatedLog log) {
     this.log = log;
-    this.safeFrom = safeFrom;
+  }
+
+  /** Returns the position below which the other site last said that it has no room, or 0. */
+  public long crowdedBelow() {
+    return crowdedBelow;
   }
 
   /** Answers the request that waits, once the log has loaded some of it. */
@@ -80,16 +80,12 @@ public final class PeerLogServer implements LinkHandler {
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
     PeerLogMessage message = PeerLogMessage.CODEC.decode(buffer, offset, length);
     if (message instanceof PeerLogMessage.GetExtent get) {
+      crowdedBelow = get.crowdedBelow();
       if (log.serving()) {
         PeerLogMessage.CODEC.send(
             link,
             new PeerLogMessage.Extent(
-                log.spansBeforeGap(),
-                log.oldestPosition(),
-                safeFrom.getAsLong(),
-                log.commitPosition(),
-                get.safeFrom(),
-                neededFrom.getAsLong()));
+                log.spansBeforeGap(), log.oldestPosition(), log.commitPosition()));
       }
     } else if (message instanceof PeerLogMessage.Read read) {
       MalformedException.check(read.from() > 0, "positions count from 1");
@@ -119,5 +115,6 @@ public final class PeerLogServer implements LinkHandler {
     cursors.clear();
     asked = null;
     client = null;
+    crowdedBelow = 0;
   }
 }
