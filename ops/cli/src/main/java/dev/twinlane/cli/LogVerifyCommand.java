@@ -2,6 +2,7 @@ package dev.twinlane.cli;
 
 import dev.twinlane.admin.audit.LogDirectories;
 import dev.twinlane.admin.audit.Verification;
+import dev.twinlane.admin.backup.CopyCheck;
 import dev.twinlane.desk.http.TextTable;
 import dev.twinlane.log.store.Inspection;
 import dev.twinlane.server.Json;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Parameters;
     name = "verify",
     description = {
       "Checks the checksums, positions and terms of a log's files, and its audit trail.",
+      "Given an archive or a worker's data, it also checks the jars, data sets and snapshots that restore needs.",
       "Exit 0: sound. 1: damaged, or some of it is missing.",
       "3: only the last write is torn, as a power loss may leave it."
     })
@@ -50,7 +52,8 @@ final class LogVerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Verification result = Verification.of(new LogDirectories(roots));
+    LogDirectories directories = new LogDirectories(roots);
+    Verification result = Verification.of(directories).with(CopyCheck.flawsOf(roots, directories));
     if (json) {
       out.print(Json.write(result));
     } else {

@@ -128,6 +128,8 @@ class RestoreTest {
       assertThat(cluster.run("status").out()).contains("no strategy is deployed");
 
       damage("archive/north.log", "data-", 0);
+      assertThat(Outcome.of("log verify DIR/archive/north.log", old).out())
+          .containsPattern("DAMAGED .*data-.* does not match its name");
       restore += " --from %1$s/data/south.worker1 --from %1$s/archive/south.log".formatted(old);
       assertThat(cluster.run(restore).succeeded()).contains("the copy holds 0, the venue -300");
       assertThat(cluster.run(restore).succeeded()).contains("To restore: 0.");
@@ -138,6 +140,13 @@ class RestoreTest {
       cluster.run("lift --all").succeeded();
       cluster.await("positions", "-293");
     }
+
+    String verify = "log verify DIR/data/south.log DIR/archive/south.log";
+    assertThat(Outcome.of(verify, old).out()).doesNotContain("MISSING", "DAMAGED");
+    for (String kind : List.of("data", "archive")) {
+      Files.move(old.resolve(kind + "/south.log/lane1"), old.resolve("lost-" + kind));
+    }
+    assertThat(Outcome.of(verify, old).out()).containsPattern("MISSING .*lane1: it is gone");
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.UUID;
@@ -28,6 +29,7 @@ import java.util.UUID;
  */
 public final class NodeDirectories implements Closeable {
   private static final String OWNER_FILE = "owner";
+  private static final String LANES_FILE = "lanes";
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
   private static final Path MACHINE_ID = Path.of("/etc/machine-id");
@@ -38,6 +40,7 @@ public final class NodeDirectories implements Closeable {
   private final ClusterConfig config;
   private final boolean isExchange;
   private final String owner;
+  private final List<String> lanes;
   private final Path archive;
   private final Watchdog watchdog;
   private final FileChannel lock;
@@ -50,6 +53,12 @@ public final class NodeDirectories implements Closeable {
     ClusterConfig.Node node = config.node(name);
     isExchange = name.equals(Names.EXCHANGE);
     owner = name + " of cluster " + config.topology().clusterId();
+    lanes =
+        Names.isLogNode(name)
+            ? ClusterConfig.laneEndpointsOf(config.topology(), name).stream()
+                .map(config::directoryName)
+                .toList()
+            : List.of();
     archive = node.archive();
     watchdog = new Watchdog(archive.toString(), ARCHIVE_PATIENCE);
     Disk data = new DirectoryDisk(node.data());
@@ -58,6 +67,7 @@ public final class NodeDirectories implements Closeable {
       if (!isClaimed(data)) {
         mark(data);
       }
+      listLanes(data);
       claimArchiveAtStart();
       scratch = privateDirectory(node.scratch(), node.data().resolve(OWNER_FILE)).resolve(bootId());
       machine = machine(node.scratch());
@@ -77,6 +87,13 @@ public final class NodeDirectories implements Closeable {
   /** Returns the name of the node that has claimed a directory, if one has. */
   public static Optional<String> nodeOf(Disk directory) throws IOException {
     return owner(directory).map(mark -> mark.substring(0, mark.indexOf(' ')));
+  }
+
+  /** Returns the directories that a log node's directory should have for its lanes, if it says. */
+  public static List<String> lanesOf(Disk directory) throws IOException {
+    return SmallFiles.read(directory, LANES_FILE).stream()
+        .flatMap(bytes -> new String(bytes, StandardCharsets.UTF_8).lines())
+        .toList();
   }
 
   HostEnvironment.Disks disks(String endpoint) throws IOException {
@@ -144,7 +161,20 @@ public final class NodeDirectories implements Closeable {
         // What it holds can still be read, and the next start tries again.
       }
     }
+    listLanes(disk);
     return disk;
+  }
+
+  /** Lets a check of a copy notice a lane of which nothing is left. */
+  private void listLanes(Disk directory) {
+    try {
+      if (!lanes.equals(lanesOf(directory))) {
+        SmallFiles.write(
+            directory, LANES_FILE, String.join("\n", lanes).getBytes(StandardCharsets.UTF_8));
+      }
+    } catch (IOException fullOrReadOnly) {
+      // The node does not need it, and the next start tries again.
+    }
   }
 
   /** A damaged mark counts as none: a node with a damaged disk must still start and repair. */

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
@@ -87,8 +88,41 @@ public final class LogDirectories {
     return empty;
   }
 
+  /** Returns whether a lane's archive is here, which should hold its jars and data sets. */
+  public boolean hasArchive(int lane) {
+    return archives.containsKey(lane);
+  }
+
+  /** Returns whether a directory of some worker is here, with a directory for each lane. */
+  public boolean hasWorkers() throws IOException {
+    for (Path directory : searched) {
+      if (LANE_DIRECTORY.matcher(String.valueOf(directory.getFileName())).matches()
+          && ownerAbove(directory).filter(node -> Names.workerOf(node) > 0).isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the log nodes' directories for a lane. The witness keeps no summaries. */
+  public List<Path> sitesData(int lane) throws IOException {
+    List<Path> found = new ArrayList<>();
+    for (Path directory : searched) {
+      if (directory.endsWith("lane" + lane)
+          && ownerAbove(directory).filter(Names::isLogNode).isPresent()) {
+        found.add(directory);
+      }
+    }
+    return found;
+  }
+
+  private static Optional<String> ownerAbove(Path directory) throws IOException {
+    return NodeDirectories.nodeOf(new ReadOnlyDisk(directory.resolve("..")));
+  }
+
   /**
-   * Returns the lanes' directories that one of a log node's two lacks, while the other has them.
+   * Returns the lanes' directories that a log node lacks. Its directories list its lanes. Where
+   * they are too old for that, each shows what the other should have.
    */
   Set<Path> lostDirectories() throws IOException {
     Map<String, List<Path>> nodes = new TreeMap<>();
@@ -101,10 +135,10 @@ public final class LogDirectories {
     Set<Path> lost = new TreeSet<>();
     for (List<Path> own : nodes.values()) {
       for (Path directory : own) {
+        List<String> named = NodeDirectories.lanesOf(new ReadOnlyDisk(directory));
         try (Stream<Path> listed = Files.list(directory)) {
-          listed
-              .map(Path::getFileName)
-              .filter(name -> LANE_DIRECTORY.matcher(name.toString()).matches())
+          Stream.concat(named.stream(), listed.map(path -> path.getFileName().toString()))
+              .filter(LANE_DIRECTORY.asMatchPredicate())
               .flatMap(name -> own.stream().map(other -> other.resolve(name)))
               .filter(lane -> !Files.isDirectory(lane))
               .forEach(lost::add);
@@ -174,9 +208,7 @@ public final class LogDirectories {
     if (here.isEmpty() && named.matches()) {
       int lane = Integer.parseInt(named.group(1));
       bare.put(directory.toRealPath(), lane);
-      if (NodeDirectories.nodeOf(new ReadOnlyDisk(directory.resolve("..")))
-          .filter(Names::isLogNode)
-          .isPresent()) {
+      if (ownerAbove(directory).filter(Names::isLogNode).isPresent()) {
         noteKind(directory, lane);
       }
     } else if (!here.isEmpty() && seen.add(directory.toRealPath())) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * What a check of all of a log's files found.
@@ -34,6 +35,12 @@ public record Verification(String verdict, List<Lane> lanes, List<Inspection.Fla
     }
   }
 
+  /** Returns this with further flaws. */
+  public Verification with(List<Inspection.Flaw> more) {
+    List<Inspection.Flaw> all = Stream.concat(flaws.stream(), more.stream()).toList();
+    return new Verification(verdictOn(all), lanes, all);
+  }
+
   private static Verification check(LogDirectories directories) throws IOException {
     List<Lane> lanes = new ArrayList<>();
     List<Inspection.Flaw> flaws = new ArrayList<>();
@@ -47,9 +54,7 @@ public record Verification(String verdict, List<Lane> lanes, List<Inspection.Fla
                 flaws.add(
                     Inspection.Flaw.gap(at.toString(), "it holds no record of lane " + lane)));
     for (Path lost : directories.lostDirectories()) {
-      flaws.add(
-          Inspection.Flaw.gap(
-              lost.toString(), "it is gone, and the node's other directory has that lane"));
+      flaws.add(Inspection.Flaw.gap(lost.toString(), "it is gone, and the node has that lane"));
     }
     return new Verification(verdictOn(flaws), lanes, flaws);
   }

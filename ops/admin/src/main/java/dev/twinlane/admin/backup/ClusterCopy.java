@@ -1,22 +1,18 @@
 package dev.twinlane.admin.backup;
 
 import dev.twinlane.admin.audit.LogDirectories;
-import dev.twinlane.admin.client.DataFile;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.Replica;
-import dev.twinlane.engine.artifact.ArtifactFinder;
 import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.host.Failures;
 import dev.twinlane.host.ReadOnlyDisk;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.MalformedException;
-import dev.twinlane.io.SmallFiles;
 import dev.twinlane.node.admin.PendingHalts;
 import dev.twinlane.state.Memory;
 import dev.twinlane.state.snapshot.StoredSnapshot;
 import dev.twinlane.wire.Deployment;
 import java.io.IOException;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,15 +24,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** The snapshots, jars and data sets anywhere under some directories. It never writes there. */
 public final class ClusterCopy {
-  private final List<Path> directories = new ArrayList<>();
+  private final CopiedFiles files;
   private final Map<String, Found> byName = new TreeMap<>();
 
   private final Map<String, Found> retired = new TreeMap<>();
-  private final Map<String, Path> dataSets = new TreeMap<>();
 
   private final Consumer<String> notes;
 
@@ -51,18 +45,16 @@ public final class ClusterCopy {
    */
   public ClusterCopy(List<Path> roots, boolean takesUnchecked, Consumer<String> notes)
       throws IOException {
+    this(new CopiedFiles(roots), takesUnchecked, notes);
+  }
+
+  ClusterCopy(CopiedFiles files, boolean takesUnchecked, Consumer<String> notes)
+      throws IOException {
+    this.files = files;
     this.notes = notes;
-    for (Path root : roots) {
-      if (!Files.isDirectory(root)) {
-        throw new BadInputException(root + " is not a directory");
-      }
-      try (Stream<Path> all = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
-        all.filter(Files::isDirectory).sorted().forEach(directories::add);
-      }
-    }
     List<StoredSnapshot> snapshots = new ArrayList<>();
     Map<Integer, List<StoredSnapshot>> byNumber = new TreeMap<>();
-    for (Path directory : directories) {
+    for (Path directory : files.directories) {
       snapshots.addAll(
           StoredSnapshot.list(
               new ReadOnlyDisk(directory),
@@ -138,13 +130,13 @@ public final class ClusterCopy {
   /** Reads the audit trail. A copy whose trail is missing or damaged can still be restored. */
   public LoggedRestraints loggedRestraints() throws IOException {
     LoggedRestraints restraints = new LoggedRestraints();
-    for (Path directory : directories) {
+    for (Path directory : files.directories) {
       if (Files.isRegularFile(directory.resolve(PendingHalts.FILE))) {
         restraints.addLatched(PendingHalts.storedOn(new ReadOnlyDisk(directory)));
       }
     }
     try {
-      restraints.read(new LogDirectories(directories), clusterId());
+      restraints.read(new LogDirectories(files.directories), clusterId());
     } catch (IOException | BadInputException | MalformedException e) {
       notes.accept(
           "Restraints that were given after the snapshots may be lost: " + Failures.reason(e));
@@ -190,40 +182,11 @@ public final class ClusterCopy {
     return Replica.resume(Replica.deploymentIn(memory), snapshot.position(), none, memory);
   }
 
-  public byte[] jar(Deployment deployment) throws IOException {
-    String file = ArtifactFinder.JAR_PREFIX + deployment.jarHash();
-    for (Path directory : directories) {
-      Optional<byte[]> jar = SmallFiles.read(new ReadOnlyDisk(directory), file);
-      if (jar.isPresent()) {
-        return jar.get();
-      }
-    }
-    throw lacks(deployment, file);
+  Deployment deployment(String name) {
+    return found(name).deployment;
   }
 
-  /** Returns a sound copy if there is one. The last is left for the caller to check. */
-  public Path dataSet(Deployment deployment, String hash) {
-    String file = ArtifactFinder.DATA_PREFIX + hash;
-    return dataSets.computeIfAbsent(
-        hash,
-        any ->
-            directories.stream()
-                .map(directory -> directory.resolve(file))
-                .filter(Files::isRegularFile)
-                .reduce((first, next) -> matches(first, hash) ? first : next)
-                .orElseThrow(() -> lacks(deployment, file)));
-  }
-
-  private static boolean matches(Path copy, String hash) {
-    try {
-      return DataFile.of(copy).hash().equals(hash);
-    } catch (BadInputException emptyOrUnreadable) {
-      return false;
-    }
-  }
-
-  private static BadInputException lacks(Deployment deployment, String file) {
-    return new BadInputException(
-        deployment.name() + " needs " + file + "; add a log node's archive directory to the copy");
+  public CopiedFiles files() {
+    return files;
   }
 }

@@ -1,13 +1,8 @@
 package dev.twinlane.admin.backup;
 
 import dev.twinlane.admin.audit.LogDirectories;
-import dev.twinlane.io.Disk;
-import dev.twinlane.node.lane.feed.WitnessBatches;
 import dev.twinlane.node.lane.state.HaltState;
-import dev.twinlane.trail.StoredTrail;
-import dev.twinlane.trail.Trail;
 import dev.twinlane.wire.Entry;
-import dev.twinlane.wire.Records;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,8 +18,6 @@ import java.util.stream.Stream;
  * older than that, and does not say who gave a halt or why.
  */
 public final class LoggedRestraints {
-  private static final Trail.Query ENTRIES = new Trail.Query(1, new int[0], 0, 0, 0, false);
-
   /** By lane and position, the entries that halt, lift, or begin or end reduce-only. */
   private final Map<Integer, Map<Long, Entry>> orders = new HashMap<>();
 
@@ -38,18 +31,7 @@ public final class LoggedRestraints {
   }
 
   void read(LogDirectories directories, int clusterId) throws IOException {
-    for (Map.Entry<Integer, List<Disk>> lane : directories.lanes().entrySet()) {
-      Trail trail =
-          new StoredTrail(
-              lane.getValue(), clusterId, lane.getKey(), new WitnessBatches()::unpacked);
-      Trail.Visitor visitor =
-          (timeNs, buffer, record) ->
-              add(lane.getKey(), Records.position(buffer, record), Records.entry(buffer, record));
-      Trail.Step step = trail.read(ENTRIES, visitor);
-      while (step.next() <= step.end()) {
-        step = trail.read(ENTRIES.at(step.next()), visitor);
-      }
-    }
+    LoggedEntries.read(directories, clusterId, this::add);
   }
 
   private void add(int lane, long position, Entry entry) {

@@ -255,7 +255,9 @@ public final class RestoreCommand extends RolloutCommand {
                 draft.data.remove(SavedState.DATA_SET);
               });
       checkSymbols(saved);
-      next.data().values().forEach(hash -> checkData(copy.dataSet(next, hash), hash));
+      for (String hash : next.data().values()) {
+        checked.dataSet(copy.files().dataSet(next, hash));
+      }
       tryStart(next, replica, copy);
       return next;
     } finally {
@@ -289,12 +291,12 @@ public final class RestoreCommand extends RolloutCommand {
     Path state = Files.createTempFile("twinlane-restore", ".state");
     try {
       for (Map.Entry<String, String> named : next.data().entrySet()) {
-        data.put(named.getKey(), LoadedData.read(copy.dataSet(next, named.getValue())));
+        data.put(named.getKey(), LoadedData.read(copy.files().dataSet(next, named.getValue())));
       }
       if (save(saved, state)) {
         data.put(SavedState.DATA_SET, LoadedData.read(state));
       }
-      Strategy code = new StrategyCode(copy.jar(next)).create(next.className());
+      Strategy code = new StrategyCode(copy.files().jar(next)).create(next.className());
       Replica started = Replica.start(next, 1, code, Map.copyOf(data));
       started.memory().free();
       if (SavedState.exists(saved) && !started.fault().isEmpty()) {
@@ -318,12 +320,6 @@ public final class RestoreCommand extends RolloutCommand {
     }
   }
 
-  private void checkData(Path file, String hash) {
-    if (!checked.dataSet(file).equals(hash)) {
-      throw new BadInputException(file + " is damaged: it does not match its name");
-    }
-  }
-
   private HaltOutcome halt(String scope, String reason, ApiClients desks) throws IOException {
     HaltRoutes.Halt halt =
         HaltRoutes.Halt.once(scope, false, PendingHalts.fitReason(reason), timeoutSeconds);
@@ -344,9 +340,12 @@ public final class RestoreCommand extends RolloutCommand {
       List<Spec> specs = new ArrayList<>();
       for (Deployment deployment : batch) {
         uploads.jar(
-            Files.write(directory.resolve(deployment.jarHash() + ".jar"), copy.jar(deployment)));
+            Files.write(
+                directory.resolve(deployment.jarHash() + ".jar"), copy.files().jar(deployment)));
         Map<String, String> data = new TreeMap<>(deployment.data());
-        data.values().forEach(hash -> uploads.dataSet(copy.dataSet(deployment, hash)));
+        for (String hash : data.values()) {
+          uploads.dataSet(copy.files().dataSet(deployment, hash));
+        }
         Path state = directory.resolve(deployment.name() + ".state");
         Replica replica = copy.open(deployment.name());
         if (save(replica, state)) {

@@ -69,6 +69,28 @@ public final class Inspection {
     return new Inspection(content, flaws).run(disks, Segment.prefix(lane));
   }
 
+  /**
+   * Checks that a site's summary stands in for all that its live log lacks.
+   *
+   * @param content throws {@link MalformedException} for a summary that makes no sense
+   */
+  public static void checkSummary(
+      Disk disk, int lane, Consumer<byte[]> content, Consumer<Flaw> flaws) throws IOException {
+    String prefix = Segment.prefix(lane);
+    String file = disk + "/" + prefix + Summaries.SUFFIX;
+    Segments live = new Segments(disk, prefix);
+    try {
+      Summaries.Stored summary = Summaries.storedOn(disk, prefix);
+      content.accept(summary.bytes());
+      if (live.count() > 0 && summary.keepFrom() < live.get(0).first) {
+        flaws.accept(
+            Flaw.gap(file, "no summary covers " + span(summary.keepFrom(), live.get(0).first - 1)));
+      }
+    } catch (MalformedException e) {
+      flaws.accept(Flaw.damage(file, 0, String.valueOf(e.getMessage())));
+    }
+  }
+
   private Totals run(List<Disk> disks, String prefix) throws IOException {
     List<LogFile> files = new ArrayList<>();
     for (Disk disk : disks) {

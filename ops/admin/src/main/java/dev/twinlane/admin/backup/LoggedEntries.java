@@ -1,0 +1,39 @@
+package dev.twinlane.admin.backup;
+
+import dev.twinlane.admin.audit.LogDirectories;
+import dev.twinlane.io.Disk;
+import dev.twinlane.node.lane.feed.WitnessBatches;
+import dev.twinlane.trail.StoredTrail;
+import dev.twinlane.trail.Trail;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Records;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** Reads all of a copy's audit trail but the reports, lane by lane and in log order. */
+final class LoggedEntries {
+  private static final Trail.Query ENTRIES = new Trail.Query(1, new int[0], 0, 0, 0, false);
+
+  interface Visitor {
+    void visit(int lane, long position, Entry entry);
+  }
+
+  private LoggedEntries() {}
+
+  static void read(LogDirectories directories, int clusterId, Visitor each) throws IOException {
+    for (Map.Entry<Integer, List<Disk>> lane : directories.lanes().entrySet()) {
+      Trail trail =
+          new StoredTrail(
+              lane.getValue(), clusterId, lane.getKey(), new WitnessBatches()::unpacked);
+      Trail.Visitor visitor =
+          (timeNs, buffer, record) ->
+              each.visit(
+                  lane.getKey(), Records.position(buffer, record), Records.entry(buffer, record));
+      Trail.Step step = trail.read(ENTRIES, visitor);
+      while (step.next() <= step.end()) {
+        step = trail.read(ENTRIES.at(step.next()), visitor);
+      }
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package dev.twinlane.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A copy of one site's directories loses files that are no part of the log itself. */
+class VerifyCopyTest {
+  private static final String VERIFY =
+      "log verify DIR/data/north.log DIR/archive/north.log DIR/data/north.worker1";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({
+    "remove, archive/north.log, jar-, MISSING .* needs jar-.*",
+    "damage, archive/north.log, jar-, DAMAGED .*jar-.* does not match its name",
+    "remove, data/north.log, lane0.summary, MISSING .* no summary covers positions 1 to .*",
+    "remove, data/north.worker1, strategy-1-, MISSING .* holds no snapshot of .*",
+    "damage, data/north.worker1, strategy-1-, MISSING .* every snapshot of strategy 1 .*"
+  })
+  void whatRestoreWouldLackIsNamed(String harm, String node, String prefix, String line)
+      throws IOException {
+    KeptCluster.unpack(Outcome.ROOT.resolve("ops/cli/src/test/kept/0.3.0.zip"), directory).close();
+    assertThat(Outcome.of(VERIFY, directory).succeeded()).contains("All is sound");
+
+    for (Path file : filesIn(directory.resolve(node).resolve("lane0"), prefix)) {
+      if (harm.equals("remove")) {
+        Files.delete(file);
+      } else {
+        try (RandomAccessFile opened = new RandomAccessFile(file.toFile(), "rw")) {
+          opened.writeLong(-1);
+        }
+      }
+    }
+
+    Outcome verdict = Outcome.of(VERIFY, directory);
+    assertThat(verdict.exitCode()).isOne();
+    assertThat(verdict.out().lines()).anyMatch(printed -> printed.matches(line));
+  }
+
+  private static List<Path> filesIn(Path lane, String prefix) throws IOException {
+    try (Stream<Path> listed = Files.list(lane)) {
+      return listed.filter(file -> file.getFileName().toString().startsWith(prefix)).toList();
+    }
+  }
+}
