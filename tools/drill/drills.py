@@ -72,6 +72,7 @@ def recovery(stage: Stage) -> None:
     stage.expect_cleared("MemberNeedsVouching", "LaneWithoutLeader")
     stage.start("witness")
     stage.await_calm()
+    stage.expect_recorded("vouched")
 
     stage.kill("witness", "north.log")
     shutil.rmtree(stage.place("north.log", "data"))
@@ -106,6 +107,7 @@ def witness(stage: Stage) -> None:
     stage.run("status", "1 of 1 known strategies trading", DOWN)
     stage.start("north.log")
     stage.await_calm()
+    stage.expect_recorded("site-gone")
 
 
 def strategies(stage: Stage) -> None:

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shlex
 import shutil
 import subprocess
@@ -114,13 +115,19 @@ class Stage:
 
     def run(self, line: str, says: str = "", codes: tuple[int, ...] = (0,), quiet: bool = False) -> str:
         """Gives an operator's command, and checks its exit code and words."""
-        cluster = [] if "--cluster" in line else ["--cluster", str(self.cluster)]
+        cluster = [] if "--cluster" in line or line.startswith("log ") else ["--cluster", str(self.cluster)]
         done = subprocess.run([TWINLANE, *shlex.split(line), *cluster], capture_output=True, text=True)
         output = done.stdout + done.stderr
         self.say(f"$ twinlane {line}" + ("" if quiet else f"\n{output}"))
         if done.returncode not in codes or says not in output:
             raise Failure(f"twinlane {line} exited with {done.returncode}, and should have said {says!r}:\n{output}")
         return output
+
+    def expect_recorded(self, kind: str) -> None:
+        """Waits until both sites' archives say who gave a command."""
+        for node in ("north.log", "south.log"):
+            line = f"log dump {self.place(node, 'archive')} --trail --type {kind}"
+            wait_for(line, lambda: re.search(r"operator=\w", self.run(line, codes=(0, 1), quiet=True)) is not None)
 
     def expect(self, name: str, subject: str = "") -> None:
         """Waits until Prometheus fires an alert, for this subject if one is given."""

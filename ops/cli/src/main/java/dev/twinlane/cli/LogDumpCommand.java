@@ -53,6 +53,11 @@ final class LogDumpCommand implements Callable<Integer> {
       description = "Only these types, such as tick, report, grant or change.")
   List<String> types = new ArrayList<>();
 
+  @Option(
+      names = "--trail",
+      description = "Reads the audit trail, which outlasts the log. It lists no ticks or reports.")
+  boolean trail;
+
   @Option(names = "--json", description = "Prints one JSON object a line.")
   boolean json;
 
@@ -79,7 +84,8 @@ final class LogDumpCommand implements Callable<Integer> {
     try (OutputStream lines = new BufferedOutputStream(new CheckedOutput(out), 1 << 16)) {
       for (int each : directories.lanes().keySet()) {
         if (lane == null || lane == each) {
-          problems.addAll(listing.list(each, entry -> print(entry, lines)));
+          LogListing.Entries printed = entry -> print(entry, lines);
+          problems.addAll(trail ? listing.listTrail(each, printed) : listing.list(each, printed));
         }
       }
     }

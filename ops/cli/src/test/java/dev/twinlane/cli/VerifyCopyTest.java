@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,7 +31,7 @@ class VerifyCopyTest {
   })
   void whatRestoreWouldLackIsNamed(String harm, String node, String prefix, String line)
       throws IOException {
-    KeptCluster.unpack(Outcome.ROOT.resolve("ops/cli/src/test/kept/0.3.0.zip"), directory).close();
+    unzip(Outcome.ROOT.resolve("ops/cli/src/test/kept/0.3.0.zip"));
     assertThat(Outcome.of(VERIFY, directory).succeeded()).contains("All is sound");
 
     for (Path file : filesIn(directory.resolve(node).resolve("lane0"), prefix)) {
@@ -45,6 +47,15 @@ class VerifyCopyTest {
     Outcome verdict = Outcome.of(VERIFY, directory);
     assertThat(verdict.exitCode()).isOne();
     assertThat(verdict.out().lines()).anyMatch(printed -> printed.matches(line));
+  }
+
+  private void unzip(Path zip) throws IOException {
+    try (FileSystem packed = FileSystems.newFileSystem(zip);
+        Stream<Path> all = Files.walk(packed.getPath("/"))) {
+      for (Path path : all.skip(1).toList()) {
+        Files.copy(path, directory.resolve(path.toString().substring(1)));
+      }
+    }
   }
 
   private static List<Path> filesIn(Path lane, String prefix) throws IOException {

@@ -136,7 +136,7 @@ public record ControlRoutes(Desk desk) {
       absence = Absence.of(site, topology, desk.survey());
     }
     Map<Integer, List<Entry>> byLane = new TreeMap<>();
-    absence.lanes().forEach(lane -> byLane.put(lane, List.of(new Entry.SiteGone(site))));
+    absence.lanes().forEach(lane -> byLane.put(lane, List.of(new Entry.SiteGone(site, user))));
     desk.operator().command(byLane, seen, timeout);
     return Reply.message(
         site.label()

@@ -8,9 +8,14 @@ import dev.twinlane.desk.http.Route;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.wire.AuditEntry;
+import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The actions by which one node or one strategy is mended, or taken out of use and put back. */
@@ -60,10 +65,30 @@ public record RepairRoutes(Desk desk) {
   }
 
   private Reply vouch(Vouch body, String user) throws IOException {
+    if (!desk.operator().vouch(body.node, body.moved, Timeouts.of(body.timeoutSeconds, 10))) {
+      return Reply.message(body.node + " serves already, and needs no vouch. Nothing has changed.");
+    }
+    Topology topology = desk.config().topology();
+    int lane =
+        IntStream.range(0, topology.lanes())
+            .filter(
+                one ->
+                    ClusterConfig.laneEndpointsOf(topology, body.node)
+                        .contains(Names.endpoint(body.node, one)))
+            .findFirst()
+            .orElse(0);
+    long nowNs = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
+    boolean logged =
+        LateRecord.log(
+            desk.operator(), lane, new AuditEntry.Vouched(body.node, body.moved, user, nowNs));
     return Reply.message(
-        desk.operator().vouch(body.node, body.moved, Timeouts.of(body.timeoutSeconds, 10))
-            ? body.node + " now trusts its disk."
-            : body.node + " serves already, and needs no vouch. Nothing has changed.");
+        body.node
+            + " now trusts its disk."
+            + (logged
+                ? ""
+                : " This desk adds the vouch to the audit trail once lane "
+                    + lane
+                    + " has a leader."));
   }
 
   private Reply begin(OfNode body, String user) throws IOException {

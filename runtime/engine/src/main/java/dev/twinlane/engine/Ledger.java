@@ -1,6 +1,7 @@
 package dev.twinlane.engine;
 
 import dev.twinlane.engine.former.GuessedGroups;
+import dev.twinlane.engine.orders.DenialTally;
 import dev.twinlane.engine.orders.ExactBooks;
 import dev.twinlane.engine.orders.GroupTable;
 import dev.twinlane.engine.orders.Groups;
@@ -38,6 +39,7 @@ public final class Ledger {
   public final GroupTable groupTable;
   public final MissedReports missed;
   public final Restraints restraints;
+  public final DenialTally denials = new DenialTally();
   public final HedgeCheck hedgeCheck;
 
   private final List<Region> regions = new ArrayList<>();

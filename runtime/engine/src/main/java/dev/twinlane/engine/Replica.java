@@ -7,6 +7,7 @@ import dev.twinlane.engine.artifact.LoadedData;
 import dev.twinlane.engine.insight.Gauges;
 import dev.twinlane.engine.insight.StrategyLog;
 import dev.twinlane.engine.orders.Bookkeeper;
+import dev.twinlane.engine.orders.DenialTally;
 import dev.twinlane.engine.orders.Denials;
 import dev.twinlane.engine.orders.Holding;
 import dev.twinlane.engine.orders.Outbox;
@@ -518,6 +519,10 @@ public final class Replica implements Stateful {
 
   public long denialCount() {
     return ledger.fields.get(ReplicaFields.Field.DENIALS);
+  }
+
+  public DenialTally denialTally() {
+    return ledger.denials;
   }
 
   public Denials denials() {

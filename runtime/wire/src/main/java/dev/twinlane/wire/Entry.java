@@ -23,7 +23,8 @@ import java.util.Optional;
  * {@link Handling}. A further subject is a sealed interface in a file of its own, permitted here.
  */
 public sealed interface Entry
-    permits ChangeEntry,
+    permits AuditEntry,
+        ChangeEntry,
         Entry.Abandon,
         Entry.Acknowledge,
         Entry.Change,
@@ -494,7 +495,11 @@ public sealed interface Entry
   /** An operator declares a site gone, so that nothing is kept for it until it returns. */
   @Tag(30)
   @Handling(from = OPERATOR, replicas = NONE, laneState = true, audited = true)
-  record SiteGone(Site site) implements Entry {}
+  record SiteGone(Site site, @Since(4) String operator) implements Entry {
+    public SiteGone(Site site) {
+      this(site, "");
+    }
+  }
 
   /** The log node of a site that was declared gone is in touch again. */
   @Tag(33)

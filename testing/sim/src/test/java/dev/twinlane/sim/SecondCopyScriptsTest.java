@@ -232,6 +232,37 @@ class SecondCopyScriptsTest {
     assertThat(ifLost(script, SOUTH_LOG)).noneMatch(why -> why.contains("would expire"));
   }
 
+  /** Orders by way of it are in time, but a takeover needs three round trips. */
+  @Test
+  void siteCannotBeLostWhileTheWitnessIsTooFarForATakeover() {
+    Script script = new Script(setting(1));
+    script.network.delay(Names.WITNESS, SOUTH_LOG, 60 * MILLISECOND_NS, 0);
+    script.runMs(4000);
+
+    assertThat(ifLost(script, NORTH_LOG)).singleElement().asString().contains("a takeover would");
+    assertThat(ifLost(script, SOUTH_LOG)).isEmpty();
+  }
+
+  @Test
+  void siteCannotBeLostWhileTheWitnessWouldBeFullAtOnce() {
+    Script script = new Script(setting(1));
+    script.node(Names.WITNESS).data().setCapacityBytes(200 << 10);
+    script.runMs(2000);
+
+    assertThat(ifLost(script, NORTH_LOG)).anyMatch(why -> why.contains("would be full within"));
+  }
+
+  @Test
+  void statusForeseesThatCopiesOfSnapshotsWillNotFit() {
+    Script script = SmallDisks.onSmallDisks(setting(1));
+    script.command(script.change(draft -> draft.stateBytes = 2 << 20));
+    script.powerOff(20_000, Script.SOUTH_WORKER);
+    script.runMs(10_000);
+
+    assertThat(script.health().alerts())
+        .anyMatch(alert -> alert.text().contains("then ticks pause"));
+  }
+
   private static FakeVolume loseSouthsTrailAndFillItsArchive(Script script) {
     FakeVolume archive = script.node(SOUTH_LOG).archive();
     FakeDisk files = script.firstLane(SOUTH_LOG).archive();

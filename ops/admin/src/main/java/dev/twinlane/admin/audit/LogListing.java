@@ -93,6 +93,41 @@ public final class LogListing {
     return problems;
   }
 
+  /** Likewise for the entries that the audit trail keeps, other than reports. */
+  public List<String> listTrail(int lane, Entries entries) throws IOException {
+    Trail trail =
+        Audit.trailIn(
+            Objects.requireNonNull(directories.lanes().get(lane)),
+            directories.requireClusterId(),
+            lane);
+    EntryView view = new EntryView(strategy -> OrderIds.UNKNOWN_SERIES, lane, symbols);
+    Trail.Visitor visitor =
+        (timeNs, records, at) -> {
+          long position = Records.position(records, at);
+          if (tags.get(Records.tag(records, at)) && from <= position && position <= to) {
+            Map<String, Object> entry = new LinkedHashMap<>(Map.of("lane", lane));
+            entry.putAll(
+                view.of(position, records, Records.body(at), Records.bodyLength(records, at), 0));
+            entries.take(entry);
+          }
+        };
+    List<String> problems = new ArrayList<>();
+    Trail.Query query = new Trail.Query(1, new int[0], 0, 0, 0, false);
+    for (long next = 1, end = 1; next <= Math.min(to, end); ) {
+      Trail.Step step = trail.read(query.at(next), visitor);
+      if (!step.held()) {
+        noteGap(
+            problems,
+            lane,
+            Math.max(from, next),
+            Math.min(to, Math.min(step.end(), step.next() - 1)));
+      }
+      next = step.next();
+      end = step.end();
+    }
+    return problems;
+  }
+
   /** The deployments that name them may lie before the listing, or only in the trail. */
   private IntUnaryOperator series(int lane) {
     int clusterId = directories.clusterId();

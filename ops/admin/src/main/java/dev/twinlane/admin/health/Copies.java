@@ -132,6 +132,19 @@ final class Copies {
         seconds < 120
             ? seconds + " s"
             : seconds < 7200 ? seconds / 60 + " minutes" : seconds / 3600 + " hours";
-    return keepers + " room for " + left + " more";
+    return keepers + " room for " + left + " more" + withoutCopies(view, holder);
+  }
+
+  /** Warns if copies of an absent worker's twins' snapshots could not take the place of its log. */
+  private static String withoutCopies(LaneStatus view, Retention.Holder holder) {
+    long bytes =
+        view.strategies().stream()
+            .filter(strategy -> strategy.worker() == Names.workerOf(holder.name()))
+            .mapToLong(StrategyStatus::stateBytes)
+            .sum();
+    return bytes <= view.member().growth().roomBytes() + view.member().storedBytes() / 2
+        ? ""
+        : ", and then ticks pause, since the disk has no room for %,d MB of copies of snapshots"
+            .formatted(bytes >> 20);
   }
 }

@@ -85,6 +85,7 @@ public record Cover(Topology topology, String node, Survey survey) {
     Site other = Names.siteOf(node).map(Site::other).orElse(null);
     if (other != null && Names.isLogNode(node)) {
       RemainingWay.thinLink(other, survey).ifPresent(obstacles::add);
+      RemainingWay.smallWitness(survey).ifPresent(obstacles::add);
     }
     checkGateway(node, matters, obstacles);
     RunningReplicas running = new RunningReplicas(survey);
@@ -102,6 +103,10 @@ public record Cover(Topology topology, String node, Survey survey) {
       }
       if (view != null && other != null) {
         checkCopies(other, lane, obstacles);
+        MemberStatus heir = others.get(topology.logNodes().name(other, lane));
+        if (heir != null && !planned) {
+          RemainingWay.farWitness(heir, view.shortestAgeNs()).ifPresent(obstacles::add);
+        }
         if (Names.isLogNode(node) && holdsOnlyCopy(lane)) {
           obstacles.add(
               topology.logNodes().endpoint(other, lane)

@@ -11,6 +11,11 @@ import java.util.Optional;
 
 /** Whether orders would still be in time if a lane had to commit without one of its members. */
 final class RemainingWay {
+  private static final long RESTART_SECONDS = 5;
+
+  /** The pre-vote, the vote and the first commit each need the witness. */
+  private static final int TAKEOVER_ROUND_TRIPS = 3;
+
   private RemainingWay() {}
 
   /** Returns why a site's link to the witness could not carry the log, if it has shown a limit. */
@@ -33,6 +38,30 @@ final class RemainingWay {
             site.label(),
             carried * 8e-6,
             needed * 8e-6));
+  }
+
+  /** Returns why the witness would be full before a log node that has died could even restart. */
+  static Optional<String> smallWitness(Survey survey) {
+    WitnessRoom room = WitnessRoom.of(survey);
+    long pace = WitnessRoom.pace(survey, MemberStatus.Growth::bytesPerSecond);
+    return room == null || room.roomBytes() >= RESTART_SECONDS * pace
+        ? Optional.empty()
+        : Optional.of(
+            "the witness would be full within %d s, and trading would pause; give it more room"
+                .formatted(RESTART_SECONDS));
+  }
+
+  /** Returns why intents would expire while a site took a lane over with the witness's vote. */
+  static Optional<String> farWitness(MemberStatus site, long shortestAgeNs) {
+    return site.delays().stream()
+        .filter(delay -> delay.part() == Delay.Part.LINK && delay.peer().equals(Names.WITNESS))
+        .map(delay -> TAKEOVER_ROUND_TRIPS * delay.meanNs())
+        .filter(takeoverNs -> takeoverNs > shortestAgeNs)
+        .map(
+            takeoverNs ->
+                "the witness is so far away that a takeover would take %d ms, and intents that last %d ms would expire"
+                    .formatted(takeoverNs / 1_000_000, shortestAgeNs / 1_000_000))
+        .findAny();
   }
 
   /**

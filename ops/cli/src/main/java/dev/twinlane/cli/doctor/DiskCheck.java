@@ -93,6 +93,9 @@ final class DiskCheck {
     } else {
       findings.add(Finding.ok(SUBJECT, free));
     }
+    if (Names.isLogNode(name)) {
+      findings.add(RoomCheck.ofCopies(config, name, freeBytes));
+    }
   }
 
   /** The doctor makes no directory, since it may run as another user than the node will. */

@@ -3,10 +3,14 @@ package dev.twinlane.cli.doctor;
 import dev.twinlane.admin.health.WitnessRoom;
 import dev.twinlane.host.DirectoryDisk;
 import dev.twinlane.host.Failures;
+import dev.twinlane.host.ReadOnlyDisk;
 import dev.twinlane.io.Disk;
+import dev.twinlane.io.Names;
 import dev.twinlane.io.SmallFiles;
 import dev.twinlane.log.store.Archive;
 import dev.twinlane.log.store.DiskReserve;
+import dev.twinlane.log.store.Inspection;
+import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.Venue;
 import dev.twinlane.wire.Settings;
@@ -14,13 +18,16 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.OptionalDouble;
 
 /** Whether a log node's archive works, and how much log it and the witness's disk can hold. */
 final class RoomCheck {
   private static final String ARCHIVE = "archive";
+  private static final String COPIES = "copies";
   private static final String WITNESS = "witness";
 
   /** What a lane logs for a tick that one of its strategies needs, with its share of the rest. */
@@ -64,6 +71,32 @@ final class RoomCheck {
     double lanes = (double) config.topology().lanes() / config.topology().logNodesPerSite();
     long bytes = Math.min(roomBytes, settings.archiveLimitBytes());
     return Finding.ok(ARCHIVE, free + ": it holds " + atBusiest(config, bytes, lanes));
+  }
+
+  /**
+   * Judges whether a log node could copy the snapshots of its largest worker, as it last knew them.
+   */
+  static Finding ofCopies(ClusterConfig config, String name, long freeBytes) throws IOException {
+    Map<Integer, Long> byWorker = new HashMap<>();
+    for (String endpoint : ClusterConfig.laneEndpointsOf(config.topology(), name)) {
+      if (Files.isDirectory(config.dataDirectory(endpoint))) {
+        Inspection.checkSummary(
+            new ReadOnlyDisk(config.dataDirectory(endpoint)),
+            Names.laneOf(endpoint),
+            summary ->
+                LaneState.strategiesIn(summary)
+                    .forEach(one -> byWorker.merge(one.worker(), one.memoryBytes(), Long::sum)),
+            repairedByTheNode -> {});
+      }
+    }
+    long bytes = byWorker.values().stream().max(Long::compare).orElse(0L);
+    String text = "copies of one worker's snapshots would take " + Finding.gigabytes(bytes);
+    return bytes > freeBytes / 2
+        ? Finding.warn(
+            COPIES,
+            text
+                + ", over half of what is free: with a worker down and the archive full, ticks would pause")
+        : Finding.ok(COPIES, text);
   }
 
   static Finding ofWitness(ClusterConfig config, Path directory, Disk.Space space) {

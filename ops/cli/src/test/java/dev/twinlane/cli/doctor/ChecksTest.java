@@ -11,6 +11,8 @@ import dev.twinlane.io.Disk.Space;
 import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.wire.Settings;
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -100,6 +102,18 @@ class ChecksTest {
         .isEqualTo(WARN);
     assertThat(RoomCheck.judgeArchive(config, archive, new Space(100 * GB, 50 * GB)).text())
         .endsWith("it holds at least 3 h at 200,000 ticks a second");
+  }
+
+  @Test
+  void aLogNodesDiskIsJudgedByTheSnapshotsThatItMayHaveToCopy() throws IOException {
+    ClusterConfig config = configure();
+    assertThat(RoomCheck.ofCopies(config, "north.log", 1000).verdict()).isEqualTo(OK);
+    try (FileSystem kept = FileSystems.newFileSystem(Path.of("src/test/kept/0.3.0.zip"))) {
+      Path lane = Files.createDirectories(config.dataDirectory("north.log/0"));
+      Files.copy(kept.getPath("data/north.log/lane0/lane0.summary"), lane.resolve("lane0.summary"));
+    }
+    assertThat(RoomCheck.ofCopies(config, "north.log", 1000).verdict()).isEqualTo(WARN);
+    assertThat(RoomCheck.ofCopies(config, "north.log", 100 * GB).verdict()).isEqualTo(OK);
   }
 
   @Test

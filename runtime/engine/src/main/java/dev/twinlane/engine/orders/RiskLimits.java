@@ -164,6 +164,7 @@ final class RiskLimits {
     Denial denial = verdict == Denial.NONE ? Denial.RATE : verdict;
     ReplicaFields fields = ledger.fields;
     fields.set(ReplicaFields.Field.DENIALS, fields.get(ReplicaFields.Field.DENIALS) + 1);
+    ledger.denials.add(denial, fields.get(ReplicaFields.Field.DENIALS), nowNs);
     if (fields.get(ReplicaFields.Field.RUNAWAY) == 0) {
       fields.set(ReplicaFields.Field.LAST_DENIAL, denial.ordinal());
       fields.set(ReplicaFields.Field.LAST_DENIAL_NS, nowNs);

@@ -3,6 +3,7 @@ package dev.twinlane.node.lane;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.EntryKinds;
 import dev.twinlane.wire.Handling;
@@ -41,6 +42,8 @@ final class Proposals {
   private static boolean speaksOfItself(Entry entry, Site site, int worker) {
     if (entry instanceof Entry.Hashes hashes) {
       return hashes.site() == site;
+    } else if (entry instanceof AuditEntry.Denied denied) {
+      return denied.site() == site;
     } else if (entry instanceof Entry.SnapshotsHeld held) {
       return isOwn(held, site, worker);
     } else if (entry instanceof Entry.Unanswered waiting) {

@@ -118,6 +118,7 @@ final class ReplicaSlot {
   final Setback setback = new Setback();
   final SecondRuns secondRuns = new SecondRuns();
   final DenialNotes denialNotes = new DenialNotes();
+  final DenialRecords denialRecords = new DenialRecords();
 
   /** Whether its strategy had an emitter before this worker took it up, as after a restart. */
   private final boolean ranBefore;

@@ -361,7 +361,11 @@ final class Replicas implements Agent {
     letGoOfOlderState(slot, replica);
     hooks.onCheckpoint(replica);
     slot.read(Replica::denials)
-        .ifPresent(sound -> slot.denialNotes.look(replica, environment, slot.isReliving()));
+        .ifPresent(
+            sound -> {
+              slot.denialNotes.look(replica, environment, slot.isReliving());
+              slot.denialRecords.look(replica, seat.site(), means.proposer()::propose, nowNs);
+            });
     long position = replica.position();
     long hash = replica.hash();
     if (!replica.damage().isEmpty()) {

@@ -6,8 +6,12 @@ import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
+import dev.twinlane.io.Site;
 import dev.twinlane.node.lane.artifact.ArtifactSweeper;
+import dev.twinlane.wire.ChangeEntry;
+import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -42,6 +46,11 @@ class SweeperTest {
     public void delete(String hash) {
       hashes.remove(hash);
     }
+
+    @Override
+    public void need(String hash) {
+      hashes.add(hash);
+    }
   }
 
   @Test
@@ -61,6 +70,31 @@ class SweeperTest {
     assertThat(jars.hashes).as("while the log of that time is kept").hasSize(2);
     sweep(World.SECOND_NS, marked + 1);
     assertThat(jars.hashes).containsExactly(used);
+  }
+
+  @Test
+  void aJarThatHasRunOutlastsItsLogAndIsFetchedAgainIfLost() {
+    log.commit(SoloLog.deploy(0));
+    String first = "1".repeat(64);
+    for (int number = 1; number <= 4; number++) {
+      String next = String.valueOf(number).repeat(64);
+      jars.hashes.add(next);
+      Deployment upgraded = log.hosted(0).current().with(draft -> draft.jarHash = next);
+      long changed =
+          log.commit(new Entry.Change(Entry.Change.Action.REVISE, upgraded, number, "kim"));
+      log.commit(new ChangeEntry.Outcome(0, changed, 0, Optional.empty()));
+      for (Site site : Site.values()) {
+        log.commit(new Entry.SnapshotsHeld(site, 1, 0, changed + 1, changed + 1, changed + 1));
+      }
+    }
+    assertThat(log.hosted(0).files()).doesNotContain(first);
+
+    sweep(0, 0);
+    sweep(2 * HOUR_NS, log.commit(new Entry.Checkpoint()) + 1);
+    assertThat(jars.hashes).contains(first);
+    jars.hashes.remove(first);
+    sweep(World.SECOND_NS, 0);
+    assertThat(jars.hashes).contains(first);
   }
 
   private void sweep(long afterNs, long expiredThrough) {

@@ -16,11 +16,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Deletes the jars and data sets that nothing retained can need. It marks a file with the position
- * at which it finds that no strategy runs under it, and deletes it once the log up to there has
- * expired from the archive. Every snapshot that can still be used is later than that.
+ * Deletes the data sets that nothing retained can need, and the jars that never ran. A jar that has
+ * run stays for good, and is fetched again if it is lost. The sweeper marks a file with the
+ * position at which it finds that no strategy runs under it, and deletes it once the log up to
+ * there has expired from the archive. Every snapshot that can still be used is later than that.
  */
 public final class ArtifactSweeper {
   private static final String FILE = "unused-files";
@@ -35,6 +37,9 @@ public final class ArtifactSweeper {
     Set<String> hashes();
 
     void delete(String hash);
+
+    /** Sends for a file, if it is not here. */
+    void need(String hash);
   }
 
   /** The stored form. Its tag is its version. Losing it only puts deletions off. */
@@ -96,8 +101,12 @@ public final class ArtifactSweeper {
       return;
     }
     sweepAtNs = nowNs + intervalNs;
+    state.formerJars.forEach(jars::need);
     Set<String> used =
-        state.strategies().stream().flatMap(StrategyRecord::files).collect(Collectors.toSet());
+        Stream.concat(
+                state.strategies().stream().flatMap(StrategyRecord::files),
+                state.formerJars.stream())
+            .collect(Collectors.toSet());
     Map<String, Long> marked = new TreeMap<>(unusedAt);
     unusedAt.clear();
     for (Shelf shelf : List.of(jars, data)) {

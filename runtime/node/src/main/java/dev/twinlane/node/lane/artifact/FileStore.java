@@ -170,6 +170,7 @@ abstract class FileStore implements Agent, LinkHandler, ArtifactSweeper.Shelf {
     return stored.contains(hash);
   }
 
+  @Override
   public final void need(String hash) {
     sweeper.onNamed(hash);
     if (!has(hash)) {

@@ -11,6 +11,7 @@ import dev.twinlane.node.lane.artifact.DataStore;
 import dev.twinlane.node.lane.artifact.JarStore;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -66,8 +67,9 @@ public final class Commands {
    */
   public static boolean declaresGone(AdminMessage.Command command, LaneState state, Site site) {
     Entry gone = new Entry.SiteGone(site);
-    byte[] bytes = Entry.CODEC.toBytes(gone);
-    return command.entries().stream().anyMatch(entry -> Arrays.equals(entry, bytes))
+    return command.entries().stream()
+            .map(Entry.CODEC::fromBytes)
+            .anyMatch(entry -> entry instanceof Entry.SiteGone order && order.site() == site)
         && !command.trial()
         && !state.decisions.logged(command.id())
         && state.decisions.objection(gone, command.seen()).isEmpty();
@@ -156,6 +158,9 @@ public final class Commands {
         checkOperator(snapshots.operator());
       } else if (entry instanceof Entry.SiteGone gone) {
         require(gone.site() != here, here.label() + " is not gone: it leads lane " + lane);
+        checkOperator(gone.operator());
+      } else if (entry instanceof AuditEntry.Vouched vouched) {
+        checkOperator(vouched.operator());
       } else {
         throw EntryKinds.unhandled(entry, Commands.class);
       }

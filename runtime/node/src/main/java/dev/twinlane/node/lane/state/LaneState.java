@@ -72,7 +72,8 @@ public final class LaneState {
       @Since(3) List<Entry.LeaseLimit> holderLimits,
       @Since(4) Entry.Rules rules,
       @Since(4) List<Long> cursors,
-      @Since(4) long feedSilentSinceNs) {}
+      @Since(4) long feedSilentSinceNs,
+      @Since(4) List<String> formerJars) {}
 
   private final Listener listener;
   private final Report report = new Report();
@@ -90,6 +91,11 @@ public final class LaneState {
 
   /** The entry that raised the cluster version last. */
   private Entry.Rules rules = new Entry.Rules(0, 0, "");
+
+  /**
+   * The jars that changes have replaced. They are kept for as long as the orders that they made.
+   */
+  public final Set<String> formerJars = new TreeSet<>();
 
   public long position;
   public long timeNs;
@@ -133,6 +139,7 @@ public final class LaneState {
       absences.maintenance.addAll(saved.maintenance());
       decisions.load(saved.decisions());
       retired.addAll(saved.retired());
+      formerJars.addAll(saved.formerJars());
       saved.claims().forEach(this::apply);
       saved.strategies().forEach(strategy -> add(new StrategyRecord(strategy)));
     }
@@ -143,6 +150,13 @@ public final class LaneState {
     if (summary.length > 0) {
       CODEC.fromBytes(summary);
     }
+  }
+
+  /** Returns the strategies in a summary. */
+  public static List<StrategyRecord> strategiesIn(byte[] summary) {
+    return summary.length == 0
+        ? List.of()
+        : CODEC.fromBytes(summary).strategies().stream().map(StrategyRecord::new).toList();
   }
 
   /** Returns an encoder of the state as it is now, for any thread. */
@@ -169,7 +183,8 @@ public final class LaneState {
             leaseLimits.ofHolders(),
             rules,
             cursors.save(),
-            feedSilentSinceNs);
+            feedSilentSinceNs,
+            List.copyOf(formerJars));
     return () -> CODEC.toBytes(summary);
   }
 
@@ -386,6 +401,7 @@ public final class LaneState {
     } else if (entry instanceof Entry.Moved moved) {
       change(moved.strategy(), hosted -> hosted.moved(moved.since()));
     } else if (entry instanceof Entry.Change order) {
+      keepJarBefore(order);
       change(
           order.deployment().strategy(),
           hosted ->
@@ -422,6 +438,13 @@ public final class LaneState {
       }
     } else {
       throw EntryKinds.unhandled(entry, LaneState.class);
+    }
+  }
+
+  private void keepJarBefore(Entry.Change order) {
+    StrategyRecord hosted = find(order.deployment().strategy());
+    if (hosted != null) {
+      formerJars.add(hosted.current().jarHash());
     }
   }
 

@@ -1,0 +1,63 @@
+package dev.twinlane.node.worker;
+
+import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.orders.DenialTally;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.AuditEntry;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Has a replica's counts of denials logged: the first at once, and later ones now and then. */
+final class DenialRecords {
+  private static final long EVERY_NS = 10_000_000_000L;
+
+  /** A proposal may be lost, and no later denial may come to make up for it. */
+  private static final int PROPOSALS = 2;
+
+  private @Nullable DenialTally tally;
+  private long total;
+  private int proposalsLeft;
+  private long nextNs;
+
+  void look(Replica replica, Site site, Consumer<AuditEntry> log, long nowNs) {
+    DenialTally present = replica.denialTally();
+    if (tally != null && !tally.equals(present)) {
+      // A change makes a new replica, which counts anew.
+      propose(
+          replica,
+          site,
+          tally,
+          replica.denialCount() - sum(present.byCause(replica.denialCount())),
+          log);
+    }
+    tally = present;
+    if (replica.denialCount() != total) {
+      total = replica.denialCount();
+      proposalsLeft = PROPOSALS;
+    }
+    if (proposalsLeft > 0 && nowNs >= nextNs) {
+      proposalsLeft--;
+      nextNs = nowNs + EVERY_NS;
+      propose(replica, site, present, total, log);
+    }
+  }
+
+  private static void propose(
+      Replica replica, Site site, DenialTally counted, long total, Consumer<AuditEntry> log) {
+    Map<String, Long> counts = counted.byCause(total);
+    if (!counts.isEmpty()) {
+      log.accept(
+          new AuditEntry.Denied(
+              replica.deployment().strategy(),
+              site,
+              total - sum(counts),
+              counts,
+              replica.timeNs()));
+    }
+  }
+
+  private static long sum(Map<String, Long> counts) {
+    return counts.values().stream().mapToLong(Long::longValue).sum();
+  }
+}

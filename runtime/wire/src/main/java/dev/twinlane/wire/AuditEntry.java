@@ -1,0 +1,32 @@
+package dev.twinlane.wire;
+
+import static dev.twinlane.wire.Handling.Origin.OPERATOR;
+import static dev.twinlane.wire.Handling.Origin.WORKER;
+import static dev.twinlane.wire.Handling.Replicas.NONE;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.io.Tag;
+import java.util.Map;
+
+/** What changes nothing, and is logged so that both sites' audit trails keep it. */
+public sealed interface AuditEntry extends Entry {
+  /**
+   * An operator vouched for a node's disk. No lane may have had a leader then, so it comes later.
+   */
+  @Tag(74)
+  @Handling(from = OPERATOR, replicas = NONE, laneState = false, audited = true)
+  record Vouched(String node, boolean moved, String operator, long timeNs) implements AuditEntry {}
+
+  /**
+   * Why the risk limits denied a strategy's orders, as one replica has counted since it was loaded.
+   * Each entry takes in the earlier ones of that replica, so one that is lost leaves no gap.
+   *
+   * @param before how many had been denied until then
+   * @param counts of those since, by cause
+   * @param timeNs the log time up to which it has counted
+   */
+  @Tag(75)
+  @Handling(from = WORKER, replicas = NONE, laneState = false, audited = true)
+  record Denied(int strategy, Site site, long before, Map<String, Long> counts, long timeNs)
+      implements AuditEntry {}
+}

@@ -1,0 +1,65 @@
+package dev.twinlane.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.fakes.FakeEndpoint;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.trail.StoredTrail;
+import dev.twinlane.trail.Trail;
+import dev.twinlane.wire.AuditEntry;
+import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Records;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Both sites' audit trails count a strategy's denied orders by cause. */
+class DenialRecordTest {
+  @Test
+  void countsOutlastTheLogAndAddUpToTheReplicasOwnAcrossAChange() throws IOException {
+    Setting setting = Setting.northTrades(1);
+    setting.archiveRetentionMs = 500;
+    Script script = new Script(setting);
+    script.command(new Entry.ReduceOnly(Entry.Halt.ALL, true, false, "kim"));
+    script.runMs(1000);
+    script.command(script.change(draft -> draft.stateBytes += 4096));
+    script.runMs(30_000);
+
+    long denied =
+        script.worker(Script.NORTH_WORKER).replicas().stream()
+            .filter(replica -> replica.strategy() == 0)
+            .map(AdminMessage.ReplicaStatus::denials)
+            .findAny()
+            .orElseThrow()
+            .count();
+    for (String log : SmallDisks.LOGS) {
+      Map<String, Long> counts = countsIn(script.firstLane(log));
+      assertThat(counts).containsKey("REDUCE_ONLY");
+      assertThat(counts.values().stream().mapToLong(Long::longValue).sum()).isEqualTo(denied);
+    }
+  }
+
+  /** Adds up the last word of each of North's replicas of strategy 0. */
+  private static Map<String, Long> countsIn(FakeEndpoint<?> lane) throws IOException {
+    Map<Long, Map<String, Long>> byStart = new HashMap<>();
+    Trail trail = new StoredTrail(List.of(lane.archive()), 7, 0);
+    Trail.Query entries = new Trail.Query(1, new int[0], 0, 0, 0, false);
+    Trail.Visitor visitor =
+        (timeNs, buffer, record) -> {
+          if (Records.entry(buffer, record) instanceof AuditEntry.Denied one
+              && one.strategy() == 0
+              && one.site() == Site.NORTH) {
+            byStart.put(one.before(), one.counts());
+          }
+        };
+    for (Trail.Step step = trail.read(entries, visitor); step.next() <= step.end(); ) {
+      step = trail.read(entries.at(step.next()), visitor);
+    }
+    Map<String, Long> counts = new HashMap<>();
+    byStart.values().forEach(some -> some.forEach((cause, n) -> counts.merge(cause, n, Long::sum)));
+    return counts;
+  }
+}
