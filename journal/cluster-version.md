@@ -19,7 +19,7 @@ The codec's rule was already there for deployments, by hand, because their bytes
 
 The first `finalize` counted the simulated exchange as a node. It cannot restart while strategies trade, so no upgrade could have ended. It stands for a venue, and is left out.
 
-## A run on real processes
+## Two runs on real processes
 
 The next release was this one with version 4, a new entry for all replicas twice a second, a rule that changes every replica's hash at each clock, and a new component of the summary.
 The load was 200,000 ticks and 300 orders a second, for 40 strategies in two lanes, with a failure timeout of 500 ms. Every node and desk went to the next release, back, and forward again, under `maintenance`.
@@ -28,8 +28,10 @@ South was then stopped on the old release, and the cluster was finalized without
 | Load average, on 32 cores | Requests | Expired | Median | 99% | Over 100 ms | Longest |
 |---|---|---|---|---|---|---|
 | 150 to 200 | 95,521 | 0 | 7.9 ms | 60 ms | 153 | 355 ms |
+| 100 to 120 | 69,732 | 0 | 3.0 ms | 20 ms | 23 | 213 ms |
 
 The times are from cause to outcome, and include the loss of South. The goal that none waits over 100 ms was not met on this busy machine, and has yet to be measured on a quiet one.
+In the second run all 23 came at one moment: as a log node entered maintenance, one lane was handed over three times in 80 ms, once back to that node. The cause of that is not known.
 
 South's old log node stopped on its return, and named the release that it needed. On the new one it caught up, and all 40 strategies' hashes agreed.
 The new release replayed a strategy across the change to all its logged hashes, and the old one refused to.
