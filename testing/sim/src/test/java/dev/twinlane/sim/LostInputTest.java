@@ -111,6 +111,23 @@ class LostInputTest {
   }
 
   @Test
+  void logNodeThatRestartsRaisesNoSecondAlarmForAGap() {
+    FakeNode node = world.node("north.log");
+    LANES.forEach(lane -> world.network().cut(Names.nodeOf(lane), Names.EXCHANGE));
+    world.runFor(15 * SECOND_NS);
+    world.network().healAll();
+    world.runUntil(
+        () -> node.alarms().stream().anyMatch(a -> a.contains("could not supply")), 10 * SECOND_NS);
+    node.restart();
+    world.runFor(2 * SECOND_NS);
+
+    assertThat(node.alarms())
+        .filteredOn(a -> a.contains("could not supply"))
+        .doesNotHaveDuplicates();
+    assertThat(node.notes()).anyMatch(a -> a.contains("not new") && a.contains("could not supply"));
+  }
+
+  @Test
   void workerThatRestartsRaisesNoSecondAlarmForAFault() {
     faultAfterNs = 5 * SECOND_NS;
     world.runFor(3 * SECOND_NS);
@@ -137,10 +154,6 @@ class LostInputTest {
     for (String lane : LANES) {
       assertThat(((AdminMessage.LaneStatus) operator.statuses().get(lane)).halt()).contains(reason);
     }
-    assertThat(world.node("north.log").alarms())
-        .as("after a restart")
-        .filteredOn(alarm -> alarm.contains(reason))
-        .hasSize(1);
   }
 
   private boolean trades() {
