@@ -62,6 +62,7 @@ public sealed interface GatewayControl {
    * @param keptReports how many reports some lane has yet to log. At {@link #MOST_KEPT_REPORTS} no
    *     new order goes out
    * @param overdue the oldest requests that the venue should have answered by now
+   * @param held the strategies that can send nothing until the venue answers, or a login is back
    */
   @Tag(20)
   record Status(
@@ -78,7 +79,8 @@ public sealed interface GatewayControl {
       long restingOrders,
       int keptReports,
       List<LoginStatus> logins,
-      List<Overdue> overdue)
+      List<Overdue> overdue,
+      List<Integer> held)
       implements GatewayControl {}
 
   /** How far a login is. */

@@ -316,6 +316,17 @@ class SessionTest {
   }
 
   @Test
+  void theStatusSoonNamesAStrategyWhoseRequestIsOnALostLogin() {
+    rig.place(Order.Kind.NEW, "", 100);
+    rig.node(Site.SOUTH).pause();
+    rig.grant(0, Site.NORTH);
+    rig.grant(1, Site.NORTH);
+    rig.world.runFor(600 * MS);
+    assertThat(rig.status(Site.NORTH).held()).containsExactly(0);
+    assertThat(rig.status(Site.NORTH).overdue()).isEmpty();
+  }
+
+  @Test
   void aStrategyWithNothingUnansweredGoesOnAtTheSecondLogin() {
     rig.node(Site.SOUTH).pause();
     rig.world.runFor(120 * MS);

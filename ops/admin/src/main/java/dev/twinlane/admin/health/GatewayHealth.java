@@ -72,7 +72,7 @@ public final class GatewayHealth {
         .filter(request -> request.strategy() == strategy)
         .map(request -> "the venue has not answered " + request.clientOrderId())
         .findFirst()
-        .orElse("");
+        .orElse(status.held().contains(strategy) ? "it waits for an answer of the venue" : "");
   }
 
   List<Alert> alerts(List<Health.StrategyHealth> strategies) {

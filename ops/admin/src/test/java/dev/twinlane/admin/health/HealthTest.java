@@ -105,7 +105,8 @@ class HealthTest {
             0,
             keptReports,
             logins,
-            List.of(overdue));
+            List.of(overdue),
+            List.of());
     Survey survey = new Survey(lanes, Map.of(), null, Map.of(), Map.of("south.log/1", status));
     return StatusText.lines(Health.of(ONE_LANE.withGateway(), survey));
   }

@@ -115,7 +115,8 @@ public final class OperatorLinks implements LinkHandler {
                 one ->
                     new GatewayControl.Overdue(
                         one.clientOrderId(), one.strategy(), one.login(), one.sentNs()))
-            .toList());
+            .toList(),
+        state.heldStrategies());
   }
 
   private GatewayControl.LoginStatus status(Login login) {

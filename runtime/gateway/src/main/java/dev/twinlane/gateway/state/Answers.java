@@ -227,9 +227,7 @@ final class Answers {
 
   /** Returns a login's orders whose request should have been answered by now, oldest first. */
   Stream<LiveOrder> overdue(Login login) {
-    return login.unanswered.values().stream()
-        .takeWhile(
-            order -> state.timeNs() - Objects.requireNonNull(order.request).sentNs() > OVERDUE_NS);
+    return login.unansweredBefore(state.timeNs() - OVERDUE_NS);
   }
 
   /** Reports an outcome on an operator's word, and sends nothing again. Returns a refusal. */

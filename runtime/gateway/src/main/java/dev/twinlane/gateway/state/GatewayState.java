@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public final class GatewayState {
    */
   private static final long LIVELY_NS = 100_000_000L;
 
+  private static final long HELD_NS = 500_000_000L;
   private static final String VOID = "it names a connection that has ended";
   private static final Codec<Summary> SUMMARY = Codec.of(Summary.class);
 
@@ -146,6 +148,28 @@ public final class GatewayState {
   /** Returns whether no intent is queued, unanswered or resting. */
   public boolean isIdle() {
     return book.accounts().stream().allMatch(one -> one.queue.isEmpty() && one.orders.isEmpty());
+  }
+
+  /**
+   * Returns the strategies that have waited a while for an answer or a login, and can send nothing.
+   */
+  public List<Integer> heldStrategies() {
+    TreeSet<Integer> held = new TreeSet<>();
+    for (Account account : book.accounts()) {
+      Account.Queued head = account.queue.peek();
+      if (head != null && timeNs - head.sinceNs() > HELD_NS) {
+        held.add(account.strategy);
+      }
+    }
+    for (Login login : logins.values()) {
+      boolean passes = login.holding().isOpen() && !login.isSilent(timeNs);
+      login
+          .unansweredBefore(timeNs - HELD_NS)
+          .map(book::accountOf)
+          .filter(account -> !passes || account.right != Account.Right.TRADING)
+          .forEach(account -> held.add(account.strategy));
+    }
+    return List.copyOf(held);
   }
 
   /** Returns the requests that the venue should have answered by now. */

@@ -2,7 +2,9 @@ package dev.twinlane.gateway.state;
 
 import dev.twinlane.io.Site;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** One order login's numbers, and the takeover that each of its connections goes through. */
 public final class Login {
@@ -121,6 +123,12 @@ public final class Login {
 
   public int unansweredCount() {
     return unanswered.size();
+  }
+
+  /** Returns the orders whose unanswered request was sent before a time, oldest first. */
+  Stream<LiveOrder> unansweredBefore(long timeNs) {
+    return unanswered.values().stream()
+        .takeWhile(order -> Objects.requireNonNull(order.request).sentNs() < timeNs);
   }
 
   long openedNs() {
