@@ -20,6 +20,10 @@ public final class FixReader {
   /** With its raw copy, a message must fit a batch of the log. */
   public static final int MAX_MESSAGE_BYTES = 256 << 10;
 
+  private static final char SEPARATOR = 1;
+  private static final String HEAD = "8=FIX.4.4" + SEPARATOR + "9=";
+  private static final int TRAILER_BYTES = "10=000|".length();
+
   private final int maxFields;
   private final int maxValueBytes;
   private final FIXMessageParser parser;
@@ -48,14 +52,15 @@ public final class FixReader {
   /** Throws {@link MalformedException} if a message is past a limit, or cannot be framed. */
   public void read(DirectBuffer buffer, int offset, int length, Listener listener) {
     for (int taken = 0; taken < length; ) {
-      MalformedException.check(
-          bytes.hasRemaining(), "a message is longer than " + MAX_MESSAGE_BYTES + " bytes");
       int piece = Math.min(length - taken, bytes.remaining());
       buffer.getBytes(offset + taken, bytes, piece);
       taken += piece;
       bytes.flip();
-      while (parse()) {
-        if (!listener.onMessage(Objects.requireNonNull(parsed))) {
+      for (int whole; (whole = nextLength()) <= bytes.remaining(); ) {
+        start = bytes.position();
+        bytes.position(start + whole);
+        if (parse(bytes.slice(start, whole))
+            && !listener.onMessage(Objects.requireNonNull(parsed))) {
           return;
         }
       }
@@ -68,10 +73,34 @@ public final class FixReader {
     return Arrays.copyOfRange(bytes.array(), start, bytes.position());
   }
 
-  private boolean parse() {
-    start = bytes.position();
+  /**
+   * Returns the length of the next message, or {@link Integer#MAX_VALUE} if that has not come. The
+   * parser takes any BodyLength on trust, and a negative one makes it loop.
+   */
+  private int nextLength() {
+    int body = 0;
+    for (int at = 0; at < bytes.remaining(); at++) {
+      int next = bytes.get(bytes.position() + at);
+      if (at < HEAD.length()) {
+        MalformedException.check(
+            next == HEAD.charAt(at), "a message does not begin as FIX 4.4 does");
+      } else if (next == SEPARATOR && at > HEAD.length()) {
+        return at + 1 + body + TRAILER_BYTES;
+      } else {
+        MalformedException.check(next >= '0' && next <= '9', "a BodyLength is no number");
+        body = 10 * body + next - '0';
+        if (at + 2 + body + TRAILER_BYTES > MAX_MESSAGE_BYTES) {
+          throw new MalformedException("a message is longer than " + MAX_MESSAGE_BYTES + " bytes");
+        }
+      }
+    }
+    return Integer.MAX_VALUE;
+  }
+
+  /** Returns false if the message is garbled. */
+  private boolean parse(ByteBuffer message) {
     try {
-      return parser.parse(bytes);
+      return parser.parse(message);
     } catch (IOException e) {
       throw new MalformedException(
           "a message has over "
@@ -79,8 +108,8 @@ public final class FixReader {
               + " fields, or a value of over "
               + maxValueBytes
               + " bytes");
-    } catch (FIXRuntimeException | IllegalArgumentException | IndexOutOfBoundsException e) {
-      throw new MalformedException("a message has an impossible BodyLength or CheckSum");
+    } catch (FIXRuntimeException e) {
+      throw new MalformedException("a message has an impossible CheckSum");
     }
   }
 }
