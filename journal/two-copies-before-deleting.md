@@ -36,7 +36,7 @@ With only the rule, 20 of 183 scripted cases of full disks failed. Their data di
 | Sparing the pause when only the follower's own worker was absent let the leader run away whenever two workers returned a moment apart. | The exception was removed. |
 | `TrustAlone` waited for both sites to run out. | It comes when either does. The site with room keeps the log, so the twins are still compared, and a test requires that. It never comes while the replicas differ, or a full disk would choose between them. |
 
-The trail's single copy was found by an old test, which began to lose 179 causes once the timing changed. Its cause was the deletion of volumes on the other site's word.
+The trail's single copy was found by an old test, which began to lose over 100 causes once the timing changed. Its cause was the deletion of volumes on the other site's word.
 
 ## Cost
 

@@ -26,3 +26,5 @@ It did so when its data disk was only half full.
 **Cost.** One more kind of entry, and one rebuild that nobody ordered. The data disk can get low before it drops the log, and the site then hands its lanes over for a moment.
 
 **What remains.** If the replicas differ a third time, or one stays away until the data disk is low, the log is left to the other site as before, and the status says "one copy".
+
+What this file leaves open was mended by [two copies before deleting](../two-copies-before-deleting.md).

@@ -16,3 +16,5 @@ My first version of the test passed without the fix, since the returning site tr
 **Cost.** The old log takes room on the data disk until the archive has it. It is not repaired first, as a peer that sends a summary has no copy to give.
 
 **What remains.** A site does not know its last few batches as committed, unless the summary is of their term, and deletes them. They are lost from the history if the other site dropped a segment that ends among them. The audit trail has their orders.
+
+What this file leaves open was mended by [two copies before deleting](../two-copies-before-deleting.md).
