@@ -9,3 +9,5 @@ Found by the tester of the operator's tools. The witness was between two restart
 **Test.** `AbsentWitnessTest`. If a silent witness is passed over again, it fails on "witness is safe to stop".
 
 **Cost.** A witness that stays down cannot be put in maintenance. While it is down, no other member of its lanes can either.
+
+**Later.** The log now keeps the mark (NO23), so `begin` succeeds while the witness is down. The test now starts the witness again, and requires the mark to stand and a log node to be refused.
