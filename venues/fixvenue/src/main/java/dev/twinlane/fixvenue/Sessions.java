@@ -18,7 +18,7 @@ import quickfix.Session;
 import quickfix.SessionFactory;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
-import quickfix.SocketAcceptor;
+import quickfix.ThreadedSocketAcceptor;
 import quickfix.mina.NetworkingOptions;
 
 /** The engine's sessions, with its default rules and its check against the FIX 4.4 dictionary. */
@@ -28,7 +28,9 @@ final class Sessions implements AutoCloseable {
 
   private final VenueConfig config;
   private final SessionSettings settings = new SessionSettings();
-  private final SocketAcceptor acceptor;
+
+  /** A thread for each session, so that no order waits behind requests for market data. */
+  private final ThreadedSocketAcceptor acceptor;
 
   Sessions(VenueConfig config, Application application, Consumer<String> log) throws IOException {
     this.config = config;
@@ -49,7 +51,7 @@ final class Sessions implements AutoCloseable {
     }
     try {
       acceptor =
-          new SocketAcceptor(
+          new ThreadedSocketAcceptor(
               application,
               new FileStoreFactory(settings),
               settings,
