@@ -75,6 +75,7 @@ public final class FixVenue implements Closeable {
     market = config.exchange().loadMarket();
     Map<String, Integer> symbols = new HashMap<>();
     config.symbols().forEach(name -> symbols.put(name, symbols.size()));
+    WarmUp.run(config, symbols, market);
     sessions = new Sessions(config, new Requests(), log);
     Restart restart = new Restart(sessions, config.logins());
     journal = new VenueJournal(config.directory(), restart::add);

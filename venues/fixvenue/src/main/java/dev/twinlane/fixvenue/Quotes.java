@@ -100,16 +100,20 @@ final class Quotes {
     }
     for (Subscriber subscriber : subscribers.values()) {
       if (subscriber.wants[symbol]) {
+        subscriber.refresh.addGroupRef(entry(action, timeNs, firstWord, size));
+      }
+    }
+  }
+
+  Group entry(char action, long timeNs, long firstWord, long size) {
         Group entry = new MarketDataIncrementalRefresh.NoMDEntries();
         entry.setChar(MDUpdateAction.FIELD, action);
-        entry.setString(Symbol.FIELD, names.get(symbol));
-        describe(entry, kind, Ticks.price(firstWord), size);
+        entry.setString(Symbol.FIELD, names.get(Ticks.symbol(firstWord)));
+        describe(entry, Ticks.kind(firstWord), Ticks.price(firstWord), size);
         LocalDateTime time = Wire.time(timeNs);
         entry.setUtcDateOnly(MDEntryDate.FIELD, time.toLocalDate());
         entry.setUtcTimeOnly(MDEntryTime.FIELD, time.toLocalTime(), UtcTimestampPrecision.NANOS);
-        subscriber.refresh.addGroupRef(entry);
-      }
-    }
+    return entry;
   }
 
   void flush() {
