@@ -18,6 +18,10 @@ and the venue goes by the address, as real ones do. A custom tag would have let 
 **A wrong guess.** The record shows a replace as its OrderQty less what had filled, which was meant never to exceed the intent. The first demo broke P1 three times in 2,999 orders: a replace had come after its order's last
 fill, the venue had forgotten the order, and so it subtracted nothing. It now remembers the fills of the last 100,000 ended orders.
 
+**Its own delays count against the sender,** since it stamps an order when it handles it. Two of them broke P7 on a machine with three times as much load as cores. With the engine's one thread for all sessions, orders waited up to 1.8 s behind
+12,000 requests for market data; with a thread for each session the worst was 0.8 s, still over the limit, and the rest of that wait was not traced. And a cold venue took about 12 ms for each order of its first second, so it now warms itself
+before it listens. Each figure is from one or two runs.
+
 ## Market data
 
 The request is for the top of the book, but venues differ in whether they heed that, and in how they address an entry.

@@ -106,13 +106,13 @@ final class Quotes {
   }
 
   Group entry(char action, long timeNs, long firstWord, long size) {
-        Group entry = new MarketDataIncrementalRefresh.NoMDEntries();
-        entry.setChar(MDUpdateAction.FIELD, action);
-        entry.setString(Symbol.FIELD, names.get(Ticks.symbol(firstWord)));
-        describe(entry, Ticks.kind(firstWord), Ticks.price(firstWord), size);
-        LocalDateTime time = Wire.time(timeNs);
-        entry.setUtcDateOnly(MDEntryDate.FIELD, time.toLocalDate());
-        entry.setUtcTimeOnly(MDEntryTime.FIELD, time.toLocalTime(), UtcTimestampPrecision.NANOS);
+    Group entry = new MarketDataIncrementalRefresh.NoMDEntries();
+    entry.setChar(MDUpdateAction.FIELD, action);
+    entry.setString(Symbol.FIELD, names.get(Ticks.symbol(firstWord)));
+    describe(entry, Ticks.kind(firstWord), Ticks.price(firstWord), size);
+    LocalDateTime time = Wire.time(timeNs);
+    entry.setUtcDateOnly(MDEntryDate.FIELD, time.toLocalDate());
+    entry.setUtcTimeOnly(MDEntryTime.FIELD, time.toLocalTime(), UtcTimestampPrecision.NANOS);
     return entry;
   }
 

@@ -39,7 +39,8 @@ final class WarmUp {
             0,
             new EndedOrders(),
             (kind, login, request, order, quantity, price) ->
-                outcomes.add(new Happening(1, 0, kind, login, "", request, order, quantity, price, 0)));
+                outcomes.add(
+                    new Happening(1, 0, kind, login, "", request, order, quantity, price, 0)));
     Quotes quotes = new Quotes(config.symbols(), symbols);
     String text = ORDER.replace("55=A", "55=" + config.symbols().get(0));
     try {
@@ -61,7 +62,11 @@ final class WarmUp {
         }
         outcomes.clear();
       }
-    } catch (ConfigError | InvalidMessage | FieldNotFound | IncorrectTagValue | IncorrectDataFormat e) {
+    } catch (ConfigError
+        | InvalidMessage
+        | FieldNotFound
+        | IncorrectTagValue
+        | IncorrectDataFormat e) {
       throw new IllegalStateException("the venue refuses its own example of an order", e);
     }
   }
