@@ -115,6 +115,7 @@ public final class LongMap {
     return words.get(at(slot, USED)) != 0;
   }
 
+  /** Homes are in the same order at any capacity, which lets a map grow a page at a time. */
   private long home(long key) {
     return Math.multiplyHigh((key * 0x9E3779B97F4A7C15L) >>> 1, 2 * slots);
   }

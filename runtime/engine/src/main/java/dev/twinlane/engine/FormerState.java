@@ -3,7 +3,6 @@ package dev.twinlane.engine;
 import dev.twinlane.api.LongArray;
 import dev.twinlane.api.LongMap;
 import dev.twinlane.api.OldState;
-import dev.twinlane.api.Ring;
 import dev.twinlane.api.StateShape;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -59,7 +58,7 @@ final class FormerState implements OldState {
     switch (to.shape().kind()) {
       case TABLE -> copyTable(from, to);
       case MAP -> copyMap(from, to);
-      case RING -> copyRing(from.shape().asRing(from.words()), to.shape().asRing(to.words()));
+      case RING -> to.region().reshape(from.region(), new ResizedRing(from.shape(), to.shape()));
       default -> copyWords(from, to);
     }
   }
@@ -80,18 +79,16 @@ final class FormerState implements OldState {
   }
 
   private static void copyMap(NamedState from, NamedState to) {
+    if (to.shape().size() > from.shape().size()) {
+      to.region().reshape(from.region(), new GrownMap(from.shape(), to.shape()));
+      return;
+    }
     LongMap source = from.shape().asMap(from.words());
     if (source.size() > to.shape().size()) {
       throw new IllegalStateException(
           "the map " + to.name() + " has " + source.size() + " keys, more than its new capacity");
     }
     source.forEach(to.shape().asMap(to.words())::put);
-  }
-
-  private static void copyRing(Ring from, Ring to) {
-    for (int i = 0; i < from.size(); i++) {
-      to.add(from.get(i));
-    }
   }
 
   @Override
@@ -111,7 +108,8 @@ final class FormerState implements OldState {
       throw new IllegalArgumentException(
           "the old state " + name + " is of type " + shape(name).kind() + ", not " + kind);
     }
-    return new ReadOnly(find(name).words());
+    LongArray words = find(name).words();
+    return new ReadOnlyWords(words.length(), words::get);
   }
 
   private NamedState find(String name) {
@@ -120,22 +118,5 @@ final class FormerState implements OldState {
       throw new IllegalArgumentException("the old code declared no state named " + name);
     }
     return piece;
-  }
-
-  private record ReadOnly(LongArray words) implements LongArray {
-    @Override
-    public long length() {
-      return words.length();
-    }
-
-    @Override
-    public long get(long index) {
-      return words.get(index);
-    }
-
-    @Override
-    public void set(long index, long value) {
-      throw new IllegalStateException("old state cannot be written");
-    }
   }
 }

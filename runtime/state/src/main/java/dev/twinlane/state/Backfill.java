@@ -22,7 +22,7 @@ final class Backfill {
   private final Block sourceBlock;
   private final Memory target;
   private final Block targetBlock;
-  private final List<Memory.Copy> copies = new ArrayList<>();
+  private final List<Fill> fills = new ArrayList<>();
   private final AtomicIntegerArray pages;
   private final AtomicLong hash = new AtomicLong();
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -35,26 +35,19 @@ final class Backfill {
     sourceBlock = source.retain();
   }
 
-  /** Takes on a copy, before any sweep. Pages that are in use already get their part now. */
-  void add(Memory.Copy copy) {
-    copies.add(copy);
-    for (int page = pageOf(copy.to()); page <= pageOf(copy.target(copy.words() - 1)); page++) {
+  /** Takes on a fill, before any sweep. Pages that are in use already get their part now. */
+  void add(Fill fill) {
+    fills.add(fill);
+    for (int page = pageOf(fill.firstOffset()); page <= pageOf(fill.lastOffset()); page++) {
       if (pages.get(page) == FILLED) {
-        for (long i = firstIn(page, copy), end = firstIn(page + 1, copy); i < end; i++) {
-          target.putLong(copy.target(i), source.getLong(copy.source(i)));
-        }
+        long start = (long) page * PAGE_BYTES;
+        fill.write(source::getLong, start, start + PAGE_BYTES, target::putLong);
       }
     }
   }
 
   private static int pageOf(long offset) {
     return (int) (offset / PAGE_BYTES);
-  }
-
-  /** Returns the first of a copy's words that lies in a page or behind it, or else their number. */
-  private static long firstIn(int page, Memory.Copy copy) {
-    long first = -Math.floorDiv(copy.to() - (long) page * PAGE_BYTES, copy.toStep());
-    return Math.max(0, Math.min(copy.words(), first));
   }
 
   /** Returns once the page of a word is filled. Another thread has it for microseconds at most. */
@@ -87,17 +80,26 @@ final class Backfill {
     for (long at = start; at < start + PAGE_BYTES; at += Long.BYTES) {
       targetBlock.put(at, 0);
     }
-    long share = 0;
-    for (int c = 0; c < copies.size(); c++) {
-      Memory.Copy copy = copies.get(c);
-      for (long i = firstIn(page, copy), end = firstIn(page + 1, copy); i < end; i++) {
-        long word = source.read(copy.source(i));
-        targetBlock.put(copy.target(i), word);
-        share += WordHash.change(copy.target(i), 0, word);
+    PageWriter writer = new PageWriter();
+    for (int i = 0; i < fills.size(); i++) {
+      Fill fill = fills.get(i);
+      if (pageOf(fill.firstOffset()) <= page && page <= pageOf(fill.lastOffset())) {
+        fill.write(source::read, start, start + PAGE_BYTES, writer);
       }
     }
     target.addUpLines(start, PAGE_BYTES);
-    hash.addAndGet(share);
+    hash.addAndGet(writer.share);
+  }
+
+  /** Stores words, and adds up their share of the hash. */
+  private final class PageWriter implements Fill.Sink {
+    private long share;
+
+    @Override
+    public void put(long offset, long word) {
+      targetBlock.put(offset, word);
+      share += WordHash.change(offset, 0, word);
+    }
   }
 
   /** Returns a job that fills all pages. It may outlast both memories. */
