@@ -18,10 +18,12 @@ The objection in NW10 was that the word may never come. Then no replica has pass
 
 **Wrong guesses.**
 - That only the leader's own state says whether an outcome is needed. Two sites can go on from older summaries of different positions, so that one awaits an outcome and the other does not. The leader now logs one for each change in a term regardless.
-- That the code would shrink by about 300 lines. The guessing went, but the outcome's way through the worker, the leader and the audit trail is new, and older logs still need `Change.replaced` and `Order.failedChanges` read. Main code grew a little.
+- That the code would shrink by about 300 lines. The guessing went, but the outcome's way through the worker, the leader and the audit trail is new, and older logs still need `Change.replaced` read. Main code grew a little.
+- That a cancel need no longer carry the count of failed changes. A failure cancels the open orders at once, so the cancel can be reported before the outcome is logged, and a second change or a retirement
+  can keep that outcome out of the log for good. `RollbackTest` met this under load: `export` named the failed jar. An empty jar for every order with no outcome yet would be honest, but two exports would then differ, and some orders
+  would never get one. Holding the cancel back for the outcome would delay what makes a fault safe. So the cancel carries the count again, in spare bits that the gateway keeps and the venue never sees, and the audit trail goes by that alone.
 
 **Limits.** The first outcome stands, so twins that differ on it, which is not deterministic, can leave the log with the wrong one's. A retirement over a pending change leaves that one's outcome unlogged.
-An export in the milliseconds between a failed change's cancel and its outcome names the failed jar.
 
 **Tests.** `RollbackTest` on real processes, and `ChangeScriptsTest`. The simulator compares every logged outcome with each replica's at its checkpoints.
 `DayScriptsTest` had expected the jar in force before two failed upgrades to be swept after the next one. That was the bug, so it now expects the jar to stay for a rollback, and to go after one more.

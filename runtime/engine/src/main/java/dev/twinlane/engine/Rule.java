@@ -57,8 +57,6 @@ public enum Rule {
   CLOSING_WITHOUT_PRICES(2),
   /** The time of each symbol's last price is part of the state. */
   PRICE_TIMES(3),
-  /** A cancel carries no count of failed changes, since the log holds their outcomes. */
-  OUTCOMES_LOGGED(3),
   /** A fault cancels the open orders, and reports are kept until the strategy can hear them. */
   FAULT_CANCELS_AND_KEEPS_REPORTS(3),
   /** Linked groups only add their fills up, and a hedge can name its group. */

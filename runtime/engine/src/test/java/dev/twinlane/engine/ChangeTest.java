@@ -339,6 +339,21 @@ class ChangeTest implements Replayer.Listener {
     assertThat(dump()).contains("ticks=1.0");
   }
 
+  /** The next change may be logged before this one's outcome, which the log then never gets. */
+  @Test
+  void aCancelAfterAFailedChangeSaysThatItFailed() {
+    apply(new Entry.Rules(Entry.Rules.LATEST, 1));
+    tick(70, 11);
+    set("divisor", "0");
+    apply(new Entry.Clock(2_000, 0, 0));
+    set("divisor", "1");
+
+    assertThat(intents)
+        .filteredOn(intent -> intent.kind == Order.Kind.CANCEL)
+        .extracting(cancel -> cancel.failedChanges)
+        .containsExactly(1);
+  }
+
   @Test
   void fixedCodeGetsTheTimerThatThrewAndTheOpenThatItMissed() {
     tick(70, 11);

@@ -2,7 +2,6 @@ package dev.twinlane.trail;
 
 import dev.twinlane.trail.Trail.Kept;
 import dev.twinlane.trail.Trail.Span;
-import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Records;
@@ -36,11 +35,6 @@ final class Search {
   /** The version in force at the position, or else the first, which still gives the name. */
   private @Nullable Kept version;
 
-  /** The last outcome that ends short of the next version. */
-  private @Nullable Kept outcome;
-
-  private long nextVersionAt = Trail.END;
-
   /** The last entry taken. A damaged volume makes the search go back. */
   private long taken;
 
@@ -72,11 +66,7 @@ final class Search {
       findCause();
     }
     List<Kept> entries =
-        Stream.of(
-                Stream.ofNullable(version),
-                Stream.ofNullable(outcome),
-                grants.stream(),
-                daysAndHalts.stream())
+        Stream.of(Stream.ofNullable(version), grants.stream(), daysAndHalts.stream())
             .flatMap(some -> some)
             .toList();
     return new Trail.Facts(
@@ -132,14 +122,11 @@ final class Search {
       StrategyHistory.Version next = StrategyHistory.Version.of(at, timeNs, entry);
       if (entry instanceof Entry.Grant) {
         grants.add(kept(timeNs, buffer, record));
-      } else if (entry instanceof ChangeEntry.Outcome went && went.through() < nextVersionAt) {
-        outcome = kept(timeNs, buffer, record);
       } else if (next != null && at <= position) {
         origins.add(next, Objects.requireNonNull(StrategyHistory.deploymentOf(entry)));
         version = kept(timeNs, buffer, record);
-      } else if (next != null) {
-        nextVersionAt = Math.min(nextVersionAt, at);
-        version = version == null ? kept(timeNs, buffer, record) : version;
+      } else if (next != null && version == null) {
+        version = kept(timeNs, buffer, record);
       }
     }
     if (at == position) {

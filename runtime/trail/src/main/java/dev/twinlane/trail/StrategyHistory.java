@@ -1,7 +1,6 @@
 package dev.twinlane.trail;
 
 import dev.twinlane.io.Site;
-import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
@@ -9,7 +8,6 @@ import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -57,10 +55,6 @@ public final class StrategyHistory {
 
   private final NavigableMap<Long, Version> versions = new TreeMap<>();
   private final NavigableMap<Long, Grant> grants = new TreeMap<>();
-
-  /** By how far each reaches, the outcomes that name failures. */
-  private final NavigableMap<Long, Integer> failures = new TreeMap<>();
-
   private int drawnSeries = OrderIds.UNKNOWN_SERIES;
 
   /** Returns the strategy in whose register an entry belongs, or -1. */
@@ -69,15 +63,15 @@ public final class StrategyHistory {
       return deploy.deployment().strategy();
     } else if (entry instanceof Entry.Change change) {
       return change.deployment().strategy();
-    } else if (entry instanceof ChangeEntry.Outcome outcome) {
-      return outcome.strategy();
     }
     return entry instanceof Entry.Grant grant ? grant.strategy() : -1;
   }
 
   /** Returns the deployment of the version that an entry starts, or null. */
   public static @Nullable Deployment deploymentOf(Entry entry) {
-    if (entry instanceof Entry.Change next && next.action().revises()) {
+    if (entry instanceof Entry.Change next
+        && next.action() != Entry.Change.Action.PAUSE
+        && next.action() != Entry.Change.Action.CANCEL_ORDERS) {
       return next.deployment();
     }
     return entry instanceof Entry.Deploy first ? first.deployment() : null;
@@ -96,8 +90,6 @@ public final class StrategyHistory {
       versions.put(position, version);
     } else if (entry instanceof Entry.Grant grant) {
       grants.put(position, new Grant(position, timeNs, grant.site()));
-    } else if (entry instanceof ChangeEntry.Outcome outcome && outcome.failures() > 0) {
-      failures.put(outcome.through(), outcome.failures());
     }
   }
 
@@ -109,22 +101,11 @@ public final class StrategyHistory {
 
   /** Returns the version that was in force when an intent was made, or null if that is unknown. */
   public @Nullable Version versionOf(Order intent) {
-    long position = OrderIds.position(intent.id);
-    int failed = Math.max(intent.failedChanges, failuresAt(position));
-    Version version = versionAt(position);
-    for (int i = 0; i < failed && version != null; i++) {
+    Version version = versionAt(OrderIds.position(intent.id));
+    for (int i = 0; i < intent.failedChanges && version != null; i++) {
       version = versionAt(version.position() - 1);
     }
-    return failed == Order.MANY_FAILED_CHANGES ? null : version;
-  }
-
-  /** Returns how many of the last versions up to a position had failed, by the logged outcomes. */
-  public int failuresAt(long position) {
-    Long logged = versions.floorKey(position);
-    Map.Entry<Long, Integer> outcome = logged == null ? null : failures.ceilingEntry(logged);
-    return outcome != null && Objects.equals(logged, versions.floorKey(outcome.getKey()))
-        ? outcome.getValue()
-        : 0;
+    return intent.failedChanges == Order.MANY_FAILED_CHANGES ? null : version;
   }
 
   /** Returns its name, which never changes, or its number if no version is known. */

@@ -86,8 +86,8 @@ public final class Order {
   public boolean shortSale;
 
   /**
-   * Only under version 2 of the rules: how many of the strategy's last changes before it had
-   * failed. Later logs hold each {@link ChangeEntry.Outcome} instead.
+   * How many of the strategy's last changes before it had failed. The log may learn that only later, or never if another change follows first. The
+   * deployment before those was in force. Only the runtime's own cancels are made in that state.
    */
   public int failedChanges;
 

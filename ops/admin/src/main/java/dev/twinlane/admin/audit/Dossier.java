@@ -87,13 +87,14 @@ final class Dossier {
     return gaps;
   }
 
-  /** Goes back over the versions that had failed, as the log says, or an older log's intent. */
+  /** Goes back over the versions that the intent says had failed. */
   private void passFailedChanges(List<Trail> trails, OrderIds.Parts order) throws IOException {
     int failed =
         reports.stream()
             .filter(at -> at.report.order.id == order.id())
             .mapToInt(at -> at.report.order.failedChanges)
-            .reduce(register.failuresAt(OrderIds.position(order.id())), Math::max);
+            .max()
+            .orElse(0);
     for (int i = 0; i < failed && settings.position() > 0; i++) {
       long before = OrderIds.of(settings.position() - 1, 0);
       settings = new SettingsInForce();

@@ -293,9 +293,7 @@ public final class OrderDesk implements Ticket, Receipt {
     intent.fillOrKill = false;
     intent.shortSale = false;
     intent.failedChanges =
-        kind == Order.Kind.CANCEL && !ledger.fields.follows(Rule.OUTCOMES_LOGGED)
-            ? (int) ledger.fields.get(ReplicaFields.Field.FAILED_CHANGES)
-            : 0;
+        kind == Order.Kind.CANCEL ? (int) ledger.fields.get(ReplicaFields.Field.FAILED_CHANGES) : 0;
   }
 
   private void save(long quantity, long price, boolean neverExpires) {
