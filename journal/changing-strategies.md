@@ -66,5 +66,4 @@ all of it uncompiled, since only the standby rehearses. Thread time for one chan
 Both workers now also practise the change on an empty replica when it is prepared, so that the real one is a later change. That part has no figure of its own. A cluster run before it, under a load of over 100 on 32 cores,
 still showed 451 ms for the first change and 188 ms for the second, and is no measure.
 
-**Not built.** A long `onUpgrade`, and a new capacity for a large map or ring, still stop both twins. One twin cannot trade meanwhile, since every later order must come from the new state.
-Running `onUpgrade` early on a frozen copy would be right only if nothing that it read has changed since, which needs every read tracked, and fails for just the state that is worth converting.
+A long `onUpgrade` and new capacities have [their own file](slow-changes.md).

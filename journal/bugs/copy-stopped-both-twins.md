@@ -17,5 +17,5 @@ The machine's load was over 100 on 32 cores, and emitters changed in both runs. 
 
 **Cost.** One more test of a field for each access. The twins are not compared during the copy.
 
-**Not covered.** Both twins still wait for `onUpgrade`, for a map or a ring whose capacity changes, and behind another strategy's start in their lane.
+**Not covered.** Both twins still wait for `onUpgrade`, for a map whose capacity shrinks (see [slow changes](../slow-changes.md)), and behind another strategy's start in their lane.
 `changeThatTakesLongToMakeCancelsNothing` is expected to fail. A replica that replays an old change has no memory ready, and takes the page faults.

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new capacity is not waited for, and gives the words that adding one entry at a time gives. */
 class ResizeTest {
@@ -132,6 +133,12 @@ class ResizeTest {
   @Test
   void largerMapIsNotWaitedFor() {
     assertNotWaitedFor(map(5_000, 3_000), 9_000);
+  }
+
+  @Test
+  @ExpectedToFail("COPY: a smaller capacity for a large map stops both twins")
+  void smallerMapIsNotWaitedFor() {
+    assertNotWaitedFor(map(5_000, 3_000), 4_000);
   }
 
   @Test

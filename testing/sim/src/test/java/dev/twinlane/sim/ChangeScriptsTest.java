@@ -89,7 +89,7 @@ class ChangeScriptsTest {
 
   /** Holding the background threads for a second stands in for code that converts a large state. */
   @Test
-  @ExpectedToFail("COPY: a long onUpgrade or a large map's new capacity stops both twins")
+  @ExpectedToFail("COPY: a long onUpgrade stops both twins")
   void changeThatTakesLongToMakeCancelsNothing() {
     Script script = new Script(Setting.northTrades(1));
     WORKERS.forEach(worker -> script.node(worker).stallDisk(true));
