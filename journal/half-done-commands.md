@@ -9,4 +9,4 @@ Undoing is possible for a handover, but not for a deployment or a change, which 
 **Decision.** `Progress` notes each part as logged, not logged or not known, and the answer lists them. A refusal with nothing logged stays a refusal. A handover is tried in all lanes first, in place of the desk's own look at the status,
 and is taken back if a lane still refuses it. It stays if one of its workers was handed over before, since the undoing would end that too.
 
-**Tests.** `HalfDoneTest`, with scripted leaders that pass the trial and refuse the command, and `RefusedHandoverTest` on real processes.
+**Tests.** `HalfDoneTest`, with scripted leaders that pass the trial and refuse the command, `RolloutTest` likewise for `apply`, and `RefusedHandoverTest` on real processes.

@@ -34,7 +34,8 @@ final class BackfillTest {
             new Memory.Copy(500_016, 24, 500_008 + shift, 16, 30_000))) {
       lazy.copyLater(copy);
       for (long i = 0; i < copy.words(); i++) {
-        eager.putLong(copy.to() + i * copy.toStep(), source.getLong(copy.from() + i * copy.fromStep()));
+        eager.putLong(
+            copy.to() + i * copy.toStep(), source.getLong(copy.from() + i * copy.fromStep()));
       }
     }
     source.free();

@@ -86,8 +86,9 @@ public final class Order {
   public boolean shortSale;
 
   /**
-   * How many of the strategy's last changes before it had failed. The log may learn that only later, or never if another change follows first. The
-   * deployment before those was in force. Only the runtime's own cancels are made in that state.
+   * How many of the strategy's last changes before it had failed. The log may learn that only
+   * later, or never if another change follows first. The deployment before those was in force. Only
+   * the runtime's own cancels are made in that state.
    */
   public int failedChanges;
 

@@ -1,6 +1,7 @@
 package dev.twinlane.backtest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.api.Context;
 import dev.twinlane.api.OrderEvent;
@@ -10,6 +11,8 @@ import dev.twinlane.api.Strategy;
 import dev.twinlane.api.Tick;
 import dev.twinlane.engine.LocalLane;
 import dev.twinlane.engine.Replica;
+import dev.twinlane.engine.sandbox.StrategyCode;
+import dev.twinlane.io.BadInputException;
 import dev.twinlane.market.FileOptions;
 import dev.twinlane.market.MarketFile;
 import dev.twinlane.market.RecordedMarket;
@@ -17,6 +20,8 @@ import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Guards;
 import dev.twinlane.wire.Instrument;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -243,6 +249,36 @@ class BacktestTest {
 
     assertThat(run(buyer(1), quotes, MS))
         .contains("P&L     0.00; realized 0.00, unrealized 0.00, deepest drawdown 0.05");
+  }
+
+  /** The check of a jar cannot tell which row it changes. */
+  public static final class Counting implements Strategy {
+    private final long[][] counts = {{0}, {0}};
+
+    @Override
+    public void onQuote(Context context, Tick quote) {
+      long[][] rows = counts.clone();
+      rows[0] = rows[0].clone();
+      rows[counts.length - 1][0]++;
+    }
+  }
+
+  private static byte @Nullable [] classFile(String name) {
+    try (InputStream in = Counting.class.getResourceAsStream("/" + name + ".class")) {
+      return name.contains("BacktestTest") ? in.readAllBytes() : null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Test
+  void stateThatNoSnapshotHoldsIsRefusedAndGetsNoFigures() {
+    Strategy counting = new StrategyCode(BacktestTest::classFile).admit(Counting.class.getName());
+
+    assertThatThrownBy(() -> run(counting, QUOTES, MS))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("changes what its field counts holds");
+    assertThat(directory.resolve("pnl.csv")).doesNotExist();
   }
 
   private static Strategy atTheOpen(Consumer<Context> action) {

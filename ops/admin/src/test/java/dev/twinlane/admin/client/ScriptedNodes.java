@@ -25,29 +25,30 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An operator, and endpoints that answer it as a test says. */
-abstract class ScriptedNodes {
+public abstract class ScriptedNodes {
   static final Duration PATIENCE = Duration.ofSeconds(30);
 
   @TempDir Path directory;
   ClusterConfig config;
-  Operator operator;
+  protected Operator operator;
   private final List<Host> hosts = new ArrayList<>();
   final List<String> heard = new CopyOnWriteArrayList<>();
 
   @BeforeEach
-  void open() throws IOException {
+  public void open() throws IOException {
     config = TestCluster.write(directory, 7);
     operator = new Operator(directory);
   }
 
   @AfterEach
-  void close() {
+  public void close() {
     operator.close();
     hosts.forEach(Host::close);
   }
 
   /** Runs an endpoint that answers as told, and not at all for null. */
-  void serve(String endpoint, UnaryOperator<AdminMessage> script) throws InterruptedException {
+  protected void serve(String endpoint, UnaryOperator<AdminMessage> script)
+      throws InterruptedException {
     CountDownLatch listening = new CountDownLatch(1);
     LinkHandler handler =
         (link, buffer, offset, length) -> {

@@ -1,0 +1,105 @@
+package dev.twinlane.admin.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.twinlane.admin.client.ScriptedNodes;
+import dev.twinlane.admin.client.Survey;
+import dev.twinlane.admin.client.SymbolNames;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.AdminMessage;
+import dev.twinlane.node.admin.AdminMessage.Answer;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Ten strategies are changed: s0 in lane 1, and one more in lane 0 than it takes at once. */
+class RolloutTest extends ScriptedNodes {
+  private static final Answer REFUSAL = new Answer("someone else has changed it", false);
+  private static final String FIRST_WAVE = "s1, s2, s3, s4, s5, s6, s7, s8";
+
+  private final List<String> logged = new CopyOnWriteArrayList<>();
+
+  @Test
+  void aLaneThatNeverAnswersLeavesItsStepsNotKnown() throws Exception {
+    serveLane(0, Answer.DONE);
+    serveLane(1, new Answer("it has no leader", true));
+
+    assertThatThrownBy(this::commit)
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(
+            ". LOGGED, of the strategies: "
+                + FIRST_WAVE
+                + ". NOT KNOWN, of the strategies: s0. NOT LOGGED, of the strategies: s9.");
+    assertThat(String.join(", ", logged)).isEqualTo(FIRST_WAVE);
+  }
+
+  @Test
+  void aRefusalAfterSomeStepsIsNoRefusalOfTheWhole() throws Exception {
+    serveLane(0, Answer.DONE);
+    serveLane(1, REFUSAL);
+
+    assertThatThrownBy(this::commit)
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(REFUSAL.refusal())
+        .hasMessageContaining(FIRST_WAVE + ". NOT LOGGED, of the strategies: s0, s9.");
+    assertThat(String.join(", ", logged)).isEqualTo(FIRST_WAVE);
+  }
+
+  @Test
+  void aRefusalWithNothingLoggedStaysOne() throws Exception {
+    serveLane(0, REFUSAL);
+    serveLane(1, REFUSAL);
+
+    assertThatThrownBy(this::commit).isInstanceOf(BadInputException.class);
+  }
+
+  private void serveLane(int lane, Answer answer) throws InterruptedException {
+    serve(
+        "south.log/" + lane,
+        request -> {
+          if (request instanceof AdminMessage.Command command && answer.equals(Answer.DONE)) {
+            for (byte[] entry : command.entries()) {
+              logged.add(((Entry.Change) Entry.CODEC.fromBytes(entry)).deployment().name());
+            }
+          }
+          return answer;
+        });
+  }
+
+  private void commit() throws IOException {
+    Survey survey = new Survey(Map.of(), Map.of(), null, Map.of());
+    Roster roster =
+        new Roster(operator, survey, SymbolNames.orNumbers(null), Duration.ofSeconds(4));
+    List<Step> steps = IntStream.range(0, 10).mapToObj(RolloutTest::step).toList();
+    Outcome unused = new Rollout(roster, "kim", steps).commit("changed");
+  }
+
+  private static Step step(int strategy) {
+    int lane = strategy == 0 ? 1 : 0;
+    Deployment first =
+        new Deployment(
+            strategy,
+            "s" + strategy,
+            lane,
+            Site.SOUTH,
+            1,
+            "",
+            "S",
+            Map.of(),
+            new int[0],
+            0,
+            Deployment.Limits.DEFAULTS);
+    var now = new AdminMessage.Description(first, 0, 1, "", false, "", Optional.empty(), false, 0);
+    Deployment next = first.with(draft -> draft.parameters.put("lot", "2"));
+    return Step.changing(now, Entry.Change.Action.REVISE, next, 1, "");
+  }
+}
