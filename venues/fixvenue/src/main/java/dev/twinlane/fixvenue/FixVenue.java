@@ -13,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -62,7 +64,11 @@ public final class FixVenue implements Closeable {
 
   private final ArrayDeque<Happening> unsent;
   private final EndedOrders ended;
+
+  /** Each login's last known site. The engine may hand over messages after their socket closed. */
   private final Map<String, String> sites;
+
+  private final Set<String> connected;
   private long openNs;
   private long nextTick;
   private long ticksSent;
@@ -85,12 +91,13 @@ public final class FixVenue implements Closeable {
     unsent = restart.unsent;
     ended = restart.ended;
     sites = restart.connected;
+    connected = new TreeSet<>(sites.keySet());
     orders = new OrderEntry(config, symbols, restart.lastOrderId, ended, this::record);
     quotes = new Quotes(config.symbols(), symbols);
     lock.lock();
     try {
       sessions.start();
-      List.copyOf(sites.keySet()).forEach(this::onDisconnect);
+      List.copyOf(connected).forEach(this::onDisconnect);
       for (Happening last : restart.resting.values()) {
         record(
             Kind.CANCELLED, last.login(), null, Objects.requireNonNull(last.order()).ended(), 0, 0);
@@ -245,9 +252,8 @@ public final class FixVenue implements Closeable {
   }
 
   private void onDisconnect(String login) {
-    if (sites.containsKey(login)) {
+    if (connected.remove(login)) {
       record(Kind.LOGOUT, login, null, null, 0, 0);
-      sites.remove(login);
     }
     if (config.logins().contains(login)) {
       orders.cancelAll(login);
@@ -264,7 +270,8 @@ public final class FixVenue implements Closeable {
         lock.lock();
         try {
           onDisconnect(login);
-          sites.put(login, sessions.siteOf(login));
+          sessions.siteOf(login).ifPresent(site -> sites.put(login, site));
+          connected.add(login);
           record(resets ? Kind.RESET_LOGON : Kind.LOGON, login, null, null, 0, 0);
         } finally {
           lock.unlock();

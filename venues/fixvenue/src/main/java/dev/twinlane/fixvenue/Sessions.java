@@ -3,6 +3,7 @@ package dev.twinlane.fixvenue;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import quickfix.Acceptor;
@@ -84,11 +85,11 @@ final class Sessions implements AutoCloseable {
     return Objects.requireNonNull(Session.lookupSession(id(login)), login);
   }
 
-  /** Returns the name of the site, or else the address, from which a login is connected. */
-  String siteOf(String login) {
-    String address =
-        Objects.toString(of(login).getRemoteAddress(), "").replaceAll(".*/|:\\d+$", "");
-    return config.sites().getOrDefault(address, address);
+  /** Returns the site's name, or else the address, of a login's socket, unless that has closed. */
+  Optional<String> siteOf(String login) {
+    return Optional.ofNullable(of(login).getRemoteAddress())
+        .map(socket -> socket.replaceAll(".*/|:\\d+$", ""))
+        .map(address -> config.sites().getOrDefault(address, address));
   }
 
   @Override

@@ -97,6 +97,8 @@ class FixVenueTest {
     while (!venue.status().idle()) {
       Thread.sleep(10);
     }
+    assertThat(Files.readAllLines(directory.resolve("journal.jsonl")))
+        .allMatch(line -> line.contains("\"site\":\"north\""));
     try (Client second = new Client(port, "ORDERS", 3)) {
       second.send("2", "7=3 16=0");
       assertThat(second.await(" 35=8 ")).contains(" 43=Y ", " 11=a ", " 150=4 ");
