@@ -8,6 +8,6 @@ Scaling the last price was rejected, because it is wrong if the split is booked 
 Later in the day, the mark is scaled only if that brings it nearer the last price. A split that is typed at some other price is not recognised.
 
 **The default limit (Z13).** 100,000,000 shares guarded nothing, and no number of shares suits both a penny stock and one at 2,000. A new deployment that names no position limit may hold twice its largest order's worth in a symbol: 20,000,000.
-Tying it to `--max-notional` keeps feeds with fractional units working. The examples stop at 50,000 shares, which is about half of it at the generated market's highest starting price.
+Tying it to `--max-notional` keeps feeds with fractional units working. At first it was just twice that, fixed at deployment, which trapped a strategy that began with small orders. Now it is never less than 20,000,000, and follows a change. The examples stop at 50,000 shares, which is about half of it at the generated market's highest starting price.
 
 **Tests.** `BooksAfterChangesTest`, `ChangingTest`, `HarnessTest`.

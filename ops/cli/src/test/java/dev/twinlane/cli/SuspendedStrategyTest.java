@@ -31,7 +31,7 @@ class SuspendedStrategyTest {
   @TempDir Path directory;
 
   @Test
-  void noCommandTakesItForRunningAndRetiringItCancelsItsOrders() throws Exception {
+  void itsOrdersAreCancelledAndNoCommandTakesItForRunning() throws Exception {
     try (LocalCluster cluster = new LocalCluster(directory)) {
       cluster.startOnDemoMarket();
       cluster.stop("south.worker1");
@@ -42,6 +42,10 @@ class SuspendedStrategyTest {
       cluster.await("orders", " resting ");
       cluster.run("set one --param box=1000");
       cluster.await("strategies", "not deterministic");
+      // It bids again when it hears of the cancel, but that order stays in its outbox.
+      while (!cluster.run("orders").out().matches("(?s)orderId(?!.*( resting |no replica)).*")) {
+        Thread.sleep(300);
+      }
 
       for (String command :
           List.of(
@@ -56,12 +60,7 @@ class SuspendedStrategyTest {
         assertThat(outcome.exitCode()).as(command).isEqualTo(1);
       }
       cluster.run("retire one").refused("--keep-positions");
-      cluster.await("orders", " buy ");
-
       cluster.run("retire one --keep-positions").succeeded();
-      while (!cluster.run("orders").out().matches("(?s)orderId(?!.*( buy |no replica)).*")) {
-        Thread.sleep(300);
-      }
     }
   }
 }

@@ -187,10 +187,12 @@ public record Deployment(
     return draft.finish();
   }
 
-  /** Gives a new deployment that sets no limit on positions one of twice its largest order. */
+  /** Gives a new deployment that sets no limit on positions the usual one. */
   public Deployment withUsualPositionLimit() {
     boolean chosen = maxPositionValue != 0 || limits.maxPosition != Limits.DEFAULTS.maxPosition;
-    return chosen ? this : with(draft -> draft.maxPositionValue = 2 * limits.guards.maxNotional());
+    return chosen
+        ? this
+        : with(draft -> draft.maxPositionValue = limits.guards.usualPositionValue());
   }
 
   public Deployment withWorker(int other) {

@@ -20,6 +20,13 @@ public record Guards(
 
   public static final Guards DEFAULTS = new Guards(10_000_000, 1_000, 1_000, 1_000);
 
+  /**
+   * Returns the default limit on a position's value, which has room for two of the largest orders.
+   */
+  public long usualPositionValue() {
+    return 2 * Math.max(maxNotional, DEFAULTS.maxNotional);
+  }
+
   public Guards withNotional(long most) {
     return new Guards(most, priceBandBps, ordersPerSecond, runawayDenials);
   }

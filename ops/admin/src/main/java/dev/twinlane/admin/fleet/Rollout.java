@@ -173,9 +173,9 @@ final class Rollout {
             .map(held -> roster.symbols.name(held.symbolId()) + " " + held.quantity())
             .collect(Collectors.joining(", "));
     String what =
-        "the start-of-day positions of "
+        "the start-of-day positions that it does not name, "
             + erased.size()
-            + " symbols that it does not name, which now hold "
+            + " in all, which now hold "
             + listed;
     if (!mayErase) {
       throw new BadInputException(

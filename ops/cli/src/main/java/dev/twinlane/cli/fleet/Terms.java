@@ -44,7 +44,7 @@ public final class Terms {
       names = "--max-position-value",
       paramLabel = "N",
       description =
-          "The most that a position in a symbol may be worth (at first twice --max-notional, unless --max-position is given).")
+          "The most that a position in a symbol may be worth (at first 20000000, or twice --max-notional if more; none with --max-position).")
   @Nullable Long maxPositionValue;
 
   @Option(
