@@ -59,8 +59,11 @@ public final class FixReader {
       for (int whole; (whole = nextLength()) <= bytes.remaining(); ) {
         start = bytes.position();
         bytes.position(start + whole);
-        if (parse(bytes.slice(start, whole))
-            && !listener.onMessage(Objects.requireNonNull(parsed))) {
+        boolean sound = parse(bytes.slice(start, whole));
+        if (!sound || DataFields.occurIn(Objects.requireNonNull(parsed))) {
+          sound = parse(DataFields.withoutSeparators(raw()));
+        }
+        if (sound && !listener.onMessage(Objects.requireNonNull(parsed))) {
           return;
         }
       }

@@ -43,6 +43,27 @@ class FixReaderTest {
     assertThat(read).containsExactly(SOUND);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "14=7|354=9|355=a|39=8|bc|",
+        "354=3|355=a|b|14=7|",
+        "95=7|96=|14=99||14=7|",
+        "354=12|355=|95=9|96=abc|14=7|"
+      })
+  void dataMayHoldSeparators(String fields) {
+    byte[] bytes = new FakeFixMessage("35=8|34=1|" + fields).toBytes();
+    reader.read(
+        new UnsafeBuffer(bytes),
+        0,
+        bytes.length,
+        message -> read.add(new Fields(message).text(Tags.CUM_QTY)));
+    assertThat(read).containsExactly("7");
+
+    read(new String(bytes, StandardCharsets.ISO_8859_1).replace("34=1", "34=2"));
+    assertThat(read).hasSize(1);
+  }
+
   /** A length that is negative as an int can send the parser back a message, for ever. */
   @ParameterizedTest
   @ValueSource(
