@@ -143,6 +143,15 @@ class OrdersTest {
   }
 
   @Test
+  void aBusinessRejectMayNameARequestByItsIdAlone() {
+    String id = rig.place(Order.Kind.NEW, "", 100);
+    rig.send("A", "j", "372=H|379=" + id + "|380=3|");
+    assertThat(story).isEmpty();
+    rig.send("A", "j", "372=D|379=" + id + "|380=0|58=throttled|");
+    assertThat(story).containsExactly("REJECTED NEW, leaves 0");
+  }
+
+  @Test
   void theGatewaysOwnRejectionWaitsForEarlierAnswers() {
     String done = rig.resting();
     fill(done, 100, 100, 0);

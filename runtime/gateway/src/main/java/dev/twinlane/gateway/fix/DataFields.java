@@ -15,7 +15,8 @@ final class DataFields {
   private static final char FILLER = ' ';
 
   /** A tag, its number, and the tag that follows. */
-  private static final Pattern LENGTH = Pattern.compile("\\x01(\\d{2,3})=(\\d{1,9})(?=(\\x01\\d+=))");
+  private static final Pattern LENGTH =
+      Pattern.compile("\\x01(\\d{2,3})=(\\d{1,9})(?=(\\x01\\d+=))");
 
   private DataFields() {}
 

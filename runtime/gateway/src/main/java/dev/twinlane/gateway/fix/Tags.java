@@ -43,6 +43,8 @@ public final class Tags {
   public static final int EXEC_TYPE = 150;
   public static final int LEAVES_QTY = 151;
 
+  public static final int REF_MSG_TYPE = 372;
+  public static final int BUSINESS_REJECT_REF_ID = 379;
   public static final int USERNAME = 553;
   public static final int PASSWORD = 554;
 

@@ -94,7 +94,7 @@ final class OrderMapping {
         "a fill's LastQty is 0, or above its CumQty");
     return new Execution(
         kind,
-        in.text(Tags.CL_ORD_ID),
+        kind == Execution.Kind.MESSAGE_REJECTED ? refusedId(in) : in.text(Tags.CL_ORD_ID),
         in.text(Tags.ORIG_CL_ORD_ID),
         kind == Execution.Kind.ACCEPTED || fill ? in.text(Tags.ORDER_ID) : "",
         fill ? in.text(Tags.EXEC_ID) : "",
@@ -110,6 +110,15 @@ final class OrderMapping {
           case OTHER -> "ExecType " + in.text(Tags.EXEC_TYPE);
           default -> "";
         });
+  }
+
+  /** A refused OrderStatusRequest bears an order's ID too, and says nothing of that order. */
+  private static String refusedId(Fields in) {
+    return switch (in.text(Tags.REF_MSG_TYPE)) {
+      case MsgTypes.NEW_ORDER, MsgTypes.CANCEL, MsgTypes.REPLACE ->
+          in.text(Tags.BUSINESS_REJECT_REF_ID);
+      default -> "";
+    };
   }
 
   private static long count(Fields in, int tag, boolean required) {

@@ -26,11 +26,12 @@ final class Answers {
 
   void apply(Login login, Execution news) {
     boolean ofMessage = news.kind() == Execution.Kind.MESSAGE_REJECTED;
-    LiveOrder order = ofMessage ? login.unanswered.get(news.refusedNumber()) : find(news);
+    boolean byNumber = ofMessage && news.refusedNumber() > 0;
+    LiveOrder order = byNumber ? login.unanswered.get(news.refusedNumber()) : find(news);
     if (ofMessage) {
       effects.onAlarm(
           "the venue refused message "
-              + news.refusedNumber()
+              + (byNumber ? String.valueOf(news.refusedNumber()) : news.clientOrderId())
               + " of "
               + login.name()
               + ": "
@@ -56,7 +57,7 @@ final class Answers {
     }
     if (order != null) {
       order.venueId = news.venueOrderId().isEmpty() ? order.venueId : news.venueOrderId();
-      boolean named = ofMessage || order.awaits(news.clientOrderId());
+      boolean named = byNumber || order.awaits(news.clientOrderId());
       if (named) {
         order.login.onConsumed(Objects.requireNonNull(order.request).number());
       }

@@ -4,7 +4,8 @@ package dev.twinlane.gateway.state;
  * What a message of the venue says about an order, in no dialect.
  *
  * @param originalId the ID that a change refers to, or empty
- * @param refusedNumber for {@link Kind#MESSAGE_REJECTED}, the number of our message
+ * @param refusedNumber for {@link Kind#MESSAGE_REJECTED}, the number of our message, or 0 if the
+ *     venue gave only its ID
  * @param filledQuantity all that has filled of the order, with this
  */
 public record Execution(
