@@ -23,6 +23,8 @@ whole catch-up. So time goes on at half the backlog's pace, and the silence ends
 
 **Found on the way.** A new leader started neither stream until it heard both. With only the feed lost it logged no fence, so no new emitter could cancel. Reports now start alone.
 
+Breaches of a limit are paid off by the feed's time. That stands in a silence, where 10 breaches a second latched a strategy off after 100 s and so stopped its hedges. In a silence they now go by log time.
+
 **Result.** On real processes, 777 quotes rested at the cut and none 1.5 s later. 70 filled meanwhile, and no intent expired. The tick's path gains one store, for the price's time, in a row that it writes anyway. That was not timed.
 
 **Left.** A feed that trickles is late and not silent, so timers are late with it. A backtest has a silence only on request, since a file cannot tell one from a quiet market.

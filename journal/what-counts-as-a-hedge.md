@@ -22,4 +22,5 @@ With pairs that share a symbol, an unnamed order can still count for the wrong o
 Any must-send order passed. The runtime knows no ratio for a hedge of an unlinked fill, so it goes by net value. At exactly 1 times the exposure, a hedge is denied whole once the price has moved a cent.
 At 2 times, hedges of hedges never die away. 1.5 seemed bounded, but closing one side makes new exposure: closing and hedging in turn took 100 shares to 147,169 in 35 orders.
 So hedges also share an allowance, fixed when reduce-only begins. A hedge of another ratio, or on the same side, must name its linked group.
+A named hedge first went by the group's fills alone. A flat book could then sell what an old group lacked, and a closing pair of 1 against 100 let 10,000 shares pass against a position of 100. So fills count only as far as they are still held.
 Only must-send orders count as working, or a market maker's resting offers would block its own hedge.

@@ -174,6 +174,35 @@ class ExposureTest {
   }
 
   @Test
+  void aNamedHedgeOfAGroupWhoseExposureIsClosedDoesNotPassReduceOnly() {
+    brokenPair();
+    long older = lastPair().get(0).id;
+    brokenPair();
+    reduceOnly("*", true);
+    trade(Side.SELL, 0, 200);
+    assertThat(uneven()).isEmpty();
+
+    assertThat(denial(c -> c.order(Side.SELL, 1, 50, 100).mustSend().hedges(older).send()))
+        .isEqualTo(Denial.REDUCE_ONLY);
+  }
+
+  @Test
+  void aGroupOfClosingLegsCannotMultiplyAPosition() {
+    rig.priceSecond(100);
+    trade(Side.BUY, 0, 100);
+    trade(Side.SELL, 1, 100);
+    reduceOnly("*", true);
+    endedPair(Side.SELL, 1, 100, 1, 0);
+    long group = lastPair().get(0).id;
+    trade(Side.SELL, 0, 99);
+
+    assertThat(denial(c -> c.order(Side.BUY, 1, 10_000, 100).mustSend().hedges(group).send()))
+        .isEqualTo(Denial.REDUCE_ONLY);
+    assertThat(denial(c -> c.order(Side.BUY, 1, 100, 100).mustSend().hedges(group).send()))
+        .isEqualTo(Denial.NONE);
+  }
+
+  @Test
   void aHedgeThatNamesItsGroupClearsThatOneAlone() {
     brokenPair();
     long older = lastPair().get(0).id;

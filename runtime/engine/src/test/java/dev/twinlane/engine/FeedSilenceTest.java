@@ -53,6 +53,22 @@ class FeedSilenceTest {
   }
 
   @Test
+  void rareBreachesDoNotAddUpToARunawayInALongSilence() {
+    rig.onTimer =
+        (context, timer) -> {
+          context.buy(0, 0, 100);
+          context.setTimer(0, 0);
+        };
+    rig.tick(context -> context.setTimer(0, 0));
+    fallSilent();
+    for (int tenths = 1; tenths < 1200; tenths++) {
+      rig.clock(rig.log.timeNs + SECOND_NS + tenths * SECOND_NS / 10);
+    }
+    assertThat(rig.replica.denials().count()).isEqualTo(1200);
+    assertThat(rig.replica.denials().runaway()).isFalse();
+  }
+
+  @Test
   void aTimerCanAskHowOldEachPriceIs() {
     List<Long> seen = new ArrayList<>();
     rig.onTimer =

@@ -179,16 +179,18 @@ public final class GroupTable implements Groups {
 
   /**
    * Returns how many shares the named group lacks in a symbol and on a side, beside what its other
-   * legs have filled, and less what is working to make them up.
+   * legs have filled, and less what is working to make them up. Fills count only as far as they are
+   * still held: the rest closed a position, or has been closed since.
    */
-  long lack(long hedgedId, int symbol, Side side) {
+  long lack(long hedgedId, int symbol, Side side, Positions positions) {
     int leg = target(hedgedId, symbol, side);
     if (leg < 0 || sign(leg) != side.sign()) {
       return 0;
     }
     double due = 0;
     for (int row = first(leg), end = end(row); row < end; row++) {
-      due = Math.max(due, (double) allFilled(row) * quantity(leg) / quantity(row));
+      long standing = Math.min(allFilled(row), sign(row) * positions.held(symbol(row)));
+      due = Math.max(due, (double) standing * quantity(leg) / quantity(row));
     }
     long lack = (long) Math.ceil(due) - allFilled(leg) - leaves(leg);
     for (int row = leg + 1; row < rows.size(); row++) {

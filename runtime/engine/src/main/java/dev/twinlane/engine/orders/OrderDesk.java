@@ -248,7 +248,9 @@ public final class OrderDesk implements Ticket, Receipt {
               : 0;
     }
     boolean passes =
-        (legCount == 1 && leg.quantity <= ledger.groupTable.lack(hedgedId, leg.symbol, leg.side))
+        (legCount == 1
+                && leg.quantity
+                    <= ledger.groupTable.lack(hedgedId, leg.symbol, leg.side, ledger.positions))
             || hedgeCheck.passes(
                 leg.symbol, leg.side, leg.quantity, leg.price, alongside(index), worth);
     return passes ? Denial.NONE : Denial.REDUCE_ONLY;

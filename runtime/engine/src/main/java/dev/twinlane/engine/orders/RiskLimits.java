@@ -171,8 +171,10 @@ final class RiskLimits {
     }
     boolean excused = marketNs < fields.get(ReplicaFields.Field.RATE_EXCUSED_NS);
     if (isBreach(denial) && !(denial == Denial.RATE && excused)) {
-      breaches.spend(1, marketNs);
-      fields.set(ReplicaFields.Field.RUNAWAY, breaches.has(0, marketNs) ? 0 : 1);
+      // The feed's time stands in a silence, where even rare breaches would add up.
+      long breachNs = runner.isFeedSilent() ? nowNs : marketNs;
+      breaches.spend(1, breachNs);
+      fields.set(ReplicaFields.Field.RUNAWAY, breaches.has(0, breachNs) ? 0 : 1);
     }
     return denial;
   }
