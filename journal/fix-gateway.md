@@ -50,6 +50,8 @@ So the heartbeat's time stops at the last message of each login that has orders.
 - The first version ended a withdrawal at the holder after the state had applied it. By then the state could have numbered a new cancel for the same strategy, which the holder would have blanked too. It was found by reading. The state now marks the place in the holder's queue.
 - It took the first hole as the highest number known to be consumed after a takeover, where the model takes the TestRequest. That would have missed a venue that went back a little. It was found by comparing the code with the model.
 - Workers ignored `Revoked` at first. The demo passed all the same, since no order died in it. An audit on real processes found a strategy silent for 18 s.
+- The feed's heartbeats bore the log's time whatever the data connection did, so a frozen venue looked like a quiet market, and timers went on quoting. The same audit found it. The feed's time now stands 0.75 s after the venue's last message.
+- Philadelphia's parser takes BodyLength on trust. `9=4294967266` is negative as an int, and sent it round the message before for ever. Random damage to 300 messages had not found that; reading the parser did. The gateway now frames each message first.
 
 ## Figures
 
@@ -58,3 +60,22 @@ All were taken on a machine that other work kept at a load of 25 to 200 on 32 co
 | Run | Result |
 |---|---|
 | `twinlane demo --fix`, North killed and brought back | 3,000 orders, P1 to P9 held; p50 11.0 ms from tick to order, and 34.3 ms with a site down |
+| The same, 45 minutes and several fixes later, at a load of 125 | P1 to P9 held, and 5 of 3,003 intents expired; p50 43.8 ms. Whether any of that rise is the code's was not measured. |
+| `SeededFaultsTest`: the gateway alone, with emitters that never learn that they were replaced, for 10 s of overlapping faults | 2,000 of 2,000 seeds held, and 600 before the last fixes |
+| `FixClusterTest`: real lanes, workers and strategies, five faults a seed | 120 of 120 seeds held, and 60 before the last fixes |
+| `tools/mutants/gateway.toml` | Scripted tests catch all 20. |
+
+The first 24 seeds of `SeededFaultsTest` catch 14 of the 18 mutants of the gateway's own rules. They miss `FIRST_CUT`, which needs a late order between two cuts, and `NO_HOLD`, which needs a venue that forgets.
+They also miss `HEARTBEAT_BEFORE_CUT` and `REPORT_OUT_OF_TURN`, which the holder prevents a second time. Three of the model's mutants write before the commit, and have no counterpart: a holder has no number until the log gives it one.
+`RESET_MODE` and `OPEN_BEFORE_REPLAY` have none yet.
+
+## Where the next steps go
+
+| Step | Place |
+|---|---|
+| Throttles | `Router.handle` returns false while a login is over its rate. The second's limit on a queue then needs another look. |
+| Busts, corrections and restatements | `Answers`, with new types of report. Each raw report is in the log already. |
+| The daily reset and a calendar | A member proposes `Restart`, `OpenDay` and `CloseDay` by the clock. |
+| Dialects, accounts and custom tags | `OrderMapping`, which sees neither numbers nor sockets |
+| Several venues | A venue for each `Login`, and `loginForNewOrders` by symbol. Rule 3 already orders a strategy across logins. |
+| The crossed log | An order from South now travels to the leader at North and back. A second log, led from South, would save that hop. |
