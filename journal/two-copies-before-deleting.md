@@ -41,7 +41,8 @@ The trail's single copy was found by an old test, which began to lose over 100 c
 ## Cost
 
 - One full archive and a strategy whose replicas keep differing now pause the lane, until `rebuild`, `adopt`, `retire` or more room. The lane used to trade on with one copy.
-- A site whose archive is full and whose data disk has no room for its backlog and the copies waits for an operator to make room. The other site trades on with the witness.
+- A site whose archive is full and whose data disk has no room for its backlog and the copies waits for an operator to make room (SE14). The other site trades on with the witness.
+  Its worker could fetch a later snapshot in place of the copy, but the full site would have to hear of that outside its log. That was not built.
 - A site whose archive stays full keeps all of its trail, and so drops out once that has filled its data disk.
 - Less code went than was hoped. The rule fell from 135 lines to 50, and `Rechecks` and the copies in memory are gone, but keeping room and pausing for a follower took most of that back.
 

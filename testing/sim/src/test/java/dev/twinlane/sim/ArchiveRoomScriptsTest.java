@@ -1,5 +1,6 @@
 package dev.twinlane.sim;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static dev.twinlane.sim.Script.NORTH_LOG;
@@ -149,6 +150,18 @@ class ArchiveRoomScriptsTest {
 
     script.node(NORTH_LOG).archive().setCapacityBytes(1L << 30);
     script.runMs(15_000);
+    assertNorthIsLevel(script);
+  }
+
+  @Test
+  @ExpectedToFail("SE14: a site with no room for its backlog or for copies waits for an operator")
+  void siteWithNoRoomForCopiesCatchesUpByItself() {
+    Script script = onSmallDisks(setting(1));
+    script.node(SOUTH_LOG).data().setCapacityBytes(1L << 30);
+    SmallDisks.fill(script.node(NORTH_LOG).archive());
+    script.node(NORTH_LOG).pauseFor(15 * SECOND_NS);
+    script.runMs(15_000 + 20_000);
+
     assertNorthIsLevel(script);
   }
 
