@@ -104,7 +104,7 @@ final class LogDumpCommand implements Callable<Integer> {
             "lane %s %12s term %s %-14s %s",
             entry.get("lane"),
             entry.get("position"),
-            entry.get("term"),
+            entry.getOrDefault("term", "-"),
             entry.get("type"),
             TextTable.printable(EntryView.details(entry)))
         .stripTrailing();

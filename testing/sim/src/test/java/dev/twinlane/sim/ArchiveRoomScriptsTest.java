@@ -1,6 +1,5 @@
 package dev.twinlane.sim;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static dev.twinlane.sim.Script.NORTH_LOG;
@@ -26,6 +25,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Trading lasts for as long as the archives have room, and what is in them counts. */
 class ArchiveRoomScriptsTest {
