@@ -398,3 +398,15 @@ The first checks of a FIX run were wrong in four ways, each found by a run and m
 | A paused venue causes nothing. | The gateway's clock goes on, and timers with it. | The pause holds any order. |
 | A listing is the venue's state at one moment, and its age counts the report delay. | Two logins report apart, and FIX does not show a delay inside the venue. | Any part of what happened within the age and that delay |
 | A late order left late. | A venue that waits for a core reads it late. | Its measured waits are taken off. |
+
+The change to the rule for deleting, and others of that time, were read by a model that wrote none of them.
+
+| Change | Old test wrong? | New one as strict? |
+|---|---|---|
+| `LogLeftToOneSiteTest` expects all ticks to pause, where the other strategies traded on | No. They traded because the full site left its log to the other, which was SE10. | **No, and that is the fix's price.** One site's full archive and one suspended strategy now stop the lane. It is stricter about the log. |
+| `ArchiveRoomScriptsTest`'s site whose log filled its disk gets twice the disk, and the old story waits for room in the archive | No. It healed by itself, on the other site's word. | **No.** The old story now needs an operator. |
+| Four scripts get room for copies of snapshots | In part. They had passed on copies in memory, which no longer count. | The assertions are the same, on larger disks. |
+| `RebuildScriptsTest` lets a replica be trusted alone while one archive is full | No | Looser there. The planted divergence must still be cured by comparison. |
+| `TrailRoomScriptsTest` expects a pause and a recovery, where it was marked to fail | Yes. With every disk full, trading must pause. | Yes |
+| `DayScriptsTest` expects the running jar to stay after a failed and a good upgrade | Yes. It had pinned NO10. | Stricter: the failed jar must go. |
+| `AbsentWitnessTest` expects `maintenance begin` to succeed while the witness is down | Yes, now that the log keeps the mark | Stricter: the mark must stand, and refuse a log node. |
