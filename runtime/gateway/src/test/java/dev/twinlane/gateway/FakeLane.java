@@ -35,6 +35,7 @@ final class FakeLane {
   long nextReport;
   long nextTick;
   long ticks;
+  long lastTicksNs;
 
   private final Map<Integer, Strategy> strategies = new TreeMap<>();
   private final Map<Long, byte[]> seen = new HashMap<>();

@@ -82,6 +82,7 @@ final class FakeLogLane implements Agent, ReplicatedLog.Owner {
         lane.onReport(bytes);
       } else if (Codec.tag(buffer, offset) == Ticks.TAG) {
         assertThat(Ticks.firstSequence(buffer, offset)).isLessThanOrEqualTo(next());
+        lane.lastTicksNs = Ticks.baseTimeNs(buffer, offset);
         lane.ticks += Math.max(0, Ticks.nextSequence(buffer, offset) - next());
         moveTo(Math.max(next(), Ticks.nextSequence(buffer, offset)));
       } else {

@@ -15,6 +15,7 @@ import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -140,6 +141,19 @@ class OrdersTest {
     fill("BY-PHONE", 30, 30, 0);
     assertThat(rig.login("A").stage()).isEqualTo(LoginStage.STOPPED);
     assertThat(rig.login("A").problem()).contains("BY-PHONE");
+  }
+
+  @Test
+  void timesInWholeSecondsMakeNoTickOrReportLookOld() {
+    Stream.of("A", "DATA1", "DATA2").forEach(login -> rig.session(login).wholeSeconds = true);
+    rig.market().quoteRatio = 1;
+    for (int i = 0; i < 4; i++) {
+      rig.world.runFor(300 * MS);
+      rig.resting();
+      Report accepted = rig.lane.reports.get(i);
+      assertThat(rig.timeNs() - accepted.timeNs).isBetween(0L, 50 * MS);
+      assertThat(rig.timeNs() - rig.lane.lastTicksNs).isBetween(0L, 50 * MS);
+    }
   }
 
   @Test

@@ -78,8 +78,8 @@ class SeededFaultsTest {
       for (long endNs = world.nowNs() + FAULTY_NS; world.nowNs() < endNs; ) {
         strike(
             Site.values()[random.nextInt(2)],
-            random.nextLong(50 * MS, 1500 * MS << random.nextInt(2)));
-        world.runFor(random.nextLong(1, 400 * MS << random.nextInt(3)));
+            random.nextLong(50 * MS, (1500 * MS) << random.nextInt(2)));
+        world.runFor(random.nextLong(1, (400 * MS) << random.nextInt(3)));
       }
       world.runFor(Math.max(0, faultsEndNs - world.nowNs()));
       rig.awaitLogins();

@@ -53,6 +53,16 @@ public final class FixValues {
     }
   }
 
+  /** Returns whether a UTCTimestamp stands for any time within its second. */
+  public static boolean isInWholeSeconds(String timestamp) {
+    return timestamp.indexOf('.') < 0;
+  }
+
+  /** Returns the time within the second from {@code secondNs} that is nearest to {@code nearNs}. */
+  public static long withinSecondNs(long secondNs, long nearNs) {
+    return Math.max(secondNs, Math.min(nearNs, secondNs + 999_999_999L));
+  }
+
   public static String timestampText(long timeNs) {
     return WRITTEN.format(Instant.ofEpochSecond(0, timeNs));
   }

@@ -33,6 +33,10 @@ final class DataConnection extends Connection implements MarketData.TickSink {
   private long runNs;
   private int ticks;
   private long tellAtNs;
+
+  /** The present message's SendingTime if that is in whole seconds, and else -1. */
+  private long sentSecondNs = -1;
+
   private long testAtNs = Long.MAX_VALUE;
 
   DataConnection(Means means, String login, MarketData mapping) {
@@ -79,6 +83,8 @@ final class DataConnection extends Connection implements MarketData.TickSink {
       end(Cause.BROKEN, "the venue sent " + number + " where " + (nextIncoming - 1) + " was next");
       return;
     }
+    String sent = message.required(Tags.SENDING_TIME);
+    sentSecondNs = FixValues.isInWholeSeconds(sent) ? FixValues.timestampNs(sent) : -1;
     switch (message.type()) {
       case MsgTypes.LOGON -> {
         mapping.requests().forEach(request -> write(request, nextOutgoing++));
@@ -101,14 +107,13 @@ final class DataConnection extends Connection implements MarketData.TickSink {
     if (nowNs >= tellAtNs && !ended()) {
       tellAtNs = nowNs + TELLING_GAP_NS;
       proposeRun();
-      long sentNs = FixValues.timestampNs(message.required(Tags.SENDING_TIME));
-      means.proposer().propose(new Input.Heard(id, means.clock().believe(sentNs)));
+      means.proposer().propose(new Input.Heard(id, believe(FixValues.timestampNs(sent))));
     }
   }
 
   @Override
   public void onTick(long venueNs, TickKind kind, int symbol, long price, long size) {
-    long timeNs = means.clock().believe(venueNs);
+    long timeNs = believe(venueNs);
     if (ticks == Ticks.MAX_COUNT || timeNs < runNs || timeNs - runNs > Ticks.MAX_SPAN_NS) {
       proposeRun();
     }
@@ -116,6 +121,11 @@ final class DataConnection extends Connection implements MarketData.TickSink {
     int at = Ticks.at(0, ticks);
     run.putLong(at, Ticks.firstWord(kind, symbol, price));
     run.putLong(at + Long.BYTES, Ticks.secondWord(size, (int) (timeNs - runNs), ticks++));
+  }
+
+  /** Taken at their word, whole seconds would make half of all orders too old to send. */
+  private long believe(long venueNs) {
+    return means.clock().believe(venueNs == sentSecondNs ? FixValues.withinSecondNs(venueNs, means.clock().timeNs()) : venueNs);
   }
 
   private void proposeRun() {

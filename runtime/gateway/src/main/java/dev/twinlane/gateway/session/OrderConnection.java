@@ -256,8 +256,8 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private Arrival read(Fields message) {
     try {
       boolean repeated = message.flag(Tags.POSS_DUP_FLAG);
-      long sentNs = time(message, repeated ? Tags.ORIG_SENDING_TIME : Tags.SENDING_TIME, 0);
-      long timeNs = time(message, Tags.TRANSACT_TIME, sentNs);
+      long sentNs = time(message, repeated ? Tags.ORIG_SENDING_TIME : Tags.SENDING_TIME, 0, means.clock().timeNs());
+      long timeNs = time(message, Tags.TRANSACT_TIME, sentNs, sentNs);
       Optional<Execution> execution = mapping.decode(message, timeNs);
       boolean isEcho =
           message.type().equals(MsgTypes.HEARTBEAT)
@@ -268,9 +268,14 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     }
   }
 
-  private long time(Fields message, int tag, long otherwiseNs) {
+  /** {@code nearNs} supplies the fraction that a time in whole seconds lacks. */
+  private long time(Fields message, int tag, long otherwiseNs, long nearNs) {
     String text = message.text(tag);
-    return text.isEmpty() ? otherwiseNs : means.clock().believe(FixValues.timestampNs(text));
+    if (text.isEmpty()) {
+      return otherwiseNs;
+    }
+    long statedNs = FixValues.timestampNs(text);
+    return means.clock().believe(FixValues.isInWholeSeconds(text) ? FixValues.withinSecondNs(statedNs, nearNs) : statedNs);
   }
 
   @Override

@@ -26,6 +26,9 @@ public final class FakeFixSession {
   /** If not empty, it answers each Logon with a Logout that has this text. */
   public String refusal = "";
 
+  /** Whether its SendingTime has no fraction, which FIX allows. */
+  public boolean wholeSeconds;
+
   public long expected = 1;
   public long next = 1;
 
@@ -78,7 +81,8 @@ public final class FakeFixSession {
   }
 
   public FakeFixMessage headed(String type, long number, String body) {
-    String now = FakeFixMessage.time(environment.wallClockNs());
+    String exact = FakeFixMessage.time(environment.wallClockNs());
+    String now = wholeSeconds ? exact.substring(0, exact.indexOf('.')) : exact;
     return new FakeFixMessage(
         "35=%s|34=%d|49=%s|56=%s|52=%s|%s"
             .formatted(type, number, FakeFixVenue.COMP_ID, login, now, body));
