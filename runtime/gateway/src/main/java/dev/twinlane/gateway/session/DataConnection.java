@@ -125,7 +125,12 @@ final class DataConnection extends Connection implements MarketData.TickSink {
 
   /** Taken at their word, whole seconds would make half of all orders too old to send. */
   private long believe(long venueNs) {
-    return means.clock().believe(venueNs == sentSecondNs ? FixValues.withinSecondNs(venueNs, means.clock().timeNs()) : venueNs);
+    return means
+        .clock()
+        .believe(
+            venueNs == sentSecondNs
+                ? FixValues.withinSecondNs(venueNs, means.clock().timeNs())
+                : venueNs);
   }
 
   private void proposeRun() {

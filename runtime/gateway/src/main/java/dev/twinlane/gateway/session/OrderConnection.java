@@ -256,7 +256,12 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private Arrival read(Fields message) {
     try {
       boolean repeated = message.flag(Tags.POSS_DUP_FLAG);
-      long sentNs = time(message, repeated ? Tags.ORIG_SENDING_TIME : Tags.SENDING_TIME, 0, means.clock().timeNs());
+      long sentNs =
+          time(
+              message,
+              repeated ? Tags.ORIG_SENDING_TIME : Tags.SENDING_TIME,
+              0,
+              means.clock().timeNs());
       long timeNs = time(message, Tags.TRANSACT_TIME, sentNs, sentNs);
       Optional<Execution> execution = mapping.decode(message, timeNs);
       boolean isEcho =
@@ -275,7 +280,12 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       return otherwiseNs;
     }
     long statedNs = FixValues.timestampNs(text);
-    return means.clock().believe(FixValues.isInWholeSeconds(text) ? FixValues.withinSecondNs(statedNs, nearNs) : statedNs);
+    return means
+        .clock()
+        .believe(
+            FixValues.isInWholeSeconds(text)
+                ? FixValues.withinSecondNs(statedNs, nearNs)
+                : statedNs);
   }
 
   @Override
