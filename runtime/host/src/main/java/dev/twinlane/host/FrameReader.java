@@ -78,15 +78,20 @@ final class FrameReader extends ByteToMessageDecoder {
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
-    if (!ended) {
+    if (isNeeded()) {
       link.lose("the other end closed the link");
     }
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!ended) {
+    if (isNeeded()) {
       link.onChannelFailure(cause);
     }
+  }
+
+  /** The other end may have gone over to a connection whose greeting never arrives here. */
+  private boolean isNeeded() {
+    return !ended || link.writesTo(this);
   }
 }

@@ -189,6 +189,11 @@ public final class TlsLink implements Link {
     }
   }
 
+  /** Returns whether it still sends on the connection of a reader. */
+  boolean writesTo(FrameReader reader) {
+    return connection.reader.equals(reader);
+  }
+
   boolean isGreeting() {
     return state == State.GREETING;
   }

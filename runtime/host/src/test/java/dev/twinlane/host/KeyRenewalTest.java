@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,6 +28,7 @@ class KeyRenewalTest extends TwoPeers {
   private final AtomicInteger opened = new AtomicInteger();
   private final AtomicInteger closedHalves = new AtomicInteger();
   private volatile boolean refusing;
+  private volatile boolean losingVerdict;
   private ServerSocket relay;
   private Link dialed;
   private Link accepted;
@@ -73,6 +75,26 @@ class KeyRenewalTest extends TwoPeers {
     assertThat(north.closed).isEmpty();
   }
 
+  @Test
+  void linkClosesAtOnceIfItsRenewalBreaksAfterTheListenerHasGoneOver() throws Exception {
+    losingVerdict = true;
+    north.run(() -> IntStream.range(0, 20).forEach(any -> sendBurst(dialed)));
+
+    assertThat(next(north.closed)).doesNotContain("silent");
+  }
+
+  /** Passes the handshake and the dialer's greeting, and breaks once that is answered. */
+  private Void loseVerdict(Socket near, Socket far) throws Exception {
+    try (near;
+        far) {
+      var unused = threads.submit(() -> copy(near, far));
+      byte[] flight = new byte[1 << 16];
+      near.getOutputStream().write(flight, 0, far.getInputStream().read(flight));
+      Thread.sleep(1000);
+    }
+    return null;
+  }
+
   private void exchangeUntil(int connections) throws Exception {
     long endNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(Peer.PATIENCE_SECONDS);
     while (opened.get() < connections) {
@@ -101,6 +123,11 @@ class KeyRenewalTest extends TwoPeers {
         near.close();
       } else {
         Socket far = new Socket(InetAddress.getLoopbackAddress(), witness.address.port());
+        if (losingVerdict) {
+          losingVerdict = false;
+          var unused = threads.submit(() -> loseVerdict(near, far));
+          continue;
+        }
         var unusedThere = threads.submit(() -> copy(near, far));
         var unusedBack = threads.submit(() -> copy(far, near));
       }
