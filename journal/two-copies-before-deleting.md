@@ -65,3 +65,6 @@ It trims only when its state is within what is committed, and learned of commits
 
 `LogLeftToOneSiteTest`, `LastStartScriptsTest.ticksPauseForTheSiteWithTheSmallerDisk`, `StartingAgainTest.lastBatchesThatTheOtherSiteDroppedAreArchivedToo` and `CatchUpRoomScriptsTest.logNodeThatRestartsOnAFullDiskTrimsAndCatchesUp`.
 Three scripts that traded on copies held in memory now get disks with room for the copies. Three that had a full site drop log on the other's word now require that it keeps it.
+
+One script then failed now and then as other changes shifted its timing. A follower's last 10 KB were refused to the trail, which used to be excused by the other site's copy, so 160 KB of segments could never go.
+A volume may now always take the last room, since the segment that it frees is far larger.

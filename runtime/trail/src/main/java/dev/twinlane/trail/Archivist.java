@@ -76,11 +76,6 @@ final class Archivist {
             archive, TrailFileBuilder.ofProvisionalCauses(clusterId, lane), volumeBytes, besideLog);
   }
 
-  /** Says whether a segment's volumes may take a data disk's last room, to free much more. */
-  synchronized void useLastRoom(boolean allowed) {
-    List.of(mending, allCauses, causesSoFar).forEach(writer -> writer.usesLastRoom = allowed);
-  }
-
   /** Returns the last position that any volume covers. */
   synchronized long end() throws IOException {
     return volumes().stream().mapToLong(shelved -> shelved.spine().last()).max().orElse(0);

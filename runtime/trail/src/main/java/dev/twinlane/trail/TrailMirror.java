@@ -182,7 +182,7 @@ public final class TrailMirror {
     Span recent = new Span(log.oldestPosition(), log.commitPosition());
     Positions logged =
         Positions.of(Stream.concat(log.spansBeforeGap().stream(), Stream.of(recent)));
-    Positions lostThere = rescue.causesLostThere;
+    Positions lostThere = theirs.of(Kind.CAUSES);
     ReadBackPass.Step step = pass.next();
     background.submit(
         () -> attempt(() -> new Look(shelf.readBack(step), shelf.look(logged, lostThere))),
@@ -285,7 +285,6 @@ public final class TrailMirror {
       MirrorMessage message = MirrorMessage.CODEC.decode(buffer, offset, length);
       if (message instanceof MirrorMessage.Gaps told) {
         theirs = told;
-        rescue.causesLostThere = told.of(Kind.CAUSES);
         mayLack = true;
       } else if (message instanceof MirrorMessage.Causes told) {
         keeper.named.onTold(told.span(), told.positions());

@@ -17,9 +17,6 @@ final class TrailRescue {
   /** What the volumes in this site's archive cover. */
   volatile Positions archivedHere = Positions.NONE;
 
-  /** The positions whose causes the other site could not supply, when it last spoke. */
-  volatile Positions causesLostThere = Positions.NONE;
-
   /** Up to where it can tell which entries caused an intent. */
   volatile long knownThere;
 
@@ -42,7 +39,6 @@ final class TrailRescue {
   synchronized void save(long first, long last, Archivist.Batches batches, boolean archived)
       throws IOException {
     requireTold(last);
-    archivist.useLastRoom(!Positions.of(first, last).within(causesLostThere).isEmpty());
     if (!archivedHere.covers(first, last)) {
       archivist.mend(batches);
     }
