@@ -64,20 +64,20 @@ class DayScriptsTest {
   }
 
   @Seeds
-  void aReplacedJarAndDataSetGoOnceTheirLogHasExpired(long seed) {
+  void aReplacedDataSetGoesOnceItsLogHasExpiredAndItsJarStays(long seed) {
     Script script = retainingBriefly(seed);
     byte[] data = {7, 7};
     String second = upgrade(script, "2", "", List.of(data));
     String forRollback = upgrade(script, "3", "", List.of());
     String fourth = upgrade(script, "4", "", List.of());
-    List<String> spare = List.of(second, ArtifactFinder.DATA_PREFIX + StrategyCode.hash(data));
+    List<String> spare = List.of(ArtifactFinder.DATA_PREFIX + StrategyCode.hash(data));
     assertThat(files(script, Script.NORTH_LOG)).containsAll(spare);
 
     script.runMs(6000);
     for (String node : List.of(Script.NORTH_LOG, Script.SOUTH_LOG)) {
       assertThat(files(script, node))
           .doesNotContainAnyElementsOf(spare)
-          .contains(forRollback, fourth);
+          .contains(second, forRollback, fourth);
     }
     script.powerOff(300, Script.NORTH_LOG, Script.NORTH_WORKER, Script.SOUTH_WORKER);
     script.finish();
@@ -104,7 +104,7 @@ class DayScriptsTest {
     upgrade(script, "5", "", List.of());
     script.finish();
     script.runMs(6000);
-    assertThat(files(script, Script.NORTH_LOG)).doesNotContain(running);
+    assertThat(files(script, Script.NORTH_LOG)).as("it has made orders").contains(running);
   }
 
   private static Script retainingBriefly(long seed) {
