@@ -19,6 +19,10 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Rebuilding from the other site's archive](other-archive.md)
 - [Several log nodes a site](several-log-nodes.md)
 - [One thread for an agent and its sockets](links.md)
+- [Renewing a link's TLS keys](renewing-tls-keys.md)
+- [Two copies before anything is deleted](two-copies-before-deleting.md)
+- [What outlasts the log, and checking a copy of it](what-outlasts-the-log.md)
+- [Foreseeing a link to the witness that is too thin](forecasting-the-witness-link.md)
 
 ## Emitting and failover
 
@@ -42,6 +46,21 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Changing what replay computes](rules-of-replay.md)
 - [Letting stored records gain fields](stored-records.md)
 - [Day after day](trading-days.md)
+- [Log time goes on without the feed](time-without-the-feed.md)
+- [A faulted or suspended strategy's orders](orders-of-a-stopped-strategy.md)
+- [Hidden state is found when it changes, and a replica can be adopted](hidden-state.md)
+
+## Formats and upgrades
+
+- [One table of the kinds of entry](kinds-of-entry.md)
+- [Letting orders and reports gain fields](fields-of-orders-and-reports.md)
+- [Upgrading the runtime while it trades](cluster-version.md)
+
+## A real venue
+
+- [The gateway to a FIX venue is a replicated state machine that numbers every message](fix-gateway.md)
+- [The FIX test venue, and reading market data](fix-test-venue.md)
+- [The gateway at venues that it was not built against](second-fix-engine.md)
 
 ## Speed
 
@@ -64,10 +83,18 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [The dashboard's figures and page](dashboard.md)
 - [The desk decides what is an alert, and Prometheus passes it on](alerts.md)
 - [Answering while a site is silent, and telling of a stop within 2 s](silent-sites.md)
+- [Books and exports go by the exchange's reports, not by log time](report-watermark.md)
+- [No listing is held whole at a desk](large-listings.md)
 - [A halt is a latch that proposes itself](halt.md)
+- [Whatever ends a restraint names what it saw](naming-what-was-seen.md)
 - [The price band's reference, and what counts as a runaway](risk-limits.md)
 - [Reduce-only, and finding a pair's lone leg](exposure.md)
+- [What counts as a hedge](what-counts-as-a-hedge.md)
+- [Restating and limiting positions](restating-positions.md)
 - [Changing a strategy at one position](changing-strategies.md)
+- [The log holds each change's outcome](outcomes-of-changes.md)
+- [Changes that take long to make](slow-changes.md)
+- [Commands that take several entries say how far they got](half-done-commands.md)
 - [Deploying and changing 400 strategies while the market runs](changing-a-fleet-at-the-peak.md)
 - [A strategy moves by running twice for a while](moving-strategies.md)
 - [The audit trail is written as the log commits](audit-trail.md)

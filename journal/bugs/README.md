@@ -251,3 +251,5 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [Why uneven loads let intents expire with no fault](uneven-loads.md)
 - [Runs that were not explained](unexplained-runs.md)
 - [W37: the check missed state that was changed by a roundabout way](w37-hidden-state.md)
+- [Z18, NR2: backtests gave wrong figures without a word](z18-backtests-with-wrong-figures.md)
+- [Z22: a sick leader made its successor wait](z22-a-sick-leader-lengthened-leases.md)

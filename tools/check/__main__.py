@@ -58,7 +58,8 @@ def _release() -> Iterator[Job]:
     small = "testing/bench/src/test/resources/small.toml"
     compare = ["bench", "compare", small, "--runs", "1", "--out", f"{OUT}/bench"]
     yield Job("bench", ["./twinlane", *compare])
-    yield Job("drill", [PYTHON, "-m", "tools.drill", "--out", f"{OUT}/drill", "witness"])
+    for drill in ("witness", "recovery"):
+        yield Job(f"drill.{drill}", [PYTHON, "-m", "tools.drill", "--out", f"{OUT}/{drill}", drill])
 
 
 def _timed() -> Iterator[Job]:

@@ -32,7 +32,8 @@ class SlowSweepTest {
   }
 
   @Test
-  @ExpectedToFail("a lane leaves a log node whose process slows down later than the bound allows")
+  @ExpectedToFail(
+      "SLOW: a lane leaves a log node whose process slows down later than the bound allows")
   void aLogNodeThatSlowsDownCostsNoMoreThanTheWayByTheWitness() {
     oneSickPartCostsNoOrders(2, "process north.log rising 25ms");
   }
