@@ -34,7 +34,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [AR13: a site that left its log to the other never got the causes that were found later](ar13-causes-that-come-late.md)
 - [AR14: `orders --recent` and `cancelled` missed late outcomes](ar14-recent-outcomes.md)
 - [AR15: an operator's cancels were exported with the cause `timer`](ar15-cancels-blamed-on-a-timer.md)
-- [AR16: a site that starts while the witness is down does not know its size (open)](ar16-a-witness-not-yet-heard.md)
+- [AR16: a site that starts while the witness is down does not know its size](ar16-a-witness-not-yet-heard.md)
 - [COPY: a change that copied a large state let intents expire](copy-stopped-both-twins.md)
 - [D8: a witness that was vouched for while behind elected a site that lacked commits](d8-vouch-while-behind.md)
 - [DB1: one halt hid another](db1-one-halt-hid-another.md)
@@ -211,7 +211,7 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [SE10: the log of a suspended strategy was left to one site](se10-log-left-to-one-site.md)
 - [SE11: a site that started again deleted the only copy of some history](se11-log-discarded-on-starting-again.md)
 - [SE12: with a long failure timeout, both sites traded for over 3 s of a split](se12-a-split-with-a-long-timeout.md)
-- [SE13: a log node on a full disk never caught up (open)](se13-catching-up-on-a-full-disk.md)
+- [SE13: a log node on a full disk never caught up](se13-catching-up-on-a-full-disk.md)
 - [Seeds 200001 to 240047](seeds-from-200001.md)
 - [Seeds 700001 to 722339](seeds-from-700001.md)
 - [The seventh check of the promises](seventh-check-of-the-promises.md)
