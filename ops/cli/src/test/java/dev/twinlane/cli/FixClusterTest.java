@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Matcher;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,18 +27,37 @@ class FixClusterTest {
       symbols = ["AAA"]
       """;
 
+  private static final String RESTER =
+      """
+      import dev.twinlane.api.*;
+
+      public class Rester implements Strategy {
+        private Cell sent;
+
+        public void declare(Setup setup) {
+          sent = setup.cell("sent");
+        }
+        public void onQuote(Context context, Tick quote) {
+          if (context.openOrderCount() == 0 && sent.get() < 20) {
+            sent.set(sent.get() + 1);
+            context.buy(0, 1, 100);
+          }
+        }
+      }
+      """;
+
+  private static final Pattern ORDER_ID = Pattern.compile("\\b[0-9A-Za-z]{20}\\b");
+
   @TempDir Path directory;
+  @TempDir Path restored;
 
   @Test
   void configuredClusterTradesAndEndsWithTheVenuesPosition() throws Exception {
     try (Ports ports = new Ports();
         LocalCluster cluster = new LocalCluster(directory)) {
-      String nodes = LocalCluster.toml(directory);
-      String toml = nodes.substring(0, nodes.indexOf("[exchange]")) + VENUE.formatted(ports.take());
-      cluster.configure(toml).succeeded();
-      cluster.startAll("node --print-command");
+      start(cluster, LocalCluster.toml(directory), ports);
       cluster.awaitStatus("LoginDown (warning) ORDERS1: it is not logged on: ");
-      Process venue = startVenue();
+      Process venue = startVenue(directory);
       try {
         trade(cluster);
       } finally {
@@ -50,7 +70,84 @@ class FixClusterTest {
       String position = record.get(1).replace("0,AAA,exchange,", "");
       assertThat(cluster.run("positions").succeeded())
           .containsPattern("maker +AAA +" + position + " ");
+      cluster.run("snapshot north").succeeded();
+      Files.writeString(directory.resolve("open.csv"), "strategy,order_id\n");
+      Files.writeString(
+          directory.resolve("held.csv"), "strategy,symbol,quantity,price\nmaker,AAA,-300,12.5\n");
+      cluster.await(restore() + " --dry-run", "maker: state of");
     }
+    readOffline();
+    restoreAndSettle();
+  }
+
+  private static void start(LocalCluster cluster, String nodes, Ports ports) throws IOException {
+    String toml = nodes.substring(0, nodes.indexOf("[exchange]")) + VENUE.formatted(ports.take());
+    cluster.configure(toml).succeeded();
+    cluster.startAll("node --print-command");
+  }
+
+  private String restore() {
+    return ("restore --from %1$s/data --from %1$s/archive --positions %1$s/held.csv"
+            + " --open-orders %1$s/open.csv")
+        .formatted(directory);
+  }
+
+  private void readOffline() {
+    for (String copy : List.of("DIR/data/witness", "DIR/data/north.log DIR/archive/north.log")) {
+      Outcome verified = Outcome.of("log verify " + copy, directory);
+      assertThat(verified.out())
+          .as(verified.err())
+          .containsPattern("(?m)^ *1 ")
+          .doesNotContainPattern("(?m)^ *2 |MISSING|DAMAGED");
+    }
+    Matcher filled = ORDER_ID.matcher(Outcome.of("export fills --log DIR", directory).succeeded());
+    assertThat(filled.find()).isTrue();
+    assertThat(Outcome.of("explain --log DIR " + filled.group(), directory).succeeded())
+        .contains("maker");
+    Outcome.of("replay maker --cluster DIR --out DIR/replay", directory).succeeded();
+  }
+
+  /** A venue that dies says nothing of the orders that rested there. */
+  private void restoreAndSettle() throws Exception {
+    try (Ports ports = new Ports();
+        LocalCluster cluster = new LocalCluster(restored)) {
+      String one = "logs = [\"127.0.0.1\"";
+      start(cluster, LocalCluster.toml(restored).replace(one, one + ", \"127.0.0.1\""), ports);
+      Process venue = startVenue(restored);
+      try {
+        cluster.awaitStatus("no strategy is deployed");
+        assertThat(cluster.run(restore()).succeeded()).contains("the venue -300");
+        assertThat(cluster.run("positions").succeeded()).containsPattern("maker +AAA +-300 ");
+        cluster.run("open-market").succeeded();
+        cluster.run("lift --all").succeeded();
+        cluster.await("export fills", ",maker,");
+        String jar = cluster.jar("rester", "Rester", RESTER);
+        cluster
+            .run("deploy --class Rester --name rester --home north --symbols AAA" + jar)
+            .succeeded();
+        cluster.await("export --strategy rester", "accepted");
+      } finally {
+        venue.destroyForcibly().waitFor();
+      }
+      Matcher resting = ORDER_ID.matcher(cluster.run("orders rester").succeeded());
+      assertThat(resting.find()).isTrue();
+      assertThat(cluster.run("show rester").succeeded()).contains(" 1 open");
+      cluster.run("settle --rejected " + resting.group()).succeeded();
+      cluster.await("show rester", " 0 open");
+      goOnWithoutSouth(cluster);
+    }
+  }
+
+  /** The gateway lives in the second log node of each site. */
+  private static void goOnWithoutSouth(LocalCluster cluster) throws Exception {
+    cluster.powerOff("south.log");
+    cluster.powerOff("south.log2");
+    cluster.await("site-gone south", "is declared gone");
+    cluster.powerOff("north.log2");
+    cluster.start("node --print-command", "north.log2");
+    cluster.awaitStatus("the gateway has no leader");
+    cluster.await("vouch north.log2", "now trusts its disk");
+    cluster.await("login restart ORDERS1", "connects anew");
   }
 
   private void trade(LocalCluster cluster) throws InterruptedException {
@@ -68,12 +165,19 @@ class FixClusterTest {
     assertThat(cluster.run("settle unheard-of --rejected").err()).contains("no unanswered request");
     cluster.run("login restart ORDERS1").succeeded();
     cluster.awaitStatus("1 of 1 known strategies trading");
+    for (String site : List.of("south", "north")) {
+      cluster.await("maintenance begin " + site + ".log", "safe to stop");
+      assertThat(cluster.run("status").out())
+          .containsPattern("ORDERS1 .*open")
+          .doesNotContainPattern("(?m)^(ORDERS1|DATA1) .*" + site);
+      cluster.run("maintenance end " + site + ".log").succeeded();
+    }
     cluster.run("close-market").succeeded();
     cluster.awaitStatus("waiting for the market to open");
     cluster.await("show maker", " 0 open");
   }
 
-  private Process startVenue() throws IOException {
+  private static Process startVenue(Path directory) throws IOException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     return new ProcessBuilder(
             java,

@@ -26,6 +26,7 @@ import java.util.function.Predicate;
  */
 public final class Gateway implements Agent {
   private final Environment environment;
+  private final Site site;
   private final GatewayClock clock;
   private final Replica replica;
   private final Holder holder;
@@ -42,6 +43,7 @@ public final class Gateway implements Agent {
       FixSettings venue,
       Passwords passwords) {
     this.environment = environment;
+    this.site = site;
     clock = new GatewayClock(environment);
     replica = new Replica(environment, topology, config, site, venue.logins(), new Events());
     Site usualLeader = config.preferredLeaders().get(topology.gatewayLog());
@@ -64,10 +66,11 @@ public final class Gateway implements Agent {
   @Override
   public long poll(long nowNs) {
     replica.log().setPeerGoneThrough(reports.otherSiteGone() ? replica.state().position() : 0);
+    replica.log().setFit(!reports.inMaintenance().contains(site));
     long deadlineNs = replica.poll(nowNs);
     clock.onReached(replica.state().timeNs());
     if (replica.proposer().joined()) {
-      holder.poll(replica.state(), nowNs);
+      holder.poll(replica.state(), reports.inMaintenance(), nowNs);
       workers.poll();
     }
     deadlineNs = Math.min(deadlineNs, Math.min(feed.poll(nowNs), reports.poll(nowNs)));

@@ -1,6 +1,7 @@
 package dev.twinlane.wire;
 
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Site;
 import dev.twinlane.io.Tag;
 import java.util.List;
 
@@ -83,4 +84,8 @@ public sealed interface StreamMessage {
    */
   @Tag(23)
   record Logged(int lane, long next, boolean otherSiteGone) implements StreamMessage {}
+
+  /** Tells a gateway at which sites a lane's log node is in maintenance. */
+  @Tag(24)
+  record Maintenance(int lane, List<Site> sites) implements StreamMessage {}
 }

@@ -44,6 +44,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -66,11 +67,7 @@ class FixClusterTest {
       cluster.strike();
       cluster.awaitOrdersOfAll();
     }
-    cluster.command(new GatewayControl.Close(1));
-    cluster.world.runFor(4 * SECOND_NS);
-    cluster.await("all is settled", () -> cluster.status().settled());
-    cluster.world.runFor(4 * SECOND_NS);
-    cluster.judge();
+    cluster.closeAndJudge();
   }
 
   @Test
@@ -111,6 +108,79 @@ class FixClusterTest {
     cluster.awaitOrdersOfAll();
   }
 
+  @ParameterizedTest
+  @EnumSource(Site.class)
+  void aLogNodeInMaintenanceHoldsNoLoginAndDoesNotLead(Site site) {
+    FixCluster cluster = FixCluster.trading(3);
+    cluster.inAllLanes(new Entry.Maintenance(site, 0, true, "ann"));
+    BooleanSupplier moved =
+        () ->
+            cluster.status(site.other()).member().role().equals("leader")
+                && cluster.loginsAt(site.other()) == 3;
+    cluster.await("all has moved", moved);
+    cluster.awaitOrdersOfAll();
+    cluster.world.node(Names.logNode(site)).crash();
+    cluster.world.node(Names.logNode(site)).restart();
+    for (int step = 0; step < 160; step++) {
+      cluster.world.runFor(50 * MILLISECOND_NS);
+      assertThat(moved.getAsBoolean()).as("%s", cluster.status(site.other())).isTrue();
+    }
+    cluster.inAllLanes(new Entry.Maintenance(site, 0, false, "ann"));
+    cluster.await("a login is back", () -> cluster.loginsAt(site) > 0);
+    cluster.awaitOrdersOfAll();
+    cluster.closeAndJudge();
+  }
+
+  @Test
+  void aLoginThatTheOtherSiteCannotTakeComesBackInSpiteOfMaintenance() {
+    FixCluster cluster = FixCluster.trading(2);
+    cluster.world.network().cut(Names.logNode(Site.NORTH), VENUE);
+    cluster.await("South has both", () -> cluster.loginsAt(Site.SOUTH) == 2);
+    cluster.inAllLanes(new Entry.Maintenance(Site.SOUTH, 0, true, "ann"));
+    cluster.await("South has left", () -> cluster.loginsAt(Site.SOUTH) == 0);
+    cluster.await("South has both again", () -> cluster.loginsAt(Site.SOUTH) == 2);
+    cluster.awaitOrdersOfAll();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Site.class)
+  void aSiteThatIsDeclaredGoneFreesAFullWitnessForGood(Site site) {
+    FixCluster cluster = new FixCluster(3, 512 << 10);
+    cluster.command(new GatewayControl.Open(1));
+    cluster.awaitOrdersOfAll();
+    cluster.world.node(Names.logNode(site)).powerLoss();
+    cluster.world.runFor(2 * SECOND_NS);
+    cluster.await("the witness is full", () -> !cluster.status(site.other()).current());
+    cluster.world.runFor(2 * SECOND_NS);
+    assertThat(cluster.status(site.other()).current()).isFalse();
+    cluster.inAllLanes(new Entry.SiteGone(site, "ann"));
+    cluster.awaitOrdersOfAll();
+    cluster.world.runFor(20 * SECOND_NS);
+    cluster.awaitOrdersOfAll();
+    cluster.world.node(Names.logNode(site)).restart();
+    cluster.await("it is back", () -> cluster.status(site).current());
+    cluster.awaitOrdersOfAll();
+  }
+
+  @Test
+  void aMemberThatRebootsWhileTheOtherSiteIsGoneServesOnceItIsVouchedFor() {
+    FixCluster cluster = FixCluster.trading(3);
+    cluster.world.node(Names.logNode(Site.SOUTH)).powerLoss();
+    cluster.awaitOrdersOfAll();
+    cluster.world.node(Names.logNode(Site.NORTH)).powerLoss();
+    cluster.world.node(Names.logNode(Site.NORTH)).restart();
+    cluster.world.runFor(3 * SECOND_NS);
+    assertThat(cluster.status(Site.NORTH).member().role()).isEqualTo("recovering");
+    for (int lane = 0; lane < cluster.topology.lanes(); lane++) {
+      cluster.operator.ask(
+          cluster.topology.logNodes().endpoint(Site.NORTH, lane),
+          new AdminMessage.Vouch(false),
+          answer -> {});
+    }
+    cluster.command(new GatewayControl.Vouch(false));
+    cluster.awaitOrdersOfAll();
+  }
+
   private static final class FixCluster {
     final World world;
     private final Plan plan;
@@ -128,10 +198,11 @@ class FixClusterTest {
 
     private record Books(int strategy, Map<Integer, Long> positions, int waiting, int open) {}
 
-    FixCluster(long seed) {
+    FixCluster(long seed, long witnessQuotaBytes) {
       world = new World(seed);
       Setting setting = new Setting(seed);
       setting.timeoutMs = 40;
+      setting.witnessQuotaBytes = witnessQuotaBytes;
       plan = setting.plan();
       topology = plan.topology().withGateway();
       venue = world.start(VENUE, FakeFixVenue::new);
@@ -181,7 +252,7 @@ class FixClusterTest {
 
     /** Even seeds have one login, and odd ones two. */
     static FixCluster trading(long seed) {
-      FixCluster cluster = new FixCluster(seed);
+      FixCluster cluster = new FixCluster(seed, 64 << 20);
       cluster.command(new GatewayControl.Open(1));
       cluster.awaitOrdersOfAll();
       return cluster;
@@ -215,7 +286,26 @@ class FixClusterTest {
     }
 
     GatewayControl.Status status() {
-      return gateways.get(0).agent().status();
+      return status(world.node(Names.logNode(Site.NORTH)).up() ? Site.NORTH : Site.SOUTH);
+    }
+
+    GatewayControl.Status status(Site site) {
+      return gateways.get(site.ordinal()).agent().status();
+    }
+
+    long loginsAt(Site site) {
+      return status(site).logins().stream()
+          .filter(one -> one.stage() == GatewayControl.LoginStage.OPEN)
+          .filter(one -> one.holder().equals(site.label()))
+          .count();
+    }
+
+    void inAllLanes(Entry entry) {
+      List<Entry> logged = new ArrayList<>();
+      for (int lane = 0; lane < topology.lanes(); lane++) {
+        operator.command(lane, entry, () -> logged.add(entry));
+      }
+      await("every lane has " + entry, () -> logged.size() == topology.lanes());
     }
 
     void command(GatewayControl request) {
@@ -277,7 +367,11 @@ class FixClusterTest {
       both.stream().filter(node -> !node.up()).forEach(FakeNode::restart);
     }
 
-    void judge() {
+    void closeAndJudge() {
+      command(new GatewayControl.Close(1));
+      world.runFor(4 * SECOND_NS);
+      await("all is settled", () -> status().settled());
+      world.runFor(4 * SECOND_NS);
       List<OrderIds.Parts> taken = taken(0);
       assertThat(taken).as("P2").doesNotHaveDuplicates();
       for (OrderIds.Parts order : taken) {

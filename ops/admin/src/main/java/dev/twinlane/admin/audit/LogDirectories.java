@@ -227,6 +227,7 @@ public final class LogDirectories {
     Disk disk = new ReadOnlyDisk(directory, StandIns.needed(new ReadOnlyDisk(directory)));
     Path node = directory.toRealPath().resolve("..").normalize();
     OptionalInt owner = NodeDirectories.clusterOf(new ReadOnlyDisk(node));
+    NodeDirectories.gatewayLogOf(new ReadOnlyDisk(node)).ifPresent(gatewayLogs::add);
     for (int lane : itsLanes) {
       lanes.computeIfAbsent(lane, first -> new ArrayList<>()).add(disk);
       noteKind(directory, lane);

@@ -1,6 +1,7 @@
 package dev.twinlane.admin.health;
 
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
@@ -142,6 +143,9 @@ public record Cover(Topology topology, String node, Survey survey) {
             .flatMap(view -> strategies(view).stream())
             .forEach(strategy -> checkEmitter(strategy, other, obstacles));
       }
+      if (topology.hasGateway() && members(topology.gatewayLog()).contains(node)) {
+        checkGatewayMoved(other, obstacles);
+      }
     }
     return obstacles;
   }
@@ -204,6 +208,31 @@ public record Cover(Topology topology, String node, Survey survey) {
           .filter(member -> !member.equals(spared))
           .forEach(member -> checkMember(member, log, matters, obstacles));
     }
+  }
+
+  /** A login that neither site can connect, as at night, has nothing to hand over. */
+  private void checkGatewayMoved(Site heir, List<String> obstacles) {
+    String endpoint = topology.gatewayEndpoint(heir);
+    GatewayControl.Status view = survey.gateways().get(endpoint);
+    if (view == null || !view.current() || !view.member().role().equals("leader")) {
+      obstacles.add(endpoint + " does not lead the gateway yet");
+      return;
+    }
+    for (GatewayControl.LoginStatus login : view.logins()) {
+      boolean onItsWay =
+          login.stage() == GatewayControl.LoginStage.CONNECTING && !bothFailAt(login.name());
+      if (onItsWay || login.holder().equals(heir.other().label())) {
+        String why = login.problem().isEmpty() ? "" : ": " + login.problem();
+        obstacles.add(
+            "the login " + login.name() + " is not open at " + heir.label() + " yet" + why);
+      }
+    }
+  }
+
+  private boolean bothFailAt(String login) {
+    return survey.gateways().values().stream()
+        .flatMap(view -> view.logins().stream())
+        .noneMatch(one -> one.name().equals(login) && one.problem().isEmpty());
   }
 
   /** The leader knows of a member's maintenance before that node does, and while it restarts. */

@@ -3,16 +3,19 @@ package dev.twinlane.gateway.serve;
 import dev.twinlane.gateway.log.Replica;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Link;
+import dev.twinlane.io.Site;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Topology;
 import java.util.Arrays;
+import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Serves the reports, and hears how far each lane has logged them. */
 public final class ReportServer extends StreamServer {
   private final long[] logged;
   private boolean otherSiteGone;
+  private List<Site> inMaintenance = List.of();
 
   public ReportServer(Replica replica, Topology topology) {
     super(replica, topology.settings());
@@ -29,8 +32,17 @@ public final class ReportServer extends StreamServer {
     return otherSiteGone;
   }
 
+  /** Returns the sites whose member lives in a log node that is in maintenance. */
+  public List<Site> inMaintenance() {
+    return inMaintenance;
+  }
+
   @Override
   void onOther(StreamMessage message) {
+    if (message instanceof StreamMessage.Maintenance news) {
+      inMaintenance = sharesProcess(news.lane()) ? news.sites() : inMaintenance;
+      return;
+    }
     if (!(message instanceof StreamMessage.Logged news)
         || news.lane() < 0
         || news.lane() >= logged.length) {
@@ -38,8 +50,12 @@ public final class ReportServer extends StreamServer {
       return;
     }
     logged[news.lane()] = Math.max(logged[news.lane()], news.next());
-    // The last lane shares the gateway's process, and so its view of the other site.
-    otherSiteGone = news.lane() == logged.length - 1 ? news.otherSiteGone() : otherSiteGone;
+    otherSiteGone = sharesProcess(news.lane()) ? news.otherSiteGone() : otherSiteGone;
+  }
+
+  /** The last lane lives in the gateway's process, so what holds of its members holds of these. */
+  private boolean sharesProcess(int lane) {
+    return lane == logged.length - 1;
   }
 
   @Override

@@ -202,7 +202,10 @@ abstract class Connection implements ByteStream.Handler {
   }
 
   /** Logs out, so that the other site can take the login. */
-  void leave() {}
+  void leave() {
+    say(Outgoing.Word.LOGOUT, "");
+    end(Cause.LEFT, "");
+  }
 
   /** Returns the bytes of the message that is being heard. */
   final byte[] raw() {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Dials each login that the log shows free. Both sites do, and the log gives it to the first that
- * claims it. A login's home has a head start, and a site that has just failed gives way.
+ * claims it. A login's home has a head start, and a site that has just failed gives way. A site in
+ * maintenance gives its logins up, and takes only those that the other site does not.
  */
 public final class Holder {
   private static final long HEAD_START_NS = 200_000_000L;
@@ -38,12 +39,16 @@ public final class Holder {
 
   private static final long LONGEST_OFFER_GAP_NS = 600 * Connection.SECOND_NS;
 
+  /** The head start against a site in maintenance, which covers a few refused Logons. */
+  private static final long LAST_RESORT_NS = 3 * Connection.SECOND_NS;
+
   private final Connection.Means means;
   private final Site site;
   private final Map<String, Slot> orderSlots = new LinkedHashMap<>();
   private final Slot dataSlot;
   private final List<Slot> slots = new ArrayList<>();
   private long unreachableUntilNs;
+  private List<Site> inMaintenance = List.of();
   private long offerAtNs;
   private long offerGapNs = FIRST_OFFER_NS;
 
@@ -89,11 +94,47 @@ public final class Holder {
   }
 
   /** Call it only during a tenure. It needs no deadline, since the pulses come often enough. */
-  public void poll(GatewayState state, long nowNs) {
+  public void poll(GatewayState state, List<Site> nowInMaintenance, long nowNs) {
+    if (!inMaintenance.equals(nowInMaintenance)) {
+      inMaintenance = nowInMaintenance;
+      offerGapNs = FIRST_OFFER_NS;
+      offerAtNs = inMaintenance.contains(site) ? nowNs : nowNs + offerGapNs;
+    }
     for (Slot slot : slots) {
       slot.poll(state, slot != dataSlot || state.feed().isOpen(), nowNs);
     }
-    spread(state, nowNs);
+    if (isAvailable(site.other(), state) && inMaintenance.contains(site)) {
+      giveUp(state, nowNs);
+    } else if (!inMaintenance.contains(site)) {
+      spread(state, nowNs);
+    }
+  }
+
+  private boolean isAvailable(Site candidate, GatewayState state) {
+    return state.tenure(candidate).present() && !inMaintenance.contains(candidate);
+  }
+
+  /** Logs out of all. What the other site cannot take comes back, and is offered less often. */
+  private void giveUp(GatewayState state, long nowNs) {
+    if (nowNs < offerAtNs) {
+      return;
+    }
+    boolean left = false;
+    for (Slot slot : slots) {
+      Holding holding = slot.holdingIn.apply(state);
+      if (slot.connection != null && holding.isOpen() && holding.isAt(site)) {
+        slot.connection.leave();
+        left = true;
+      }
+    }
+    if (left) {
+      offerLater(nowNs);
+    }
+  }
+
+  private void offerLater(long nowNs) {
+    offerGapNs = Math.min(2 * offerGapNs, LONGEST_OFFER_GAP_NS);
+    offerAtNs = nowNs + offerGapNs;
   }
 
   /**
@@ -112,12 +153,11 @@ public final class Holder {
         spare = login.hasOrders() ? spare : slot;
       }
     }
-    if (held < Math.max(2, orderSlots.size()) || !state.tenure(site.other()).present()) {
+    if (held < Math.max(2, orderSlots.size()) || !isAvailable(site.other(), state)) {
       offerAtNs = nowNs + offerGapNs;
     } else if (nowNs >= offerAtNs && spare != null && spare.connection != null) {
       spare.connection.leave();
-      offerGapNs = Math.min(2 * offerGapNs, LONGEST_OFFER_GAP_NS);
-      offerAtNs = nowNs + offerGapNs;
+      offerLater(nowNs);
     }
   }
 
@@ -170,14 +210,20 @@ public final class Holder {
       }
       if (connection != null) {
         tend(connection, holding, nowNs);
-      } else if (free && nowNs >= retryAtNs) {
-        // At a cluster's start, home may be a moment behind.
-        Tenure atHome = state.tenure(home);
-        boolean homeIsGone = !atHome.present() && atHome.generation() > 0;
-        if (site == home || homeIsGone || nowNs - takenNs >= HEAD_START_NS) {
-          connection = dial.apply(holding);
-        }
+      } else if (free && nowNs >= retryAtNs && nowNs - takenNs >= othersHeadStartNs(state)) {
+        connection = dial.apply(holding);
       }
+    }
+
+    private long othersHeadStartNs(GatewayState state) {
+      // At a cluster's start, the other site may be a moment behind.
+      Tenure other = state.tenure(site.other());
+      if (inMaintenance.contains(site.other()) || (!other.present() && other.generation() > 0)) {
+        return 0;
+      } else if (inMaintenance.contains(site)) {
+        return LAST_RESORT_NS;
+      }
+      return site == home ? 0 : HEAD_START_NS;
     }
 
     private void tend(Connection present, Holding holding, long nowNs) {

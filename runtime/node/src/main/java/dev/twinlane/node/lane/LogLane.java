@@ -69,6 +69,7 @@ public final class LogLane implements Agent {
   private @Nullable LogReader reader;
   private @Nullable Leadership leadership;
   private boolean workersCanTrade;
+  private final Predicate<Site> inMaintenance = at -> state.absences.inMaintenance(at, 0);
 
   /**
    * The term in which an operator declared the other site gone, or -1. A witness at its quota lets
@@ -191,7 +192,9 @@ public final class LogLane implements Agent {
     }
     long goneThrough = peerGoneThrough();
     log.setPeerGoneThrough(goneThrough);
-    inputs.source(Input.REPORTS).onLogged(lane, state.cursors.next(Input.REPORTS), goneThrough > 0);
+    inputs
+        .source(Input.REPORTS)
+        .onLogged(lane, state.cursors.next(Input.REPORTS), goneThrough > 0, inMaintenance);
     return bytes >= APPLY_SLICE_BYTES;
   }
 

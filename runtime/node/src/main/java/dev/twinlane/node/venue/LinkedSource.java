@@ -7,11 +7,14 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
 import dev.twinlane.log.timing.Lag;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -105,10 +108,12 @@ public final class LinkedSource implements Source, LinkHandler {
 
   /** The simulated exchange keeps its reports by their age, and needs no word. */
   @Override
-  public void onLogged(int lane, long next, boolean otherSiteGone) {
+  public void onLogged(int lane, long next, boolean otherSiteGone, Predicate<Site> inMaintenance) {
     if (toGateway && dialer.heardNs() >= acknowledgeAtNs) {
       acknowledgeAtNs = dialer.heardNs() + settings.readyLagNs();
       StreamMessage.CODEC.send(dialer.link(), new StreamMessage.Logged(lane, next, otherSiteGone));
+      List<Site> sites = Stream.of(Site.values()).filter(inMaintenance).toList();
+      StreamMessage.CODEC.send(dialer.link(), new StreamMessage.Maintenance(lane, sites));
     }
   }
 

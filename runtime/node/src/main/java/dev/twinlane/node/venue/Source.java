@@ -1,7 +1,9 @@
 package dev.twinlane.node.venue;
 
 import dev.twinlane.io.Agent;
+import dev.twinlane.io.Site;
 import dev.twinlane.wire.StreamMessage;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +49,9 @@ public interface Source extends Agent {
 
   void stop();
 
-  /** Hears at every poll how far its lane has committed the items. */
-  default void onLogged(int lane, long next, boolean otherSiteGone) {}
+  /** Hears at every poll how far its lane has committed the items, and which log node is away. */
+  default void onLogged(
+      int lane, long next, boolean otherSiteGone, Predicate<Site> inMaintenance) {}
 
   /** Receives items, encoded as {@link StreamMessage} describes. */
   interface Consumer {
