@@ -79,3 +79,11 @@ They also miss `HEARTBEAT_BEFORE_CUT` and `REPORT_OUT_OF_TURN`, which the holder
 | Dialects, accounts and custom tags | `OrderMapping`, which sees neither numbers nor sockets |
 | Several venues | A venue for each `Login`, and `loginForNewOrders` by symbol. Rule 3 already orders a strategy across logins. |
 | The crossed log | An order from South now travels to the leader at North and back. A second log, led from South, would save that hop. |
+
+## Maintenance, and orders that the venue has forgotten
+
+Only the lanes log a maintenance. The last lane tells its site's member, as it does of a site that is gone, so the gateway's log has no second record that could disagree.
+A member in maintenance still takes a login that stays free for 3 s, since trading matters more than the maintenance. Waiting for a login to have no orders was ruled out: a market maker always has some.
+
+After a venue had lost its numbers and its reports, about 80 orders rested in the books for ever, and the close failed. To end an order whenever a change is refused as "unknown order" was ruled out,
+since that refusal can overtake the order's last fill, which would then pause the strategy. Only the gateway's own cancel ends an order so, and a new incoming number sends one for each order.

@@ -198,6 +198,23 @@ class SessionTest {
     assertThat(rig.lane.story).containsExactly("ACCEPTED NEW, leaves 100");
   }
 
+  @ParameterizedTest
+  @CsvSource({"39=8|102=1|, 0", "39=4|102=0|, 0", "39=2|102=1|, 1", "39=0|102=99|, 1"})
+  void newNumbersHaveWhatRestsCancelledAndEndWhatTheVenueNoLongerHas(String answer, int left) {
+    String id = rig.resting();
+    venue.expected = 1;
+    rig.venue.call(agent -> venue.disconnect());
+    awaitStop("the venue has lost its numbers");
+    venue.next = 1;
+    rig.command(new GatewayControl.Restart("A", 1, 1));
+    rig.await(() -> rig.market().consumed.size() == 2);
+    var cancel = rig.market().consumed.get(1);
+    assertThat(cancel.text()).contains("35=F|", "|41=" + id + "|");
+    rig.send("A", "9", "11=" + cancel.get(11) + "|41=" + id + "|" + answer);
+    assertThat(rig.status(Site.NORTH).restingOrders()).isEqualTo(left);
+    assertThat(rig.lane.story).filteredOn(line -> line.startsWith("CANCELLED")).hasSize(1 - left);
+  }
+
   @Test
   void aResetThatSkipsTheVenuesMessagesStopsTheLogin() {
     rig.send("A", "4", "36=" + (venue.next + 5) + "|");

@@ -44,6 +44,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -143,19 +144,23 @@ class FixClusterTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Site.class)
-  void aSiteThatIsDeclaredGoneFreesAFullWitnessForGood(Site site) {
-    FixCluster cluster = new FixCluster(3, 512 << 10);
-    cluster.command(new GatewayControl.Open(1));
-    cluster.awaitOrdersOfAll();
+  @CsvSource({"NORTH, true", "SOUTH, false"})
+  void aSiteThatIsDeclaredGoneFreesAFullWitnessForGood(Site site, boolean atNight) {
+    FixCluster cluster = new FixCluster(3, atNight ? 192 << 10 : 512 << 10);
+    if (!atNight) {
+      cluster.command(new GatewayControl.Open(1));
+      cluster.awaitOrdersOfAll();
+    }
     cluster.world.node(Names.logNode(site)).powerLoss();
     cluster.world.runFor(2 * SECOND_NS);
     cluster.await("the witness is full", () -> !cluster.status(site.other()).current());
     cluster.world.runFor(2 * SECOND_NS);
     assertThat(cluster.status(site.other()).current()).isFalse();
     cluster.inAllLanes(new Entry.SiteGone(site, "ann"));
+    cluster.await("the gateway commits", () -> cluster.status(site.other()).current());
+    cluster.command(site.other(), new GatewayControl.Open(1));
     cluster.awaitOrdersOfAll();
-    cluster.world.runFor(20 * SECOND_NS);
+    cluster.world.runFor(10 * SECOND_NS);
     cluster.awaitOrdersOfAll();
     cluster.world.node(Names.logNode(site)).restart();
     cluster.await("it is back", () -> cluster.status(site).current());
@@ -190,7 +195,7 @@ class FixClusterTest {
     private final Operator operator;
     private boolean feedWasSilent;
     private final List<FakeEndpoint<Gateway>> gateways = new ArrayList<>();
-    private final FakeEndpoint<AdminLine<GatewayControl>> control;
+    private final List<FakeEndpoint<AdminLine<GatewayControl>>> controls = new ArrayList<>();
     private final Map<List<Long>, Report.Type> outcomes = new HashMap<>();
 
     /** By worker and strategy, what its replica held at the last checkpoint. */
@@ -236,15 +241,17 @@ class FixClusterTest {
       List<Deployment> deployed = new ArrayList<>();
       plan.deployments()
           .forEach(one -> operator.deploy(one, Strategies.jar(), () -> deployed.add(one)));
-      control =
-          world.start(
-              Names.endpoint(Names.OPERATOR, 1),
-              env ->
-                  new AdminLine<>(
-                      env,
-                      topology.gatewayEndpoint(Site.NORTH),
-                      GatewayControl.SERVICE,
-                      GatewayControl.CODEC));
+      for (Site site : Site.values()) {
+        controls.add(
+            world.start(
+                Names.endpoint(Names.OPERATOR, 1 + site.ordinal()),
+                env ->
+                    new AdminLine<>(
+                        env,
+                        topology.gatewayEndpoint(site),
+                        GatewayControl.SERVICE,
+                        GatewayControl.CODEC)));
+      }
       await(
           "all are deployed",
           () -> deployed.size() == plan.deployments().size() && status().current());
@@ -309,8 +316,12 @@ class FixClusterTest {
     }
 
     void command(GatewayControl request) {
+      command(Site.NORTH, request);
+    }
+
+    void command(Site site, GatewayControl request) {
       List<GatewayControl> answers = new ArrayList<>();
-      control.call(line -> line.ask(request, answers::add));
+      controls.get(site.ordinal()).call(line -> line.ask(request, answers::add));
       await("the gateway answers", () -> !answers.isEmpty());
       assertThat(answers.get(0)).isInstanceOf(GatewayControl.Status.class);
     }

@@ -34,6 +34,7 @@ public final class Tags {
   public static final int TRANSACT_TIME = 60;
 
   public static final int ENCRYPT_METHOD = 98;
+  public static final int CXL_REJ_REASON = 102;
   public static final int ORD_REJ_REASON = 103;
   public static final int HEART_BT_INT = 108;
   public static final int TEST_REQ_ID = 112;

@@ -22,6 +22,9 @@ final class OrderMapping {
   /** The OrdRejReason with which some venues answer an OrderStatusRequest. */
   private static final String UNKNOWN_ORDER = "5";
 
+  /** The CxlRejReason for an order that the venue does not know. */
+  private static final String UNKNOWN_TO_CHANGE = "1";
+
   private final List<Instrument> symbols;
 
   OrderMapping(List<Instrument> symbols) {
@@ -76,8 +79,7 @@ final class OrderMapping {
   Optional<Execution> decode(Fields in, long timeNs) {
     return switch (in.type()) {
       case MsgTypes.EXECUTION_REPORT -> Optional.of(decode(kindOf(in), in, timeNs));
-      case MsgTypes.ORDER_CANCEL_REJECT ->
-          Optional.of(decode(Execution.Kind.CHANGE_REJECTED, in, timeNs));
+      case MsgTypes.ORDER_CANCEL_REJECT -> Optional.of(decode(refusalOf(in), in, timeNs));
       case MsgTypes.REJECT, MsgTypes.BUSINESS_REJECT ->
           Optional.of(decode(Execution.Kind.MESSAGE_REJECTED, in, timeNs));
       default -> Optional.empty();
@@ -106,7 +108,7 @@ final class OrderMapping {
         count(in, Tags.LEAVES_QTY, fill || replaced),
         switch (kind) {
           case MESSAGE_REJECTED -> in.remark();
-          case REJECTED, CHANGE_REJECTED, CANCELLED -> in.words();
+          case REJECTED, CHANGE_REJECTED, NOTHING_TO_CHANGE, CANCELLED -> in.words();
           case OTHER -> "ExecType " + in.text(Tags.EXEC_TYPE);
           default -> "";
         });
@@ -141,6 +143,17 @@ final class OrderMapping {
       case "I" -> statusOf(in);
       default -> Execution.Kind.OTHER;
     };
+  }
+
+  /** Of an order that the venue calls filled, the fill's own report says the rest. */
+  private static Execution.Kind refusalOf(Fields in) {
+    boolean gone =
+        switch (in.text(Tags.ORD_STATUS)) {
+          case "4", "C", "3" -> true;
+          case "8", "" -> in.text(Tags.CXL_REJ_REASON).equals(UNKNOWN_TO_CHANGE);
+          default -> false;
+        };
+    return gone ? Execution.Kind.NOTHING_TO_CHANGE : Execution.Kind.CHANGE_REJECTED;
   }
 
   /** A venue calls an order that it does not know rejected, though it may be on its way. */

@@ -89,6 +89,11 @@ final class Answers {
           cancel(order, at);
         }
       }
+      case NOTHING_TO_CHANGE -> {
+        if (named) {
+          onNothingToChange(order, at);
+        }
+      }
       case FILL -> fill(order, news, at);
       case CANCELLED -> {
         checkFills(order, news.filledQuantity());
@@ -109,6 +114,22 @@ final class Answers {
               "the books pass over news of " + news.clientOrderId() + ": " + news.text());
       case PENDING, INCONCLUSIVE, BUSTED -> {}
     }
+  }
+
+  /**
+   * Such a refusal may overtake the order's last report, so a strategy's own change ends nothing.
+   * The gateway's cancel is the last that is ever asked of the order.
+   */
+  private void onNothingToChange(LiveOrder order, Occasion at) {
+    if (!Objects.requireNonNull(order.request).isOwn() || !order.rests()) {
+      reject(order, at);
+      return;
+    }
+    effects.onAlarm(
+        "the venue no longer has "
+            + order.ids.get(0)
+            + ", and never reported its end. It counts as cancelled; check its fills");
+    accept(order, 0, at);
   }
 
   /**

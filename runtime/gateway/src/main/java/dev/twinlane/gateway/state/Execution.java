@@ -44,6 +44,8 @@ public record Execution(
     /** A fill is taken back or corrected. */
     BUSTED,
     /** Something that no report can express, such as a restatement. */
-    OTHER
+    OTHER,
+    /** A cancel or a replace is refused, since the venue has no such order, or has ended it. */
+    NOTHING_TO_CHANGE
   }
 }

@@ -260,12 +260,24 @@ public final class GatewayState {
     } else if (input instanceof Input.Settle settle) {
       return answers.settle(settle.clientOrderId(), settle.accepted());
     } else if (input instanceof Input.Restart restart) {
-      Login login = logins.get(restart.login());
-      return login == null
-          ? "no order login is named " + restart.login()
-          : login.restart(restart.nextOutgoing(), restart.nextIncoming());
+      return restart(restart);
     }
     throw new IllegalArgumentException("no rule applies " + input);
+  }
+
+  /** A new incoming number may skip reports, so only a cancel can show which orders still rest. */
+  private String restart(Input.Restart restart) {
+    Login login = logins.get(restart.login());
+    if (login == null) {
+      return "no order login is named " + restart.login();
+    }
+    boolean renumbered =
+        restart.nextIncoming() != 0 && restart.nextIncoming() != login.nextIncoming();
+    String refusal = login.restart(restart.nextOutgoing(), restart.nextIncoming());
+    if (refusal.isEmpty() && renumbered) {
+      book.unfinished().filter(order -> order.login == login).forEach(router::doom);
+    }
+    return refusal;
   }
 
   private String openDay(int day) {
