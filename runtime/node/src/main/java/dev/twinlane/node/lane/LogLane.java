@@ -69,7 +69,7 @@ public final class LogLane implements Agent {
   private @Nullable LogReader reader;
   private @Nullable Leadership leadership;
   private boolean workersCanTrade;
-  private final Predicate<Site> inMaintenance = at -> state.absences.inMaintenance(at, 0);
+  private final Predicate<Site> inMaintenance = this::isInMaintenance;
 
   /**
    * The term in which an operator declared the other site gone, or -1. A witness at its quota lets
@@ -139,7 +139,7 @@ public final class LogLane implements Agent {
   @Override
   public long poll(long nowNs) {
     long deadlineNs = inputs.poll(nowNs);
-    fitness.aside = state.absences.inMaintenance(site, 0);
+    fitness.aside = isInMaintenance(site);
     log.setFit(fitness.judge(leadership != null, nowNs));
     log.setInputDelayNs(inputs.delayNs(nowNs));
     workersCanTrade = traffic.ableHere(state, nowNs);
@@ -196,6 +196,10 @@ public final class LogLane implements Agent {
         .source(Input.REPORTS)
         .onLogged(lane, state.cursors.next(Input.REPORTS), goneThrough > 0, inMaintenance);
     return bytes >= APPLY_SLICE_BYTES;
+  }
+
+  private boolean isInMaintenance(Site at) {
+    return state.absences.inMaintenance(at, 0);
   }
 
   private long peerGoneThrough() {
