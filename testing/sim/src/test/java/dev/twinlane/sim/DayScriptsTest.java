@@ -86,25 +86,24 @@ class DayScriptsTest {
   @Seeds
   void aJarStaysWhileAFailedUpgradeLeavesItInForce(long seed) {
     Script script = retainingBriefly(seed);
-    String running = upgrade(script, "2", "", List.of());
+    byte[] data = {7, 7};
+    String dataSet = ArtifactFinder.DATA_PREFIX + StrategyCode.hash(data);
+    String running = upgrade(script, "2", "", List.of(data));
     script.runMs(300);
     String failed = upgrade(script, "3", "upgrade", List.of());
     upgrade(script, "3b", "upgrade", List.of());
     script.runMs(6000);
-    assertThat(files(script, Script.NORTH_LOG)).contains(running);
+    assertThat(files(script, Script.NORTH_LOG)).contains(running, dataSet);
 
     script.powerOff(300, Script.NORTH_WORKER, Script.SOUTH_WORKER);
     upgrade(script, "4", "", List.of());
     script.runMs(6000);
-    assertThat(files(script, Script.NORTH_LOG))
-        .as("a rollback returns to it")
-        .contains(running)
-        .doesNotContain(failed);
+    assertThat(files(script, Script.NORTH_LOG)).contains(running, failed);
 
     upgrade(script, "5", "", List.of());
     script.finish();
     script.runMs(6000);
-    assertThat(files(script, Script.NORTH_LOG)).as("it has made orders").contains(running);
+    assertThat(files(script, Script.NORTH_LOG)).contains(running).doesNotContain(dataSet);
   }
 
   private static Script retainingBriefly(long seed) {

@@ -19,8 +19,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Deletes the data sets that nothing retained can need, and the jars that never ran. A jar that has
- * run stays for good, and is fetched again if it is lost. The sweeper marks a file with the
+ * Deletes the data sets that nothing retained can need, and the jars that no entry has named. Other
+ * jars stay for good, and are fetched again if they are lost. The sweeper marks a file with the
  * position at which it finds that no strategy runs under it, and deletes it once the log up to
  * there has expired from the archive. Every snapshot that can still be used is later than that.
  */
@@ -101,11 +101,11 @@ public final class ArtifactSweeper {
       return;
     }
     sweepAtNs = nowNs + intervalNs;
-    state.formerJars.forEach(jars::need);
+    state.changedJars.forEach(jars::need);
     Set<String> used =
         Stream.concat(
                 state.strategies().stream().flatMap(StrategyRecord::files),
-                state.formerJars.stream())
+                state.changedJars.stream())
             .collect(Collectors.toSet());
     Map<String, Long> marked = new TreeMap<>(unusedAt);
     unusedAt.clear();

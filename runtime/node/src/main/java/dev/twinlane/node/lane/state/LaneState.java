@@ -73,7 +73,7 @@ public final class LaneState {
       @Since(4) Entry.Rules rules,
       @Since(4) List<Long> cursors,
       @Since(4) long feedSilentSinceNs,
-      @Since(4) List<String> formerJars) {}
+      @Since(4) List<String> changedJars) {}
 
   private final Listener listener;
   private final Report report = new Report();
@@ -93,9 +93,9 @@ public final class LaneState {
   private Entry.Rules rules = new Entry.Rules(0, 0, "");
 
   /**
-   * The jars that changes have replaced. They are kept for as long as the orders that they made.
+   * The jars that changes have named or replaced. They are kept for as long as the orders that they made.
    */
-  public final Set<String> formerJars = new TreeSet<>();
+  public final Set<String> changedJars = new TreeSet<>();
 
   public long position;
   public long timeNs;
@@ -139,7 +139,7 @@ public final class LaneState {
       absences.maintenance.addAll(saved.maintenance());
       decisions.load(saved.decisions());
       retired.addAll(saved.retired());
-      formerJars.addAll(saved.formerJars());
+      changedJars.addAll(saved.changedJars());
       saved.claims().forEach(this::apply);
       saved.strategies().forEach(strategy -> add(new StrategyRecord(strategy)));
     }
@@ -184,7 +184,7 @@ public final class LaneState {
             rules,
             cursors.save(),
             feedSilentSinceNs,
-            List.copyOf(formerJars));
+            List.copyOf(changedJars));
     return () -> CODEC.toBytes(summary);
   }
 
@@ -401,7 +401,7 @@ public final class LaneState {
     } else if (entry instanceof Entry.Moved moved) {
       change(moved.strategy(), hosted -> hosted.moved(moved.since()));
     } else if (entry instanceof Entry.Change order) {
-      keepJarBefore(order);
+      keepJars(order);
       change(
           order.deployment().strategy(),
           hosted ->
@@ -441,10 +441,12 @@ public final class LaneState {
     }
   }
 
-  private void keepJarBefore(Entry.Change order) {
+  private void keepJars(Entry.Change order) {
     StrategyRecord hosted = find(order.deployment().strategy());
     if (hosted != null) {
-      formerJars.add(hosted.current().jarHash());
+      Stream.of(hosted.current(), order.deployment())
+          .filter(version -> !version.retired())
+          .forEach(version -> changedJars.add(version.jarHash()));
     }
   }
 
