@@ -93,7 +93,8 @@ public final class LaneState {
   private Entry.Rules rules = new Entry.Rules(0, 0, "");
 
   /**
-   * The jars that changes have named or replaced. They are kept for as long as the orders that they made.
+   * The jars that changes have named or replaced. They are kept for as long as the orders that they
+   * made.
    */
   public final Set<String> changedJars = new TreeSet<>();
 
