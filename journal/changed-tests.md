@@ -390,13 +390,14 @@ Each change was read by a model that did not write it, except the first table's,
 | The test of C10 expects a site that was handed over to step in, with an alert | Yes. It marked intended behaviour as a bug. | Yes |
 | `HiddenStateTest` lost W37's mark | No | Stricter, for the harness and a worker. The check of a jar still passes such code. |
 
-The first checks of a FIX run were wrong in four ways, each found by a run and mended by their own author. Nobody else has read these changes.
+The first checks of a FIX run were wrong in five ways, each found by a run and mended by their own author. Nobody else has read these changes.
 
 | It assumed | But | Now |
 |---|---|---|
 | A killed holder's login returns in 3 s, and a frozen one's in 7 s. | The lab's kills close no socket, so the venue waits three heartbeats either way. The login came back after 3.1 s. | 5 s for both |
 | A paused venue causes nothing. | The gateway's clock goes on, and timers with it. | The pause holds any order. |
 | A listing is the venue's state at one moment, and its age counts the report delay. | Two logins report apart, and FIX does not show a delay inside the venue. | Any part of what happened within the age and that delay |
+| A paused venue reads its backlog within 100 ms of waking. | It took 111 to 131 ms, for orders that had been written in time. | The audit takes off the pause's length, as the lab does. |
 | A late order left late. | A venue that waits for a core reads it late. | Its measured waits are taken off. |
 
 The change to the rule for deleting, and others of that time, were read by a model that wrote none of them.
@@ -410,3 +411,6 @@ The change to the rule for deleting, and others of that time, were read by a mod
 | `TrailRoomScriptsTest` expects a pause and a recovery, where it was marked to fail | Yes. With every disk full, trading must pause. | Yes |
 | `DayScriptsTest` expects the running jar to stay after a failed and a good upgrade | Yes. It had pinned NO10. | Stricter: the failed jar must go. |
 | `AbsentWitnessTest` expects `maintenance begin` to succeed while the witness is down | Yes, now that the log keeps the mark | Stricter: the mark must stand, and refuse a log node. |
+| `SuspendedStrategyTest` awaits the end of the resting order at the suspension, not at `retire` | Yes. The suspension now cancels it. | Stricter about when. The cancel by `retire` is no longer tested there. |
+| `ContainmentTest` expects the runtime's cancel, and `ExposureTest` follows the new rules for hedges | Yes. They had pinned Z2, Z8 and NY13. | Stricter |
+| `ReplayTest` allows a replica 15,000 bytes, not 10,000 | No, but it now holds missed reports. | Looser, for state that was added on purpose |

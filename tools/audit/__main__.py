@@ -15,13 +15,14 @@ from . import runner
 from .drawn import drawn
 from .operated import across, maintained, operated, rebuilt
 from .scenario import Scenario
-from .stories import late_reports, sick_leaders
+from .stories import late_reports, sick_leaders, storm
 from .sweep import swept, untimed
 from .systematic import systematic
 
 PEAK_TICKS_PER_SECOND = 40_000
 SHORT_TICKS_PER_SECOND = 10_000
 SWEEP_TICKS_PER_SECOND = 5_000
+STORM_TICKS_PER_SECOND = 3_000
 SHORT_SET = (
     "isolate-north-keep-exchange", "cut-north-and-south", "cut-south-to-north", "wipe-north",
     "rollback-south", "corrupt-north.log", "pause-at-send-south", "kill-exchange",
@@ -73,6 +74,8 @@ def _parser() -> argparse.ArgumentParser:
     add("--seeds", type=lambda text: _pair("..", text), metavar="A..B", help="random scenarios")
     add("--operated", type=lambda text: _pair("..", text), metavar="A..B",
         help="random scenarios in which operators give commands")  # fmt: skip
+    add("--storms", type=lambda text: _pair("..", text), metavar="A..B",
+        help="random scenarios whose faults strike the sockets of a FIX venue")  # fmt: skip
     add("--fix", action="store_true", help="play the chosen scenarios at a FIX venue")
     add("--only", metavar="GLOB", default="*", help="just the scenarios with such names")
     add("--shard", type=lambda text: _pair("/", text), metavar="I/N", default=(1, 1),
@@ -135,6 +138,10 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
         scenarios += [drawn(seed, {}, PEAK_TICKS_PER_SECOND) for seed in range(first, last + 1)]
     if options.fix:
         scenarios = [s for s in map(Scenario.at_a_fix_venue, scenarios) if s.faults]
+    if options.storms:
+        first, last = options.storms
+        cluster = {"failure_timeout": "200ms"}
+        scenarios += [storm(s, cluster, STORM_TICKS_PER_SECOND) for s in range(first, last + 1)]
     named = {s.name: s for s in scenarios if fnmatch.fnmatchcase(s.name, options.only)}
     index, shards = options.shard
     return list(named.values())[index - 1 :: shards]
@@ -166,7 +173,7 @@ def main() -> int:
             scenarios = _chosen(options)
             if not scenarios:
                 parser.error(
-                    "no scenario: give --short, --systematic, --sweep, --seeds or --operated"
+                    "no scenario: give --short, --systematic, --sweep, --seeds, --operated or --storms"
                 )
             results = runner.run_all(scenarios, options.out, options.jobs)
             print(runner.summary(results))

@@ -1,8 +1,9 @@
-"""Stories that need settings of their own: late reports, and a chosen site that falls sick."""
+"""Stories that need settings of their own: late reports, sick leaders, and storms on FIX."""
 
 from __future__ import annotations
 
 import itertools
+import random
 import zlib
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
@@ -13,6 +14,7 @@ from .scenario import Scenario, Table, under_load
 
 AFTER_S = 7.0
 STALL_S = 1.5
+STORM_S = 30.0
 
 
 def late_reports(cluster: Table) -> Iterator[Scenario]:
@@ -29,7 +31,7 @@ def late_reports(cluster: Table) -> Iterator[Scenario]:
 def sick_leaders() -> Iterator[Scenario]:
     """The witness may choose either site, so each falls sick in turn."""
     split = Fault("cut", "north", 3, 19, "south")
-    stalls = [Fault("disk-stall", f"{site}.log", at, at + STALL_S) for site, at in zip(SITES, (7, 14))]
+    stalls = [Fault("disk-stall", f"{s}.log", at, at + STALL_S) for s, at in zip(SITES, (7, 14))]
     healed = [replace(split, start=2, end=5), replace(split, start=7, end=10)]
     stories = {"in-a-split": [split, *stalls]}
     for site in SITES:
@@ -39,6 +41,31 @@ def sick_leaders() -> Iterator[Scenario]:
     for (name, faults), timeout in itertools.product(stories.items(), ("40ms", "200ms")):
         cluster = {"failure_timeout": timeout}
         yield _story(f"{SICK_LEADER}-{name}-{timeout}", faults, cluster, 2000, 200, "500ms")
+
+
+def storm(seed: int, cluster: Table, ticks: int) -> Scenario:
+    """One fault after another for 30 s, each aimed at a FIX socket or at one of its ends."""
+    rng, faults, time = random.Random(f"storm {seed}"), [], 3.0
+    while time < STORM_S:
+        site, other = rng.sample(SITES, 2)
+        # A short fault ends before the venue gives the socket up, and a long one after.
+        end = round(time + rng.choice([rng.uniform(0.3, 1.3), rng.uniform(2, 4.5)]), 2)
+        log = f"{site}.log"
+        choices = [
+            *(Fault(do, n, time, end) for do in ("kill", "pause") for n in (log, site, "exchange")),
+            Fault("cut", log, time, end, "exchange"),
+            Fault("cut", log, time, end, "exchange", one_way=True),
+            Fault("cut", "exchange", time, end, log, one_way=True),
+            Fault("delay", log, time, end, "exchange", amount=rng.choice([0.2, 0.7, 2])),
+            Fault("cut", site, time, end, other),
+            Fault("isolate", site, time, end, keep=("exchange",)),
+            Fault("disk-stall", log, time, end),
+            Fault("kill", f"{site}.worker1", time, end),
+        ]
+        faults.append(rng.choice(choices))
+        time = round(end + rng.uniform(0.2, 2.5), 2)
+    duration = faults[-1].end + AFTER_S
+    return under_load(f"storm-{seed}", seed, duration, 1, faults, cluster, ticks).at_a_fix_venue()
 
 
 def _story(

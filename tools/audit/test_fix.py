@@ -51,6 +51,12 @@ class FixTest(unittest.TestCase):
             find(record.exchange, "a5").update(kind=kind, quantity=quantity)
             self.assertEqual(promises, broken(record))
 
+    def test_a_paused_venue_reads_an_order_late_by_its_pause_and_no_more(self) -> None:
+        for read_at, breach in ((6.3, False), (6.8, True)):
+            record = at_a_fix_venue(Fault("pause", "exchange", 2.1, 6))
+            find(record.exchange, "a4")["time_ns"] = str(int(read_at * SECOND))
+            self.assertEqual(breach, "P7" in broken(record), read_at)
+
     def test_the_socket_falls_silent_with_its_majority(self) -> None:
         self.assertEqual([], broken(at_a_fix_venue(Fault("isolate", "south", 2, 9))))
         cut_off = Fault("isolate", "north.log", 2, 9, keep=("exchange",))

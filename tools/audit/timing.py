@@ -84,8 +84,11 @@ def nothing_stale(record: Record) -> Iterator[str]:
         deadline = cause + limits.get(order["order_id"], math.inf) + ALLOWANCE_S
         arrival = seconds(order["time_ns"])
         if record.fix and arrival > deadline:
-            # That venue notes an order when it reads it, and a wait for a core holds that up.
-            deadline += sum(starvation.of(p, deadline, arrival) for p in ("shaper", "exchange"))
+            # That venue notes an order as it reads it, after any pause or wait for a core.
+            pauses = (f for f in record.faults if f.do == "pause" and f.hits("exchange"))
+            paused = sum(max(0, min(f.end, arrival) - max(f.start, cause)) for f in pauses)
+            starved = sum(starvation.of(p, deadline, arrival) for p in ("shaper", "exchange"))
+            deadline += paused + starved
         if arrival > deadline and record.earliest_send(order) > deadline:
             yield f"{order['order_id']} came {arrival - cause:.3f} s after its cause"
 
