@@ -82,14 +82,7 @@ public enum Limit {
                       next.applyAsLong(PRICE_BAND_BPS),
                       next.applyAsLong(MAX_ORDER_RATE),
                       next.applyAsLong(RUNAWAY_DENIALS)));
-          // The default follows the largest order, or raising that would be of no use.
-          boolean follows =
-              !given.containsKey(MAX_POSITION_VALUE.key())
-                  && old.maxPositionValue() == old.limits().guards().usualPositionValue();
-          draft.maxPositionValue =
-              follows
-                  ? draft.limits.guards().usualPositionValue()
-                  : next.applyAsLong(MAX_POSITION_VALUE);
+          draft.maxPositionValue = next.applyAsLong(MAX_POSITION_VALUE);
         });
   }
 

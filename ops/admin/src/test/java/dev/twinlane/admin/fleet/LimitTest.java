@@ -16,13 +16,13 @@ class LimitTest {
   }
 
   @Test
-  void onlyTheDefaultLimitOnAPositionsValueFollowsTheLargestOrder() {
+  void theLargestOrderSetsTheLimitOnAPositionsValueOnlyAtDeployment() {
     Deployment small = withNotional(1, OLD).withUsualPositionLimit();
     assertThat(small.maxPositionValue()).isEqualTo(20_000_000);
-    assertThat(withNotional(50_000_000, small).maxPositionValue()).isEqualTo(100_000_000);
+    assertThat(withNotional(50_000_000, OLD).withUsualPositionLimit().maxPositionValue()).isEqualTo(100_000_000);
 
-    Deployment chosen = Limit.apply(Map.of("max_position_value", 7L), small);
-    assertThat(withNotional(50_000_000, chosen).maxPositionValue()).isEqualTo(7);
+    Deployment chosen = Limit.apply(Map.of("max_position_value", 20_000_000L), small);
+    assertThat(withNotional(50_000_000, chosen).maxPositionValue()).isEqualTo(20_000_000);
     assertThat(withNotional(50_000_000, OLD).maxPositionValue()).isZero();
     assertThat(Limit.apply(Limit.of(OLD), OLD).isSameAs(OLD)).isTrue();
   }
