@@ -42,7 +42,7 @@ class SuspendedStrategyTest {
       cluster.await("orders", " resting ");
       cluster.run("set one --param box=1000");
       cluster.await("strategies", "not deterministic");
-      // It bids again when it hears of the cancel, but that order stays in its outbox.
+      // It bids again when it hears of the cancel, and that order waits until it is retired.
       while (!cluster.run("orders").out().matches("(?s)orderId(?!.*( resting |no replica)).*")) {
         Thread.sleep(300);
       }
@@ -60,7 +60,12 @@ class SuspendedStrategyTest {
         assertThat(outcome.exitCode()).as(command).isEqualTo(1);
       }
       cluster.run("retire one").refused("--keep-positions");
+      cluster.await("orders", " buy ");
+
       cluster.run("retire one --keep-positions").succeeded();
+      while (!cluster.run("orders").out().matches("(?s)orderId(?!.*( buy |no replica)).*")) {
+        Thread.sleep(300);
+      }
     }
   }
 }

@@ -91,7 +91,7 @@ public record Steering(Roster roster, Basis seen, String who) {
         });
   }
 
-  /** A suspended strategy has no emitter to send its cancels, and a halt needs none. */
+  /** A suspended strategy may have wrong books or no emitter, and a halt needs neither. */
   private Outcome cancelByHalt(String name) throws IOException {
     long endNs = System.nanoTime() + roster.timeout.toNanos();
     boolean asked = haltAndCancel(name);

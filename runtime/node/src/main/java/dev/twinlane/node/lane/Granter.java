@@ -126,7 +126,7 @@ final class Granter {
   }
 
   private void decideUnheld(StrategyRecord hosted, long nowNs) {
-    boolean suspended = !state.suspension(hosted).isEmpty();
+    boolean suspended = state.barsEmitter(hosted);
     if (!suspended) {
       lookAgainSoon(nowNs);
     }

@@ -157,7 +157,7 @@ final class WorkerControls implements LinkHandler {
         state.position,
         hosted.right.epoch(),
         hosted.right.holder(),
-        hosted.right.recalled() || !state.suspension(hosted).isEmpty(),
+        hosted.right.recalled() || state.barsEmitter(hosted),
         !hosted.agreement.suspended().isEmpty(),
         hosted.agreement.rebuild(),
         hosted.agreement.agreed(),
@@ -184,7 +184,7 @@ final class WorkerControls implements LinkHandler {
                 && retention.absent(hosted, site.other()),
             hosted.adoptedAt()),
         hosted.changes.pendingAt(),
-        hosted.hold.position(),
+        hosted.windsUp() ? Long.MAX_VALUE : hosted.hold.position(),
         hosted.hold.stands());
   }
 

@@ -217,6 +217,11 @@ public final class LaneState {
     return byNumber.get(strategy);
   }
 
+  /** Returns whether no worker may emit for a strategy. */
+  public boolean barsEmitter(StrategyRecord hosted) {
+    return !halt.isEmpty() || (!hosted.agreement.suspended().isEmpty() && !hosted.windsUp());
+  }
+
   /** Returns why a strategy may not trade, or empty. */
   public String suspension(StrategyRecord hosted) {
     return halt.isEmpty() ? hosted.agreement.suspended() : halt;

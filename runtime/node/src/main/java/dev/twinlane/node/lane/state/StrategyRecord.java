@@ -294,6 +294,15 @@ public final class StrategyRecord {
     return hosting.moving() ? Math.min(restorableFrom(site), arriving) : restorableFrom(site);
   }
 
+  /**
+   * Returns whether it was retired in a suspension that will not end by itself. It then needs an
+   * emitter, which holds back all but cancels, or its last intents would never have an outcome.
+   */
+  public boolean windsUp() {
+    return current().retired()
+        && (agreement.hopeless() || (agreement.settled() && !agreement.suspended().isEmpty()));
+  }
+
   /** Returns false for one that was retired, and whose replicas no rebuild makes agree. */
   public boolean needsLog() {
     return !(current().retired() && agreement.hopeless());
