@@ -18,4 +18,10 @@ One entry can cause 256 requests, so 300 missed fills told at once would have he
 **Two wrong first forms.** A report that faulted the strategy twice was dropped. But an operator who tries `resume` before the fix then loses that hedge for good, unsaid. Now it stays, the fault names it, and only a further `resume` skips it.
 And reports were told at the upgrade even under a pause, which the former runbook asked for, so every hedge was denied. They now wait for the end of a pause or halt.
 
-**Tests.** `FaultTest`, and `RebuildScriptsTest.aSuspensionCancelsWhatRestsThoughOneWorkerIsDown`.
+Reports also wait for the order rate: at 10 orders a second, 50 missed fills had 11 hedges denied and then latched the strategy off. Old prices were suspected too, wrongly: a faulted replica goes on noting ticks.
+
+**What a suspended strategy saves.** It bids again when it hears of the cancel. That intent waits as in any outage, but after `retire` no emitter ever came, against P1.
+Letting workers cancel without a grant was rejected, since only a fence shows that no earlier emitter's order is on its way. Cancelling in every suspension would also drop the hedges of a short rebuild.
+So a strategy that is retired in a lasting suspension is granted again, with all but cancels held as under a halt. An intent that only the other, differing replica made stays in that replica's books.
+
+**Tests.** `FaultTest`, `SuspendedStrategyTest`, and `RebuildScriptsTest.aSuspensionCancelsWhatRestsThoughOneWorkerIsDown`.

@@ -23,4 +23,6 @@ Any must-send order passed. The runtime knows no ratio for a hedge of an unlinke
 At 2 times, hedges of hedges never die away. 1.5 seemed bounded, but closing one side makes new exposure: closing and hedging in turn took 100 shares to 147,169 in 35 orders.
 So hedges also share an allowance, fixed when reduce-only begins. A hedge of another ratio, or on the same side, must name its linked group.
 A named hedge first went by the group's fills alone. A flat book could then sell what an old group lacked, and a closing pair of 1 against 100 let 10,000 shares pass against a position of 100. So fills count only as far as they are still held.
+Each group still counted the same held share: 20 closing pairs of 1 against 100, and then one share short, let 2,000 shares pass. Charging named hedges to the allowance would deny a real pair of such a ratio.
+So only groups from before reduce-only are made up beyond the allowance, and no leg past what it ordered.
 Only must-send orders count as working, or a market maker's resting offers would block its own hedge.

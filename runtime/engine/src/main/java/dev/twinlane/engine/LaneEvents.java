@@ -197,14 +197,16 @@ final class LaneEvents {
   }
 
   /**
-   * Returns whether some must wait, since their hedges would be denied: for a later entry, or for
-   * the end of a pause or a halt.
+   * Returns whether some must wait, since their hedges would be denied: for a later entry, for the
+   * order rate, or for the end of a pause or a halt.
    */
   private boolean tellMissedReports() {
     MissedReports missed = ledger.missed;
     long lastId = OrderIds.of(runner.cursor().position, REQUESTS_IN_CATCHING_UP - 1);
     while (!runner.isFaulted() && !runner.isWaiting() && !missed.isEmpty()) {
-      if (fields.get(Field.LAST_SAVED_ID) >= lastId || ledger.restraints.isPaused()) {
+      if (fields.get(Field.LAST_SAVED_ID) >= lastId
+          || ledger.restraints.isPaused()
+          || !desk.hasRateFor(REQUESTS_IN_CATCHING_UP)) {
         return true;
       }
       OrderEvent event = missed.oldest();

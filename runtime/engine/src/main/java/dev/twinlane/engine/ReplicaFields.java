@@ -45,7 +45,10 @@ public final class ReplicaFields {
     OPENED_NS(20),
     /** 1 while fills of the present day may have come before the rules that keep them apart. */
     DAYS_FILLS_UNKNOWN(21),
-    /** 1 while only hedges and orders that shrink a position pass. */
+    /**
+     * Above 0 while only hedges and orders that shrink a position pass. Under {@link
+     * Rule#ONLY_HEDGES_PASS}, the orders from before that have IDs below it.
+     */
     REDUCE_ONLY(22),
     /** How many linked groups were dropped from their table for lack of room. */
     GROUPS_FORGOTTEN(23),

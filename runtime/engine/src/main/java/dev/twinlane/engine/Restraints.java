@@ -64,7 +64,7 @@ public final class Restraints {
       }
     } else if (entry instanceof Entry.ReduceOnly reduce) {
       if (reduce.covers(name)) {
-        fields.set(Field.REDUCE_ONLY, reduce.on() ? 1 : 0);
+        fields.set(Field.REDUCE_ONLY, reduce.on() ? Math.max(1, fields.get(Field.REDUCE_ONLY)) : 0);
         return reduce.cancelOrders();
       }
     } else if (entry instanceof Entry.Lift lift) {

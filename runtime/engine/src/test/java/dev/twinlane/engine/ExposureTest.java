@@ -203,6 +203,39 @@ class ExposureTest {
   }
 
   @Test
+  void groupsMadeUnderReduceOnlyShareTheAllowanceThoughTheirHedgesNameThem() {
+    rig.priceSecond(100);
+    trade(Side.BUY, 0, 20);
+    trade(Side.SELL, 1, 100);
+    trade(Side.BUY, 2, 100);
+    reduceOnly("*", true);
+    List<Long> groups = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      endedPair(Side.SELL, 1, 100, 1, 0);
+      groups.add(lastPair().get(0).id);
+    }
+    trade(Side.BUY, 1, 100);
+    assertThat(hedge(Side.SELL, 0, 1)).isEqualTo(Denial.NONE);
+    rig.report(Report.Type.ACCEPTED, rig.last());
+    rig.fill(rig.last(), 1, 0);
+
+    assertThat(groups)
+        .map(group -> denial(c -> c.order(Side.BUY, 1, 100, 100).mustSend().hedges(group).send()))
+        .containsOnly(Denial.REDUCE_ONLY);
+  }
+
+  @Test
+  void ordersThatOverfillAGroupDoNotEnlargeItsHedgeUnderReduceOnly() {
+    endedPair(Side.BUY, 1, 100, 1, 40);
+    long group = lastPair().get(0).id;
+    trade(Side.BUY, 0, 50);
+    reduceOnly("*", true);
+
+    assertThat(denial(c -> c.order(Side.SELL, 1, 5000, 100).mustSend().hedges(group).send()))
+        .isEqualTo(Denial.REDUCE_ONLY);
+  }
+
+  @Test
   void aHedgeThatNamesItsGroupClearsThatOneAlone() {
     brokenPair();
     long older = lastPair().get(0).id;

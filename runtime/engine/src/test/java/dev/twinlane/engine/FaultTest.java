@@ -3,7 +3,9 @@ package dev.twinlane.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Context;
+import dev.twinlane.api.Denial;
 import dev.twinlane.api.Side;
+import dev.twinlane.api.TickKind;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Guards;
@@ -99,6 +101,41 @@ class FaultTest {
     }
     assertThat(saved).hasSize(300).containsOnly(true);
     assertThat(hedgedAtTick).containsExactly(300);
+  }
+
+  @Test
+  void aMissedFillIsHedgedAndJudgedAtThePricesThatCameDuringTheFault() {
+    rig = new Rig(Deployment.Limits.DEFAULTS, Guards.DEFAULTS);
+    Order order = rest(100);
+    rig.tick(FaultTest::fail);
+    rig.fill(order, 100, 0);
+    rig.market(TickKind.TRADE, 0, 1000, 300);
+    List<Denial> verdicts = new ArrayList<>();
+    rig.afterEvent =
+        context -> {
+          verdicts.add(context.sell(0, 100, 100).denial());
+          verdicts.add(context.sell(0, 100, context.lastPrice(0)).denial());
+        };
+    resume();
+    assertThat(verdicts).containsExactly(Denial.PRICE_BAND, Denial.NONE);
+    assertThat(rig.last().price).isEqualTo(1000);
+  }
+
+  @Test
+  void missedFillsAreToldNoFasterThanTheirHedgesMayBeSent() {
+    rig = new Rig(Deployment.Limits.DEFAULTS, new Guards(1_000_000, Guards.MOST_BPS, 10, 10));
+    Order order = rest(50);
+    rig.tick(FaultTest::fail);
+    for (int left = 49; left >= 0; left--) {
+      rig.fill(order, 1, left);
+    }
+    List<Denial> verdicts = new ArrayList<>();
+    rig.afterEvent = context -> verdicts.add(context.sell(0, 1, 100).denial());
+    resume();
+    for (int i = 0; i < 600; i++) {
+      rig.clock(rig.log.timeNs += 10_000_000);
+    }
+    assertThat(verdicts).hasSize(50).containsOnly(Denial.NONE);
   }
 
   @Test

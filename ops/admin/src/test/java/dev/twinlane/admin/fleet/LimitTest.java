@@ -19,7 +19,8 @@ class LimitTest {
   void theLargestOrderSetsTheLimitOnAPositionsValueOnlyAtDeployment() {
     Deployment small = withNotional(1, OLD).withUsualPositionLimit();
     assertThat(small.maxPositionValue()).isEqualTo(20_000_000);
-    assertThat(withNotional(50_000_000, OLD).withUsualPositionLimit().maxPositionValue()).isEqualTo(100_000_000);
+    assertThat(withNotional(50_000_000, OLD).withUsualPositionLimit().maxPositionValue())
+        .isEqualTo(100_000_000);
 
     Deployment chosen = Limit.apply(Map.of("max_position_value", 20_000_000L), small);
     assertThat(withNotional(50_000_000, chosen).maxPositionValue()).isEqualTo(20_000_000);

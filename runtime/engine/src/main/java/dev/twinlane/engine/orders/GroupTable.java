@@ -180,11 +180,12 @@ public final class GroupTable implements Groups {
   /**
    * Returns how many shares the named group lacks in a symbol and on a side, beside what its other
    * legs have filled, and less what is working to make them up. Fills count only as far as they are
-   * still held: the rest closed a position, or has been closed since.
+   * still held: the rest closed a position, or has been closed since. A group from {@code belowId}
+   * on lacks nothing, and no leg more than it ordered, so that a strategy cannot make itself room.
    */
-  long lack(long hedgedId, int symbol, Side side, Positions positions) {
+  long lack(long hedgedId, long belowId, int symbol, Side side, Positions positions) {
     int leg = target(hedgedId, symbol, side);
-    if (leg < 0 || sign(leg) != side.sign()) {
+    if (leg < 0 || sign(leg) != side.sign() || rows.get(leg, SortedRows.ID) >= belowId) {
       return 0;
     }
     double due = 0;
@@ -192,7 +193,7 @@ public final class GroupTable implements Groups {
       long standing = Math.min(allFilled(row), sign(row) * positions.held(symbol(row)));
       due = Math.max(due, (double) standing * quantity(leg) / quantity(row));
     }
-    long lack = (long) Math.ceil(due) - allFilled(leg) - leaves(leg);
+    long lack = Math.min(quantity(leg), (long) Math.ceil(due)) - allFilled(leg) - leaves(leg);
     for (int row = leg + 1; row < rows.size(); row++) {
       boolean works = isHedge(row) && has(row, NAMED) && legOf(row) == leg;
       lack -= works && sign(row) == side.sign() ? leaves(row) : 0;

@@ -11,7 +11,8 @@ import dev.twinlane.engine.Rule;
  * keeps a hedge back.
  *
  * <p>Closing one side of a hedged book makes new exposure, which could be hedged again without end.
- * So all hedges also share one allowance, which nothing that the strategy does refills.
+ * So all hedges also share one allowance, which nothing that the strategy does refills. Only the
+ * linked groups from before the allowance was set can be made up beyond it.
  */
 public final class HedgeCheck {
   /**
@@ -74,6 +75,7 @@ public final class HedgeCheck {
       gross += worth(order.at(row).symbol(), order.leavesQuantity(), order.price());
     }
     ledger.fields.set(Field.HEDGE_ROOM, (long) (MOST_RATIO * gross));
+    ledger.fields.set(Field.REDUCE_ONLY, ledger.fields.get(Field.LAST_SAVED_ID) + 1);
   }
 
   /** Notes a fill of a must-send order, before it is booked. */

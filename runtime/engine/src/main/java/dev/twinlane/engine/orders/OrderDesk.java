@@ -203,6 +203,11 @@ public final class OrderDesk implements Ticket, Receipt {
     return answer(verdict, rootId);
   }
 
+  /** Returns whether the order rate allows so many requests now, or as many as it ever does. */
+  public boolean hasRateFor(int count) {
+    return risk.hasRateFor(count);
+  }
+
   @Override
   public Denial denial() {
     return denial;
@@ -247,10 +252,12 @@ public final class OrderDesk implements Ticket, Receipt {
               ? hedgeCheck.worth(earlier.symbol, earlier.quantity, earlier.price)
               : 0;
     }
+    long firstRestrainedId = ledger.fields.get(ReplicaFields.Field.REDUCE_ONLY);
     boolean passes =
         (legCount == 1
                 && leg.quantity
-                    <= ledger.groupTable.lack(hedgedId, leg.symbol, leg.side, ledger.positions))
+                    <= ledger.groupTable.lack(
+                        hedgedId, firstRestrainedId, leg.symbol, leg.side, ledger.positions))
             || hedgeCheck.passes(
                 leg.symbol, leg.side, leg.quantity, leg.price, alongside(index), worth);
     return passes ? Denial.NONE : Denial.REDUCE_ONLY;

@@ -4,6 +4,7 @@ import dev.twinlane.api.Side;
 import dev.twinlane.engine.Region;
 import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.engine.Rule;
+import java.util.function.LongPredicate;
 
 /**
  * For each symbol, the shares held, the profit on them, and the most that could still fill on each
@@ -124,16 +125,22 @@ public final class Positions {
 
   /**
    * Returns whether a new start-of-day position is the old one in other shares: its quantity has
-   * changed, but hardly its cost, or its value at the mark.
+   * changed, but hardly its cost, or its value at the mark. One that is typed at the old cost price
+   * or at the mark is a correction, whatever it adds up to.
    */
   public boolean isSplit(int symbol, long shares, long price) {
     long before = startShares(symbol);
-    double cost = (double) shares * price;
+    double oldCost = (double) tail.get(tailRow(symbol) + START_COST);
+    double oldValue = (double) before * markAtOpen(symbol);
     double slack = SPLIT_SLACK * Math.abs((double) (shares - before) * price);
+    LongPredicate addsUp =
+        count ->
+            Math.abs((double) count * price - oldCost) < slack
+                || Math.abs((double) count * price - oldValue) < slack;
     return markAtOpen(symbol) != 0
         && Long.signum(shares) * Long.signum(before) > 0
-        && (Math.abs(cost - (double) tail.get(tailRow(symbol) + START_COST)) < slack
-            || Math.abs(cost - (double) before * markAtOpen(symbol)) < slack);
+        && addsUp.test(shares)
+        && !addsUp.test(before);
   }
 
   private void leaveOutOfToday(int symbol, long gain) {

@@ -52,6 +52,10 @@ final class RiskLimits {
         : roomInOutbox(count, limits.outboxIntents() / (mustSend ? 8 : 4));
   }
 
+  boolean hasRateFor(int count) {
+    return orders.has((int) Math.min(count, limits.guards().ordersPerSecond()), runner.timeNs());
+  }
+
   Denial roomForAmendment(Order.Kind kind) {
     return roomInOutbox(1, kind == Order.Kind.CANCEL ? 0 : limits.outboxIntents() / 4);
   }
