@@ -390,7 +390,7 @@ Each change was read by a model that did not write it, except the first table's,
 | The test of C10 expects a site that was handed over to step in, with an alert | Yes. It marked intended behaviour as a bug. | Yes |
 | `HiddenStateTest` lost W37's mark | No | Stricter, for the harness and a worker. The check of a jar still passes such code. |
 
-The first checks of a FIX run were wrong in five ways, each found by a run and mended by their own author. Nobody else has read these changes.
+The first checks of a FIX run were wrong in six ways, each found by a run and mended by their own author. Nobody else has read these changes.
 
 | It assumed | But | Now |
 |---|---|---|
@@ -398,6 +398,7 @@ The first checks of a FIX run were wrong in five ways, each found by a run and m
 | A paused venue causes nothing. | The gateway's clock goes on, and timers with it. | The pause holds any order. |
 | A listing is the venue's state at one moment, and its age counts the report delay. | Two logins report apart, and FIX does not show a delay inside the venue. | Any part of what happened within the age and that delay |
 | A paused venue reads its backlog within 100 ms of waking. | It took 111 to 131 ms, for orders that had been written in time. | The audit takes off the pause's length, as the lab does. |
+| A short `waiting` shows in the venue's record as a fence. | A FIX venue sees none, so a true `waiting` during a planned move failed. | The log's grant stands for the fence. |
 | A late order left late. | A venue that waits for a core reads it late. | Its measured waits are taken off. |
 
 The change to the rule for deleting, and others of that time, were read by a model that wrote none of them.
@@ -414,3 +415,4 @@ The change to the rule for deleting, and others of that time, were read by a mod
 | `SuspendedStrategyTest` awaits the end of the resting order at the suspension, not at `retire` | Yes. The suspension now cancels it. | Stricter about when. The cancel by `retire` is no longer tested there. |
 | `ContainmentTest` expects the runtime's cancel, and `ExposureTest` follows the new rules for hedges | Yes. They had pinned Z2, Z8 and NY13. | Stricter |
 | `ReplayTest` allows a replica 15,000 bytes, not 10,000 | No, but it now holds missed reports. | Looser, for state that was added on purpose |
+| `DayScriptsTest` expects a jar that has run to stay, and only a data set to go | Yes. It had pinned Z11. | Yes, but the mutant `JAR_GOES_TOO_SOON` has another edit, since nothing catches its old one. |

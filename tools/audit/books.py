@@ -160,6 +160,8 @@ def statuses_are_true(record: Record) -> Iterator[str]:
             fences[row["strategy"]].append((time, int(row["epoch"])))
         elif row["kind"] == "new" and time < seconds(row["cause_time_ns"]) + BEAT_S:
             fresh[row["strategy"]].append(time)
+    for name, time, epoch in _grants(record) if record.fix else ():
+        fences[name].append((time, epoch))
     cancelled = Counter(i["strategy"] for i in record.intents if i["outcome"] == "cancelled-unsent")
     starvation = Starvation(record)
     waited: set[tuple[str, str]] = set()
@@ -196,6 +198,14 @@ def statuses_are_true(record: Record) -> Iterator[str]:
                 yield f"{said} as {state}, while the exchange took its orders throughout"
             if shown["cancelledUnsent"] > cancelled[name]:
                 yield f"{said} with more intents cancelled unsent than the log has"
+
+
+def _grants(record: Record) -> Iterator[tuple[str, float, int]]:
+    """A FIX venue sees no fence, so a grant is dated by the strategy's next decision."""
+    for name, epoch in record.grants:
+        own = (i for i in record.intents if i["strategy"] == name and i["cause"] != "report")
+        if later := next((i for i in own if int(i["position"]) > int(epoch)), None):
+            yield name, seconds(later["cause_time_ns"]), int(epoch)
 
 
 def _same_look(first: Answer, second: Answer) -> bool:

@@ -150,6 +150,16 @@ class BooksTest(unittest.TestCase):
         record.exchange.append(order | {"event": "fence", "epoch": "2"})
         self.assertFalse(any(books.statuses_are_true(record)))
 
+    def test_at_a_fix_venue_a_grant_stands_for_the_fence(self) -> None:
+        record = told("status", status(state="waiting"))
+        record.fix = True
+        order = find(record.exchange, "a20")
+        for time in map(str, range(6 * SECOND, 12 * SECOND, SECOND // 10)):
+            record.exchange.append(order | {"time_ns": time, "cause_time_ns": time})
+        for epoch, breach in (("4", True), ("19", False)):
+            record.grants = {("a", epoch): "north"}
+            self.assertEqual(breach, any(books.statuses_are_true(record)))
+
     def test_one_look_counts_once_while_it_is_recent(self) -> None:
         for later, age_ms, breach in ((1.0, 1000, False), (1.0, 800, True), (1.6, 1600, True)):
             record = told("status", status(state="waiting") | {"ageMs": 0})
