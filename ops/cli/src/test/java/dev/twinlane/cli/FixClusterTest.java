@@ -94,7 +94,8 @@ class FixClusterTest {
   }
 
   private void readOffline() {
-    for (String copy : List.of("DIR/data/witness", "DIR/data/north.log DIR/archive/north.log")) {
+    for (String copy :
+        List.of("DIR", "DIR/data/witness", "DIR/data/north.log DIR/archive/north.log")) {
       Outcome verified = Outcome.of("log verify " + copy, directory);
       assertThat(verified.out())
           .as(verified.err())
@@ -106,6 +107,8 @@ class FixClusterTest {
     assertThat(Outcome.of("explain --log DIR " + filled.group(), directory).succeeded())
         .contains("maker");
     Outcome.of("replay maker --cluster DIR --out DIR/replay", directory).succeeded();
+    assertThat(Outcome.of("replay maker --log DIR/data/north.log/gateway", directory).err())
+        .contains("is the gateway's");
   }
 
   /** A venue that dies says nothing of the orders that rested there. */

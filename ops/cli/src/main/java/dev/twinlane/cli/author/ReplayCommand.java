@@ -100,6 +100,8 @@ public final class ReplayCommand implements Callable<Integer> {
       if (NodeDirectories.nodeOf(new ReadOnlyDisk(log.resolve("..")))
           .equals(Optional.of(Names.WITNESS))) {
         throw new BadInputException(log + " is the witness's; give the directories of log nodes");
+      } else if (log.endsWith(ClusterConfig.GATEWAY_DIRECTORY)) {
+        throw new BadInputException(log + " is the gateway's; give the directories of a lane");
       }
     }
     if (!logs.isEmpty()) {
