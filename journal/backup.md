@@ -36,3 +36,9 @@ every sound newest or chosen snapshot, the end of the audit trail, and the nodes
 A restraint that was ended after the snapshot comes back too, since the code or setting that ended it is lost with that change.
 
 The newest snapshot was preferred even if no twin had checked it. A replica that went wrong is one reason to restore, so the checked one is now the default. It can be days older at a site that ran alone, which is what `--unchecked` is for.
+
+## A suspension as not deterministic
+
+A restore let such a strategy trade. The lane derives the verdict from hashes, and a backup holds neither those nor the lane's summary.
+Keeping the hashes in the audit trail would add entries for every checkpoint, and a second judge of them. An automatic halt would come back by itself, but would outlast the `rebuild` that ends the suspension.
+So the leader logs `ChangeEntry.Doubt` once in a term, which only the trail reads, and a restore pauses the strategy. A doubt that is logged just behind a `rebuild` errs toward a pause.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.client.Operator;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -41,6 +42,10 @@ class HiddenCounterTest {
 
   private static final List<String> WORKERS = List.of("north.worker1", "south.worker1");
 
+  private static final String RESTORE =
+      "restore --dry-run --from DIR/data/north.worker1 --from DIR/archive/north.log"
+          + " --positions DIR/positions.csv --open-orders DIR/open.csv";
+
   @TempDir Path directory;
 
   @Test
@@ -60,6 +65,8 @@ class HiddenCounterTest {
       }
 
       WORKERS.forEach(cluster::stop);
+      assertThat(cluster.run("strategies --json").out())
+          .contains("\"openOrders\" : null", "no replica in reach has caught up with one");
       for (String worker : WORKERS) {
         cluster.start("node --print-command", worker);
       }
@@ -69,8 +76,13 @@ class HiddenCounterTest {
       cluster.await("status", "not deterministic");
       assertThat(cluster.run("show one").out()).doesNotContain("by twinlane");
 
+      Files.writeString(directory.resolve("positions.csv"), "strategy,symbol,quantity,price\n");
+      Files.writeString(directory.resolve("open.csv"), "strategy,order_id\n");
+      cluster.await(RESTORE, "seemed not deterministic, and is paused");
+
       cluster.run("adopt one north").succeeded();
       cluster.await("strategies one", "halted");
+      cluster.await(RESTORE, "adopted the replica");
       awaitAgreedCheckpoints(4);
       cluster.run("lift one").succeeded();
       cluster.run("resume one").succeeded();
@@ -81,6 +93,7 @@ class HiddenCounterTest {
       }
       awaitAgreedCheckpoints(2);
       cluster.await("strategies one", " trading ");
+      assertThat(cluster.run(RESTORE).succeeded()).doesNotContain("not deterministic");
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.twinlane.wire;
 
+import static dev.twinlane.wire.Handling.Origin.LEADER;
 import static dev.twinlane.wire.Handling.Origin.OPERATOR;
 import static dev.twinlane.wire.Handling.Origin.WORKER;
 import static dev.twinlane.wire.Handling.Replicas.NONE;
@@ -31,4 +32,12 @@ public sealed interface ChangeEntry extends Entry {
   @Tag(65)
   @Handling(from = OPERATOR, replicas = NONE, laneState = true, audited = true)
   record Adopt(int strategy, Site site, String operator) implements ChangeEntry {}
+
+  /**
+   * A strategy is suspended as not deterministic, until an {@link Entry.Rebuild} or an {@link
+   * Adopt}. The lane knows that from the hashes, but the audit trail and so a backup lack those.
+   */
+  @Tag(66)
+  @Handling(from = LEADER, replicas = NONE, laneState = false, audited = true)
+  record Doubt(int strategy) implements ChangeEntry {}
 }

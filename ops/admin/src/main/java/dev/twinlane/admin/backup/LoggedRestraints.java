@@ -2,6 +2,7 @@ package dev.twinlane.admin.backup;
 
 import dev.twinlane.admin.audit.LogDirectories;
 import dev.twinlane.node.lane.state.HaltState;
+import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
 import java.io.IOException;
 import java.util.HashMap;
@@ -14,14 +15,15 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * The restraints that operators had left standing where a copy's audit trail ends. A snapshot is
- * older than that, and does not say who gave a halt or why.
+ * The restraints that stood where a copy's audit trail ends. A snapshot is older than that, and
+ * does not say who gave a halt or why.
  */
 public final class LoggedRestraints {
   /** By lane and position, the entries that halt, lift, or begin or end reduce-only. */
   private final Map<Integer, Map<Long, Entry>> orders = new HashMap<>();
 
   private final Set<String> stopped = new HashSet<>();
+  private final Set<Integer> doubted = new HashSet<>();
 
   /** By ID, the halts that nodes obeyed without a log, as they do once the majority is lost. */
   private final Map<Long, Entry.Halt> latched = new LinkedHashMap<>();
@@ -41,6 +43,12 @@ public final class LoggedRestraints {
       } else if (change.action() == Entry.Change.Action.RESUME) {
         stopped.remove(change.deployment().name());
       }
+    } else if (entry instanceof ChangeEntry.Doubt doubt) {
+      doubted.add(doubt.strategy());
+    } else if (entry instanceof Entry.Rebuild order) {
+      doubted.remove(order.strategy());
+    } else if (entry instanceof ChangeEntry.Adopt order) {
+      doubted.remove(order.strategy());
     } else if (entry instanceof Entry.Halt
         || entry instanceof Entry.Lift
         || entry instanceof Entry.EndHalts
@@ -52,6 +60,11 @@ public final class LoggedRestraints {
   /** Returns whether a strategy was paused or retired. */
   public boolean isStopped(String name) {
     return stopped.contains(name);
+  }
+
+  /** Returns whether a strategy was suspended as not deterministic. */
+  public boolean isDoubted(int strategy) {
+    return doubted.contains(strategy);
   }
 
   /** Returns the halts over a strategy of a lane, the oldest first. */

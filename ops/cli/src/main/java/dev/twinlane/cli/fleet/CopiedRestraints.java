@@ -23,6 +23,7 @@ final class CopiedRestraints {
 
   private final LoggedRestraints logged;
   private final Set<String> paused = new HashSet<>();
+  private final Set<String> doubted = new HashSet<>();
   private final Set<String> reduceOnly = new HashSet<>();
 
   /** By a strategy's name or {@link Entry.Halt#ALL}, the reasons to give its halts with. */
@@ -42,6 +43,9 @@ final class CopiedRestraints {
     boolean faulted = SavedState.exists(saved) && !saved.fault().isEmpty();
     if (restraints.awaitsResume() || faulted || deployment.retired() || logged.isStopped(name)) {
       paused.add(name);
+    }
+    if (logged.isDoubted(deployment.strategy())) {
+      doubted.add(name);
     }
     if (logged.isReduceOnly(deployment.lane(), Entry.Halt.ALL)) {
       reduceOnly.add(Entry.Halt.ALL);
@@ -66,7 +70,7 @@ final class CopiedRestraints {
   }
 
   boolean isPaused(String name) {
-    return paused.contains(name);
+    return paused.contains(name) || doubted.contains(name);
   }
 
   /** Takes a strategy's name or {@link Entry.Halt#ALL}, as {@link #haltReasons} does. */
@@ -87,7 +91,9 @@ final class CopiedRestraints {
     haltReasons(name).forEach(reason -> lines.add("Its halt comes back: " + reason + "."));
     if (isPaused(name)) {
       lines.add(
-          "It was paused, latched off, faulted or retired, and is paused until twinlane resume.");
+          doubted.contains(name)
+              ? "It was suspended, since it seemed not deterministic, and is paused until twinlane resume."
+              : "It was paused, latched off, faulted or retired, and is paused until twinlane resume.");
     }
     if (isReduceOnly(name)) {
       lines.add("It was reduce-only, and stays so.");

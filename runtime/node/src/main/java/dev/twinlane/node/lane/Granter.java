@@ -6,6 +6,7 @@ import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.SlicedPass;
 import dev.twinlane.node.lane.state.StrategyRecord;
+import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Settings;
 import java.util.List;
@@ -34,6 +35,9 @@ final class Granter {
    * the next waits for that. Other strategies need not: a lost site's leases end one by one.
    */
   private final Long2LongHashMap decidedAt = new Long2LongHashMap(0);
+
+  /** By strategy, the last rebuild after which this term has logged a doubt. */
+  private final Long2LongHashMap doubtedAfter = new Long2LongHashMap(-1);
 
   private final SlicedPass pass;
 
@@ -127,7 +131,9 @@ final class Granter {
 
   private void decideUnheld(StrategyRecord hosted, long nowNs) {
     boolean suspended = state.barsEmitter(hosted);
-    if (!suspended) {
+    if (suspended) {
+      logDoubt(hosted);
+    } else {
       lookAgainSoon(nowNs);
     }
     events.onFree(hosted, suspended, choice.lastHeardNs(hosted, nowNs), nowNs);
@@ -139,6 +145,13 @@ final class Granter {
       log(hosted, new Entry.Grant(hosted.strategy(), site, choice.holderAt(hosted, site)));
       recalls.remove(hosted.strategy());
       events.onGrant(hosted, site, choice.whyChosen(hosted, site), nowNs);
+    }
+  }
+
+  private void logDoubt(StrategyRecord hosted) {
+    long rebuild = hosted.agreement.rebuild();
+    if (hosted.agreement.isDoubted() && doubtedAfter.put(hosted.strategy(), rebuild) != rebuild) {
+      appender.add(new ChangeEntry.Doubt(hosted.strategy()));
     }
   }
 

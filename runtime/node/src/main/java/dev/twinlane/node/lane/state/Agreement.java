@@ -62,6 +62,14 @@ public record Agreement(
     return suspension == Suspension.NOT_DETERMINISTIC;
   }
 
+  /** Returns whether the strategy has seemed not deterministic, and awaits an operator. */
+  public boolean isDoubted() {
+    return switch (suspension) {
+      case NOT_DETERMINISTIC, RECHECKING, AGREED_AGAIN, LEFT_ALONE -> true;
+      case NONE, ASKED, DIFFERED, ABANDONED, ADOPTING -> false;
+    };
+  }
+
   /** Returns whether nothing speaks against the replicas, though trading may await an operator. */
   public boolean settled() {
     return suspension == Suspension.NONE
