@@ -24,6 +24,8 @@ The objection in NW10 was that the word may never come. Then no replica has pass
   would never get one. Holding the cancel back for the outcome would delay what makes a fault safe. So the cancel carries the count again, in spare bits that the gateway keeps and the venue never sees, and the audit trail goes by that alone.
 
 **Limits.** The first outcome stands, so twins that differ on it, which is not deterministic, can leave the log with the wrong one's. A retirement over a pending change leaves that one's outcome unlogged.
+An older release's summary has lost the code before an upgrade that failed, while a node that replayed that upgrade kept it, so `rollback` depended on which site led.
+The summary cannot get it back, so under the earlier rules replay drops it too, and both sites refuse.
 
 **Tests.** `RollbackTest` on real processes, and `ChangeScriptsTest`. The simulator compares every logged outcome with each replica's at its checkpoints.
 `DayScriptsTest` had expected the jar in force before two failed upgrades to be swept after the next one. That was the bug, so it now expects the jar to stay for a rollback, and to go after one more.

@@ -37,6 +37,9 @@ public record ChangeHistory(
     @Since(4) Optional<Deployment> kept,
     @Since(4) long failedAt) {
 
+  /** Under earlier versions, even an upgrade that failed took the place of the former code. */
+  private static final int FORMER_CODE_LASTS_SINCE = 3;
+
   /** A change that runs the strategy's code, and so may fail, and the code that it replaces. */
   public record Pending(long position, Action action, Deployment.Code before) {}
 
@@ -70,7 +73,7 @@ public record ChangeHistory(
     return kept.orElse(last.isEmpty() ? first : last.get(0).deployment());
   }
 
-  ChangeHistory with(Entry.Change change, long at, Deployment before) {
+  ChangeHistory with(Entry.Change change, long at, Deployment before, int version) {
     Action action = change.action();
     Deployment next = change.deployment();
     boolean nowPaused = action == Action.PAUSE || (paused && action != Action.RESUME);
@@ -92,6 +95,11 @@ public record ChangeHistory(
     // Commands wait for an outcome, so only an older log has a change right behind a pending one.
     Optional<Deployment.Code> former =
         change.replaced().isPresent() ? formerCode : formerCodeOnceInForce(before);
+    Deployment.Code replaced = change.replaced().orElse(before.code());
+    if (action == Action.UPGRADE && version < FORMER_CODE_LASTS_SINCE) {
+      // The other site may go on from an older summary, which has lost the code before that.
+      former = Optional.of(replaced);
+    }
     // Retiring runs none of the strategy's code, so it cannot fail.
     boolean mayFail = !next.retired();
     return new ChangeHistory(
@@ -105,8 +113,7 @@ public record ChangeHistory(
             .toList(),
         former.filter(any -> mayFail),
         false,
-        Optional.of(new Pending(at, action, change.replaced().orElse(before.code())))
-            .filter(any -> mayFail),
+        Optional.of(new Pending(at, action, replaced)).filter(any -> mayFail),
         Optional.empty(),
         failedAt);
   }

@@ -411,7 +411,8 @@ public final class LaneState {
       change(
           order.deployment().strategy(),
           hosted ->
-              hosted.revise(hosted.changes.with(order, position, hosted.current()), position));
+              hosted.revise(
+                  hosted.changes.with(order, position, hosted.current(), version()), position));
       listener.onPassing(order);
     } else if (entry instanceof ChangeEntry.Outcome outcome) {
       change(

@@ -1,0 +1,70 @@
+package dev.twinlane.node.lane.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.ChangeEntry;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** A strategy is upgraded from jar a to b, and then to c, which fails. */
+class ChangeHistoryTest {
+  private static final Deployment A = running("a");
+  private static final Deployment B = running("b");
+  private static final Deployment C = running("c");
+  private static final Entry.Change TO_B =
+      new Entry.Change(Entry.Change.Action.UPGRADE, B, 1, "kim");
+  private static final Entry.Change TO_C =
+      new Entry.Change(Entry.Change.Action.UPGRADE, C, 2, "kim");
+  private static final ChangeEntry.Outcome FAILED =
+      new ChangeEntry.Outcome(1, 50, 1, Optional.of(B));
+
+  @Test
+  void aNodeThatReplaysAnOlderLogAgreesWithOneThatHasItsSummary() {
+    var summary =
+        new ChangeHistory(
+            List.of(TO_C),
+            20,
+            "kim",
+            false,
+            List.of("b"),
+            Optional.of(B.code()),
+            false,
+            Optional.empty(),
+            Optional.empty(),
+            0);
+
+    assertThat(replayed(2)).usingRecursiveComparison().isEqualTo(summary.with(FAILED, C));
+  }
+
+  @Test
+  void aFailedUpgradeLeavesWhatARollbackReturnsTo() {
+    assertThat(replayed(3).formerCode()).contains(A.code());
+  }
+
+  private static ChangeHistory replayed(int version) {
+    return ChangeHistory.none(1, "kim")
+        .with(TO_B, 10, A, version)
+        .with(TO_C, 20, B, version)
+        .with(FAILED, C);
+  }
+
+  private static Deployment running(String jar) {
+    return new Deployment(
+        1,
+        "s",
+        0,
+        Site.NORTH,
+        1,
+        jar,
+        "C",
+        Map.of(),
+        new int[] {1},
+        4096,
+        Deployment.Limits.DEFAULTS);
+  }
+}
