@@ -6,7 +6,6 @@ import dev.twinlane.desk.http.Dispatcher;
 import dev.twinlane.desk.http.Refusal;
 import dev.twinlane.desk.http.Sessions;
 import dev.twinlane.desk.http.WebServer;
-import dev.twinlane.host.CertificateFiles;
 import dev.twinlane.host.Console;
 import dev.twinlane.host.Failures;
 import dev.twinlane.host.WebTls;
@@ -16,12 +15,8 @@ import dev.twinlane.server.DeskConfig;
 import dev.twinlane.server.NodeProcess;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicReference;
 import org.agrona.CloseHelper;
 
@@ -43,7 +38,10 @@ public final class DeskServer implements Closeable {
     Path certificates = clusterDirectory.resolve(ClusterFiles.CERTIFICATES);
     long certificateEndMs;
     try {
-      certificateEndMs = config.usesTls() ? ownCertificateEndMs(certificates) : Long.MAX_VALUE;
+      certificateEndMs =
+          config.usesTls()
+              ? WebTls.ownEnd(certificates).map(Instant::toEpochMilli).orElse(Long.MAX_VALUE)
+              : Long.MAX_VALUE;
       server =
           new WebServer(
               config.listen(),
@@ -64,22 +62,6 @@ public final class DeskServer implements Closeable {
     NodeProcess.run(
         arguments[1],
         (console, onFailure) -> new DeskServer(Path.of(arguments[0]), arguments[1], console));
-  }
-
-  /** A firm's own chain ends with the first of its certificates to end. */
-  private static long ownCertificateEndMs(Path certificates) throws IOException {
-    Path chain = CertificateFiles.certificateFile(certificates, WebTls.OWN);
-    if (!Files.exists(chain)) {
-      return Long.MAX_VALUE;
-    }
-    try (InputStream in = Files.newInputStream(chain)) {
-      return CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
-          .mapToLong(one -> ((X509Certificate) one).getNotAfter().toInstant().toEpochMilli())
-          .min()
-          .orElse(Long.MAX_VALUE);
-    } catch (CertificateException e) {
-      throw new BadInputException("cannot serve HTTPS with " + chain + ": " + e.getMessage());
-    }
   }
 
   /** The file is read for each request, so that a revocation holds at once. */

@@ -11,14 +11,17 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertPathValidatorException;
 import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.PKIXCertPathChecker;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import javax.net.ssl.CertPathTrustManagerParameters;
@@ -47,6 +50,21 @@ public final class WebTls {
           SslContextBuilder.forServer(
               chain.toFile(), CertificateFiles.keyFile(certificates, holder).toFile()));
     } catch (SSLException | IllegalArgumentException e) {
+      throw new BadInputException("cannot serve HTTPS with " + chain + ": " + e.getMessage());
+    }
+  }
+
+  /** Returns when the first certificate of a firm's own chain ends, if there is such a chain. */
+  public static Optional<Instant> ownEnd(Path certificates) throws IOException {
+    Path chain = CertificateFiles.certificateFile(certificates, OWN);
+    if (!Files.exists(chain)) {
+      return Optional.empty();
+    }
+    try (InputStream in = Files.newInputStream(chain)) {
+      return CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
+          .map(one -> ((X509Certificate) one).getNotAfter().toInstant())
+          .min(Instant::compareTo);
+    } catch (CertificateException e) {
       throw new BadInputException("cannot serve HTTPS with " + chain + ": " + e.getMessage());
     }
   }

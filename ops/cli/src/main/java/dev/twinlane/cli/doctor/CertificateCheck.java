@@ -2,6 +2,7 @@ package dev.twinlane.cli.doctor;
 
 import dev.twinlane.host.CertificateFiles;
 import dev.twinlane.host.Certificates;
+import dev.twinlane.host.WebTls;
 import dev.twinlane.io.Names;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,15 +24,11 @@ final class CertificateCheck {
     List<Finding> findings = new ArrayList<>();
     for (String holder : List.of(name, CertificateFiles.AUTHORITY)) {
       Instant end = CertificateFiles.read(directory, holder).getNotAfter().toInstant();
-      String file = CertificateFiles.certificateFile(directory, holder).getFileName().toString();
-      LocalDate day = LocalDate.ofInstant(end, ZoneOffset.UTC);
-      if (now.isAfter(end)) {
-        findings.add(Finding.fail(SUBJECT, file + " expired on " + day));
-      } else if (now.plus(Certificates.NOTICE).isAfter(end)) {
-        findings.add(Finding.warn(SUBJECT, file + " expires on " + day));
-      } else {
-        findings.add(Finding.ok(SUBJECT, file + " is valid until " + day));
-      }
+      findings.add(judge(CertificateFiles.certificateFile(directory, holder), end, now));
+    }
+    if (Names.isDesk(name)) {
+      Path chain = CertificateFiles.certificateFile(directory, WebTls.OWN);
+      WebTls.ownEnd(directory).ifPresent(end -> findings.add(judge(chain, end, now)));
     }
     Path key = CertificateFiles.keyFile(directory, name);
     if (Files.getPosixFilePermissions(key).contains(PosixFilePermission.OTHERS_READ)) {
@@ -44,5 +41,16 @@ final class CertificateCheck {
       }
     }
     return findings;
+  }
+
+  private static Finding judge(Path certificate, Instant end, Instant now) {
+    String file = certificate.getFileName().toString();
+    LocalDate day = LocalDate.ofInstant(end, ZoneOffset.UTC);
+    if (now.isAfter(end)) {
+      return Finding.fail(SUBJECT, file + " expired on " + day);
+    } else if (now.plus(Certificates.NOTICE).isAfter(end)) {
+      return Finding.warn(SUBJECT, file + " expires on " + day);
+    }
+    return Finding.ok(SUBJECT, file + " is valid until " + day);
   }
 }

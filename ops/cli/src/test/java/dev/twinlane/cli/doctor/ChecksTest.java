@@ -78,6 +78,19 @@ class ChecksTest {
   }
 
   @Test
+  void aDesksOwnCertificateIsJudgedToo() throws IOException {
+    configure();
+    Path own = Setup.nodeDirectory(directory, "witness").resolve("certificates");
+    for (String holder : List.of("north.desk", "https")) {
+      Files.copy(own.resolve("witness.crt"), own.resolve(holder + ".crt"));
+      Files.copy(own.resolve("witness.key"), own.resolve(holder + ".key"));
+    }
+    assertThat(CertificateCheck.of(own, "north.desk", Instant.now().plus(Duration.ofDays(3651))))
+        .anyMatch(f -> f.verdict() == FAIL && f.text().startsWith("https.crt expired"));
+    assertThat(verdicts(own, 0)).containsExactly(OK, OK);
+  }
+
+  @Test
   void theDiskIsTriedAndLeftAsItWas() throws IOException {
     ClusterConfig config = configure();
     Path data = Files.createDirectory(directory.resolve("data"));
