@@ -7,7 +7,8 @@ A halt with a key but no `newKey` was given again under a second ID. The dashboa
 
 ## Decision
 
-`seen` is required wherever a restraint can end, and the guessing is gone. That breaks programs, but no other fix exists. It stays optional for `set` and the like, where breaking them would gain little.
+`seen` is required wherever a restraint can end, and the guessing is gone. That breaks programs, but no other fix exists. `set` and the like need it too: it was optional for them at first, but a stale `set` can loosen a limit that was tightened since.
+A resume used to end a fault that it did not name if there was nothing else to end. One that was given for a running strategy, and held up, could so end a later fault, and it is now refused.
 A key that the log has had counts as confirmed only by a leader's word, so one halt has one ID.
 
 ## A halt that is late

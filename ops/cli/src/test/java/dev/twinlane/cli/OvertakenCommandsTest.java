@@ -113,11 +113,10 @@ class OvertakenCommandsTest {
           public void onOpen(Context context) { throw new IllegalStateException("opened"); }
         }
         """;
-    cluster
-        .run(
-            "deploy --name d --home north --symbols 0 --class Brittle"
-                + cluster.jar("d", "Brittle", brittle))
-        .succeeded();
+    String deploy =
+        "deploy --home north --symbols 0 --class Brittle" + cluster.jar("d", "Brittle", brittle);
+    cluster.run(deploy + " --name d").succeeded();
+    cluster.run(deploy + " --name e").succeeded();
     cluster.run("pause d").succeeded();
     Map<String, Object> resumeD =
         Map.of(
@@ -144,6 +143,11 @@ class OvertakenCommandsTest {
     refused(post("/api/resume", resumeD), "d was faulted meanwhile");
     cluster.await("strategies d", "also faulted");
     assertThat(cluster.run("resume d").err()).doesNotContain("meanwhile");
+
+    cluster.await("strategies e", "faulted");
+    seen = Basis.now(desk.operator()).positions();
+    refused(post("/api/resume", Map.of("strategy", "e", "seen", seen)), "e was faulted meanwhile");
+    assertThat(cluster.run("resume e").err()).doesNotContain("meanwhile");
   }
 
   private void commandsThatADeskHoldsUndoNothingLater() throws IOException {

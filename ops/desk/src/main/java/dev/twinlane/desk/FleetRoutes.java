@@ -37,9 +37,8 @@ public record FleetRoutes(Desk desk) {
   private static final int MAX_FLEET_BYTES = 8 << 20;
   private static final Duration SECOND_LOOK = Duration.ofSeconds(3);
 
-  /** New code ends a fault. */
-  private static final Set<String> END_RESTRAINTS =
-      Set.of("resume", "apply", "upgrade", "rollback");
+  /** Any other action can end a restraint, or undo a later setting such as a tighter limit. */
+  private static final Set<String> UNDO_NOTHING = Set.of("deploy", "pause", "retire");
 
   /** The actions that take an {@link Edit}, with how a strategy stands after each. */
   private static final Map<String, String> REVISIONS =
@@ -170,9 +169,9 @@ public record FleetRoutes(Desk desk) {
   }
 
   private Basis basis(String action, List<Long> seen, boolean dryRun) throws IOException {
-    return END_RESTRAINTS.contains(action) && !dryRun
-        ? Seen.required(desk, seen)
-        : Seen.orNow(desk, seen);
+    return UNDO_NOTHING.contains(action) || dryRun
+        ? Seen.orNow(desk, seen)
+        : Seen.required(desk, seen);
   }
 
   private Reply restraints(Request request) throws IOException {

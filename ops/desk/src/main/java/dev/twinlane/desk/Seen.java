@@ -12,11 +12,11 @@ import java.util.List;
 final class Seen {
   private Seen() {}
 
-  /** For an action that ends a restraint. */
+  /** For an action that ends a restraint or changes a setting. */
   static Basis required(Desk desk, List<Long> seen) throws IOException {
     if (seen.isEmpty()) {
       throw new BadInputException(
-          "seen is missing, and this action must not end what came after you looked;"
+          "seen is missing, and this action must not undo what came after you looked;"
               + " send the seen that GET /api/now?seen=true gives");
     }
     return Basis.of(desk.operator(), seen);

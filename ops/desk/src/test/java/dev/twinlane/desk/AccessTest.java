@@ -178,6 +178,10 @@ class AccessTest {
           resume | {"strategy": "a"} | 400 | seen is missing
           upgrade | {"edit": {"strategy": "a", "className": "B"}} | 400 | seen is missing
           rollback | {"edit": {"strategy": "a"}} | 400 | seen is missing
+          set | {"edit": {"strategy": "a", "unset": ["size"]}} | 400 | seen is missing
+          subscribe | {"edit": {"strategy": "a"}} | 400 | seen is missing
+          attach | {"edit": {"strategy": "a"}} | 400 | seen is missing
+          set-positions | {"edit": {"strategy": "a", "positions": []}} | 400 | seen is missing
           apply | {"target": {"strategies": []}} | 400 | seen is missing
           reduce-only | {"strategy": "*", "on": false} | 400 | seen is missing
           handover | {"target": "north", "undo": true} | 400 | seen is missing
@@ -197,7 +201,7 @@ class AccessTest {
           set | {"edit": {"strategy": "a", "limits": null}} | 400 | limits is null
           apply | {"target": {"strategies": null, "prune": true}} | 400 | strategies is null
           apply | {"target": {"strategies": [{"dropped": null}]}} | 400 | dropped is null
-          set | {"target": null, "edit": {"strategy": "a", "positions": null}} | 503 | lane
+          set | {"dryRun": true, "target": null, "edit": {"strategy": "a", "positions": null}} | 503 | lane
           halt?startBy= | {"strategy": "*", "reason": null, "cancelOrders": null} | 503 | north.log
           pause | {"strategy": "a", "seen": [], "cancelOrders": null} | 503 | lane
           reduce-only | {"strategy": "*", "on": true, "seen": null} | 503 | not confirmed

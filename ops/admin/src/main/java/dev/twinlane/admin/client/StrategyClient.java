@@ -351,11 +351,7 @@ public final class StrategyClient {
       return now;
     }
     seen.requireSeen(now);
-    boolean runawaySeen = shown.contains(StrategyState.RUNAWAY.label());
-    // With nothing else to end, it can only mean a fault that the survey's replica had yet to meet.
-    if (!books.problem().isEmpty()
-        && !shown.contains(StrategyState.FAULTED.label())
-        && (now.paused() || runawaySeen)) {
+    if (!books.problem().isEmpty() && !shown.contains(StrategyState.FAULTED.label())) {
       throw new BadInputException(
           name
               + " was faulted meanwhile ("
@@ -363,7 +359,7 @@ public final class StrategyClient {
               + ")"
               + AdminMessage.Command.LOOK_AGAIN);
     }
-    if (books.denials().runaway() && !runawaySeen) {
+    if (books.denials().runaway() && !shown.contains(StrategyState.RUNAWAY.label())) {
       throw new BadInputException(
           name + " was latched off as a runaway meanwhile" + AdminMessage.Command.LOOK_AGAIN);
     }
