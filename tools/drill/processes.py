@@ -1,5 +1,6 @@
 """Child processes, and waiting for what they do."""
 
+import contextlib
 import random
 import socket
 import subprocess
@@ -9,6 +10,10 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 TWINLANE = str(ROOT / "twinlane")
+
+BLOCK_PORTS = 32
+BLOCKS = range(15_000, 15_960, BLOCK_PORTS)
+_guards: list[socket.socket] = []
 
 
 class Failure(Exception):
@@ -52,10 +57,16 @@ def wait_for(what: str, test: Callable[[], bool], patience_s: float = 150) -> fl
 
 
 def free_ports(count: int) -> int:
-    """Returns the first of a run of free ports, below those that the kernel hands out itself."""
-    for first in random.sample(range(15_000, 15_900), 100):
-        if all(is_free(port) for port in range(first, first + count)):
-            return first
+    """Returns the first of a run of free ports, below those that the kernel hands out itself.
+
+    The port before the run stays bound, so that no drill takes the run while its nodes are down.
+    """
+    assert count < BLOCK_PORTS
+    for guard in random.sample(BLOCKS, len(BLOCKS)):
+        if all(is_free(port) for port in range(guard + 1, guard + 1 + count)):
+            with contextlib.suppress(OSError):
+                _guards.append(socket.create_server(("127.0.0.1", guard)))
+                return guard + 1
     raise Failure("no free ports")
 
 
