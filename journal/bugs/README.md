@@ -253,3 +253,4 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [W37: the check missed state that was changed by a roundabout way](w37-hidden-state.md)
 - [Z18, NR2: backtests gave wrong figures without a word](z18-backtests-with-wrong-figures.md)
 - [Z22: a sick leader made its successor wait](z22-a-sick-leader-lengthened-leases.md)
+- [A move copied state that no twin had checked](a-move-copied-unchecked-state.md)

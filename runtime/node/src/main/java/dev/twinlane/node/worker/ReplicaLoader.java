@@ -144,7 +144,10 @@ final class ReplicaLoader implements Agent {
     Control.Standing standing = slot.standing;
     boolean unheard =
         standing.lostBelow() == 0 || (standing.comparison().differs() && !twinHasNone(slot));
+    // While both hosts run, a move need only wait for a snapshot on which they agree.
+    boolean hostsWillCheck = standing.part().earliestStart() > 0;
     if (slot.role() == Control.Role.NONE
+        || hostsWillCheck
         || (unheard && standing.comparison().agreedAlone().isPresent())) {
       waiting.add(slot);
     } else if (searched.there() == Proof.ALONE) {
