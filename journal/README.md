@@ -117,6 +117,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [A simulator of whole clusters](simulator.md)
 - [Showing that each rule is tested](mutants.md)
 - [Tests with real processes on a shared machine](steady-ci.md)
+- [One build and one queue for CI](short-ci.md)
 - [Processes and faults in the lab](lab-processes.md)
 - [The link shaper](link-shaper.md)
 - [Judging a run from its files](judging-from-files.md)

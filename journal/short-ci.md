@@ -1,0 +1,31 @@
+# One build and one queue for CI
+
+**Problem.** CI took 35 minutes on 32 cores. Maven ran 26 modules in turn, six test classes at a time, and the product was built four times. The tests need only about 7,700 s of CPU, or four minutes of 32 cores.
+
+| Option | Result |
+|---|---|
+| `mvn -T verify` | Not built. A module's tests hold up the modules that depend on it, so the command's tests would wait for the simulator's. |
+| One Maven call for each test class | Not built. Maven's start would cost about 3 s for each of 300 classes. |
+| Let tests that harm no node share a cluster | Not built. It would change the tests, and the time was reached without it. |
+| **Build once, then run each class under JUnit's console launcher** | Chosen. |
+
+A job that starts real processes is pinned to three cores, so that no cluster's start starves another. Such a job mostly waits. The simulated tests, seeds and mutants run beside them at the lowest
+priority, on whatever is idle. The longest jobs start first, by the times of an earlier run. The mutants no longer rerun their tests on the real code, since the queue does that.
+
+The audit and the demo still run alone. The audit's 21 scenarios with a long timeout now get four cores each, and its eight with the default timeout keep eight.
+
+| Seconds | Build | Tests, seeds, mutants | Release, drills | Audit | Demo | All |
+|---|---|---|---|---|---|---|
+| With other work on the machine, at a load of up to 150 | 141 | 412 | 54 | 326 | 48 | 982 |
+
+**What the new order showed.** Three tests failed now and then, and each had a cause.
+
+| Test | Cause | Cure |
+|---|---|---|
+| `RestoreTest` | A fault of the product. `snapshot` was forgotten by a replica that was still loading. | The wish now stands until it has loaded. |
+| `AccessTest` | It used a connection again just as the desk closed it for being idle. | Those requests come before the long wait. |
+| The drill `recovery` | Prometheus drew a port of the cluster that had yet to start. | A drill holds its block of ports. |
+
+`bench.MainTest` also failed once, at a load of 165, when Aeron's client saw no failover in time. That was not traced further.
+
+**Wrong guess.** Maven's quiet mode hides the warnings that `-Werror` turns into a failure. The build's output is now kept, and shown if it fails.
