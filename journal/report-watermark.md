@@ -26,6 +26,22 @@ time (`ReportWatch`). Both log nodes hear heartbeats, so it needs no leader, no 
 - The first version named an end before the request's own start when the poller changed to a desk that was behind. The audit's poller got 2 s of fills twice. The end now lies within the times asked for.
 - The first version counted lateness as of the last survey. Reports that stopped after it made books 0.5 s older than they said. A listing's age is now at least that of its survey's word on the reports.
 
+## A worker that has never heard the venue
+
+At a FIX venue, an isolated site gave ages of 593 and 933 ms for rows that were 5 s old (AGE; audit `--fix --operated 960304..960304`). The first guess was that the worker took the present, or the watermark,
+from a gateway member with no majority. The code says otherwise: such a member sends neither echoes nor heartbeats. In that run the only live worker had restarted just before the cut, and its rows stayed "0.3 s old" for seconds.
+Before its first echo, a worker gave its bare monotonic clock as the venue's. The age then fell back on the lane's time, which stands still in a cut-off site. The run does not record echoes, so that this worker had none is inferred.
+The simulator shows the same with no FIX at all: a worker restarted in a site that had been cut off for 5 s gave an age of 0 (`LateReportsTest`).
+
+| Option | Against |
+|---|---|
+| The lane's time, plus the time since the worker heard it | A worker that starts late in the cut takes an old time for a new one. |
+| The clock of another worker in the survey | There may be none, as in that run. |
+| An age of "unknown" | It changes the API, and says less. |
+| **The wall clock, until the first echo** | It is as wrong as that clock. One that is ahead overstates the age. One that is behind understates it, but the lane's time still bounds that. |
+
+Both the gateway's clock and the simulated exchange's start from the wall clock. Only ages and the lag in the status use the fallback. No order or lease does. The audit's scenario was not run again.
+
 ## Left
 
 An intent that is cancelled unsent bears its emitter's time, and can be logged after an export has passed it. Exports from files name no end.

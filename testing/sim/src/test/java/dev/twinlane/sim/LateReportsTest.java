@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.admin.client.Aged;
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
+import java.util.List;
 
 /** A lane knows how late the exchange's reports are, though its feed and its log time keep up. */
 class LateReportsTest {
@@ -28,6 +30,29 @@ class LateReportsTest {
 
     assertThat(ageNs(survey)).isLessThan(200 * MILLISECOND_NS);
     assertThat(survey.doubt(0)).isEmpty();
+  }
+
+  @Seeds
+  void workerThatStartsInACutOffSiteKnowsThatItsBooksAreOld(long seed) {
+    Script script = new Script(Setting.northTrades(seed));
+    for (String inside : List.of(Script.SOUTH_LOG, Script.SOUTH_WORKER)) {
+      for (String outside :
+          List.of(Script.NORTH_LOG, Script.NORTH_WORKER, Names.WITNESS, Names.EXCHANGE)) {
+        script.network.cut(inside, outside);
+      }
+    }
+    script.runMs(2000);
+    script.powerOff(100, Script.SOUTH_WORKER);
+    script.runMs(3000);
+
+    long laneTimeNs = script.lane(Script.SOUTH_LOG).timeNs();
+    var page =
+        (AdminMessage.Inventories)
+            script.ask(
+                script.firstLane(Script.SOUTH_WORKER).name(), new AdminMessage.GetInventories(0));
+    assertThat(page.ages())
+        .isNotEmpty()
+        .allSatisfy(age -> assertThat(age.ns(laneTimeNs)).isBetween(4 * SECOND_NS, 7 * SECOND_NS));
   }
 
   /** Returns the age of a replica that is level with its log. */

@@ -28,6 +28,7 @@ public final class VenueClock {
   private long pingedNs;
   private long lastEchoNs;
   private boolean measured;
+  private boolean everMeasured;
   private long doubtedNs;
   private long newestReportedNs;
   private boolean reportUnchecked;
@@ -47,6 +48,14 @@ public final class VenueClock {
     return nowNs + offsetNs;
   }
 
+  /**
+   * Returns the venue's time for telling people how old something is. Until the first echo, only
+   * the wall clock can say, so no order may be timed by this.
+   */
+  public long presentNs() {
+    return everMeasured ? arrivalTimeNs(environment.nowNs()) : environment.wallClockNs();
+  }
+
   /** Like {@link #arrivalTimeNs}, were this clock as slow as it may be since the last ping. */
   public long latestArrivalNs(long nowNs) {
     return arrivalTimeNs(nowNs) + driftNs(Math.max(0, nowNs - pingedNs - FRESH_NS));
@@ -61,6 +70,7 @@ public final class VenueClock {
       offsetNs = timeNs - sentNs;
       pingedNs = sentNs;
       measured = true;
+      everMeasured = true;
     }
   }
 

@@ -134,7 +134,7 @@ final class Replicas implements Agent {
   }
 
   long exchangeTimeNs() {
-    return means.venue().arrivalTimeNs(environment.nowNs());
+    return means.venue().clock().presentNs();
   }
 
   /** Returns what data sets take now or after the changes prepared, whichever is more. */
