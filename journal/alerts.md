@@ -44,3 +44,15 @@ desks would steal each other's orders. Against `exchange.csv`, a run counted all
 - "Can this site be lost" first used the test for maintenance, which refuses when the twin is handed over or the witness is half full. A
   failover works in both cases, so the two questions now differ there.
 - The runbook gave `orders --strategy NAME`, which does not exist.
+
+## An alert that came 2.85 s into an outage
+
+The audit's `--storms 960403..960403` saw no alert for a stop at a desk that had just restarted (ALERT). The guess was that a hold starts when this desk first sees a condition. But a first look waits for no hold,
+and that desk's did raise `LaneWithoutLeader`, 1.8 s into the outage. Its output and the ages of its answers show two other causes, and neither needs a restart.
+
+- The lanes had leaders 80 ms later, so that alert cleared, and `StrategyNotTrading` began a hold of its own. Nothing was raised in between, though nothing traded. It now waits for no hold while, or straight after, `LaneWithoutLeader` is raised.
+  The price is that it can be raised for a moment after a long election, or for a failover in another lane during one.
+- That hold of 250 ms lasted 800 ms. An export had asked for a fresh look about 100 ms after the stop was first seen. The poller took that for its second look, found nothing new, and went back to its period of 750 ms.
+  `LookPace` now keeps the second look owed until one is late enough to end the hold.
+
+Dating a condition by the nodes' word was not built: it needs a time for each cause of a stop. `AlertBoardTest` and `LookPaceTest` have one cause each. The storm was not run again.

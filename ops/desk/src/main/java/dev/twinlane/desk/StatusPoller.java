@@ -16,11 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The one source of {@link View}s, so that many readers cost the nodes no more than one. */
 public final class StatusPoller implements AutoCloseable {
-  private static final long PERIOD_NS = 750_000_000L;
-  private static final long STALE_NS = 2 * PERIOD_NS;
+  private static final long STALE_NS = 2 * LookPace.PERIOD_NS;
   private static final long SHORTEST_GAP_NS = 100_000_000L;
   private static final long LEADER_CHANGE_NS = 500_000_000L;
-  private static final Duration SECOND_LOOK = Duration.ofMillis(250);
   private static final Duration PATIENCE = Duration.ofMillis(1500);
 
   private final Operator operator;
@@ -107,16 +105,13 @@ public final class StatusPoller implements AutoCloseable {
     return view;
   }
 
-  /** A stop is looked at again soon, so that its alert tells it from a failover within 2 s. */
   private void watch() {
-    Set<String> known = Set.of();
-    long periodNs = PERIOD_NS;
+    LookPace pace = new LookPace();
+    long lastNs = System.nanoTime() - LookPace.PERIOD_NS;
     while (!Thread.currentThread().isInterrupted()) {
-      View view = since(System.nanoTime() - periodNs);
-      Set<String> stops = stops(view.health());
-      periodNs = known.containsAll(stops) ? PERIOD_NS : SECOND_LOOK.toNanos();
-      known = stops;
-      LockSupport.parkNanos(view.askedNs() + periodNs - System.nanoTime());
+      View view = since(lastNs + 1);
+      lastNs = view.askedNs();
+      LockSupport.parkNanos(pace.after(lastNs, stops(view.health())) - System.nanoTime());
     }
   }
 
@@ -133,6 +128,6 @@ public final class StatusPoller implements AutoCloseable {
   }
 
   private static boolean isBrief(Duration hold) {
-    return !hold.isZero() && hold.compareTo(SECOND_LOOK) <= 0;
+    return !hold.isZero() && hold.compareTo(LookPace.SECOND_LOOK) <= 0;
   }
 }

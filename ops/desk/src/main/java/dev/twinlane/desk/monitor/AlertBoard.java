@@ -52,6 +52,7 @@ public final class AlertBoard {
           before.raised
               || first
               || continuesFlood(alert.name(), alert.subject())
+              || continuesOutage(alert.name())
               || nowNs - before.sinceNs >= alert.name().hold().toNanos();
       present.put(key, new Seen(alert, before.sinceMs, before.sinceNs, raised));
       if (raised && !before.raised) {
@@ -88,6 +89,13 @@ public final class AlertBoard {
     return seen.values().stream()
         .filter(old -> old.raised && old.alert.name() == name)
         .anyMatch(old -> subject.equals(Alert.MANY) || old.alert.subject().equals(Alert.MANY));
+  }
+
+  /** A lane with no leader speaks for its strategies, which may still not trade once it has one. */
+  private boolean continuesOutage(AlertKind name) {
+    return name == AlertKind.STRATEGY_NOT_TRADING
+        && seen.values().stream()
+            .anyMatch(old -> old.raised && old.alert.name() == AlertKind.LANE_WITHOUT_LEADER);
   }
 
   private static Raised describe(Seen seen) {

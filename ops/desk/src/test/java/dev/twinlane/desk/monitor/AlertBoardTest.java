@@ -65,6 +65,22 @@ class AlertBoardTest {
     assertThat(board.raised()).extracting(Raised::subject).containsExactly("witness");
   }
 
+  @Test
+  void outageThatOutlastsALanesElectionLeavesNoSilence() {
+    Alert stopped = Alert.of(AlertKind.STRATEGY_NOT_TRADING, "worker 1", "no login is open");
+    at(0, Alert.of(AlertKind.LANE_WITHOUT_LEADER, "lane 0", "north.log is recovering"));
+    at(1, stopped, DOWN);
+    assertThat(board.raised()).extracting(Raised::name).containsExactly(stopped.name());
+  }
+
+  @Test
+  void electionThatRaisedNothingSparesNoHold() {
+    at(0);
+    at(1, Alert.of(AlertKind.LANE_WITHOUT_LEADER, "lane 0", "north.log is a candidate"));
+    at(2, Alert.of(AlertKind.STRATEGY_NOT_TRADING, "worker 1", "it has no lease"));
+    assertThat(told).isEmpty();
+  }
+
   private void at(long second, Alert... conditions) {
     board.update(Alert.tidy(List.of(conditions)), second * 1000, second * 1_000_000_000);
   }
