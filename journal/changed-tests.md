@@ -390,7 +390,7 @@ Each change was read by a model that did not write it, except the first table's,
 | The test of C10 expects a site that was handed over to step in, with an alert | Yes. It marked intended behaviour as a bug. | Yes |
 | `HiddenStateTest` lost W37's mark | No | Stricter, for the harness and a worker. The check of a jar still passes such code. |
 
-The first checks of a FIX run were wrong in six ways, each found by a run and mended by their own author. Nobody else has read these changes.
+The first checks of a FIX run were wrong in six ways, each found by a run and mended by their own author. A model that wrote none of them then read the checks' code against the promises. It ran none.
 
 | It assumed | But | Now |
 |---|---|---|
@@ -400,6 +400,17 @@ The first checks of a FIX run were wrong in six ways, each found by a run and me
 | A paused venue reads its backlog within 100 ms of waking. | It took 111 to 131 ms, for orders that had been written in time. | The audit takes off the pause's length, as the lab does. |
 | A short `waiting` shows in the venue's record as a fence. | A FIX venue sees none, so a true `waiting` during a planned move failed. | The log's grant stands for the fence. |
 | A late order left late. | A venue that waits for a core reads it late. | Its measured waits are taken off. |
+
+| Change | Old check wrong? | As strict as the promise? |
+|---|---|---|
+| 5 s for a login's return | Yes. A silent socket cannot be freed in under three heartbeats. | The number is F6's, and is stricter than before for a frozen holder. **The check is weaker**, in three ways. It only excuses intents, and one is owed only if its cause is after the 5 s, so nothing times the login itself. It excuses every strategy, where P9 excuses only one with an unanswered request if another login is open. And a holder that is only slow, by any delay or a slow disk, gets the 5 s too, though it keeps its logins. |
+| A paused venue holds any order | Yes. Timers go on. | Yes for P7, which lets an order that is delayed after its write arrive late. **Weaker for F4 and F5**: an order that is read within 100 ms of the waking counts as written at the pause's start, or at its cause, so a late write during a pause passes. The venue's record cannot tell. `OrdersTest` and `SessionTest` must. |
+| A listing may have any part of what happened | In part. Two logins do report apart. | **Weaker than T6**, in two ways. Each symbol need only lie between the sum of the span's sales and that of its purchases, so a fill that is lost or booked twice can pass, even with one login. And the venue's report delay is added to the age, though T6 says that the age counts late reports, and the guarantees state no exception at a FIX venue. The product cannot see that delay, so the promise should say so. The check still found AGE. |
+| The pause's length is taken off | Yes. Reading a backlog takes time. | **Weaker than F5.** The excuse is the whole overlap of the pause with the order's life, also for an order that is read long after the waking. That is close to the time in which it could have lain unread, but an order that was written late within it passes. Runs with no pause are judged as before. |
+| A grant stands for the fence | Yes. The venue sees no fence. | Nearly. It still needs a real grant in the log, and excuses only the first look. But a grant is dated by the strategy's next decision that no report caused. That is later than the grant, so a superseded epoch can be shown for longer, and a grant with no later decision is not checked. |
+| The venue's waits for a core are taken off | Yes. F5 is about the write. | **Slightly weaker than F5.** The waits are measured, and only the venue's and the shaper's count, so a starved gateway is not excused. But they are an upper bound from looks 200 ms apart, the two are added, and small waits count too, unlike in the check of the status. |
+
+So no FIX run shows F5 to better than 100 ms and these allowances. None of the six touches the checks of F1 to F3.
 
 The change to the rule for deleting, and others of that time, were read by a model that wrote none of them.
 
