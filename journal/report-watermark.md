@@ -44,4 +44,9 @@ Both the gateway's clock and the simulated exchange's start from the wall clock.
 
 ## Left
 
+The rest of AGE has another root. Only a log node's memory knows how late the reports are, and only for the end of its log. A replica that stands at an earlier position, or whose log node is gone,
+is not charged with how late they were at that position. The age is then too low by that much, though the answer says `INCOMPLETE`. In the audit's `--fix --seeds 960202..960202`, a stated age fell from 2,473 to 902 ms when the
+log node died. `LateReportsTest` has that case, marked. The false listings of that run and of 960208 both came from replicas that were passing through a time when the gateway had no login, which fits, but was not replayed.
+A mend needs the watermark by position, in the log or beside it.
+
 An intent that is cancelled unsent bears its emitter's time, and can be logged after an export has passed it. Exports from files name no end.

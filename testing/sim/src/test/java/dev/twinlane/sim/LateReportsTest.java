@@ -9,6 +9,8 @@ import dev.twinlane.admin.client.Survey;
 import dev.twinlane.io.Names;
 import dev.twinlane.node.admin.AdminMessage;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lane knows how late the exchange's reports are, though its feed and its log time keep up. */
 class LateReportsTest {
@@ -53,6 +55,25 @@ class LateReportsTest {
     assertThat(page.ages())
         .isNotEmpty()
         .allSatisfy(age -> assertThat(age.ns(laneTimeNs)).isBetween(4 * SECOND_NS, 7 * SECOND_NS));
+  }
+
+  @Test
+  @ExpectedToFail("AGE: only a live log node knows how late reports are, and only at its end")
+  void replicaThatLostItsLogStillCountsHowLateItsReportsWere() {
+    Setting setting = Setting.northTrades(1);
+    setting.reportDelayNs = 3 * SECOND_NS;
+    Script script = new Script(setting);
+    script.runMs(3000);
+    script.powerOff(10_000, Script.NORTH_LOG, Script.SOUTH_LOG);
+    script.runMs(500);
+
+    Survey survey = survey(script);
+    var page =
+        (AdminMessage.Inventories)
+            script.ask(
+                script.firstLane(Script.NORTH_WORKER).name(), new AdminMessage.GetInventories(0));
+    assertThat(Aged.of("books", page.ages().get(0), survey, 0).ageNs())
+        .isGreaterThan(3 * SECOND_NS);
   }
 
   /** Returns the age of a replica that is level with its log. */
