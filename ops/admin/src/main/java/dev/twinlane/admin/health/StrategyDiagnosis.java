@@ -154,6 +154,7 @@ final class StrategyDiagnosis {
     if (log == null) {
       return Wait.held(false, "lane " + lane + " has no leader");
     }
+    boolean feedSilent = status.emission().feedSilent() && log.getValue().marketOpen();
     MemberStatus member = log.getValue().member();
     String leader = Names.nodeOf(log.getKey()) + ", the leader of lane " + lane;
     if (member.has(Trouble.Kind.DISK_FULL)) {
@@ -161,7 +162,10 @@ final class StrategyDiagnosis {
     } else if (!gateway.obstacle(status.strategy()).isEmpty()) {
       return Wait.held(false, gateway.obstacle(status.strategy()));
     } else if (!log.getValue().hasInputs()) {
-      return Wait.held(flowing, leader + ", does not hear the exchange");
+      return Wait.held(flowing && !feedSilent, leader + ", does not hear the exchange");
+    } else if (feedSilent) {
+      return Wait.held(
+          false, "the feed is silent or catching up; only cancels, hedges and closing orders pass");
     }
     if (!status.trading()) {
       return Wait.held(flowing, status.emission().obstacle());

@@ -8,7 +8,8 @@ package dev.twinlane.node.admin;
  * @param flowing whether its orders went out in time a moment ago, so that an obstacle has only
  *     delayed them so far
  * @param away why it does not emit from home, or empty
+ * @param feedSilent whether the log has the feed as silent, so that its ordinary orders are denied
  */
-public record Emission(long delayNs, String obstacle, boolean flowing, String away) {
-  public static final Emission NONE = new Emission(-1, "", false, "");
+public record Emission(long delayNs, String obstacle, boolean flowing, String away, boolean feedSilent) {
+  public static final Emission NONE = new Emission(-1, "", false, "", false);
 }

@@ -46,7 +46,8 @@ record EmissionReport(LaneState state, WorkerHealth seats, long nowNs) {
         measured ? emitter.latest().delayNs(hosted.strategy()) : -1,
         obstacle(hosted),
         flowing,
-        right.holder() == 0 || right.site() == hosted.deployment.home() ? "" : away(hosted));
+        right.holder() == 0 || right.site() == hosted.deployment.home() ? "" : away(hosted),
+        state.feedSilentSinceNs != 0);
   }
 
   private String obstacle(StrategyRecord hosted) {

@@ -9,12 +9,18 @@ import dev.twinlane.wire.FeedSilence;
  * clock, whatever this machine's does. If no node hears the venue, no cancel could reach it either.
  */
 final class FeedWatch {
+  /** Longer than a feed that comes in bursts takes to stand again. */
+  private static final long STEADY_AFTER_NS = 2 * FeedSilence.AFTER_NS;
+
   private final long longestStepNs;
   private long progress;
   private long feedNs;
   private long venueNs;
   private long steppedNs;
   private long stoodNs;
+
+  /** When the feed first moved in this term, or since it last stood. */
+  private long flowingSinceNs;
 
   /** A step of the venue's clock counts as {@code longestStepNs} at most. */
   FeedWatch(long longestStepNs) {
@@ -29,6 +35,9 @@ final class FeedWatch {
    */
   void look(long newProgress, long newVenueNs, long nowNs) {
     if (newProgress != progress) {
+      if (feedStands() || (flowingSinceNs == 0 && progress != 0)) {
+        flowingSinceNs = nowNs;
+      }
       progress = newProgress;
       stoodNs = 0;
       steppedNs = nowNs;
@@ -41,6 +50,10 @@ final class FeedWatch {
 
   boolean feedStands() {
     return stoodNs >= FeedSilence.AFTER_NS;
+  }
+
+  boolean feedFlowsSteadily() {
+    return !feedStands() && flowingSinceNs != 0 && steppedNs - flowingSinceNs >= STEADY_AFTER_NS;
   }
 
   /** Notes how far the feed had come when a clock entry was logged. */

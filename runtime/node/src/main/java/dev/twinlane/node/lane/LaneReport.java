@@ -102,7 +102,7 @@ final class LaneReport {
     Emission emission =
         present
             ? new EmissionReport(state, seats, nowNs).of(hosted, flowing)
-            : new Emission(-1, "the log node is catching up", flowing, "");
+            : new Emission(-1, "the log node is catching up", flowing, "", false);
     return new AdminMessage.StrategyStatus(
         deployment.strategy(),
         deployment.name(),

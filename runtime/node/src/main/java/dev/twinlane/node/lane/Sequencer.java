@@ -198,7 +198,7 @@ final class Sequencer {
     } else if (!watch.feedStands()) {
       endSilenceAt(timeNs);
     }
-    long nextNs = silence.isOver() ? timeNs : watch.timeAfter(clockNs, timeNs);
+    long nextNs = silence.isOver() ? timeNs : Math.max(timeNs, watch.timeAfter(clockNs, timeNs));
     // Ticks may be paused for lack of room, which clocks must not use up.
     boolean sparing = !silence.isOver() && appender.roomForTicks() == 0;
     if (nextNs >= clockNs + (sparing ? backlogClockNs : CLOCK_INTERVAL_NS)) {
@@ -206,12 +206,14 @@ final class Sequencer {
     }
   }
 
-  /** Ends a silence if the feed has come as far as log time. */
+  /** Ends a silence if the feed has come as far as log time, unless it comes only by fits. */
   private void endSilenceAt(long feedNs) {
     if (!silence.isOver() && feedNs >= clockNs) {
-      silence = FeedSilence.OVER;
       timeNs = logTimeNs();
-      appender.add(silence);
+      if (!state.feedIsFitful || watch.feedFlowsSteadily()) {
+        silence = FeedSilence.OVER;
+        appender.add(silence);
+      }
     }
   }
 

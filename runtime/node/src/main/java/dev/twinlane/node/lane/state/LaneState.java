@@ -104,6 +104,14 @@ public final class LaneState {
   /** See {@link FeedSilence}. */
   public long feedSilentSinceNs;
 
+  /**
+   * Whether the last silence began right after the one before it ended. It only advises the leader,
+   * so no snapshot keeps it.
+   */
+  public boolean feedIsFitful;
+
+  private long feedBackAtNs;
+
   public final Cursors cursors = new Cursors();
   public final LeaseLimits leaseLimits = new LeaseLimits();
   public long ticks;
@@ -323,6 +331,9 @@ public final class LaneState {
     } else if (entry instanceof FeedSilence silence) {
       if (feedSilentSinceNs == 0 && !silence.isOver()) {
         listener.onAlarm("the feed is silent; only cancels, hedges and closing orders pass");
+        feedIsFitful = silence.sinceNs() - feedBackAtNs < FeedSilence.AFTER_NS;
+      } else if (silence.isOver()) {
+        feedBackAtNs = timeNs;
       }
       feedSilentSinceNs = silence.sinceNs();
     } else if (entry instanceof Entry.FeedGap gap) {
