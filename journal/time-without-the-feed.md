@@ -27,6 +27,13 @@ Breaches of a limit are paid off by the feed's time. That stands in a silence, w
 
 **Result.** On real processes, 777 quotes rested at the cut and none 1.5 s later. 70 filled meanwhile, and no intent expired. The tick's path gains one store, for the price's time, in a row that it writes anyway. That was not timed.
 
-**Left.** A feed that trickles is late and not silent, so timers are late with it. A backtest has a silence only on request, since a file cannot tell one from a quiet market.
+**The status (FLICKER).** With both log nodes 2 s from the exchange, orders were denied for over 3 s while the status said `trading`. The first guess was a silence that came and went. The log showed one silence: 2 s
+without the feed, then 4 s to draw level. The status never read it. It inferred one from a leader that hears nothing, which ends with the first late byte. In the simulator 39 of 40 looks in those 4 s said `trading`.
+Each strategy's status now carries the log's own flag, and in an open market all 40 say `waiting`, with `StrategyNotTrading`. It is no obstacle to sending, since hedges pass and a handover must still finish.
 
-**Tests.** `SequencerTest`, `FeedSilenceTest`, `LostInputTest`, `HarnessTest`.
+A feed that comes in bursts did end and begin a silence with each burst. Now a silence that begins within 0.5 s of the last one's end lasts until the feed has flowed for 1 s. Asking that of every silence would add 1 s to each plain outage.
+Keeping the memory in the leader failed: the lead often moves when both sites stop hearing, so it is taken from the log.
+
+**Left.** A move of the lead restarts the 0.5 s, so gaps of up to about 1 s may log no silence. Strategies then trade on each burst, and the status and the alert follow them by fits. A feed that trickles with shorter gaps is late and not silent, so timers are late with it. A backtest has a silence only on request, since a file cannot tell one from a quiet market.
+
+**Tests.** `SequencerTest`, `FeedSilenceTest`, `LostInputTest`, `LateFeedTest`, `HarnessTest`.

@@ -10,6 +10,7 @@ package dev.twinlane.node.admin;
  * @param away why it does not emit from home, or empty
  * @param feedSilent whether the log has the feed as silent, so that its ordinary orders are denied
  */
-public record Emission(long delayNs, String obstacle, boolean flowing, String away, boolean feedSilent) {
+public record Emission(
+    long delayNs, String obstacle, boolean flowing, String away, boolean feedSilent) {
   public static final Emission NONE = new Emission(-1, "", false, "", false);
 }
