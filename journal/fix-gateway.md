@@ -87,3 +87,16 @@ A member in maintenance still takes a login that stays free for 3 s, since tradi
 
 After a venue had lost its numbers and its reports, about 80 orders rested in the books for ever, and the close failed. To end an order whenever a change is refused as "unknown order" was ruled out,
 since that refusal can overtake the order's last fill, which would then pause the strategy. Only the gateway's own cancel ends an order so, and a new incoming number sends one for each order.
+
+## Falling behind: two open misses of P9
+
+Runs on real processes showed both, with safety held. `FallingBehindTest` reproduces each with the gateway and stand-ins for the lane and its workers. Neither is fixed.
+
+**QUEUE.** One market maker kept a delay of about 430 ms with no fault left, while the other strategies had 20 ms. The guess was rule 3: a change waits for the answer to its order's last request.
+That mechanism is real. With a round trip of 20 ms to the venue, 14 of 300 replaces of one order expire when they come every 18 ms, the first after about 200.
+None expires at 24 ms, or at 18 ms over two orders in turn, so the limit is for each order. Some are too old only at the write, which also cost the strategy its epoch three times.
+Whether the market maker of that run replaced so often was not checked.
+
+**LAG.** After a data login had reopened during a burst, its ticks fell 5.4 s behind, and nothing traded for 9 s. In the test, one login's messages leave the venue at half their rate for 10 s.
+The gateway keeps it, since messages still arrive, and never dials the second login. Its newest tick is then 5 s old, an order on that tick expires, and the status says that the venue does not answer.
+Once the venue drops that login, the second is current within a second, and the same order is accepted. What slowed the login in the real run is not known. If it was the gateway itself, another login would fall behind too.

@@ -1,0 +1,128 @@
+package dev.twinlane.gateway;
+
+import static dev.twinlane.gateway.Rig.MS;
+import static dev.twinlane.gateway.Rig.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.fakes.fix.FakeFixMessage;
+import dev.twinlane.fakes.fix.FakeFixSession;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Report;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Intents that expire beside an open order login. A passing twin pins down each cause. */
+class FallingBehindTest {
+  private static final long MAX_AGE_NS = 500 * MS;
+  private static final int REPLACES = 300;
+
+  private final Rig rig = Rig.scripted("A");
+
+  @BeforeEach
+  void answerAtOnceAndFillNothing() {
+    rig.market().answering = true;
+    rig.market().fillRatio = 0;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "QUEUE: replaces of one order that outpace its round trip wait until some expire",
+      withExceptions = AssertionError.class)
+  void noReplaceExpiresThoughTheyComeFasterThanTheRoundTrip() {
+    assertThat(replaceInTurn(1, 18)).containsOnlyKeys(Report.Type.ACCEPTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 24", "2, 18"})
+  void noReplaceExpiresIfEachOrderGetsLessThanOneARoundTrip(int orders, long gapMs) {
+    assertThat(replaceInTurn(orders, gapMs))
+        .isEqualTo(Map.of(Report.Type.ACCEPTED, (long) REPLACES));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "LAG: a data login that is seconds behind is kept, and orders on its ticks expire",
+      withExceptions = AssertionError.class)
+  void tradingGoesOnThoughADataLoginFallsBehind() {
+    delayFirstDataLogin();
+    assertThat(orderOnTheLatestTick()).isEqualTo(Report.Type.ACCEPTED);
+  }
+
+  @Test
+  void tradingGoesOnOnceTheVenueDropsADataLoginThatFellBehind() {
+    delayFirstDataLogin();
+    rig.venue.call(venue -> venue.session("DATA1").disconnect());
+    rig.world.runFor(SECOND);
+    assertThat(rig.session("DATA2").connected()).isTrue();
+    assertThat(orderOnTheLatestTick()).isEqualTo(Report.Type.ACCEPTED);
+  }
+
+  /** Counts the outcomes of replaces at a venue whose round trip is 20 ms. */
+  private Map<Report.Type, Long> replaceInTurn(int orders, long gapMs) {
+    for (Site site : Site.values()) {
+      rig.world.network().delay(Names.logNode(site), Rig.VENUE, 10 * MS, 0);
+    }
+    List<String> roots =
+        Stream.generate(() -> rig.place(Order.Kind.NEW, "", 100)).limit(orders).toList();
+    rig.await(() -> rig.lane.outcomes.size() == orders);
+    rig.lane.outcomes.clear();
+    for (int sent = 0; sent < REPLACES; sent++) {
+      long root = OrderIds.parse(roots.get(sent % orders)).id();
+      rig.lane.save(0, Order.Kind.REPLACE, root, 101 + sent, rig.timeNs(), MAX_AGE_NS);
+      runAndRenewGrant(gapMs * MS);
+    }
+    for (int step = 0; step < 100; step++) {
+      runAndRenewGrant(20 * MS);
+    }
+    if (rig.lane.outcomes.size() != REPLACES) {
+      throw new IllegalStateException("some replaces have no outcome");
+    }
+    return rig.lane.outcomes.values().stream()
+        .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+  }
+
+  /** An intent that is too old at the write costs its epoch, and a real lane grants another. */
+  private void runAndRenewGrant(long durationNs) {
+    rig.world.runFor(durationNs);
+    if (rig.lane.strategy(0).released) {
+      rig.grant(0, Site.SOUTH);
+    }
+  }
+
+  /** For ten seconds its messages leave at half their rate, so it ends five seconds behind. */
+  private void delayFirstDataLogin() {
+    FakeFixSession data = rig.session("DATA1");
+    rig.market().quoteRatio = 0.2;
+    rig.await(() -> data.connected() && rig.lane.ticks > 0);
+    record Held(long dueNs, FakeFixMessage message) {}
+    ArrayDeque<Held> backlog = new ArrayDeque<>();
+    long startNs = rig.world.nowNs();
+    data.losing = message -> backlog.add(new Held(2 * rig.world.nowNs() - startNs, message));
+    while (rig.world.nowNs() < startNs + 10 * SECOND) {
+      rig.world.runFor(10 * MS);
+      while (!backlog.isEmpty() && backlog.element().dueNs() <= rig.world.nowNs()) {
+        rig.venue.call(venue -> data.write(backlog.remove().message().toBytes()));
+      }
+    }
+  }
+
+  private Report.Type orderOnTheLatestTick() {
+    String id =
+        FakeLane.text(rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.lane.lastTicksNs, MAX_AGE_NS));
+    rig.await(() -> rig.lane.outcomes.containsKey(id));
+    return Objects.requireNonNull(rig.lane.outcomes.get(id));
+  }
+}
