@@ -124,6 +124,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Judging P9](judging-p9.md)
 - [Checking every promise on real processes](checking-the-promises.md)
 - [Checking the second release](checking-the-second-release.md)
+- [Checking the release with the FIX gateway](checking-the-fix-release.md)
 - [A run's report is static SVG, drawn from buckets](run-report.md)
 - [Testing power loss on real machines](power-loss.md)
 - [What "flat" and "bounded" mean](soak.md)

@@ -423,7 +423,7 @@ The change to the rule for deleting, and others of that time, were read by a mod
 | `TrailRoomScriptsTest` expects a pause and a recovery, where it was marked to fail | Yes. With every disk full, trading must pause. | Yes |
 | `DayScriptsTest` expects the running jar to stay after a failed and a good upgrade | Yes. It had pinned NO10. | Stricter: the failed jar must go. |
 | `AbsentWitnessTest` expects `maintenance begin` to succeed while the witness is down | Yes, now that the log keeps the mark | Stricter: the mark must stand, and refuse a log node. |
-| `SuspendedStrategyTest` awaits the end of the resting order at the suspension, not at `retire` | Yes. The suspension now cancels it. | Stricter about when. The cancel by `retire` is no longer tested there. |
+| `SuspendedStrategyTest` awaits the end of the resting order at the suspension, not at `retire` | Yes. The suspension now cancels it. | Stricter. Its checks after `retire` are as before. |
 | `ContainmentTest` expects the runtime's cancel, and `ExposureTest` follows the new rules for hedges | Yes. They had pinned Z2, Z8 and NY13. | Stricter |
 | `ReplayTest` allows a replica 15,000 bytes, not 10,000 | No, but it now holds missed reports. | Looser, for state that was added on purpose |
 | `DayScriptsTest` expects a jar that has run to stay, and only a data set to go | Yes. It had pinned Z11. | Yes, but the mutant `JAR_GOES_TOO_SOON` has another edit, since nothing catches its old one. |
