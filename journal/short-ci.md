@@ -17,6 +17,9 @@ The audit and the demo still run alone. The audit's 21 scenarios with a long tim
 | Seconds | Build | Tests, seeds, mutants | Release, drills | Audit | Demo | All |
 |---|---|---|---|---|---|---|
 | With other work on the machine, at a load of up to 150 | 141 | 412 | 54 | 326 | 48 | 982 |
+| `0983099c` in a fresh clone, with little else running | 110 | 340 | 74 | 341 | 41 | 905 |
+
+The audit is now the longest step, and mostly waits for its scenarios to play.
 
 **What the new order showed.** Three tests failed now and then, and each had a cause.
 
