@@ -25,6 +25,8 @@ time (`ReportWatch`). Both log nodes hear heartbeats, so it needs no leader, no 
 - A log node's files trail its memory by a batch. So the status also gives the position of the last report, and an export waits for the files to reach it, or names no end.
 - The first version named an end before the request's own start when the poller changed to a desk that was behind. The audit's poller got 2 s of fills twice. The end now lies within the times asked for.
 - The first version counted lateness as of the last survey. Reports that stopped after it made books 0.5 s older than they said. A listing's age is now at least that of its survey's word on the reports.
+- That word left out how long the lane's own time had stood still. When the exchange came back, log time leapt ahead of its reports, and with a survey from the outage, books that were 7 s old gave 659 ms.
+  The audit's `kill-exchange` showed it in one of three runs. `Survey.behindNs` now counts both.
 
 ## A worker that has never heard the venue
 

@@ -18,6 +18,7 @@ The audit and the demo still run alone. The audit's 21 scenarios with a long tim
 |---|---|---|---|---|---|---|
 | With other work on the machine, at a load of up to 150 | 141 | 412 | 54 | 326 | 48 | 982 |
 | `0983099c` in a fresh clone, with little else running | 110 | 340 | 74 | 341 | 41 | 905 |
+| `a02b5074` likewise, with the parallel collector for Maven. [One audit run failed](report-watermark.md). | | | | | | 836 |
 
 The audit is now the longest step, and mostly waits for its scenarios to play.
 

@@ -26,6 +26,18 @@ class LateReportsTest {
     assertThat(survey.doubt(0)).isPresent();
   }
 
+  /** Log time leaps when the exchange is back, ahead of its reports, so a replica looks current. */
+  @Seeds
+  void surveyFromAnOutageOfTheExchangeVouchesForNothingSince(long seed) {
+    Script script = new Script(Setting.northTrades(seed));
+    script.powerOff(5000, Names.EXCHANGE);
+    script.runMs(3000);
+
+    Survey survey = survey(script);
+    assertThat(survey.reportsLateNs(0)).isLessThan(SECOND_NS);
+    assertThat(survey.behindNs(0)).isGreaterThan(2 * SECOND_NS);
+  }
+
   @Seeds
   void promptReportsLeaveNoDoubt(long seed) {
     Survey survey = survey(new Script(Setting.northTrades(seed)));
