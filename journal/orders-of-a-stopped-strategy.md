@@ -22,6 +22,6 @@ Reports also wait for the order rate: at 10 orders a second, 50 missed fills had
 
 **What a suspended strategy saves.** It bids again when it hears of the cancel. That intent waits as in any outage, but after `retire` no emitter ever came, against P1.
 Letting workers cancel without a grant was rejected, since only a fence shows that no earlier emitter's order is on its way. Cancelling in every suspension would also drop the hedges of a short rebuild.
-So a strategy that is retired in a lasting suspension is granted again, with all but cancels held as under a halt. An intent that only the other, differing replica made stays in that replica's books.
+So a strategy that is retired in a lasting suspension is granted again, with all but cancels held as under a halt. [What only its differing twin made](bugs/one-sided-intents.md) is cancelled after that.
 
 **Tests.** `FaultTest`, `SuspendedStrategyTest`, and `RebuildScriptsTest.aSuspensionCancelsWhatRestsThoughOneWorkerIsDown`.

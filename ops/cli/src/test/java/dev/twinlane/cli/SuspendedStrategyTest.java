@@ -63,7 +63,8 @@ class SuspendedStrategyTest {
       cluster.await("orders", " buy ");
 
       cluster.run("retire one --keep-positions").succeeded();
-      while (!cluster.run("orders").out().matches("(?s)orderId(?!.*( buy |no replica)).*")) {
+      // Only South's replica made the sale, so North's emitter cannot cancel it.
+      while (!cluster.run("orders").out().matches("(?s)orderId(?!.*( buy | sell |no replica)).*")) {
         Thread.sleep(300);
       }
     }

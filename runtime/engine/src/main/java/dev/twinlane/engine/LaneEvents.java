@@ -4,6 +4,7 @@ import dev.twinlane.api.OrderEvent;
 import dev.twinlane.engine.ReplicaFields.Field;
 import dev.twinlane.engine.orders.MissedReports;
 import dev.twinlane.engine.orders.OrderDesk;
+import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Order;
@@ -83,6 +84,8 @@ final class LaneEvents {
       replica.bookkeeper().grant();
     } else if (entry instanceof Entry.Change change) {
       replica.apply(change);
+    } else if (entry instanceof ChangeEntry.WoundUp end) {
+      replica.bookkeeper().windUp(end.epoch());
     } else if (entry instanceof Entry.Session session) {
       session(session);
     } else if (entry instanceof Entry.FeedGap gap) {

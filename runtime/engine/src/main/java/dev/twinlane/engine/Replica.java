@@ -419,6 +419,14 @@ public final class Replica implements Stateful {
     return ledger.fields.get(ReplicaFields.Field.FENCED_EPOCH);
   }
 
+  /** Returns whether it is retired with nothing open or unsent, and the log has yet to say so. */
+  public boolean awaitsWindingUp() {
+    return deployment.retired()
+        && ledger.intents.size() + ledger.orders.size() == 0
+        && ledger.fields.follows(Rule.ONE_SIDED_INTENTS_END)
+        && ledger.fields.get(ReplicaFields.Field.WOUND_UP) == 0;
+  }
+
   /** Returns why the strategy's code gets no more events, or empty. Its outbox still counts. */
   public String fault() {
     return ledger.fields.fault();

@@ -67,6 +67,8 @@ public enum Rule {
   EXACT_PARAMETERS(3),
   /** A split that is booked by setting positions is no part of the day's profit. */
   SPLITS_BOOKED(3),
+  /** An intent that only one of two differing replicas made, or sent, is cancelled in both. */
+  ONE_SIDED_INTENTS_END(3),
   ;
 
   private final int since;

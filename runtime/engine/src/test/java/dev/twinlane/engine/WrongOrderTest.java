@@ -7,6 +7,9 @@ import dev.twinlane.api.Setup;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.artifact.Artifacts;
+import dev.twinlane.wire.ChangeEntry;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
@@ -52,6 +55,43 @@ class WrongOrderTest {
     rig.fill(order, 40, 60);
     assertThat(rig.replica.positions()).containsEntry(70, -40L);
     assertCancels(order);
+  }
+
+  @Test
+  void orderThatTheBooksHaveNoRoomForIsCancelledAtOnce() {
+    while (rig.ask(context -> context.order(Side.BUY, 0, 1, 500).mustSend().send().denial())
+        == Denial.NONE) {
+      rig.report(Report.Type.ACCEPTED, rig.last());
+      rig.clock(rig.replica.timeNs() + 10_000_000);
+    }
+    assertThat(rig.replica.openOrderCount()).isEqualTo(Deployment.Limits.DEFAULTS.openOrders());
+    Order stray = Rig.copy(rig.last());
+    stray.rootId = ++stray.id;
+    rig.report(Report.Type.ACCEPTED, stray);
+
+    assertThat(rig.outbox())
+        .singleElement()
+        .matches(cancel -> cancel.kind == Order.Kind.CANCEL && cancel.rootId == stray.id);
+    rig.report(Report.Type.ACCEPTED, rig.last());
+    assertThat(rig.outbox()).isEmpty();
+  }
+
+  @Test
+  void whatTheLastEmitterNeverHadIsCancelledWhenThatHasFinished() {
+    long earlier = rig.grant();
+    Order order = rig.buy(100);
+    rig.change(Entry.Change.Action.REVISE, Draft::retire);
+    rig.clock(10_000);
+    long epoch = rig.grant();
+
+    rig.apply(rig.log.entry(new ChangeEntry.WoundUp(Rig.STRATEGY, earlier)));
+    assertThat(rig.outbox()).hasSize(2);
+
+    rig.apply(rig.log.entry(new ChangeEntry.WoundUp(Rig.STRATEGY, epoch)));
+    assertThat(rig.outbox()).isEmpty();
+    assertThat(rig.replica.openOrderCount()).isZero();
+    assertThat(rig.outcomes).contains("CANCELLED_UNSENT " + order.id);
+    assertThat(rig.replica.awaitsWindingUp()).isFalse();
   }
 
   @Test

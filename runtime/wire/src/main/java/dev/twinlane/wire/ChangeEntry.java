@@ -4,6 +4,7 @@ import static dev.twinlane.wire.Handling.Origin.LEADER;
 import static dev.twinlane.wire.Handling.Origin.OPERATOR;
 import static dev.twinlane.wire.Handling.Origin.WORKER;
 import static dev.twinlane.wire.Handling.Replicas.NONE;
+import static dev.twinlane.wire.Handling.Replicas.ONE;
 
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Tag;
@@ -40,4 +41,13 @@ public sealed interface ChangeEntry extends Entry {
   @Tag(66)
   @Handling(from = LEADER, replicas = NONE, laneState = false, audited = true)
   record Doubt(int strategy) implements ChangeEntry {}
+
+  /**
+   * The emitter of a strategy that was retired while suspended has nothing open and nothing left to
+   * send. So what a differing twin still has in its outbox was never sent, and is cancelled. It is
+   * void once {@code epoch} has ended.
+   */
+  @Tag(124)
+  @Handling(from = WORKER, replicas = ONE, laneState = false, audited = false)
+  record WoundUp(int strategy, long epoch) implements ChangeEntry, Addressed {}
 }

@@ -61,6 +61,17 @@ public final class Bookkeeper {
     }
   }
 
+  /** Cancels all that is left in the outbox, since the emitter of that epoch never had it. */
+  public void windUp(long epoch) {
+    if (epoch == fields.get(ReplicaFields.Field.EPOCH)) {
+      fields.set(ReplicaFields.Field.WOUND_UP, 1);
+      while (ledger.intents.size() > 0) {
+        settle(0, false, 0, updates.get(0));
+        listener().onOutcome(replica, updates.get(0).order, Report.Type.CANCELLED_UNSENT);
+      }
+    }
+  }
+
   private void fenced(long epoch) {
     if (fields.raise(ReplicaFields.Field.FENCED_EPOCH, epoch)) {
       listener().onCondition(replica);
@@ -85,12 +96,7 @@ public final class Bookkeeper {
             && fields.follows(Rule.STRAY_ORDERS_BOOKED)
             && !update.order.sameTerms(report.order);
     boolean replaced = strays && !isSameRequest(update.order, report.order);
-    // A fill may have crossed a replace, and a venue that counts totals then leaves less resting.
-    long rests =
-        fields.follows(Rule.REPLACE_LEAVES_AS_REPORTED)
-            ? report.leavesQuantity
-            : update.order.quantity;
-    settle(row, accepted && !replaced, rests, update);
+    settle(row, accepted && !replaced, restsAfter(report, update.order), update);
     if (!update.order.linked) {
       ledger.intents.unlinkFrom(row);
     }
@@ -127,8 +133,19 @@ public final class Bookkeeper {
     if (findRoot(update)) {
       boolean cancel = sent.kind == Order.Kind.CANCEL;
       root.setPrice(cancel ? root.price() : sent.price);
-      setLeaves(update, cancel ? 0 : sent.quantity);
+      setLeaves(update, cancel ? 0 : restsAfter(report, sent));
+    } else if (sent.kind == Order.Kind.NEW
+        && update.symbol >= 0
+        && fields.follows(Rule.ONE_SIDED_INTENTS_END)) {
+      runner.cancelUnbooked(sent, update.symbol);
     }
+  }
+
+  /** A fill may have crossed a replace, and a venue that counts totals then leaves less resting. */
+  private long restsAfter(Report accepted, Order request) {
+    return request.kind == Order.Kind.REPLACE && fields.follows(Rule.REPLACE_LEAVES_AS_REPORTED)
+        ? accepted.leavesQuantity
+        : request.quantity;
   }
 
   /** The whole group leaves first, so that neither emitter nor strategy ever sees half of it. */

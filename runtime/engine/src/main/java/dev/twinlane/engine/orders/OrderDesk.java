@@ -185,6 +185,14 @@ public final class OrderDesk implements Ticket, Receipt {
     return answer(verdict, rootId);
   }
 
+  /** Saves a cancel for an order that the books lack, if the outbox has room. */
+  public void cancelUnbooked(Order resting, int symbol) {
+    if (risk.roomForAmendment(Order.Kind.CANCEL) == Denial.NONE) {
+      describe(Order.Kind.CANCEL, resting.rootId, symbol, resting.side);
+      save(resting.quantity, resting.price, true);
+    }
+  }
+
   public Receipt replace(long rootId, long quantity, long price) {
     Denial verdict = aim(Order.Kind.REPLACE, rootId);
     if (verdict == Denial.NONE) {

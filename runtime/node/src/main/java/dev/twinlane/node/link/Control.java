@@ -117,7 +117,12 @@ public sealed interface Control {
       long pendingChange,
       long heldBelow,
       boolean halted)
-      implements Control {}
+      implements Control {
+    /** Returns whether the strategy was retired while suspended, and so may only cancel. */
+    public boolean windsUp() {
+      return heldBelow == Long.MAX_VALUE;
+    }
+  }
 
   /** Tells a worker that has gone quiet what time it is, in case its own clock stands still. */
   @Tag(22)

@@ -6,6 +6,7 @@ import dev.twinlane.node.link.Control;
 import dev.twinlane.node.worker.replay.CostMeter;
 import dev.twinlane.node.worker.replay.Replay;
 import dev.twinlane.node.worker.replay.ReplayTask;
+import dev.twinlane.wire.ChangeEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import java.util.ArrayDeque;
@@ -249,9 +250,10 @@ final class ReplicaSlot {
     return deployment.strategy();
   }
 
+  /** Nobody will vouch for a replica that winds up, but a cancel can do no harm. */
   boolean ready() {
     return serving()
-        && Math.max(contradictedAt, strayedAt) <= vouchedThrough
+        && (Math.max(contradictedAt, strayedAt) <= vouchedThrough || standing.windsUp())
         && !condemned
         && role() != Control.Role.NONE;
   }
@@ -398,10 +400,19 @@ final class ReplicaSlot {
       proposer.propose(new Entry.LoneStateCopied(strategy()));
     }
     proposeOutcome();
+    if (standing.windsUp() && !lent()) {
+      whenStill(this::proposeWoundUp);
+    }
     if (!proposingSnapshots && holdsUnloggedSnapshots()) {
       proposingSnapshots = true;
       whenStill(this::proposeSnapshots);
     }
+  }
+
+  private void proposeWoundUp() {
+    read(still -> right.emitting() && still.awaitsWindingUp() ? still.epoch() : 0)
+        .filter(epoch -> epoch != 0)
+        .ifPresent(epoch -> proposer.propose(new ChangeEntry.WoundUp(strategy(), epoch)));
   }
 
   /** Tells the log how its pending change went, if the replica has passed that. */
