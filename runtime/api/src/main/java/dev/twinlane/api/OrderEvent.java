@@ -19,15 +19,20 @@ public interface OrderEvent {
 
   Side side();
 
-  /** Returns the quantity traded, for a fill; otherwise the quantity in the request. */
+  /** Returns the quantity traded, for a fill or a bust; otherwise the quantity in the request. */
   long quantity();
 
-  /** Returns the price traded at, for a fill; otherwise the price in the request. */
+  /**
+   * Returns the price traded at, for a fill or a bust, and the new limit for a restatement;
+   * otherwise the price in the request.
+   */
   long price();
 
   /** Returns how much of the order is still open. Zero means that it is done. */
   long leavesQuantity();
 
-  /** Returns the order's {@link Ticket#tag}, or 0 if it was done before this event. */
+  /** Returns the order's {@link Ticket#tag}, or 0 if this answers a change of one that was done. */
   long tag();
+
+  Reason reason();
 }

@@ -88,6 +88,15 @@ public interface Strategy {
   /** An order traded. The position already includes the fill. */
   default void onFill(Context context, OrderEvent fill) {}
 
+  /**
+   * The venue took a fill back, perhaps of an order that ended long ago. The position no longer
+   * includes it. If the venue corrected the fill, {@link #onFill} follows with the right one.
+   */
+  default void onBust(Context context, OrderEvent fill) {}
+
+  /** The venue changed an open order's quantity or price unasked. */
+  default void onRestated(Context context, OrderEvent event) {}
+
   /** An order was cancelled, at the strategy's request or by the exchange unasked. */
   default void onCancelled(Context context, OrderEvent event) {}
 

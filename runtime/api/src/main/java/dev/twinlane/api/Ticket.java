@@ -3,6 +3,7 @@ package dev.twinlane.api;
 /** A new order being filled in. Nothing happens until {@link #send}. */
 public interface Ticket {
   int MAX_LEGS = 8;
+  int MAX_PROFILE = 63;
 
   /**
    * Has the order sent however late in its trading day, as a hedge should be. Other orders are
@@ -18,12 +19,33 @@ public interface Ticket {
   Ticket fillOrKill();
 
   /**
+   * Has the venue refuse any leg, and any replace of it, that would trade at once. It goes only
+   * with limit orders for the day.
+   */
+  Ticket postOnly();
+
+  /** Has every leg trade in the opening auction alone. The venue cancels the rest. */
+  Ticket atOpen();
+
+  /** Has every leg trade in the closing auction alone. The venue cancels the rest. */
+  Ticket atClose();
+
+  /**
+   * Has every leg carry the account and the FIX tags that the venue's settings give a number, from
+   * 1 to {@link #MAX_PROFILE}.
+   */
+  Ticket profile(int number);
+
+  /**
    * Marks the leg that was added last, which must be a sale, as short. The runtime never sets this
    * mark, since it depends on the position of the whole firm.
    */
   Ticket shortSale();
 
-  /** Attaches a number of your own, which comes back with the events of every leg. */
+  /**
+   * Attaches a number of your own, which comes back with the events of every leg, and shows in the
+   * audit trail.
+   */
   Ticket tag(long tag);
 
   /**

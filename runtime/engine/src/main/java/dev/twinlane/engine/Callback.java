@@ -24,6 +24,9 @@ public record Callback<T>(String name, Call<T> call) {
   public static final Callback<OrderEvent> REJECTED =
       new Callback<>("onRejected", Strategy::onRejected);
   public static final Callback<OrderEvent> FILL = new Callback<>("onFill", Strategy::onFill);
+  public static final Callback<OrderEvent> BUST = new Callback<>("onBust", Strategy::onBust);
+  public static final Callback<OrderEvent> RESTATED =
+      new Callback<>("onRestated", Strategy::onRestated);
   public static final Callback<OrderEvent> CANCELLED =
       new Callback<>("onCancelled", Strategy::onCancelled);
   public static final Callback<OrderEvent> CANCELLED_UNSENT =

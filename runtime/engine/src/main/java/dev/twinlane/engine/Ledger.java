@@ -11,6 +11,7 @@ import dev.twinlane.engine.orders.MarketPrices;
 import dev.twinlane.engine.orders.MissedReports;
 import dev.twinlane.engine.orders.OpenOrders;
 import dev.twinlane.engine.orders.Positions;
+import dev.twinlane.engine.orders.RecentFills;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ public final class Ledger {
   public final OpenOrders orders;
   public final GroupTable groupTable;
   public final MissedReports missed;
+  public final RecentFills recentFills;
   public final Restraints restraints;
   public final DenialTally denials = new DenialTally();
   public final HedgeCheck hedgeCheck;
@@ -62,6 +64,7 @@ public final class Ledger {
     ExactBooks exact = new ExactBooks(takeFromTail(ExactBooks.words(symbols)));
     Region priceTimes = takeFromTail(symbols);
     missed = new MissedReports(takeFromTail(MissedReports.words(limits)));
+    recentFills = new RecentFills(takeFromTail(RecentFills.words(limits.openOrders())));
     positions = new Positions(take(Positions.words(symbols)), positionsTail, exact, fields);
     formerGroups = new GuessedGroups(legs, positions, symbols, fields);
     prices = new MarketPrices(take(symbols), quotes, priceTimes, positions, fields);
@@ -92,7 +95,8 @@ public final class Ledger {
             + GroupTable.words(deployment.limits().openOrders())
             + ExactBooks.words(symbols)
             + symbols
-            + MissedReports.words(deployment.limits()));
+            + MissedReports.words(deployment.limits())
+            + RecentFills.words(deployment.limits().openOrders()));
   }
 
   static long headBytes(Deployment deployment) {

@@ -51,6 +51,10 @@ public enum Rule {
   FIRST_PRICE_MARKS_THE_OPEN(2),
   /** What an accepted replace leaves open is taken from its report. */
   REPLACE_LEAVES_AS_REPORTED(3),
+  /** A new order's intent holds its tag, so that the order's reports do. */
+  TAGS_SENT(3),
+  /** The latest fills are kept, so that a bust can leave the books as if there had been none. */
+  FILLS_KEPT(3),
   /** Costs are also kept exactly, so that rounding does not add up. */
   EXACT_BOOKS(2),
   /** With no fresh price, what is not being closed yet can be closed, if need be by its cost. */

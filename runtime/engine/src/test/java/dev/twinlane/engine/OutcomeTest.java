@@ -132,6 +132,30 @@ class OutcomeTest {
   }
 
   @Test
+  void anOrderForTheOpenNeedsNoPriceAndItsTermsReachTheOutboxAlone() {
+    rig.tick(
+        context -> {
+          long id =
+              context.order(Side.SELL, 1, 5, 70).atOpen().profile(63).tag(-9).send().orderId();
+          context.replace(id, 6, 71);
+          context.marketOrder(Side.BUY, 0, 5).atClose().send();
+          context.order(Side.BUY, 0, 5, 90).postOnly().send();
+        });
+
+    assertThat(rig.outbox())
+        .extracting(
+            o -> "%s %b %b %d %d".formatted(o.auction, o.isMarket(), o.postOnly, o.profile, o.tag))
+        .containsExactly(
+            "OPEN false false 63 -9",
+            "NONE false false 0 0",
+            "CLOSE true false 0 0",
+            "NONE false true 0 0");
+    assertThat(rig.outbox()).noneMatch(order -> order.immediate);
+    rig.tick(context -> context.marketOrder(Side.BUY, 0, 1).postOnly().send());
+    assertThat(rig.replica.fault()).contains("only a limit order for the day can be post-only");
+  }
+
+  @Test
   void anOrderIsFilledReplacedAndCancelled() {
     rig.tick(context -> context.order(Side.BUY, 0, 100, 500).tag(7).send());
     Order root = rig.last();

@@ -211,6 +211,16 @@ final class Rig implements Replayer.Listener {
     }
 
     @Override
+    public void onBust(Context context, OrderEvent fill) {
+      hear("bust", context, fill);
+    }
+
+    @Override
+    public void onRestated(Context context, OrderEvent event) {
+      hear("restated", context, event);
+    }
+
+    @Override
     public void onCancelled(Context context, OrderEvent event) {
       hear("cancelled", context, event);
     }

@@ -2,6 +2,7 @@ package dev.twinlane.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
@@ -130,9 +131,7 @@ final class FakeLane {
     reports.add(report);
     story.add(
         report.type
-            + (report.type == Report.Type.FILL
-                ? " " + report.fillQuantity
-                : " " + report.order.kind)
+            + (report.type.isTrade() ? " " + report.fillQuantity : " " + report.order.kind)
             + ", leaves "
             + report.leavesQuantity);
     book(strategy, report);
@@ -145,14 +144,16 @@ final class FakeLane {
       assertThat(held.sameTerms(report.order)).isTrue();
       strategy.lastTakenId = Math.max(strategy.lastTakenId, held.id);
       settle(strategy, held, report.type);
-    } else {
+    } else if (report.reason == Reason.AFTER_END) {
+      assertThat(strategy.leaves).as("the open orders").doesNotContainKey(report.order.rootId);
+    } else if (report.type != Report.Type.BUSTED && report.reason != Reason.CORRECTION) {
       assertThat(strategy.leaves).as("the open orders").containsKey(report.order.rootId);
       assertThat(strategy.outbox)
           .as("the unanswered intents")
           .doesNotContainKey(report.order.rootId);
     }
-    if (report.type == Report.Type.FILL) {
-      filled.merge(text(report.order), report.order.side.sign() * report.fillQuantity, Long::sum);
+    if (report.type.isTrade()) {
+      filled.merge(text(report.order), report.bought(), Long::sum);
     }
     if (report.type != Report.Type.REJECTED) {
       strategy.leaves.computeIfPresent(

@@ -4,6 +4,7 @@ import static dev.twinlane.gateway.Rig.MS;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.fakes.fix.FakeFixMessage;
 import dev.twinlane.fakes.fix.FakeFixSession;
@@ -19,7 +20,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** How intents become FIX messages, and the venue's messages reports. */
 class OrdersTest {
@@ -124,16 +124,6 @@ class OrdersTest {
     assertThat(story)
         .containsExactly(
             "ACCEPTED NEW, leaves 100", "FILL 30, leaves 70", "CANCELLED NEW, leaves 0");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"G", "H"})
-  void aCorrectionIsNoFurtherFillAndStopsTheLogin(String execType) {
-    String id = rig.resting();
-    fill(id, 30, 30, 70);
-    report(id, "150=" + execType + "|19=E30|32=40|31=100|14=40|151=60|");
-    assertThat(story).endsWith("FILL 30, leaves 70");
-    assertThat(rig.login("A").stage()).isEqualTo(LoginStage.STOPPED);
   }
 
   @Test
@@ -278,6 +268,21 @@ class OrdersTest {
     assertThat(last().get(11)).startsWith("X").hasSizeLessThan(id.length());
     report(last().get(11), "41=" + id + "|150=4|14=0|151=0|");
     assertThat(story).containsExactly("ACCEPTED NEW, leaves 100", "CANCELLED NEW, leaves 0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, NONE, 2", "3, AFTER_END, 3"})
+  void aFillCountsThoughAnUnknownOrderRejectOvertookIt(int seconds, Reason reason, int reports) {
+    String id = rig.resting();
+    Objects.requireNonNull(rig.workers.get(Site.NORTH)).call(worker -> worker.cancelAll(0));
+    rig.world.runFor(20 * MS);
+    rig.send("A", "9", "11=" + last().get(11) + "|41=" + id + "|39=8|102=1|");
+    rig.world.runFor(seconds * SECOND);
+    fill(id, 100, 100, 0);
+    rig.world.runFor(3 * SECOND);
+
+    assertThat(story).hasSize(reports).endsWith("FILL 100, leaves 0");
+    assertThat(rig.lane.reports.get(reports - 1).reason).isEqualTo(reason);
   }
 
   @Test

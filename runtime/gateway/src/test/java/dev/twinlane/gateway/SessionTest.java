@@ -211,6 +211,7 @@ class SessionTest {
     var cancel = rig.market().consumed.get(1);
     assertThat(cancel.text()).contains("35=F|", "|41=" + id + "|");
     rig.send("A", "9", "11=" + cancel.get(11) + "|41=" + id + "|" + answer);
+    rig.world.runFor(3 * SECOND);
     assertThat(rig.status(Site.NORTH).restingOrders()).isEqualTo(left);
     assertThat(rig.lane.story).filteredOn(line -> line.startsWith("CANCELLED")).hasSize(1 - left);
   }

@@ -62,7 +62,7 @@ final class TrailFile implements Closeable {
 
   /** Returns the time by which a report is filed: a fill's own, and otherwise its cause's. */
   static long timeOf(Report report) {
-    return report.type == Report.Type.FILL ? report.timeNs : report.order.causeTimeNs;
+    return report.type.isTrade() ? report.timeNs : report.order.causeTimeNs;
   }
 
   /** Returns where the reports of a volume start, by its header. */

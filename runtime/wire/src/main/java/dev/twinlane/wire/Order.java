@@ -1,6 +1,7 @@
 package dev.twinlane.wire;
 
 import dev.twinlane.api.Side;
+import dev.twinlane.api.Ticket;
 import dev.twinlane.io.MalformedException;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -18,11 +19,20 @@ public final class Order {
   /** The bit of {@link #codes} that holds {@link #linked}. */
   public static final long LINKED = 1L << 56;
 
+  public static final int MAX_SELF_TRADE_GROUP = 127;
+
   /** What is asked of the venue. */
   public enum Kind {
     NEW,
     CANCEL,
     REPLACE
+  }
+
+  /** The auction in which alone an order trades. */
+  public enum Auction {
+    NONE,
+    OPEN,
+    CLOSE
   }
 
   /** The kind of event that led to the intent. */
@@ -36,20 +46,27 @@ public final class Order {
   /** Allows for the time from the emitter's check to the socket, and for jitter on the way. */
   private static final long AGE_MARGIN_NS = 5_000_000L;
 
-  // The word of codes has the symbol in its low half. The bits that no field has must be zero.
+  // The word of codes has the symbol in its low half. Every bit of the high half is in use.
   private static final int KIND_SHIFT = 32;
+  private static final int AUCTION_SHIFT = 34;
   private static final long SHORT_SALE = 1L << 36;
   private static final long FILL_OR_KILL = 1L << 37;
+  private static final long POST_ONLY = 1L << 38;
+  private static final long TAGGED = 1L << 39;
   private static final int SIDE_SHIFT = 40;
+  private static final int SELF_TRADE_GROUP_SHIFT = 41;
   private static final int CAUSE_SHIFT = 48;
+  private static final int PROFILE_SHIFT = 50;
 
   private static final long IMMEDIATE = 1L << 57;
   private static final int FAILED_CHANGES_SHIFT = 58;
 
   /** The codes that a venue is told, and so must give back. */
-  private static final long TERMS = ((1L << CAUSE_SHIFT) - 1) | IMMEDIATE;
+  private static final long TERMS =
+      ((1L << CAUSE_SHIFT) - 1) | (long) Ticket.MAX_PROFILE << PROFILE_SHIFT | IMMEDIATE;
 
   private static final Kind[] KINDS = Kind.values();
+  private static final Auction[] AUCTIONS = Auction.values();
   private static final Cause[] CAUSES = Cause.values();
   private static final Side[] SIDES = Side.values();
 
@@ -76,7 +93,7 @@ public final class Order {
   /** Whether it shares the fate of the intent before it. */
   public boolean linked;
 
-  /** Whether what does not fill at once is cancelled. A market order is this with a price of 0. */
+  /** Whether what does not fill at once is cancelled. */
   public boolean immediate;
 
   /** Whether an {@link #immediate} order trades only if all of it can. */
@@ -84,6 +101,20 @@ public final class Order {
 
   /** Whether a sale is marked as short. */
   public boolean shortSale;
+
+  /** Whether it is refused if it would trade at once. */
+  public boolean postOnly;
+
+  public Auction auction = Auction.NONE;
+
+  /** Orders that share this number do not trade with each other, unless it is 0. */
+  public int selfTradeGroup;
+
+  /** See {@link Ticket#profile}. It is 0 for none. */
+  public int profile;
+
+  /** See {@link Ticket#tag}. Only a new order has one. */
+  public long tag;
 
   /**
    * How many of the strategy's last changes before it had failed. The log may learn that only
@@ -98,19 +129,29 @@ public final class Order {
   }
 
   public boolean isMarket() {
-    return immediate && price == 0;
+    return (immediate || auction != Auction.NONE) && price == 0;
   }
 
   /**
-   * Returns all its small fields as one word, which the wire, the seal and the outbox share. A new
-   * field takes spare bits of it, with zero meaning what held before.
+   * Returns {@link #rootId} as it is stored. A new order names itself there, which leaves the word
+   * free to hold its tag.
    */
+  public long rootWord() {
+    return rootId + tag;
+  }
+
+  /** Returns all its small fields as one word, which the wire, the seal and the outbox share. */
   public long codes() {
     return Integer.toUnsignedLong(symbol)
         | (long) kind.ordinal() << KIND_SHIFT
         | (shortSale ? SHORT_SALE : 0)
         | (fillOrKill ? FILL_OR_KILL : 0)
+        | (long) auction.ordinal() << AUCTION_SHIFT
+        | (postOnly ? POST_ONLY : 0)
+        | (tag != 0 ? TAGGED : 0)
         | (long) side.ordinal() << SIDE_SHIFT
+        | (long) selfTradeGroup << SELF_TRADE_GROUP_SHIFT
+        | (long) profile << PROFILE_SHIFT
         | (long) cause.ordinal() << CAUSE_SHIFT
         | (linked ? LINKED : 0)
         | (immediate ? IMMEDIATE : 0)
@@ -118,16 +159,25 @@ public final class Order {
   }
 
   /**
-   * Throws {@link MalformedException} at a code that it does not know, since an order must not go
-   * out with a term left off.
+   * Takes in {@link #rootWord} and {@link #codes}, once {@link #id} is set. Throws {@link
+   * MalformedException} at a code that it does not know, since an order must not go out with a term
+   * left off.
    */
-  public void setCodes(long codes) {
+  public void setWords(long rootWord, long codes) {
+    boolean tagged = (codes & TAGGED) != 0;
+    rootId = tagged ? id : rootWord;
+    tag = rootWord - rootId;
+    MalformedException.check(tagged == (tag != 0), "an order has an unknown code");
     symbol = (int) codes;
-    kind = choice(KINDS, (int) ((codes & ~(SHORT_SALE | FILL_OR_KILL)) >>> KIND_SHIFT) & 0xff);
+    kind = choice(KINDS, (int) (codes >>> KIND_SHIFT) & 3);
+    auction = choice(AUCTIONS, (int) (codes >>> AUCTION_SHIFT) & 3);
+    postOnly = (codes & POST_ONLY) != 0;
     shortSale = (codes & SHORT_SALE) != 0;
     fillOrKill = (codes & FILL_OR_KILL) != 0;
-    side = choice(SIDES, (int) (codes >>> SIDE_SHIFT) & 0xff);
-    cause = choice(CAUSES, (int) (codes >>> CAUSE_SHIFT) & 0xff);
+    side = SIDES[(int) (codes >>> SIDE_SHIFT) & 1];
+    selfTradeGroup = (int) (codes >>> SELF_TRADE_GROUP_SHIFT) & MAX_SELF_TRADE_GROUP;
+    cause = CAUSES[(int) (codes >>> CAUSE_SHIFT) & 3];
+    profile = (int) (codes >>> PROFILE_SHIFT) & Ticket.MAX_PROFILE;
     linked = (codes & LINKED) != 0;
     immediate = (codes & IMMEDIATE) != 0;
     failedChanges = (int) (codes >>> FAILED_CHANGES_SHIFT);
@@ -135,7 +185,7 @@ public final class Order {
 
   public void write(MutableDirectBuffer buffer, int offset) {
     buffer.putLong(offset, id);
-    buffer.putLong(offset + 8, rootId);
+    buffer.putLong(offset + 8, rootWord());
     buffer.putLong(offset + 16, quantity);
     buffer.putLong(offset + 24, price);
     buffer.putLong(offset + 32, causeTimeNs);
@@ -146,13 +196,12 @@ public final class Order {
 
   public void read(DirectBuffer buffer, int offset) {
     id = buffer.getLong(offset);
-    rootId = buffer.getLong(offset + 8);
     quantity = buffer.getLong(offset + 16);
     price = buffer.getLong(offset + 24);
     causeTimeNs = buffer.getLong(offset + 32);
     maxAgeNs = buffer.getLong(offset + 40);
     strategy = buffer.getInt(offset + 48);
-    setCodes(buffer.getLong(offset + 52));
+    setWords(buffer.getLong(offset + 8), buffer.getLong(offset + 52));
   }
 
   public void copyFrom(Order other) {
@@ -170,6 +219,11 @@ public final class Order {
     linked = other.linked;
     immediate = other.immediate;
     fillOrKill = other.fillOrKill;
+    postOnly = other.postOnly;
+    auction = other.auction;
+    selfTradeGroup = other.selfTradeGroup;
+    profile = other.profile;
+    tag = other.tag;
     shortSale = other.shortSale;
     failedChanges = other.failedChanges;
   }

@@ -1,7 +1,11 @@
 package dev.twinlane.wire;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -17,30 +21,70 @@ public final class Report {
   public static final int TAG = 2;
   public static final int BYTES = 50 + Order.BYTES;
 
-  /** The most that a report takes with its details. */
-  public static final int MAX_BYTES = BYTES + 1024;
+  /** The most that a report takes with its details. The trail has slots for no more. */
+  public static final int MAX_BYTES = BYTES + 1620;
 
   /**
    * What a venue says beside the numbers. It gains components by {@link dev.twinlane.io.Since}.
    *
    * @param executionId the venue's name for a fill, or empty
    * @param reason why it rejected or cancelled, in its own words, or empty
+   * @param refersTo the execution ID of the fill that a bust or a correction concerns
+   * @param fields those of the venue's message that its settings keep, such as {@code 30=XNAS
+   *     851=1}
+   * @param sent the FIX message of the request that this answers, with a bar after each field
+   * @param received the venue's message, likewise
    */
-  public record Details(String executionId, String reason) {
+  public record Details(
+      String executionId,
+      String reason,
+      String account,
+      String venueOrderId,
+      String refersTo,
+      String fields,
+      String sent,
+      String received) {
     public static final Details NONE = new Details("", "");
 
     private static final Codec<Details> CODEC = Codec.of(Details.class);
 
+    /** The codec's own bytes take the rest. */
+    private static final int TEXT_BYTES = MAX_BYTES - BYTES - 48;
+
     /** Cuts texts that are longer than any venue's should be, so that a report always fits. */
     public Details {
-      executionId = cut(executionId, 64);
-      reason = cut(reason, 160);
+      executionId = cut(executionId, 128);
+      reason = cut(reason, 320);
+      account = cut(account, 64);
+      venueOrderId = cut(venueOrderId, 128);
+      refersTo = cut(refersTo, 128);
+      fields = cut(fields, 256);
+      int room =
+          TEXT_BYTES - bytes(executionId + reason + account + venueOrderId + refersTo + fields);
+      sent = cut(sent, Math.max(room / 2, room - bytes(received)));
+      received = cut(received, room - bytes(sent));
     }
 
-    private static String cut(String text, int characters) {
-      return text.codePointCount(0, text.length()) <= characters
-          ? text
-          : text.substring(0, text.offsetByCodePoints(0, characters));
+    public Details(String executionId, String reason) {
+      this(executionId, reason, "", "", "", "", "", "");
+    }
+
+    public Details withSent(String message) {
+      return new Details(
+          executionId, reason, account, venueOrderId, refersTo, fields, message, received);
+    }
+
+    private static int bytes(String text) {
+      return text.getBytes(StandardCharsets.UTF_8).length;
+    }
+
+    private static String cut(String text, int bytes) {
+      if (3 * text.length() <= bytes) {
+        return text;
+      }
+      CharBuffer characters = CharBuffer.wrap(text);
+      StandardCharsets.UTF_8.newEncoder().encode(characters, ByteBuffer.allocate(bytes), true);
+      return text.substring(0, characters.position());
     }
   }
 
@@ -62,7 +106,16 @@ public final class Report {
      * is void if a later grant stands before it in the log. Those intents follow it in its record,
      * since no other entry holds their terms.
      */
-    CANCELLED_UNSENT;
+    CANCELLED_UNSENT,
+    /** A {@link #FILL} of this quantity and price is taken back. Its order may have ended. */
+    BUSTED,
+    /** The venue changed what rests unasked. {@code fillPrice} is the new limit, or 0. */
+    RESTATED;
+
+    /** Returns whether it moves a position. */
+    public boolean isTrade() {
+      return this == FILL || this == BUSTED;
+    }
 
     /** Returns whether it settles an intent. */
     public boolean isOutcome() {
@@ -83,10 +136,15 @@ public final class Report {
     PASSED_OVER
   }
 
-  private static final Unsent[] REASONS = Unsent.values();
+  /** The type and the reason share a byte. */
+  private static final int REASON_SHIFT = 4;
+
+  private static final Unsent[] UNSENT = Unsent.values();
+  private static final Reason[] REASONS = Reason.values();
   private static final Type[] TYPES = Type.values();
 
   public Type type = Type.ACCEPTED;
+  public Reason reason = Reason.NONE;
 
   /**
    * Its number in the exchange's report stream, from 0. A cancellation has none, and names here the
@@ -121,11 +179,17 @@ public final class Report {
 
   /** Returns why a cancellation was made. */
   public Unsent unsent() {
-    return fillPrice >= 0 && fillPrice < REASONS.length ? REASONS[(int) fillPrice] : Unsent.UNKNOWN;
+    return fillPrice >= 0 && fillPrice < UNSENT.length ? UNSENT[(int) fillPrice] : Unsent.UNKNOWN;
   }
 
-  public void setUnsent(Unsent reason) {
-    fillPrice = reason.ordinal();
+  public void setUnsent(Unsent why) {
+    fillPrice = why.ordinal();
+  }
+
+  /** Returns by how many shares it moves the position. */
+  public long bought() {
+    long shares = order.side.sign() * fillQuantity;
+    return type == Type.FILL ? shares : type == Type.BUSTED ? -shares : 0;
   }
 
   /** Returns where in a cancellation's record a linked intent starts. */
@@ -136,7 +200,7 @@ public final class Report {
   /** Writes it, and returns its length, which is {@link #BYTES} unless it has details. */
   public int write(MutableDirectBuffer buffer, int offset) {
     buffer.putByte(offset, (byte) TAG);
-    buffer.putByte(offset + 1, (byte) type.ordinal());
+    buffer.putByte(offset + 1, (byte) (type.ordinal() | reason.ordinal() << REASON_SHIFT));
     buffer.putLong(offset + 2, sequence);
     buffer.putLong(offset + 10, timeNs);
     buffer.putLong(offset + 18, epoch);
@@ -164,7 +228,9 @@ public final class Report {
 
   public void read(DirectBuffer buffer, int offset, int length) {
     MalformedException.check(length >= BYTES, "a report has the wrong length");
-    type = Order.choice(TYPES, buffer.getByte(offset + 1) & 0xff);
+    int codes = buffer.getByte(offset + 1) & 0xff;
+    type = Order.choice(TYPES, codes & ((1 << REASON_SHIFT) - 1));
+    reason = Order.choice(REASONS, codes >> REASON_SHIFT);
     MalformedException.check(
         length == legAt(legs(length))
             || (type != Type.CANCELLED_UNSENT

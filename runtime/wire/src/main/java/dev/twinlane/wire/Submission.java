@@ -21,7 +21,7 @@ public final class Submission {
   }
 
   private long checksum(Order of) {
-    long sum = stir(stir(stir(stir(TAG, epoch), of.strategy), of.id), of.rootId);
+    long sum = stir(stir(stir(stir(TAG, epoch), of.strategy), of.id), of.rootWord());
     sum = stir(stir(stir(sum, of.quantity), of.price), of.codes());
     return stir(stir(sum, of.causeTimeNs), of.maxAgeNs);
   }

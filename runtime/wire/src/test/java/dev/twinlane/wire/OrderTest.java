@@ -3,7 +3,9 @@ package dev.twinlane.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
+import dev.twinlane.api.Ticket;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import java.util.Arrays;
@@ -28,6 +30,7 @@ class OrderTest {
     Random random = new Random(seed);
     Report report = new Report();
     report.type = type;
+    report.reason = pick(Reason.values(), random);
     report.sequence = random.nextLong();
     report.timeNs = random.nextLong();
     report.epoch = random.nextLong();
@@ -90,6 +93,12 @@ class OrderTest {
             o -> o.immediate = !o.immediate,
             o -> o.fillOrKill = !o.fillOrKill,
             o -> o.shortSale = !o.shortSale,
+            o -> o.postOnly = !o.postOnly,
+            o -> o.profile ^= 32,
+            o -> o.selfTradeGroup ^= 64,
+            o ->
+                o.auction =
+                    o.auction == Order.Auction.OPEN ? Order.Auction.CLOSE : Order.Auction.OPEN,
             o -> o.kind = o.kind == Order.Kind.NEW ? Order.Kind.CANCEL : Order.Kind.NEW,
             o -> o.side = o.side == Side.BUY ? Side.SELL : Side.BUY);
     for (Consumer<Order> change : changes) {
@@ -110,7 +119,7 @@ class OrderTest {
     try {
       report.read(bytes, 0, bytes.capacity());
       assertThat(extra).isZero();
-      assertThat(report.type.ordinal()).isEqualTo(bytes.getByte(1));
+      assertThat(report.toBytes()[1]).isEqualTo(bytes.getByte(1));
     } catch (MalformedException refused) {
       assertThat(refused)
           .hasMessageMatching(extra == 0 ? ".*unknown code" : ".*(wrong length|unknown code)");
@@ -121,13 +130,14 @@ class OrderTest {
   void detailsFollowAReportAndOnlyThoseWhoAskReadThem() {
     Report report = new Report();
     report.type = Report.Type.REJECTED;
-    report.details = new Report.Details("\uD83D\uDCC8".repeat(999), "\uD83D\uDCC9".repeat(999));
+    String text = "\uD83D\uDCC9".repeat(999);
+    report.details = new Report.Details(text, text, text, text, text, text, text, text);
     UnsafeBuffer bytes = new UnsafeBuffer(report.toBytes());
     Report read = new Report();
 
     read.readWithDetails(bytes, 0, bytes.capacity());
     assertThat(read).usingRecursiveComparison().isEqualTo(report);
-    assertThat(read.details.reason()).isEqualTo("\uD83D\uDCC9".repeat(160));
+    assertThat(read.details.reason()).isEqualTo("\uD83D\uDCC9".repeat(80));
     assertThat(read.legs(bytes.capacity())).isZero();
     read.read(bytes, 0, bytes.capacity());
     assertThat(read.toBytes()).hasSize(Report.BYTES);
@@ -138,7 +148,7 @@ class OrderTest {
     for (int bit = 0; bit < Long.SIZE; bit++) {
       long codes = 1L << bit;
       Order order = new Order();
-      Throwable refusal = catchThrowable(() -> order.setCodes(codes));
+      Throwable refusal = catchThrowable(() -> order.setWords(0, codes));
       assertThat(refusal instanceof MalformedException || order.codes() == codes)
           .as("bit %d", bit)
           .isTrue();
@@ -161,6 +171,14 @@ class OrderTest {
     order.immediate = random.nextBoolean();
     order.fillOrKill = random.nextBoolean();
     order.shortSale = random.nextBoolean();
+    order.postOnly = random.nextBoolean();
+    order.auction = pick(Order.Auction.values(), random);
+    order.profile = random.nextInt(Ticket.MAX_PROFILE + 1);
+    order.selfTradeGroup = random.nextInt(Order.MAX_SELF_TRADE_GROUP + 1);
+    if (order.kind == Order.Kind.NEW) {
+      order.rootId = order.id;
+      order.tag = random.nextLong();
+    }
   }
 
   private static <T> T pick(T[] values, Random random) {

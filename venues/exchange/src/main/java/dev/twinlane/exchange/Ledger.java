@@ -113,13 +113,18 @@ final class Ledger {
         onAccepted(account, report);
       }
       case FILL -> {
-        long held = account.positions.getOrDefault(order.symbol, 0);
-        account.positions.put(order.symbol, held + order.side.sign() * report.fillQuantity);
+        move(account, report);
         setLeaves(account, root(account, report), report);
       }
-      case CANCELLED -> setLeaves(account, root(account, report), report);
+      case BUSTED -> move(account, report);
+      case CANCELLED, RESTATED -> setLeaves(account, root(account, report), report);
       case CANCELLED_UNSENT -> throw new IllegalArgumentException("not an exchange's report");
     }
+  }
+
+  private static void move(Account account, Report report) {
+    int symbol = report.order.symbol;
+    account.positions.put(symbol, account.positions.getOrDefault(symbol, 0) + report.bought());
   }
 
   private void onAccepted(Account account, Report report) {

@@ -28,7 +28,7 @@ public enum Result {
           switch (event.report.type) {
             case ACCEPTED, FENCED -> ACCEPTED;
             case REJECTED -> REJECTED;
-            case FILL, CANCELLED, CANCELLED_UNSENT -> null;
+            case FILL, CANCELLED, CANCELLED_UNSENT, BUSTED, RESTATED -> null;
           };
     };
   }

@@ -1,6 +1,8 @@
 package dev.twinlane.engine.orders;
 
 import dev.twinlane.api.OrderEvent;
+import dev.twinlane.api.Reason;
+import dev.twinlane.api.Side;
 import dev.twinlane.engine.Callback;
 import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.Replayer;
@@ -12,6 +14,7 @@ import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Applies grants and reports to one replica. It books a report in full before the strategy hears of
@@ -55,7 +58,7 @@ public final class Bookkeeper {
     }
     switch (report.type) {
       case FENCED -> fenced(report.epoch);
-      case FILL, CANCELLED -> fillOrCancel(report);
+      case FILL, BUSTED, CANCELLED, RESTATED -> unasked(report);
       case ACCEPTED, REJECTED -> taken(report);
       default -> throw new UnsupportedOperationException("nothing books a report " + report.type);
     }
@@ -105,6 +108,7 @@ public final class Bookkeeper {
     if (strays) {
       bookAsReported(report, replaced ? new OrderUpdate() : update, update.tag);
     }
+    update.reason = report.reason;
     if (!accepted || replaced) {
       tell(Callback.REJECTED, update);
     } else if (update.order.kind == Order.Kind.CANCEL) {
@@ -186,6 +190,7 @@ public final class Bookkeeper {
     Order intent = update.order;
     ledger.intents.read(row, intent);
     ledger.intents.remove(row);
+    update.reason = Reason.NONE;
     boolean open = findRoot(update);
     if (intent.kind == Order.Kind.REPLACE) {
       ledger.positions.addWorking(update.symbol, intent.side, -intent.quantity);
@@ -202,35 +207,74 @@ public final class Bookkeeper {
     }
   }
 
-  private void fillOrCancel(Report report) {
-    boolean fill = report.type == Report.Type.FILL;
+  /** Books news that answers no intent. */
+  private void unasked(Report report) {
     OrderUpdate update = updates.get(0);
     update.order.copyFrom(report.order);
+    update.reason = report.reason;
     boolean open = findRoot(update);
-    if (fill && update.symbol >= 0) {
-      long shares = report.order.side.sign() * report.fillQuantity;
-      if (open && root.isMustSend()) {
-        ledger.hedgeCheck.onFill(
-            update.symbol, report.order.side, report.fillQuantity, report.fillPrice);
-      }
-      if (!ledger.positions.fill(update.symbol, shares, report.fillPrice)) {
-        runner.fault(
-            "booking a fill", new IllegalStateException("a cost or profit is out of range"));
-      }
-      ledger
-          .groups()
-          .onFill(report.order.rootId, update.symbol, report.order.side, report.fillQuantity);
+    if (report.type.isTrade() && update.symbol >= 0) {
+      trade(report, update.symbol, open);
       update.order.quantity = report.fillQuantity;
       update.order.price = report.fillPrice;
     }
-    if (!open) {
+    if (!open && mayFollowTheEnd(report) && update.symbol >= 0) {
+      update.tag = report.order.tag;
+    } else if (!open) {
       contradict(report, "names order " + report.order.rootId + ", which is not open");
+      return;
     } else if (root.symbol() != update.symbol || root.side() != report.order.side) {
       contradict(report, "gives order " + report.order.rootId + " another symbol or side");
+      return;
     } else {
-      setLeaves(update, fill ? report.leavesQuantity : 0);
-      tell(fill ? Callback.FILL : Callback.CANCELLED, update);
+      if (report.type == Report.Type.RESTATED) {
+        update.order.price = report.fillPrice == 0 ? root.price() : report.fillPrice;
+        root.setPrice(update.order.price);
+      }
+      setLeaves(update, report.type == Report.Type.CANCELLED ? 0 : report.leavesQuantity);
     }
+    tell(
+        switch (report.type) {
+          case FILL -> Callback.FILL;
+          case BUSTED -> Callback.BUST;
+          case RESTATED -> Callback.RESTATED;
+          default -> Callback.CANCELLED;
+        },
+        update);
+  }
+
+  private static boolean mayFollowTheEnd(Report report) {
+    return report.type == Report.Type.BUSTED
+        || report.reason == Reason.AFTER_END
+        || report.reason == Reason.CORRECTION;
+  }
+
+  /**
+   * A bust is booked as the opposite trade, which makes the position and the whole profit right.
+   */
+  private void trade(Report report, int symbol, boolean open) {
+    Positions positions = ledger.positions;
+    long orderId = report.order.rootId;
+    Side side = report.order.side;
+    long shares = report.bought();
+    OptionalLong trueCost = OptionalLong.empty();
+    if (report.type == Report.Type.BUSTED) {
+      trueCost = ledger.recentFills.remove(orderId, symbol, -shares, report.fillPrice, positions);
+    } else {
+      if (fields.follows(Rule.FILLS_KEPT)) {
+        ledger.recentFills.add(orderId, symbol, shares, report.fillPrice, positions);
+      }
+      if (open && root.isMustSend()) {
+        ledger.hedgeCheck.onFill(symbol, side, report.fillQuantity, report.fillPrice);
+      }
+    }
+    if (!positions.fill(symbol, shares, report.fillPrice)) {
+      runner.fault("booking a fill", new IllegalStateException("a cost or profit is out of range"));
+    }
+    if (trueCost.isPresent()) {
+      positions.setCost(symbol, trueCost.getAsLong());
+    }
+    ledger.groups().onFill(orderId, symbol, side, side.sign() * shares);
   }
 
   /** Gives the strategy an event, or keeps it for when the strategy can hear it. */

@@ -58,7 +58,7 @@ public final class Intents implements Outbox {
 
   void add(Order order) {
     int row = rows.append(order.id);
-    rows.set(row, ROOT_ID, order.rootId);
+    rows.set(row, ROOT_ID, order.rootWord());
     rows.set(row, QUANTITY, order.quantity);
     rows.set(row, PRICE, order.price);
     rows.set(row, CAUSE_TIME_NS, order.causeTimeNs);
@@ -76,12 +76,11 @@ public final class Intents implements Outbox {
 
     into.strategy = strategy;
     into.id = rows.get(row, SortedRows.ID);
-    into.rootId = rows.get(row, ROOT_ID);
     into.quantity = rows.get(row, QUANTITY);
     into.price = rows.get(row, PRICE);
     into.causeTimeNs = rows.get(row, CAUSE_TIME_NS);
     into.maxAgeNs = rows.get(row, MAX_AGE_NS);
-    into.setCodes(rows.get(row, CODES));
+    into.setWords(rows.get(row, ROOT_ID), rows.get(row, CODES));
   }
 
   /** Removes a row. The rows behind it move down by one. */

@@ -1,6 +1,7 @@
 package dev.twinlane.engine.orders;
 
 import dev.twinlane.api.OrderEvent;
+import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.Callback;
 import dev.twinlane.engine.Region;
@@ -23,9 +24,10 @@ public final class MissedReports {
   private static final int CODES = 5;
   private static final int WIDTH = 6;
 
-  // CODES holds the symbol in its low half, then a byte each for these.
+  // CODES holds the symbol in its low half, and then these.
   private static final int KIND_SHIFT = 32;
   private static final int SIDE_SHIFT = 40;
+  private static final int REASON_SHIFT = 44;
   private static final int CALLBACK_SHIFT = 48;
   private static final int THROWS_SHIFT = 56;
 
@@ -36,7 +38,9 @@ public final class MissedReports {
           Callback.ACCEPTED,
           Callback.REJECTED,
           Callback.CANCELLED,
-          Callback.CANCELLED_UNSENT);
+          Callback.CANCELLED_UNSENT,
+          Callback.BUST,
+          Callback.RESTATED);
 
   private final SortedRows rows;
   private final OrderUpdate oldest = new OrderUpdate();
@@ -69,6 +73,7 @@ public final class MissedReports {
         Integer.toUnsignedLong(event.symbol)
             | (long) event.order.kind.ordinal() << KIND_SHIFT
             | (long) event.side().ordinal() << SIDE_SHIFT
+            | (long) event.reason.ordinal() << REASON_SHIFT
             | (long) CALLBACKS.indexOf(callback) << CALLBACK_SHIFT
             | (threw ? 1L << THROWS_SHIFT : 0));
   }
@@ -84,7 +89,8 @@ public final class MissedReports {
     oldest.order.quantity = rows.get(0, QUANTITY);
     oldest.order.price = rows.get(0, PRICE);
     oldest.order.kind = Order.Kind.values()[(byte) (codes >>> KIND_SHIFT)];
-    oldest.order.side = Side.values()[(byte) (codes >>> SIDE_SHIFT)];
+    oldest.order.side = Side.values()[(int) (codes >>> SIDE_SHIFT) & 0xf];
+    oldest.reason = Reason.values()[(int) (codes >>> REASON_SHIFT) & 0xf];
     oldest.symbol = (int) codes;
     oldest.tag = rows.get(0, TAG);
     oldest.leavesQuantity = rows.get(0, LEAVES);
@@ -118,7 +124,10 @@ public final class MissedReports {
     return CALLBACKS.get((byte) (rows.get(row, CODES) >>> CALLBACK_SHIFT));
   }
 
-  /** Only a venue that refuses cancels over and over, or repeated faults, can cost an event. */
+  /**
+   * Only a venue that refuses cancels or busts fills over and over, or repeated faults, can cost an
+   * event.
+   */
   private void makeRoom() {
     Long2LongHashMap laterFills = new Long2LongHashMap(-1);
     int leastMissed = 0;
@@ -130,7 +139,7 @@ public final class MissedReports {
           joinFills(row, (int) later);
           return;
         }
-      } else if (leastMissed == 0 && rows.get(row, LEAVES) > 0) {
+      } else if (leastMissed == 0 && rows.get(row, LEAVES) > 0 && !callback.equals(Callback.BUST)) {
         leastMissed = row;
       }
     }

@@ -27,6 +27,8 @@ public final class OpenOrders {
   /** In the word of the side. */
   private static final long MUST_SEND = 1L << 32;
 
+  private static final long FOR_OPEN = 1L << 33;
+
   private static final Side[] SIDES = Side.values();
 
   private final SortedRows rows;
@@ -69,7 +71,8 @@ public final class OpenOrders {
 
   private void fill(int row, Order order, int symbol, long tag, long nowNs) {
     rows.set(row, SYMBOL, symbol);
-    rows.set(row, SIDE, order.side.ordinal());
+    rows.set(
+        row, SIDE, order.side.ordinal() | (order.auction == Order.Auction.OPEN ? FOR_OPEN : 0));
     rows.set(row, PRICE, order.price);
     rows.set(row, LEAVES, order.quantity);
     rows.set(row, TAG, tag);
@@ -135,6 +138,10 @@ public final class OpenOrders {
     @Override
     public boolean isCancelling() {
       return rows.get(row, PENDING) >= CANCELLING;
+    }
+
+    boolean isForOpen() {
+      return (rows.get(row, SIDE) & FOR_OPEN) != 0;
     }
 
     boolean isMustSend() {

@@ -42,6 +42,9 @@ public final class OrderDesk implements Ticket, Receipt {
   private boolean mustSend;
   private boolean immediate;
   private boolean fillOrKill;
+  private boolean postOnly;
+  private Order.Auction auction = Order.Auction.NONE;
+  private int profile;
 
   /** Whether the first leg is a market order. */
   private boolean atMarket;
@@ -65,6 +68,9 @@ public final class OrderDesk implements Ticket, Receipt {
     mustSend = false;
     immediate = false;
     fillOrKill = false;
+    postOnly = false;
+    auction = Order.Auction.NONE;
+    profile = 0;
     atMarket = false;
     tag = 0;
     hedgedId = Groups.UNNAMED;
@@ -98,6 +104,33 @@ public final class OrderDesk implements Ticket, Receipt {
   public Ticket fillOrKill() {
     fillOrKill = true;
     return immediateOrCancel();
+  }
+
+  @Override
+  public Ticket postOnly() {
+    postOnly = true;
+    return this;
+  }
+
+  @Override
+  public Ticket atOpen() {
+    auction = Order.Auction.OPEN;
+    return this;
+  }
+
+  @Override
+  public Ticket atClose() {
+    auction = Order.Auction.CLOSE;
+    return this;
+  }
+
+  @Override
+  public Ticket profile(int number) {
+    if (number < 1 || number > MAX_PROFILE) {
+      throw new IllegalArgumentException("a profile is from 1 to " + MAX_PROFILE);
+    }
+    profile = number;
+    return this;
   }
 
   @Override
@@ -135,6 +168,7 @@ public final class OrderDesk implements Ticket, Receipt {
   @Override
   public Receipt send() {
     requireTicket();
+    requireTermsToAgree();
     long firstId = nextId();
     Denial verdict =
         either(roomInEvent(Order.Kind.NEW, legCount), risk.roomForOrders(legCount, mustSend));
@@ -144,7 +178,14 @@ public final class OrderDesk implements Ticket, Receipt {
       verdict =
           either(
               verdict,
-              risk.terms(leg.symbol, leg.side, leg.quantity, leg.price, market, alongside(i)));
+              risk.terms(
+                  leg.symbol,
+                  leg.side,
+                  leg.quantity,
+                  leg.price,
+                  market,
+                  auction == Order.Auction.OPEN,
+                  alongside(i)));
       verdict =
           either(
               verdict,
@@ -163,7 +204,11 @@ public final class OrderDesk implements Ticket, Receipt {
       intent.linked = i > 0;
       intent.fillOrKill = fillOrKill;
       intent.shortSale = leg.shortSale;
-      intent.immediate = immediate || (atMarket && i == 0);
+      intent.immediate = immediate || (atMarket && i == 0 && auction == Order.Auction.NONE);
+      intent.postOnly = postOnly;
+      intent.auction = auction;
+      intent.profile = profile;
+      intent.tag = ledger.fields.follows(Rule.TAGS_SENT) ? tag : 0;
       save(leg.quantity, leg.price, mustSend);
       boolean marked = mustSend && ledger.fields.follows(Rule.ONLY_HEDGES_PASS);
       ledger.orders.add(intent, leg.symbol, tag, runner.timeNs(), marked);
@@ -196,7 +241,8 @@ public final class OrderDesk implements Ticket, Receipt {
   public Receipt replace(long rootId, long quantity, long price) {
     Denial verdict = aim(Order.Kind.REPLACE, rootId);
     if (verdict == Denial.NONE) {
-      verdict = risk.terms(target.symbol(), target.side(), quantity, price, false, 0);
+      verdict =
+          risk.terms(target.symbol(), target.side(), quantity, price, false, target.isForOpen(), 0);
       verdict = either(verdict, risk.reduction(target.symbol(), target.side(), quantity));
     }
     // An order that has just ended, or is about to, is no matter for the operator.
@@ -243,6 +289,15 @@ public final class OrderDesk implements Ticket, Receipt {
   private void requireTicket() {
     if (legCount == 0) {
       throw new IllegalStateException("a ticket can be sent once, in the callback that made it");
+    }
+  }
+
+  private void requireTermsToAgree() {
+    boolean inAuction = auction != Order.Auction.NONE;
+    if (postOnly && (immediate || atMarket || inAuction)) {
+      throw new IllegalArgumentException("only a limit order for the day can be post-only");
+    } else if (immediate && inAuction) {
+      throw new IllegalArgumentException("an order for an auction cannot be immediate");
     }
   }
 
@@ -309,6 +364,10 @@ public final class OrderDesk implements Ticket, Receipt {
     intent.immediate = false;
     intent.fillOrKill = false;
     intent.shortSale = false;
+    intent.postOnly = false;
+    intent.auction = Order.Auction.NONE;
+    intent.profile = 0;
+    intent.tag = 0;
     intent.failedChanges =
         kind == Order.Kind.CANCEL ? (int) ledger.fields.get(ReplicaFields.Field.FAILED_CHANGES) : 0;
   }

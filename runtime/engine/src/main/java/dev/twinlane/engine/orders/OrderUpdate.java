@@ -1,6 +1,7 @@
 package dev.twinlane.engine.orders;
 
 import dev.twinlane.api.OrderEvent;
+import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.wire.Order;
 
@@ -10,6 +11,7 @@ final class OrderUpdate implements OrderEvent {
   int symbol;
   long leavesQuantity;
   long tag;
+  Reason reason = Reason.NONE;
 
   @Override
   public long orderId() {
@@ -53,5 +55,10 @@ final class OrderUpdate implements OrderEvent {
   @Override
   public long tag() {
     return tag;
+  }
+
+  @Override
+  public Reason reason() {
+    return reason;
   }
 }

@@ -236,6 +236,13 @@ public final class Positions {
     return !basis.overflowed;
   }
 
+  /** Gives a position another cost. Its realized profit moves likewise, so the whole stays. */
+  void setCost(int symbol, long cost) {
+    whole(symbol).realized += cost - cost(symbol);
+    basis.cost = cost;
+    save(symbol, basis);
+  }
+
   /** Books a trade by version 0 of the rules. */
   public void trade(int symbol, long shares, long price) {
     whole(symbol).tradeUnchecked(shares, price);

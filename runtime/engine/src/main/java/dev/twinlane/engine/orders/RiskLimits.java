@@ -61,7 +61,14 @@ final class RiskLimits {
   }
 
   /** Checks an order's terms, given {@code alongside} more shares in its group on the same side. */
-  Denial terms(int symbol, Side side, long quantity, long price, boolean atMarket, long alongside) {
+  Denial terms(
+      int symbol,
+      Side side,
+      long quantity,
+      long price,
+      boolean atMarket,
+      boolean atOpen,
+      long alongside) {
     if (quantity <= 0 || quantity > limits.maxOrderQuantity()) {
       return Denial.QUANTITY;
     }
@@ -70,6 +77,11 @@ final class RiskLimits {
         revised
             ? marketPrice(symbol, side, quantity, atMarket, alongside)
             : ledger.prices.last(symbol);
+    if (atOpen && market == 0) {
+      // The day's first price is what the auction will find.
+      long last = ledger.prices.last(symbol);
+      market = last != 0 ? last : atMarket ? ledger.positions.averagePrice(symbol) : price;
+    }
     if (atMarket && market == 0) {
       return Denial.NO_MARKET_PRICE;
     }

@@ -2,6 +2,7 @@ package dev.twinlane.gateway.fix;
 
 /** The numbers of the fields of sessions and orders. */
 public final class Tags {
+  public static final int ACCOUNT = 1;
   public static final int BEGIN_SEQ_NO = 7;
   public static final int BEGIN_STRING = 8;
   public static final int BODY_LENGTH = 9;
@@ -10,6 +11,9 @@ public final class Tags {
   public static final int CUM_QTY = 14;
   public static final int END_SEQ_NO = 16;
   public static final int EXEC_ID = 17;
+  public static final int EXEC_INST = 18;
+  public static final int EXEC_REF_ID = 19;
+  public static final int EXEC_TRANS_TYPE = 20;
   public static final int HANDL_INST = 21;
   public static final int LAST_PX = 31;
   public static final int LAST_QTY = 32;
@@ -32,6 +36,7 @@ public final class Tags {
   public static final int TEXT = 58;
   public static final int TIME_IN_FORCE = 59;
   public static final int TRANSACT_TIME = 60;
+  public static final int POSS_RESEND = 97;
 
   public static final int ENCRYPT_METHOD = 98;
   public static final int CXL_REJ_REASON = 102;
@@ -45,6 +50,7 @@ public final class Tags {
   public static final int LEAVES_QTY = 151;
 
   public static final int REF_MSG_TYPE = 372;
+  public static final int EXEC_RESTATEMENT_REASON = 378;
   public static final int BUSINESS_REJECT_REF_ID = 379;
   public static final int USERNAME = 553;
   public static final int PASSWORD = 554;

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.session;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.gateway.fix.Fields;
 import dev.twinlane.gateway.fix.FixValues;
@@ -11,7 +12,10 @@ import dev.twinlane.gateway.state.Outgoing;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Orders and their reports in standard FIX 4.4. It never touches a number or a socket. */
@@ -22,13 +26,17 @@ final class OrderMapping {
   /** The OrdRejReason with which some venues answer an OrderStatusRequest. */
   private static final String UNKNOWN_ORDER = "5";
 
+  private static final String TOO_LATE_TO_ENTER = "4";
+
   /** The CxlRejReason for an order that the venue does not know. */
   private static final String UNKNOWN_TO_CHANGE = "1";
 
   private final List<Instrument> symbols;
+  private final Map<String, Integer> numbers = new HashMap<>();
 
   OrderMapping(List<Instrument> symbols) {
     this.symbols = symbols;
+    symbols.forEach(symbol -> numbers.put(symbol.name(), numbers.size()));
   }
 
   FixWriter encode(Outgoing.Request request, long timeNs) {
@@ -53,7 +61,17 @@ final class OrderMapping {
     if (!intent.isMarket()) {
       out.add(Tags.PRICE, FixValues.priceText(intent.price));
     }
-    return out.add(Tags.TIME_IN_FORCE, intent.fillOrKill ? '4' : intent.immediate ? '3' : '0');
+    Order root = request.order().root();
+    if (root.postOnly) {
+      out.add(Tags.EXEC_INST, '6');
+    }
+    return out.add(
+        Tags.TIME_IN_FORCE,
+        switch (root.auction) {
+          case OPEN -> '2';
+          case CLOSE -> '7';
+          case NONE -> root.fillOrKill ? '4' : root.immediate ? '3' : '0';
+        });
   }
 
   FixWriter encode(Outgoing.StatusRequest request) {
@@ -65,9 +83,10 @@ final class OrderMapping {
     if (!order.venueId().isEmpty()) {
       out.add(Tags.ORDER_ID, order.venueId());
     }
-    boolean listed = order.symbol() >= 0 && order.symbol() < symbols.size();
-    return out.add(Tags.SYMBOL, listed ? symbols.get(order.symbol()).name() : NO_SYMBOL)
-        .add(Tags.SIDE, order.side() == Side.BUY ? '1' : order.shortSale() ? '5' : '2');
+    Order root = order.root();
+    boolean listed = root.symbol >= 0 && root.symbol < symbols.size();
+    return out.add(Tags.SYMBOL, listed ? symbols.get(root.symbol).name() : NO_SYMBOL)
+        .add(Tags.SIDE, root.side == Side.BUY ? '1' : root.shortSale ? '5' : '2');
   }
 
   /**
@@ -86,10 +105,12 @@ final class OrderMapping {
     };
   }
 
-  private static Execution decode(Execution.Kind kind, Fields in, long timeNs) {
+  private Execution decode(Execution.Kind kind, Fields in, long timeNs) {
     boolean fill = kind == Execution.Kind.FILL;
+    boolean priced = fill || kind == Execution.Kind.CORRECTED;
+    boolean restated = kind == Execution.Kind.RESTATED;
     boolean replaced = in.text(Tags.EXEC_TYPE).equals("5");
-    long lastQuantity = count(in, Tags.LAST_QTY, fill);
+    long lastQuantity = count(in, Tags.LAST_QTY, priced);
     long filledQuantity = count(in, Tags.CUM_QTY, fill);
     MalformedException.check(
         !fill || (lastQuantity > 0 && lastQuantity <= filledQuantity),
@@ -98,20 +119,47 @@ final class OrderMapping {
         kind,
         kind == Execution.Kind.MESSAGE_REJECTED ? refusedId(in) : in.text(Tags.CL_ORD_ID),
         in.text(Tags.ORIG_CL_ORD_ID),
-        kind == Execution.Kind.ACCEPTED || fill ? in.text(Tags.ORDER_ID) : "",
-        fill ? in.text(Tags.EXEC_ID) : "",
         count(in, Tags.REF_SEQ_NUM, false),
         timeNs,
+        in.flag(Tags.POSS_RESEND),
+        in.text(Tags.SIDE).isEmpty() ? -1 : numbers.getOrDefault(in.text(Tags.SYMBOL), -1),
+        in.text(Tags.SIDE).equals("1") ? Side.BUY : Side.SELL,
         lastQuantity,
-        fill ? FixValues.price(in.required(Tags.LAST_PX)) : 0,
+        restated
+            ? price(in, Tags.PRICE, false)
+            : priced || kind == Execution.Kind.BUSTED ? price(in, Tags.LAST_PX, priced) : 0,
         filledQuantity,
-        count(in, Tags.LEAVES_QTY, fill || replaced),
-        switch (kind) {
-          case MESSAGE_REJECTED -> in.remark();
-          case REJECTED, CHANGE_REJECTED, NOTHING_TO_CHANGE, CANCELLED -> in.words();
-          case OTHER -> "ExecType " + in.text(Tags.EXEC_TYPE);
-          default -> "";
-        });
+        fill || replaced || restated || !in.text(Tags.LEAVES_QTY).isEmpty()
+            ? in.count(Tags.LEAVES_QTY)
+            : Execution.UNSTATED,
+        reasonOf(in),
+        new Report.Details(
+            in.text(Tags.EXEC_ID),
+            switch (kind) {
+              case MESSAGE_REJECTED -> in.remark();
+              case OTHER -> "ExecType " + in.text(Tags.EXEC_TYPE);
+              default -> in.words();
+            },
+            in.text(Tags.ACCOUNT),
+            in.text(Tags.ORDER_ID),
+            in.text(Tags.EXEC_REF_ID),
+            "",
+            "",
+            ""));
+  }
+
+  private static long price(Fields in, int tag, boolean required) {
+    return required || !in.text(tag).isEmpty() ? FixValues.price(in.required(tag)) : 0;
+  }
+
+  private static Reason reasonOf(Fields in) {
+    return switch (in.text(Tags.EXEC_RESTATEMENT_REASON)) {
+      case "17", "18", "19", "20" -> Reason.SELF_TRADE;
+      default ->
+          in.text(Tags.ORD_REJ_REASON).equals(TOO_LATE_TO_ENTER)
+              ? Reason.AUCTION_OVER
+              : Reason.NONE;
+    };
   }
 
   /** A refused OrderStatusRequest bears an order's ID too, and says nothing of that order. */
@@ -127,8 +175,19 @@ final class OrderMapping {
     return required || !in.text(tag).isEmpty() ? in.count(tag) : 0;
   }
 
-  /** ExecType 1 and 2 are the fills of earlier versions, which some engines still send. */
+  /**
+   * ExecType 1 and 2, and ExecTransType, are of earlier versions, but some engines still send them.
+   */
   private static Execution.Kind kindOf(Fields in) {
+    return switch (in.text(Tags.EXEC_TRANS_TYPE)) {
+      case "1" -> Execution.Kind.BUSTED;
+      case "2" -> Execution.Kind.CORRECTED;
+      case "3" -> statusOf(in);
+      default -> execTypeOf(in);
+    };
+  }
+
+  private static Execution.Kind execTypeOf(Fields in) {
     return switch (in.required(Tags.EXEC_TYPE)) {
       case "0", "5" -> Execution.Kind.ACCEPTED;
       case "A", "6", "E" -> Execution.Kind.PENDING;
@@ -139,9 +198,14 @@ final class OrderMapping {
               : Execution.Kind.REJECTED;
       case "F", "1", "2" -> Execution.Kind.FILL;
       case "4", "C", "3" -> Execution.Kind.CANCELLED;
-      case "H", "G" -> Execution.Kind.BUSTED;
+      case "H" -> Execution.Kind.BUSTED;
+      case "G" -> Execution.Kind.CORRECTED;
+      case "D" -> Execution.Kind.RESTATED;
       case "I" -> statusOf(in);
-      default -> Execution.Kind.OTHER;
+      default ->
+          statusOf(in) == Execution.Kind.FOUND_CANCELLED
+              ? Execution.Kind.CANCELLED
+              : Execution.Kind.OTHER;
     };
   }
 
@@ -160,6 +224,7 @@ final class OrderMapping {
   private static Execution.Kind statusOf(Fields in) {
     return switch (in.text(Tags.ORD_STATUS)) {
       case "0", "1" -> Execution.Kind.FOUND_RESTING;
+      case "A" -> Execution.Kind.PENDING;
       case "4", "C", "3" -> Execution.Kind.FOUND_CANCELLED;
       default -> Execution.Kind.INCONCLUSIVE;
     };

@@ -4,30 +4,35 @@ import dev.twinlane.gateway.state.ReportStream.Occasion;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Turns what the venue says into reports: one outcome for each intent, and each fill once. */
+/** Turns what the venue says into reports: one outcome for each intent, and its {@link Trades}. */
 final class Answers {
   /** A request that has no answer for this long is asked after, and shown to the operator. */
   private static final long OVERDUE_NS = 2_000_000_000L;
+
+  private static final Set<Execution.Kind> TRADES =
+      Set.of(Execution.Kind.FILL, Execution.Kind.BUSTED, Execution.Kind.CORRECTED);
 
   private final GatewayState state;
   private final Book book;
   private final Router router;
   private final Effects effects;
+  private final Trades trades;
 
   Answers(GatewayState state, Book book, Router router, Effects effects) {
     this.state = state;
     this.book = book;
     this.router = router;
     this.effects = effects;
+    trades = new Trades(state.reports(), book, effects);
   }
 
   void apply(Login login, Execution news) {
     boolean ofMessage = news.kind() == Execution.Kind.MESSAGE_REJECTED;
     boolean byNumber = ofMessage && news.refusedNumber() > 0;
-    LiveOrder order = byNumber ? login.unanswered.get(news.refusedNumber()) : find(news);
+    LiveOrder order = byNumber ? login.unanswered.get(news.refusedNumber()) : book.find(news);
     if (ofMessage) {
       effects.onAlarm(
           "the venue refused message "
@@ -35,18 +40,12 @@ final class Answers {
               + " of "
               + login.name()
               + ": "
-              + news.text());
-    } else if (news.kind() == Execution.Kind.BUSTED) {
-      login.stop(
-          "the venue took back or corrected a fill of "
-              + news.clientOrderId()
-              + ", which the books still count");
-    } else if (order == null && news.kind() == Execution.Kind.FILL) {
-      login.stop(
-          "the venue reports a fill of " + news.clientOrderId() + ", which is no order known here");
+              + news.details().reason());
+    } else if (order == null && TRADES.contains(news.kind())) {
+      order = trades.recall(login, news);
     } else if (news.kind() == Execution.Kind.INCONCLUSIVE) {
       return;
-    } else if (order == null) {
+    } else if (order == null && !news.resent()) {
       effects.onAlarm(
           login.name()
               + " got "
@@ -56,7 +55,9 @@ final class Answers {
               + ", which is no order known here");
     }
     if (order != null) {
-      order.venueId = news.venueOrderId().isEmpty() ? order.venueId : news.venueOrderId();
+      String venueId = news.details().venueOrderId();
+      boolean taken = news.kind() == Execution.Kind.ACCEPTED || news.kind() == Execution.Kind.FILL;
+      order.venueId = taken && !venueId.isEmpty() ? venueId : order.venueId;
       boolean named = byNumber || order.awaits(news.clientOrderId());
       if (named) {
         order.login.onConsumed(Objects.requireNonNull(order.request).number());
@@ -66,14 +67,9 @@ final class Answers {
     }
   }
 
-  private @Nullable LiveOrder find(Execution news) {
-    LiveOrder order = book.find(news.clientOrderId());
-    return order != null ? order : book.find(news.originalId());
-  }
-
   /** {@code named} says whether the news bears the ID of the order's unanswered request. */
   private void apply(LiveOrder order, Execution news, boolean named) {
-    Occasion at = new Occasion(news.timeNs(), news.text());
+    Occasion at = news.occasion();
     // An answer to a question may overtake a fill, which will then say more.
     boolean allFillsSeen = news.filledQuantity() == order.filledQuantity;
     switch (news.kind()) {
@@ -85,8 +81,10 @@ final class Answers {
       case REJECTED, CHANGE_REJECTED, MESSAGE_REJECTED -> {
         if (named) {
           reject(order, at);
-        } else if (news.kind() == Execution.Kind.REJECTED && news.originalId().isEmpty()) {
-          cancel(order, at);
+        } else if (news.kind() == Execution.Kind.REJECTED
+            && news.originalId().isEmpty()
+            && order.ids.contains(news.clientOrderId())) {
+          trades.cancel(order, at);
         }
       }
       case NOTHING_TO_CHANGE -> {
@@ -94,9 +92,22 @@ final class Answers {
           onNothingToChange(order, at);
         }
       }
-      case FILL -> fill(order, news, at);
+      case FILL -> {
+        acceptIfNew(order, at.implied());
+        trades.fill(order, news);
+      }
+      case BUSTED, CORRECTED -> trades.bust(order, news);
+      case RESTATED -> {
+        acceptIfNew(order, at.implied());
+        trades.restate(order, news);
+      }
+      case PENDING -> {
+        if (named) {
+          order.request = Objects.requireNonNull(order.request).oncePending();
+        }
+      }
       case CANCELLED -> {
-        checkFills(order, news.filledQuantity());
+        trades.checkFills(order, news.filledQuantity());
         end(order, named, at);
       }
       case FOUND_RESTING -> {
@@ -111,70 +122,44 @@ final class Answers {
       }
       case OTHER ->
           effects.onAlarm(
-              "the books pass over news of " + news.clientOrderId() + ": " + news.text());
-      case PENDING, INCONCLUSIVE, BUSTED -> {}
+              "the books pass over news of "
+                  + news.clientOrderId()
+                  + ": "
+                  + news.details().reason());
+      case INCONCLUSIVE -> {}
     }
   }
 
   /**
    * Such a refusal may overtake the order's last report, so a strategy's own change ends nothing.
-   * The gateway's cancel is the last that is ever asked of the order.
+   * The gateway's cancel is the last that is ever asked of the order, which ends unless that report
+   * comes soon.
    */
   private void onNothingToChange(LiveOrder order, Occasion at) {
     if (!Objects.requireNonNull(order.request).isOwn() || !order.rests()) {
       reject(order, at);
       return;
     }
-    effects.onAlarm(
-        "the venue no longer has "
-            + order.ids.get(0)
-            + ", and never reported its end. It counts as cancelled; check its fills");
-    accept(order, 0, at);
+    order.doomed = false;
+    book.stopAwaiting(order);
+    book.onVanished(order, state.timeNs());
   }
 
-  /**
-   * A repeat shows no more filled than is known, and only its word that the order is done counts.
-   */
-  private void fill(LiveOrder order, Execution news, Occasion at) {
-    acceptIfNew(order, at);
-    if (news.filledQuantity() <= order.filledQuantity) {
-      if (news.filledQuantity() == order.filledQuantity && news.leavesQuantity() == 0) {
-        cancel(order, at);
-      }
-      return;
+  private void endVanished(LiveOrder order) {
+    String why = "the venue no longer has " + order.ids.get(0) + ", and never reported its end";
+    if (!order.ended) {
+      effects.onAlarm(why + ". It counts as cancelled; check its fills");
     }
-    checkFills(order, news.filledQuantity() - news.lastQuantity());
-    order.filledQuantity = news.filledQuantity();
-    order.leavesQuantity = order.rests() ? news.leavesQuantity() : 0;
-    Report report = new Report();
-    report.type = Report.Type.FILL;
-    report.order.copyFrom(order.root);
-    report.epoch = book.accountOf(order).epoch;
-    report.fillQuantity = news.lastQuantity();
-    report.details = new Report.Details(news.executionId(), "");
-    report.fillPrice = news.lastPrice();
-    report.leavesQuantity = order.leavesQuantity;
-    state.reports().add(report, news.timeNs());
-  }
-
-  private void checkFills(LiveOrder order, long filledQuantity) {
-    if (filledQuantity > order.filledQuantity) {
-      order.login.stop(
-          "a fill is missing: the venue has filled "
-              + filledQuantity
-              + " of "
-              + order.ids.get(0)
-              + ", and has reported "
-              + order.filledQuantity);
-    }
+    trades.cancel(order, state.now(why));
+    router.onSettled(order);
   }
 
   private void end(LiveOrder order, boolean named, Occasion at) {
-    acceptIfNew(order, at);
+    acceptIfNew(order, at.implied());
     if (named && order.awaits(Order.Kind.CANCEL)) {
       accept(order, 0, at);
     } else {
-      cancel(order, at);
+      trades.cancel(order, at);
     }
   }
 
@@ -187,7 +172,7 @@ final class Answers {
   private void accept(LiveOrder order, long venueLeaves, Occasion at) {
     LiveOrder.Request request = book.stopAwaiting(order);
     if (request.isOwn()) {
-      cancel(order, at);
+      trades.cancel(order, at);
       return;
     }
     Order intent = OrderBytes.read(request.intent());
@@ -195,21 +180,21 @@ final class Answers {
       book.moveChain(order, request.id());
     }
     if (intent.kind == Order.Kind.CANCEL) {
-      order.leavesQuantity = 0;
+      order.setLeaves(0);
     } else if (intent.kind == Order.Kind.REPLACE && order.rests()) {
       order.leavesQuantity = venueLeaves > 0 ? venueLeaves : intent.quantity;
     }
     outcome(Report.Type.ACCEPTED, order, request, at);
     // Fills that were on their way can leave a replace nothing to rest.
     if (intent.kind == Order.Kind.REPLACE && venueLeaves == 0) {
-      cancel(order, at);
+      trades.cancel(order, at);
     }
   }
 
   private void reject(LiveOrder order, Occasion at) {
     LiveOrder.Request request = book.stopAwaiting(order);
     if (request.kind() == Order.Kind.NEW) {
-      order.leavesQuantity = 0;
+      order.setLeaves(0);
     }
     if (!request.isOwn()) {
       outcome(Report.Type.REJECTED, order, request, at);
@@ -223,24 +208,24 @@ final class Answers {
     Order intent = OrderBytes.read(request.intent());
     Account account = book.accountOf(order);
     account.answeredId = Math.max(account.answeredId, intent.id);
-    state.reports().add(type, intent, request.epoch(), order.leavesQuantity, at);
+    state.reports().add(type, intent, request.epoch(), order.reportedLeaves(), at);
   }
 
-  private void cancel(LiveOrder order, Occasion at) {
-    if (order.rests()) {
-      order.leavesQuantity = 0;
-      state.reports().add(Report.Type.CANCELLED, order.root, book.accountOf(order).epoch, 0, at);
-    }
-  }
-
-  /** Asks once after each request that an open login has left unanswered. */
+  /**
+   * Asks once after each request that an open login has left unanswered. A new order that the venue
+   * keeps pending, as brokers do before the open, counts as accepted, so that it can be cancelled.
+   */
   void query(Login login) {
     if (!login.holding().isOpen() || state.timeNs() - login.openedNs() < OVERDUE_NS) {
       return;
     }
+    book.takeVanished(login, state.timeNs() - OVERDUE_NS).forEach(this::endVanished);
     for (LiveOrder order : overdue(login).toList()) {
       LiveOrder.Request request = Objects.requireNonNull(order.request);
-      if (!request.queried()) {
+      if (request.pending() && request.kind() == Order.Kind.NEW) {
+        acceptIfNew(order, state.now("the venue keeps it pending"));
+        router.onSettled(order);
+      } else if (!request.queried()) {
         order.request = request.onceQueried();
         login.send(number -> new Outgoing.StatusRequest(number, request.id(), order.subject()));
       }
@@ -261,7 +246,7 @@ final class Answers {
     Occasion at = state.now("an operator settled it");
     LiveOrder.Request request = order.request;
     if (request == null && !accepted) {
-      cancel(order, at);
+      trades.cancel(order, at);
     } else if (request == null || !request.id().equals(id)) {
       return id + " is answered already";
     } else if (state.timeNs() - request.sentNs() <= OVERDUE_NS) {

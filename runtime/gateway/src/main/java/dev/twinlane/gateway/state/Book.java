@@ -1,11 +1,14 @@
 package dev.twinlane.gateway.state;
 
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.wire.OrderIds;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,18 +22,28 @@ final class Book {
   private final Map<String, LiveOrder> byId = new HashMap<>();
   private final ArrayDeque<LiveOrder> finished = new ArrayDeque<>();
 
+  /** Some may have ended since they vanished. They are sorted by their first ID. */
+  private final TreeMap<String, LiveOrder> vanished = new TreeMap<>();
+
+  final Executions executions;
+
   /** {@code orders} ends with the finished ones, oldest first. */
-  record Saved(List<Account.Saved> accounts, List<LiveOrder.Saved> orders) {
-    static final Saved EMPTY = new Saved(List.of(), List.of());
+  record Saved(
+      List<Account.Saved> accounts, List<LiveOrder.Saved> orders, Executions.Saved executions) {
+    static final Saved EMPTY = new Saved(List.of(), List.of(), Executions.Saved.EMPTY);
   }
 
   Book(Saved saved, Map<String, Login> logins) {
+    executions = new Executions(saved.executions);
     saved.accounts.forEach(account -> accounts.put(account.strategy(), new Account(account)));
     for (LiveOrder.Saved stored : saved.orders) {
       LiveOrder order = new LiveOrder(stored, Objects.requireNonNull(logins.get(stored.login())));
       add(order);
       if (order.request != null) {
         await(order, order.request);
+      }
+      if (order.vanishedNs != 0) {
+        onVanished(order, order.vanishedNs);
       }
       retireIfFinished(order);
     }
@@ -39,7 +52,8 @@ final class Book {
   Saved saved() {
     return new Saved(
         accounts.values().stream().map(Account::saved).toList(),
-        Stream.concat(unfinished(), finished.stream()).map(LiveOrder::saved).toList());
+        Stream.concat(unfinished(), finished.stream()).map(LiveOrder::saved).toList(),
+        executions.saved());
   }
 
   Collection<Account> accounts() {
@@ -60,6 +74,68 @@ final class Book {
 
   @Nullable LiveOrder find(String id) {
     return byId.get(id);
+  }
+
+  /** Returns the order that some news concerns, under any of the names that it gives. */
+  @Nullable LiveOrder find(Execution news) {
+    LiveOrder order = byId.getOrDefault(news.clientOrderId(), byId.get(news.originalId()));
+    String venueId = news.details().venueOrderId();
+    if (order != null || venueId.isEmpty()) {
+      return order;
+    }
+    return sentId(news).stream()
+        .flatMap(id -> account(id.strategy()).orders.values().stream())
+        .filter(live -> live.venueId.equals(venueId))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the ID in some news that a strategy has sent through this gateway, if any. */
+  Optional<OrderIds.Parts> sentId(Execution news) {
+    return sentId(news.clientOrderId()).or(() -> sentId(news.originalId()));
+  }
+
+  private Optional<OrderIds.Parts> sentId(String text) {
+    try {
+      OrderIds.Parts id = OrderIds.parse(text);
+      Account account = accounts.get(id.strategy());
+      boolean sent =
+          account != null
+              && account.series == id.series()
+              && account.lane == id.lane()
+              && id.id() <= Math.max(account.seenId, account.answeredId);
+      return sent ? Optional.of(id) : Optional.empty();
+    } catch (BadInputException foreign) {
+      return Optional.empty();
+    }
+  }
+
+  void onVanished(LiveOrder order, long timeNs) {
+    order.vanishedNs = order.vanishedNs == 0 ? timeNs : order.vanishedNs;
+    vanished.put(order.ids.get(0), order);
+  }
+
+  /** Returns, once, each order of a login that vanished before a time. */
+  List<LiveOrder> takeVanished(Login login, long beforeNs) {
+    List<LiveOrder> due =
+        vanished.values().stream()
+            .filter(order -> order.login == login && order.vanishedNs < beforeNs)
+            .toList();
+    due.forEach(this::stopWaitingFor);
+    return due;
+  }
+
+  private void stopWaitingFor(LiveOrder order) {
+    order.vanishedNs = 0;
+    vanished.remove(order.ids.get(0));
+  }
+
+  /** Counts an order as unfinished again, whether or not it was still remembered. */
+  void revive(LiveOrder order) {
+    if (!accountOf(order).orders.containsKey(order.root.id)) {
+      finished.remove(order);
+      add(order);
+    }
   }
 
   void add(LiveOrder order) {
@@ -100,6 +176,7 @@ final class Book {
 
   void retireIfFinished(LiveOrder order) {
     if (order.isFinished() && unlist(order)) {
+      stopWaitingFor(order);
       finished.add(order);
       if (finished.size() > FINISHED_KEPT) {
         forget(finished.remove());

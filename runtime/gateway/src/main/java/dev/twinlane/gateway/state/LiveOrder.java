@@ -24,6 +24,18 @@ final class LiveOrder {
   /** Whether the gateway is to cancel it on its own account, as soon as it can. */
   boolean doomed;
 
+  /**
+   * Whether its strategy has been told that it ended. What rests after that is the gateway's to
+   * end.
+   */
+  boolean ended;
+
+  /** Whether the quantity filled can no longer tell a new fill from a repeat, as after a bust. */
+  boolean recounted;
+
+  /** When the venue said that it has no such order, while the books have it resting; or 0. */
+  long vanishedNs;
+
   @Nullable Request request;
 
   /**
@@ -31,8 +43,20 @@ final class LiveOrder {
    *
    * @param intent empty for a cancel of the gateway's own
    * @param queried whether an OrderStatusRequest has followed it
+   * @param pending whether the venue has said that it has it
    */
-  record Request(long number, String id, byte[] intent, long epoch, long sentNs, boolean queried) {
+  record Request(
+      long number,
+      String id,
+      byte[] intent,
+      long epoch,
+      long sentNs,
+      boolean queried,
+      boolean pending) {
+    Request(long number, String id, byte[] intent, long epoch, long sentNs, boolean queried) {
+      this(number, id, intent, epoch, sentNs, queried, false);
+    }
+
     boolean isOwn() {
       return intent.length == 0;
     }
@@ -42,7 +66,11 @@ final class LiveOrder {
     }
 
     Request onceQueried() {
-      return new Request(number, id, intent, epoch, sentNs, true);
+      return new Request(number, id, intent, epoch, sentNs, true, pending);
+    }
+
+    Request oncePending() {
+      return new Request(number, id, intent, epoch, sentNs, queried, true);
     }
   }
 
@@ -54,6 +82,9 @@ final class LiveOrder {
       long filledQuantity,
       long leavesQuantity,
       boolean doomed,
+      boolean ended,
+      boolean recounted,
+      long vanishedNs,
       Optional<Request> request) {}
 
   LiveOrder(Order root, String id, Login login) {
@@ -71,6 +102,9 @@ final class LiveOrder {
     filledQuantity = saved.filledQuantity;
     leavesQuantity = saved.leavesQuantity;
     doomed = saved.doomed;
+    ended = saved.ended;
+    recounted = saved.recounted;
+    vanishedNs = saved.vanishedNs;
     request = saved.request.orElse(null);
   }
 
@@ -83,11 +117,24 @@ final class LiveOrder {
         filledQuantity,
         leavesQuantity,
         doomed,
+        ended,
+        recounted,
+        vanishedNs,
         Optional.ofNullable(request));
   }
 
   boolean rests() {
     return leavesQuantity > 0;
+  }
+
+  void setLeaves(long quantity) {
+    leavesQuantity = quantity;
+    ended |= quantity == 0;
+  }
+
+  /** Returns what rests as far as its strategy is concerned. */
+  long reportedLeaves() {
+    return ended ? 0 : leavesQuantity;
   }
 
   boolean isFinished() {
@@ -110,7 +157,6 @@ final class LiveOrder {
   }
 
   Outgoing.Subject subject() {
-    return new Outgoing.Subject(
-        ids.get(ids.size() - 1), venueId, root.symbol, root.side, root.shortSale);
+    return new Outgoing.Subject(ids.get(ids.size() - 1), venueId, root);
   }
 }

@@ -1,6 +1,5 @@
 package dev.twinlane.gateway.state;
 
-import dev.twinlane.api.Side;
 import dev.twinlane.wire.Order;
 
 /** A message that has its number. It is written at most once, on the connection that it is for. */
@@ -50,5 +49,5 @@ public sealed interface Outgoing {
    * @param acceptedId the last ID of its chain that the venue has accepted
    * @param venueId the venue's own name for it, or empty
    */
-  record Subject(String acceptedId, String venueId, int symbol, Side side, boolean shortSale) {}
+  record Subject(String acceptedId, String venueId, Order root) {}
 }

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.state;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
@@ -69,7 +70,23 @@ public final class ReportStream {
   }
 
   /** When something happened, and why, in the words of whoever did it or in none. */
-  record Occasion(long timeNs, String reason) {}
+  record Occasion(long timeNs, Reason reason, Report.Details details) {
+    Occasion(long timeNs, String words) {
+      this(timeNs, Reason.NONE, new Report.Details("", words));
+    }
+
+    Occasion because(Reason other) {
+      return new Occasion(timeNs, other, details);
+    }
+
+    /** Returns it for a report that a message only implies, beside the one that it makes. */
+    Occasion implied() {
+      return new Occasion(
+          timeNs,
+          Reason.NONE,
+          new Report.Details("", "", details.account(), details.venueOrderId(), "", "", "", ""));
+    }
+  }
 
   void add(Report.Type type, Order order, long epoch, long leavesQuantity, Occasion occasion) {
     Report report = new Report();
@@ -77,15 +94,14 @@ public final class ReportStream {
     report.order.copyFrom(order);
     report.epoch = epoch;
     report.leavesQuantity = leavesQuantity;
-    if (type != Report.Type.ACCEPTED) {
-      report.details = new Report.Details("", occasion.reason);
-    }
-    add(report, occasion.timeNs);
+    add(report, occasion);
   }
 
-  void add(Report report, long timeNs) {
+  void add(Report report, Occasion occasion) {
     report.sequence = next;
-    report.timeNs = Math.max(timeNs, completeUpToNs);
+    report.timeNs = Math.max(occasion.timeNs, completeUpToNs);
+    report.reason = occasion.reason;
+    report.details = occasion.details;
     kept.put(next++, report.toBytes());
   }
 

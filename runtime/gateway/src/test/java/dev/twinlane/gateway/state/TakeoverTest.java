@@ -2,6 +2,8 @@ package dev.twinlane.gateway.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.api.Reason;
+import dev.twinlane.api.Side;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
@@ -251,7 +253,20 @@ class TakeoverTest implements Effects {
 
   private static Execution acceptance(long id) {
     return new Execution(
-        Execution.Kind.ACCEPTED, OrderIds.text(1, 0, 0, id), "", "", "", 0, 0, 0, 0, 0, 100, "");
+        Execution.Kind.ACCEPTED,
+        OrderIds.text(1, 0, 0, id),
+        "",
+        0,
+        0,
+        false,
+        0,
+        Side.BUY,
+        0,
+        0,
+        0,
+        100,
+        Reason.NONE,
+        Report.Details.NONE);
   }
 
   private int unanswered() {

@@ -1,0 +1,213 @@
+package dev.twinlane.gateway.state;
+
+import dev.twinlane.api.Reason;
+import dev.twinlane.gateway.state.Executions.Booked;
+import dev.twinlane.gateway.state.ReportStream.Occasion;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Report;
+import org.jspecify.annotations.Nullable;
+
+/** Reports each fill, bust, correction and restatement once, even if its order ended long ago. */
+final class Trades {
+  private final ReportStream reports;
+  private final Book book;
+  private final Executions executions;
+  private final Effects effects;
+
+  Trades(ReportStream reports, Book book, Effects effects) {
+    this.reports = reports;
+    this.book = book;
+    this.executions = book.executions;
+    this.effects = effects;
+  }
+
+  /**
+   * Brings back the forgotten order of a trade, as one that has ended. An ID says whose it is, and
+   * the message says the rest. If that cannot be trusted, it stops the login and returns null.
+   */
+  @Nullable LiveOrder recall(Login login, Execution news) {
+    OrderIds.Parts id = book.sentId(news).orElse(null);
+    if (id == null || news.symbol() < 0) {
+      login.stop(
+          "the venue reports a trade of "
+              + news.clientOrderId()
+              + ", which is no order known here");
+      return null;
+    }
+    Order root = new Order();
+    root.strategy = id.strategy();
+    root.id = id.id();
+    root.rootId = id.id();
+    root.symbol = news.symbol();
+    root.side = news.side();
+    root.quantity = Math.max(news.lastQuantity(), news.filledQuantity());
+    root.price = news.lastPrice();
+    root.causeTimeNs = news.timeNs();
+    boolean fill = news.kind() == Execution.Kind.FILL;
+    Booked known =
+        executions.find(root, fill ? news.details().executionId() : news.details().refersTo());
+    if (fill && known == null && executions.mayHaveForgotten(news)) {
+      login.stop(
+          "the fill "
+              + news.details().executionId()
+              + " of "
+              + id.text()
+              + " is too old to tell whether the books have it");
+      return null;
+    }
+    root = fill || known == null ? root : OrderBytes.read(known.root());
+    String rootId = book.account(root.strategy).clientOrderId(root);
+    LiveOrder order = book.find(rootId);
+    if (order == null) {
+      order = new LiveOrder(root, rootId, login);
+      order.setLeaves(0);
+      order.recounted = true;
+      order.filledQuantity = news.filledQuantity();
+      book.add(order);
+      if (!rootId.equals(id.text())) {
+        book.moveChain(order, id.text());
+      }
+    }
+    return order;
+  }
+
+  /** Of a repeat, only its word that the order is done counts. */
+  void fill(LiveOrder order, Execution news) {
+    boolean repeat =
+        order.recounted ? isRepeat(order, news) : news.filledQuantity() <= order.filledQuantity;
+    if (repeat) {
+      if (news.filledQuantity() == order.filledQuantity && news.leavesQuantity() == 0) {
+        cancel(order, news.occasion());
+      }
+      return;
+    }
+    checkFills(order, news.filledQuantity() - news.lastQuantity());
+    order.filledQuantity = news.filledQuantity();
+    Occasion at = news.occasion().because(order.ended ? Reason.AFTER_END : Reason.NONE);
+    setLeaves(order, news.leavesQuantity());
+    report(Report.Type.FILL, order, remember(order, news), at);
+  }
+
+  /** A correction is the bust of a fill, and then another fill. */
+  void bust(LiveOrder order, Execution news) {
+    boolean corrects = news.kind() == Execution.Kind.CORRECTED && news.lastQuantity() > 0;
+    String named = news.details().refersTo();
+    Booked fill = executions.latest(order.root, named);
+    if (corrects && isRepeat(order, news)) {
+      return;
+    } else if (fill == null && statesAForgottenFill(news)) {
+      fill = Booked.of(order, named, news);
+    } else if (fill == null) {
+      order.login.stop(
+          "the venue took back or corrected the fill \""
+              + named
+              + "\" of "
+              + order.ids.get(0)
+              + ", which is unknown or too old here, so the books are as they were");
+      return;
+    } else if (!fill.stands()) {
+      return;
+    }
+    Occasion at = news.occasion().because(corrects ? Reason.CORRECTION : Reason.NONE);
+    executions.put(fill.replacedBy(corrects ? news.details().executionId() : ""));
+    report(Report.Type.BUSTED, order, fill, at);
+    if (corrects) {
+      report(Report.Type.FILL, order, remember(order, news), at);
+    }
+    // Some venues go on counting a busted fill in the order's total.
+    long standing = order.filledQuantity - fill.quantity() + (corrects ? news.lastQuantity() : 0);
+    order.filledQuantity = Math.max(news.filledQuantity(), standing);
+    order.recounted = true;
+    if (news.leavesQuantity() != Execution.UNSTATED
+        && news.leavesQuantity() != order.leavesQuantity) {
+      restate(order, news.leavesQuantity(), 0, at.implied());
+    }
+  }
+
+  private boolean statesAForgottenFill(Execution news) {
+    return executions.hasForgotten()
+        && news.kind() == Execution.Kind.BUSTED
+        && !news.resent()
+        && !news.details().refersTo().isEmpty()
+        && news.lastQuantity() > 0
+        && news.lastPrice() > 0;
+  }
+
+  void restate(LiveOrder order, Execution news) {
+    if (!news.resent() || !isRepeat(order, news)) {
+      remember(order, news);
+      restate(order, news.leavesQuantity(), news.lastPrice(), news.occasion());
+    }
+  }
+
+  private void restate(LiveOrder order, long leaves, long price, Occasion at) {
+    if (leaves == 0) {
+      cancel(order, at);
+      return;
+    }
+    setLeaves(order, leaves);
+    if (!order.ended) {
+      report(Report.Type.RESTATED, order, 0, price, at);
+    }
+  }
+
+  /** Ends an order that rests. */
+  void cancel(LiveOrder order, Occasion at) {
+    boolean isNews = !order.ended;
+    order.setLeaves(0);
+    if (isNews) {
+      report(Report.Type.CANCELLED, order, 0, 0, at);
+    }
+  }
+
+  void checkFills(LiveOrder order, long filledQuantity) {
+    if (filledQuantity > order.filledQuantity) {
+      order.login.stop(
+          "a fill is missing: the venue has filled "
+              + filledQuantity
+              + " of "
+              + order.ids.get(0)
+              + ", and has reported "
+              + order.filledQuantity);
+    }
+  }
+
+  /** No limit covers an order that has ended for its strategy, so it may not rest again. */
+  private void setLeaves(LiveOrder order, long leaves) {
+    if (leaves > 0 && !order.rests()) {
+      effects.onAlarm(order.ids.get(0) + " rests again after its end, and is being cancelled");
+      book.revive(order);
+      order.doomed = true;
+    }
+    order.setLeaves(leaves);
+  }
+
+  private boolean isRepeat(LiveOrder order, Execution news) {
+    Booked known = executions.find(order.root, news.details().executionId());
+    return known != null
+        && known.quantity() == news.lastQuantity()
+        && known.price() == news.lastPrice();
+  }
+
+  private Booked remember(LiveOrder order, Execution news) {
+    Booked booked = Booked.of(order, news.details().executionId(), news);
+    executions.put(booked);
+    return booked;
+  }
+
+  private void report(Report.Type type, LiveOrder order, Booked fill, Occasion at) {
+    report(type, order, fill.quantity(), fill.price(), at);
+  }
+
+  private void report(Report.Type type, LiveOrder order, long quantity, long price, Occasion at) {
+    Report report = new Report();
+    report.type = type;
+    report.order.copyFrom(order.root);
+    report.epoch = book.accountOf(order).epoch;
+    report.fillQuantity = quantity;
+    report.fillPrice = price;
+    report.leavesQuantity = order.reportedLeaves();
+    reports.add(report, at);
+  }
+}
