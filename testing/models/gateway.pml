@@ -48,7 +48,7 @@ byte expected[NL] = 2, matching[NL], stored[NL], store[NL * NI];
 byte has, last, filled, rejected;
 bool venueFailed;
 
-byte faults, refused;
+byte faults, refused, refusing;     /* refusing: rejections by the gateway that wait for earlier answers */
 hidden byte a, n, m, x;
 
 #define LOWEST(s) (((s) & 2) -> 1 : (((s) & 4) -> 2 : 3))
@@ -85,6 +85,9 @@ inline giveBack(l, from) {
     if
     :: (unanswered[l] & B(m)) && number[m] >= from ->
        unanswered[l] = unanswered[l] & ~B(m); number[m] = 0;
+#ifndef M_REFUSAL_OUTLIVES
+       refusing = refusing & (B(m) - 1);
+#endif
 #ifndef M_NO_REVOKE
        if :: emitter != Waiting -> revoked = true; queue = 0 :: else fi
 #endif
@@ -274,12 +277,12 @@ inline withdraw(l, i) {
 #ifdef M_FENCED_AT_ONCE
 #define MAY_REPORT_FENCED true
 #else
-#define MAY_REPORT_FENCED (!UNANSWERED)
+#define MAY_REPORT_FENCED (!UNANSWERED && !refusing)
 #endif
 #ifdef M_EARLY_REFUSAL
 #define MAY_REFUSE true
 #else
-#define MAY_REFUSE (!UNANSWERED)
+#define MAY_REFUSE (!(UNANSWERED & (B(LOWEST(refusing)) - 1)))
 #endif
 
 active proctype world() {
@@ -300,7 +303,8 @@ active proctype world() {
   :: d_step { queue && !(MUST & B(HEAD)) -> a = HEAD; queue = queue & ~B(a); if :: emitter == Live -> cancel(a) :: else fi }
   /* A halt, or a wait of a second, gives the queue back. */
   :: d_step { queue && emitter == Live && faults < FAULTS -> faults++; queue = 0; revoked = true }
-  :: d_step { queue && MAY_REFUSE && faults < FAULTS -> faults++; a = HEAD; queue = queue & ~B(a); refused = refused | B(a); outcome(a) }
+  :: d_step { queue && faults < FAULTS -> faults++; a = HEAD; queue = queue & ~B(a); refusing = refusing | B(a) }
+  :: d_step { refusing && MAY_REFUSE -> a = LOWEST(refusing); refusing = refusing & ~B(a); refused = refused | B(a); outcome(a) }
   LOGIN(0)
 #if NL > 1
   LOGIN(1)

@@ -38,11 +38,44 @@ class FallingBehindTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "QUEUE: replaces of one order that outpace its round trip wait until some expire",
-      withExceptions = AssertionError.class)
   void noReplaceExpiresThoughTheyComeFasterThanTheRoundTrip() {
     assertThat(replaceInTurn(1, 18)).containsOnlyKeys(Report.Type.ACCEPTED);
+  }
+
+  @Test
+  void changesToFinishedOrdersHoldUpNoOrderBehindThem() {
+    delayVenue();
+    for (int sent = 0; sent < REPLACES; sent++) {
+      rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs(), MAX_AGE_NS);
+      rig.lane.save(0, Order.Kind.CANCEL, 1, 100, rig.timeNs(), Order.NEVER_EXPIRES);
+      runAndRenewGrant(5 * MS);
+    }
+    rig.world.runFor(50 * MS);
+    assertThat(rig.market().consumed).hasSize(REPLACES);
+    assertThat(rig.lane.outcomes).hasSize(2 * REPLACES);
+  }
+
+  @Test
+  void aRefusedReplaceCostsOnlyThoseThatWereSentBehindIt() {
+    rig.world.after(2 * SECOND, () -> rig.market().rejectRatio = 1);
+    rig.world.after(2 * SECOND + 70 * MS, () -> rig.market().rejectRatio = 0);
+    Map<Report.Type, Long> outcomes = replaceInTurn(1, 10);
+    assertThat(outcomes).containsOnlyKeys(Report.Type.ACCEPTED, Report.Type.REJECTED);
+    assertThat(outcomes.get(Report.Type.REJECTED)).isLessThan(20);
+  }
+
+  @Test
+  void anOrderEndsThoughItsCancelFollowedAReplaceThatFailed() {
+    rig.market().answering = false;
+    String id = rig.resting();
+    String replace = rig.place(Order.Kind.REPLACE, id, 50);
+    String cancel = rig.save(Order.Kind.CANCEL, id, 0);
+    rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs(), MAX_AGE_NS);
+    rig.await(() -> rig.market().consumed.size() == 4);
+    assertThat(rig.market().consumed.get(2).get(41)).isEqualTo(replace);
+    rig.send("A", "9", "11=" + cancel + "|41=" + replace + "|39=8|102=1|");
+    rig.send("A", "9", "11=" + replace + "|41=" + id + "|39=0|");
+    assertThat(rig.market().consumed.get(4).text()).contains("35=F|", "|11=X", "|41=" + id + "|");
   }
 
   @ParameterizedTest
@@ -70,11 +103,15 @@ class FallingBehindTest {
     assertThat(orderOnTheLatestTick()).isEqualTo(Report.Type.ACCEPTED);
   }
 
-  /** Counts the outcomes of replaces at a venue whose round trip is 20 ms. */
-  private Map<Report.Type, Long> replaceInTurn(int orders, long gapMs) {
+  private void delayVenue() {
     for (Site site : Site.values()) {
       rig.world.network().delay(Names.logNode(site), Rig.VENUE, 10 * MS, 0);
     }
+  }
+
+  /** Counts the outcomes of replaces at a venue whose round trip is 20 ms. */
+  private Map<Report.Type, Long> replaceInTurn(int orders, long gapMs) {
+    delayVenue();
     List<String> roots =
         Stream.generate(() -> rig.place(Order.Kind.NEW, "", 100)).limit(orders).toList();
     rig.await(() -> rig.lane.outcomes.size() == orders);

@@ -5,12 +5,16 @@ import dev.twinlane.wire.OrderIds;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** One strategy's epoch, its queue, and its orders that are not finished. */
 final class Account {
   final int strategy;
-  final ArrayDeque<Queued> queue = new ArrayDeque<>();
+  final IntentQueue queue;
+
+  /** What the gateway itself rejects, once all intents before it are answered. */
+  final ArrayDeque<Refusal> refusals = new ArrayDeque<>();
 
   /** By the ID of their first intent. */
   final TreeMap<Long, LiveOrder> orders = new TreeMap<>();
@@ -29,8 +33,8 @@ final class Account {
   /** The highest ID that this epoch has sent, or that has an outcome. */
   long seenId = -1;
 
-  /** How many of its intents have a number and no answer. They are all on {@link #login}. */
-  int unanswered;
+  /** The IDs of its intents that have a number and no answer. They are all on {@link #login}. */
+  final TreeSet<Long> unanswered = new TreeSet<>();
 
   @Nullable Login login;
 
@@ -42,7 +46,7 @@ final class Account {
     REVOKED
   }
 
-  record Queued(byte[] intent, long sinceNs) {}
+  record Refusal(long id, byte[] intent, long epoch, String reason) {}
 
   record Saved(
       int strategy,
@@ -53,10 +57,12 @@ final class Account {
       boolean lastWasLate,
       long answeredId,
       long seenId,
-      List<Queued> queue) {}
+      IntentQueue.Saved queue,
+      List<Refusal> refusals) {}
 
   Account(int strategy) {
     this.strategy = strategy;
+    queue = new IntentQueue();
   }
 
   Account(Saved saved) {
@@ -68,12 +74,22 @@ final class Account {
     lastWasLate = saved.lastWasLate;
     answeredId = saved.answeredId;
     seenId = saved.seenId;
-    queue.addAll(saved.queue);
+    queue = new IntentQueue(saved.queue);
+    refusals.addAll(saved.refusals);
   }
 
   Saved saved() {
     return new Saved(
-        strategy, lane, series, epoch, right, lastWasLate, answeredId, seenId, List.copyOf(queue));
+        strategy,
+        lane,
+        series,
+        epoch,
+        right,
+        lastWasLate,
+        answeredId,
+        seenId,
+        queue.saved(),
+        List.copyOf(refusals));
   }
 
   /** Returns whether it waits for something that time, an answer or a login may bring. */

@@ -1,11 +1,12 @@
 package dev.twinlane.gateway.state;
 
+import dev.twinlane.gateway.state.LiveOrder.Request;
 import dev.twinlane.gateway.state.ReportStream.Occasion;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns what the venue says into reports: one outcome for each intent, and its {@link Trades}. */
 final class Answers {
@@ -32,7 +33,8 @@ final class Answers {
   void apply(Login login, Execution news) {
     boolean ofMessage = news.kind() == Execution.Kind.MESSAGE_REJECTED;
     boolean byNumber = ofMessage && news.refusedNumber() > 0;
-    LiveOrder order = byNumber ? login.unanswered.get(news.refusedNumber()) : book.find(news);
+    Awaited refused = byNumber ? login.unanswered.get(news.refusedNumber()) : null;
+    LiveOrder order = refused != null ? refused.order() : byNumber ? null : book.find(news);
     if (ofMessage) {
       effects.onAlarm(
           "the venue refused message "
@@ -58,29 +60,32 @@ final class Answers {
       String venueId = news.details().venueOrderId();
       boolean taken = news.kind() == Execution.Kind.ACCEPTED || news.kind() == Execution.Kind.FILL;
       order.venueId = taken && !venueId.isEmpty() ? venueId : order.venueId;
-      boolean named = byNumber || order.awaits(news.clientOrderId());
-      if (named) {
-        order.login.onConsumed(Objects.requireNonNull(order.request).number());
+      Request named = refused != null ? refused.request() : order.awaited(news.clientOrderId());
+      if (named != null) {
+        order.login.onConsumed(named.number());
       }
       apply(order, news, named);
       router.onSettled(order);
     }
   }
 
-  /** {@code named} says whether the news bears the ID of the order's unanswered request. */
-  private void apply(LiveOrder order, Execution news, boolean named) {
+  /** {@code named} is the unanswered request whose ID the news bears. */
+  private void apply(LiveOrder order, Execution news, @Nullable Request named) {
     Occasion at = news.occasion();
     // An answer to a question may overtake a fill, which will then say more.
     boolean allFillsSeen = news.filledQuantity() == order.filledQuantity;
     switch (news.kind()) {
       case ACCEPTED -> {
-        if (named && !order.awaits(Order.Kind.CANCEL)) {
-          accept(order, news.leavesQuantity(), at);
+        if (named != null && named.kind() != Order.Kind.CANCEL) {
+          if (named.kind() == Order.Kind.REPLACE) {
+            acceptIfNew(order, at);
+          }
+          accept(order, named, news.leavesQuantity(), at);
         }
       }
       case REJECTED, CHANGE_REJECTED, MESSAGE_REJECTED -> {
-        if (named) {
-          reject(order, at);
+        if (named != null) {
+          reject(order, named, at);
         } else if (news.kind() == Execution.Kind.REJECTED
             && news.originalId().isEmpty()
             && order.ids.contains(news.clientOrderId())) {
@@ -88,8 +93,8 @@ final class Answers {
         }
       }
       case NOTHING_TO_CHANGE -> {
-        if (named) {
-          onNothingToChange(order, at);
+        if (named != null) {
+          onNothingToChange(order, named, at);
         }
       }
       case FILL -> {
@@ -101,11 +106,7 @@ final class Answers {
         acceptIfNew(order, at.implied());
         trades.restate(order, news);
       }
-      case PENDING -> {
-        if (named) {
-          order.request = Objects.requireNonNull(order.request).oncePending();
-        }
-      }
+      case PENDING -> order.pendingNew |= named != null && named.kind() == Order.Kind.NEW;
       case CANCELLED -> {
         trades.checkFills(order, news.filledQuantity());
         end(order, named, at);
@@ -135,13 +136,13 @@ final class Answers {
    * The gateway's cancel is the last that is ever asked of the order, which ends unless that report
    * comes soon.
    */
-  private void onNothingToChange(LiveOrder order, Occasion at) {
-    if (!Objects.requireNonNull(order.request).isOwn() || !order.rests()) {
-      reject(order, at);
+  private void onNothingToChange(LiveOrder order, Request request, Occasion at) {
+    if (!request.isOwn() || !order.rests()) {
+      reject(order, request, at);
       return;
     }
     order.doomed = false;
-    book.stopAwaiting(order);
+    book.stopAwaiting(order, request);
     book.onVanished(order, state.timeNs());
   }
 
@@ -154,23 +155,23 @@ final class Answers {
     router.onSettled(order);
   }
 
-  private void end(LiveOrder order, boolean named, Occasion at) {
+  private void end(LiveOrder order, @Nullable Request named, Occasion at) {
     acceptIfNew(order, at.implied());
-    if (named && order.awaits(Order.Kind.CANCEL)) {
-      accept(order, 0, at);
+    if (named != null && named.kind() == Order.Kind.CANCEL) {
+      accept(order, named, 0, at);
     } else {
       trades.cancel(order, at);
     }
   }
 
   private void acceptIfNew(LiveOrder order, Occasion at) {
-    if (order.awaits(Order.Kind.NEW)) {
-      accept(order, order.root.quantity, at);
+    if (!order.requests.isEmpty() && order.requests.get(0).kind() == Order.Kind.NEW) {
+      accept(order, order.requests.get(0), order.root.quantity, at);
     }
   }
 
-  private void accept(LiveOrder order, long venueLeaves, Occasion at) {
-    LiveOrder.Request request = book.stopAwaiting(order);
+  private void accept(LiveOrder order, Request request, long venueLeaves, Occasion at) {
+    book.stopAwaiting(order, request);
     if (request.isOwn()) {
       trades.cancel(order, at);
       return;
@@ -191,8 +192,9 @@ final class Answers {
     }
   }
 
-  private void reject(LiveOrder order, Occasion at) {
-    LiveOrder.Request request = book.stopAwaiting(order);
+  private void reject(LiveOrder order, Request request, Occasion at) {
+    book.stopAwaiting(order, request);
+    order.chainBroken = !order.requests.isEmpty();
     if (request.kind() == Order.Kind.NEW) {
       order.setLeaves(0);
     }
@@ -204,7 +206,7 @@ final class Answers {
     }
   }
 
-  private void outcome(Report.Type type, LiveOrder order, LiveOrder.Request request, Occasion at) {
+  private void outcome(Report.Type type, LiveOrder order, Request request, Occasion at) {
     Order intent = OrderBytes.read(request.intent());
     Account account = book.accountOf(order);
     account.answeredId = Math.max(account.answeredId, intent.id);
@@ -220,20 +222,19 @@ final class Answers {
       return;
     }
     book.takeVanished(login, state.timeNs() - OVERDUE_NS).forEach(this::endVanished);
-    for (LiveOrder order : overdue(login).toList()) {
-      LiveOrder.Request request = Objects.requireNonNull(order.request);
-      if (request.pending() && request.kind() == Order.Kind.NEW) {
+    for (Awaited one : overdue(login).toList()) {
+      LiveOrder order = one.order();
+      if (order.pendingNew && one.request().kind() == Order.Kind.NEW) {
         acceptIfNew(order, state.now("the venue keeps it pending"));
         router.onSettled(order);
-      } else if (!request.queried()) {
-        order.request = request.onceQueried();
-        login.send(number -> new Outgoing.StatusRequest(number, request.id(), order.subject()));
+      } else {
+        login.query(one);
       }
     }
   }
 
-  /** Returns a login's orders whose request should have been answered by now, oldest first. */
-  Stream<LiveOrder> overdue(Login login) {
+  /** Returns a login's requests that should have been answered by now, oldest first. */
+  Stream<Awaited> overdue(Login login) {
     return login.unansweredBefore(state.timeNs() - OVERDUE_NS);
   }
 
@@ -244,17 +245,21 @@ final class Answers {
       return "the gateway has no unanswered request or resting order " + id;
     }
     Occasion at = state.now("an operator settled it");
-    LiveOrder.Request request = order.request;
-    if (request == null && !accepted) {
+    Request request = order.awaited(id);
+    if (order.requests.isEmpty() && !accepted) {
       trades.cancel(order, at);
-    } else if (request == null || !request.id().equals(id)) {
+    } else if (request == null) {
       return id + " is answered already";
     } else if (state.timeNs() - request.sentNs() <= OVERDUE_NS) {
       return id + " was sent a moment ago, and the venue may yet answer";
+    } else if (!request.equals(order.requests.get(0))) {
+      return "settle "
+          + order.requests.get(0).id()
+          + " first, which was sent before it for the same order";
     } else if (accepted) {
-      accept(order, request.isOwn() ? 0 : OrderBytes.read(request.intent()).quantity, at);
+      accept(order, request, request.isOwn() ? 0 : OrderBytes.read(request.intent()).quantity, at);
     } else {
-      reject(order, at);
+      reject(order, request, at);
     }
     effects.onNote("an operator settled " + id + " as " + (accepted ? "accepted" : "not accepted"));
     router.onSettled(order);

@@ -39,9 +39,7 @@ final class Book {
     for (LiveOrder.Saved stored : saved.orders) {
       LiveOrder order = new LiveOrder(stored, Objects.requireNonNull(logins.get(stored.login())));
       add(order);
-      if (order.request != null) {
-        await(order, order.request);
-      }
+      order.requests.forEach(request -> index(order, request));
       if (order.vanishedNs != 0) {
         onVanished(order, order.vanishedNs);
       }
@@ -146,26 +144,30 @@ final class Book {
 
   /** Notes that a request has its number. */
   void await(LiveOrder order, LiveOrder.Request request) {
-    order.request = request;
-    order.login.unanswered.put(request.number(), order);
+    order.requests.add(request);
+    index(order, request);
+  }
+
+  private void index(LiveOrder order, LiveOrder.Request request) {
+    order.login.unanswered.put(request.number(), new Awaited(order, request));
     byId.put(request.id(), order);
     if (!request.isOwn()) {
       Account account = accountOf(order);
-      account.unanswered++;
+      account.unanswered.add(request.intentId());
       account.login = order.login;
     }
   }
 
-  /** Ends the wait for an order's request, and returns that. */
-  LiveOrder.Request stopAwaiting(LiveOrder order) {
-    LiveOrder.Request request = Objects.requireNonNull(order.request);
-    order.request = null;
+  void stopAwaiting(LiveOrder order, LiveOrder.Request request) {
+    order.requests.remove(request);
+    order.chainBroken &= !order.requests.isEmpty();
     order.login.unanswered.remove(request.number());
     if (!order.ids.contains(request.id())) {
       byId.remove(request.id());
     }
-    accountOf(order).unanswered -= request.isOwn() ? 0 : 1;
-    return request;
+    if (!request.isOwn()) {
+      accountOf(order).unanswered.remove(request.intentId());
+    }
   }
 
   /** Makes an ID that the venue has accepted the one that later changes refer to. */

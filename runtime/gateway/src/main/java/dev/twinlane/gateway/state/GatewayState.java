@@ -5,7 +5,6 @@ import dev.twinlane.io.Site;
 import dev.twinlane.wire.Sequences;
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -156,8 +155,7 @@ public final class GatewayState {
   public List<Integer> heldStrategies() {
     TreeSet<Integer> held = new TreeSet<>();
     for (Account account : book.accounts()) {
-      Account.Queued head = account.queue.peek();
-      if (head != null && timeNs - head.sinceNs() > HELD_NS) {
+      if (account.queue.waitedNs(timeNs) > HELD_NS) {
         held.add(account.strategy);
       }
     }
@@ -165,7 +163,7 @@ public final class GatewayState {
       boolean passes = login.holding().isOpen() && !login.isSilent(timeNs);
       login
           .unansweredBefore(timeNs - HELD_NS)
-          .map(book::accountOf)
+          .map(awaited -> book.accountOf(awaited.order()))
           .filter(account -> !passes || account.right != Account.Right.TRADING)
           .forEach(account -> held.add(account.strategy));
     }
@@ -177,11 +175,12 @@ public final class GatewayState {
     return logins.values().stream()
         .flatMap(answers::overdue)
         .map(
-            order -> {
-              LiveOrder.Request request = Objects.requireNonNull(order.request);
-              return new Unanswered(
-                  request.id(), order.root.strategy, order.login.name(), request.sentNs());
-            });
+            one ->
+                new Unanswered(
+                    one.request().id(),
+                    one.order().root.strategy,
+                    one.order().login.name(),
+                    one.request().sentNs()));
   }
 
   /** Moves on to a position of the log. What stands there is applied next, if anything. */

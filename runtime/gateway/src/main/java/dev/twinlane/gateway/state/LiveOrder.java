@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** An order that has a number. It has at most one unanswered request at a time. */
+/** An order that has a number. */
 final class LiveOrder {
   /** Besides its first ID, so many of the latest find it. */
   private static final int RECENT_IDS = 3;
@@ -36,27 +36,21 @@ final class LiveOrder {
   /** When the venue said that it has no such order, while the books have it resting; or 0. */
   long vanishedNs;
 
-  @Nullable Request request;
+  /** Whether the venue has said that it has the order, before it accepted it. */
+  boolean pendingNew;
+
+  /** Its unanswered requests, oldest first. Each refers to the one before. */
+  final List<Request> requests = new ArrayList<>(1);
+
+  /** Whether one of those refers to a request that the venue has refused. */
+  boolean chainBroken;
 
   /**
    * A request that has a number and no answer.
    *
    * @param intent empty for a cancel of the gateway's own
-   * @param queried whether an OrderStatusRequest has followed it
-   * @param pending whether the venue has said that it has it
    */
-  record Request(
-      long number,
-      String id,
-      byte[] intent,
-      long epoch,
-      long sentNs,
-      boolean queried,
-      boolean pending) {
-    Request(long number, String id, byte[] intent, long epoch, long sentNs, boolean queried) {
-      this(number, id, intent, epoch, sentNs, queried, false);
-    }
-
+  record Request(long number, String id, byte[] intent, long epoch, long sentNs) {
     boolean isOwn() {
       return intent.length == 0;
     }
@@ -65,12 +59,8 @@ final class LiveOrder {
       return isOwn() ? Order.Kind.CANCEL : OrderBytes.read(intent).kind;
     }
 
-    Request onceQueried() {
-      return new Request(number, id, intent, epoch, sentNs, true, pending);
-    }
-
-    Request oncePending() {
-      return new Request(number, id, intent, epoch, sentNs, queried, true);
+    long intentId() {
+      return OrderBytes.read(intent).id;
     }
   }
 
@@ -85,7 +75,9 @@ final class LiveOrder {
       boolean ended,
       boolean recounted,
       long vanishedNs,
-      Optional<Request> request) {}
+      boolean pendingNew,
+      List<Request> requests,
+      boolean chainBroken) {}
 
   LiveOrder(Order root, String id, Login login) {
     this.root = root;
@@ -105,7 +97,9 @@ final class LiveOrder {
     ended = saved.ended;
     recounted = saved.recounted;
     vanishedNs = saved.vanishedNs;
-    request = saved.request.orElse(null);
+    pendingNew = saved.pendingNew;
+    requests.addAll(saved.requests);
+    chainBroken = saved.chainBroken;
   }
 
   Saved saved() {
@@ -120,7 +114,9 @@ final class LiveOrder {
         ended,
         recounted,
         vanishedNs,
-        Optional.ofNullable(request));
+        pendingNew,
+        List.copyOf(requests),
+        chainBroken);
   }
 
   boolean rests() {
@@ -138,16 +134,26 @@ final class LiveOrder {
   }
 
   boolean isFinished() {
-    return !rests() && request == null;
+    return !rests() && requests.isEmpty();
   }
 
-  /** Returns whether its unanswered request has this ID. */
-  boolean awaits(String id) {
-    return request != null && request.id.equals(id);
+  /** Returns its unanswered request with an ID, if it has one. */
+  @Nullable Request awaited(String id) {
+    for (Request request : requests) {
+      if (request.id.equals(id)) {
+        return request;
+      }
+    }
+    return null;
   }
 
-  boolean awaits(Order.Kind kind) {
-    return request != null && request.kind() == kind;
+  /** Returns whether a further change could succeed before its last request is answered. */
+  boolean mayChain() {
+    return !chainBroken && requests.get(requests.size() - 1).kind() != Order.Kind.CANCEL;
+  }
+
+  private String lastId() {
+    return requests.isEmpty() ? ids.get(ids.size() - 1) : requests.get(requests.size() - 1).id;
   }
 
   /** Moves the chain on. Returns the ID that no longer finds it, if one does not. */
@@ -157,6 +163,6 @@ final class LiveOrder {
   }
 
   Outgoing.Subject subject() {
-    return new Outgoing.Subject(ids.get(ids.size() - 1), venueId, root);
+    return new Outgoing.Subject(lastId(), venueId, root);
   }
 }

@@ -2,7 +2,6 @@ package dev.twinlane.gateway.state;
 
 import dev.twinlane.io.Site;
 import java.util.List;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -12,8 +11,8 @@ public final class Login {
   private static final long QUIET_NS = 500_000_000L;
   private static final long SILENT_NS = 1_000_000_000L;
 
-  /** The orders whose request has a number and no answer, by that number. */
-  final TreeMap<Long, LiveOrder> unanswered = new TreeMap<>();
+  /** By their numbers. */
+  final TreeMap<Long, Awaited> unanswered = new TreeMap<>();
 
   private final Effects effects;
   private Holding holding;
@@ -39,6 +38,9 @@ public final class Login {
   /** The number behind the last GapFill, which the echo shows to be consumed. */
   private long filledTo;
 
+  /** No request below this is asked after again. */
+  private long queriedBelow;
+
   private long openedNs;
   private long readUpToNs;
   private long testedNs;
@@ -55,6 +57,7 @@ public final class Login {
       long hole,
       long cut,
       long filledTo,
+      long queriedBelow,
       long openedNs,
       long readUpToNs,
       long testedNs,
@@ -75,6 +78,7 @@ public final class Login {
     hole = saved.hole;
     cut = saved.cut;
     filledTo = saved.filledTo;
+    queriedBelow = saved.queriedBelow;
     openedNs = saved.openedNs;
     readUpToNs = saved.readUpToNs;
     testedNs = saved.testedNs;
@@ -91,6 +95,7 @@ public final class Login {
         hole,
         cut,
         filledTo,
+        queriedBelow,
         openedNs,
         readUpToNs,
         testedNs,
@@ -125,10 +130,18 @@ public final class Login {
     return unanswered.size();
   }
 
-  /** Returns the orders whose unanswered request was sent before a time, oldest first. */
-  Stream<LiveOrder> unansweredBefore(long timeNs) {
-    return unanswered.values().stream()
-        .takeWhile(order -> Objects.requireNonNull(order.request).sentNs() < timeNs);
+  /** Returns the unanswered requests that were sent before a time, oldest first. */
+  Stream<Awaited> unansweredBefore(long timeNs) {
+    return unanswered.values().stream().takeWhile(one -> one.request().sentNs() < timeNs);
+  }
+
+  /** Asks the venue what became of a request, unless that was done. */
+  void query(Awaited awaited) {
+    LiveOrder.Request request = awaited.request();
+    if (request.number() >= queriedBelow) {
+      queriedBelow = request.number() + 1;
+      send(number -> new Outgoing.StatusRequest(number, request.id(), awaited.order().subject()));
+    }
   }
 
   long openedNs() {
@@ -179,9 +192,9 @@ public final class Login {
     }
   }
 
-  /** Ends a takeover. Returns the orders whose request the venue can no longer consume. */
-  List<LiveOrder> open(long timeNs) {
-    List<LiveOrder> dead =
+  /** Ends a takeover. Returns the requests that the venue can no longer consume. */
+  List<Awaited> open(long timeNs) {
+    List<Awaited> dead =
         cut == NONE
             ? List.of()
             : List.copyOf(unanswered.tailMap(Math.max(cut, consumedBelow)).values());
@@ -193,11 +206,11 @@ public final class Login {
     return dead;
   }
 
-  /** Returns the orders of a strategy whose requests, from a number on, will not be written. */
-  List<LiveOrder> withdraw(int strategy, long number) {
+  /** Returns a strategy's requests from a number on, which will not be written. */
+  List<Awaited> withdraw(int strategy, long number) {
     effects.onNumbered(holding.connection(), new Outgoing.Withdrawal(number, strategy));
     return unanswered.tailMap(number).values().stream()
-        .filter(order -> order.root.strategy == strategy)
+        .filter(one -> one.order().root.strategy == strategy)
         .toList();
   }
 
@@ -274,6 +287,7 @@ public final class Login {
     } else if (newOutgoing > 0) {
       nextOutgoing = newOutgoing;
       consumedBelow = 1;
+      queriedBelow = 0;
       hole = NONE;
       cut = NONE;
     }

@@ -46,7 +46,7 @@ public sealed interface Outgoing {
   /**
    * The order that a message concerns.
    *
-   * @param acceptedId the last ID of its chain that the venue has accepted
+   * @param acceptedId the last ID of its chain that the venue has not refused
    * @param venueId the venue's own name for it, or empty
    */
   record Subject(String acceptedId, String venueId, Order root) {}

@@ -61,7 +61,7 @@ final class Router {
       return;
     }
     account.seenId = intent.id;
-    account.queue.add(new Account.Queued(submit.order(), state.timeNs()));
+    account.queue.add(intent, submit.order(), state.timeNs());
     advance(account);
   }
 
@@ -89,18 +89,21 @@ final class Router {
   }
 
   /** Takes back requests that the venue will never consume. Their IDs stay unused. */
-  void giveBack(List<LiveOrder> dead) {
-    for (LiveOrder order : dead) {
-      LiveOrder.Request request = book.stopAwaiting(order);
+  void giveBack(List<Awaited> dead) {
+    for (Awaited one : dead) {
+      LiveOrder order = one.order();
+      LiveOrder.Request request = one.request();
+      book.stopAwaiting(order, request);
       if (request.kind() == Order.Kind.NEW) {
         order.leavesQuantity = 0;
         book.forget(order);
       }
       if (!request.isOwn()) {
+        book.accountOf(order).refusals.removeIf(later -> later.id() > request.intentId());
         revoke(book.accountOf(order));
       }
     }
-    dead.forEach(this::onSettled);
+    dead.forEach(one -> onSettled(one.order()));
   }
 
   void onOpened() {
@@ -115,16 +118,16 @@ final class Router {
   }
 
   private void advance(Account account) {
-    while (!account.queue.isEmpty() && handle(account, account.queue.element().intent())) {
-      account.queue.remove();
+    while (!account.queue.isEmpty() && handle(account, account.queue.first())) {
+      account.queue.removeFirst();
     }
-    if (!account.queue.isEmpty()
-        && state.timeNs() - account.queue.element().sinceNs() > LONGEST_WAIT_NS) {
+    reportRefusals(account);
+    if (account.queue.waitedNs(state.timeNs()) > LONGEST_WAIT_NS) {
       revoke(account);
     }
     // While no login is open the intents are best left with the emitter.
     if (account.right == Account.Right.FENCING
-        && account.unanswered == 0
+        && account.unanswered.isEmpty()
         && state.loginForNewOrders() != null) {
       account.right = Account.Right.TRADING;
       account.seenId = account.answeredId;
@@ -155,24 +158,22 @@ final class Router {
     }
     boolean isNew = intent.kind == Order.Kind.NEW;
     LiveOrder order = account.orders.get(intent.rootId);
-    if (order != null && order.request != null) {
+    boolean chained = order != null && !order.requests.isEmpty();
+    // Some venues refuse a change to an order that is pending, so it waits while it can afford to.
+    if (order != null
+        && chained
+        && !(account.queue.isPressed(state.timeNs()) && order.mayChain())) {
       return false;
     } else if (bygone || isNew != (order == null)) {
-      long leaves = isNew || order == null ? 0 : order.leavesQuantity;
-      return refuse(
-          account,
-          intent,
-          leaves,
-          bygone ? "the gateway found its day over" : "the gateway knows no such resting order");
+      String reason =
+          bygone ? "the gateway found its day over" : "the gateway knows no such resting order";
+      account.refusals.add(new Account.Refusal(intent.id, bytes, account.epoch, reason));
+      return true;
     }
-    Login login =
-        order != null
-            ? order.login
-            : account.unanswered > 0 ? account.login : state.loginForNewOrders();
+    boolean bound = !account.unanswered.isEmpty();
+    Login login = order != null ? order.login : bound ? account.login : state.loginForNewOrders();
     // Two logins share no order of arrival.
-    if (login == null
-        || !login.holding().isOpen()
-        || (account.unanswered > 0 && login != account.login)) {
+    if (login == null || !login.holding().isOpen() || (bound && login != account.login)) {
       return false;
     }
     if (intent.kind != Order.Kind.CANCEL && login.isSilent(state.timeNs())) {
@@ -184,24 +185,32 @@ final class Router {
       order.doomed = !state.feed().isOpen();
       book.add(order);
     }
+    // This cancel fails if the request before it does, and the order must end all the same.
+    order.doomed |= chained && intent.kind == Order.Kind.CANCEL;
     send(order, id, intent, bytes, account.epoch);
     return true;
   }
 
   /** A refusal counts as taken. An earlier request that then died would be sent behind it. */
-  private boolean refuse(Account account, Order intent, long leavesQuantity, String reason) {
-    if (account.unanswered > 0) {
-      return false;
+  private void reportRefusals(Account account) {
+    while (!account.refusals.isEmpty()
+        && account.unanswered.lower(account.refusals.element().id()) == null) {
+      Account.Refusal refusal = account.refusals.remove();
+      Order intent = OrderBytes.read(refusal.intent());
+      LiveOrder order = account.orders.get(intent.rootId);
+      long leaves = intent.kind == Order.Kind.NEW || order == null ? 0 : order.leavesQuantity;
+      account.answeredId = Math.max(account.answeredId, intent.id);
+      state
+          .reports()
+          .add(Report.Type.REJECTED, intent, refusal.epoch(), leaves, state.now(refusal.reason()));
     }
-    account.answeredId = intent.id;
-    state
-        .reports()
-        .add(Report.Type.REJECTED, intent, account.epoch, leavesQuantity, state.now(reason));
-    return true;
   }
 
   private void cancelIfDoomed(LiveOrder order) {
-    if (order.doomed && order.rests() && order.request == null && order.login.holding().isOpen()) {
+    if (order.doomed
+        && order.rests()
+        && order.requests.isEmpty()
+        && order.login.holding().isOpen()) {
       Order cancel = new Order();
       cancel.strategy = order.root.strategy;
       cancel.kind = Order.Kind.CANCEL;
@@ -222,7 +231,7 @@ final class Router {
     long number =
         order.login.send(next -> new Outgoing.Request(next, id, order.subject(), intent, total));
     order.login.onAsked(state.timeNs());
-    book.await(order, new LiveOrder.Request(number, id, bytes, epoch, state.timeNs(), false));
+    book.await(order, new LiveOrder.Request(number, id, bytes, epoch, state.timeNs()));
   }
 
   /** An epoch that awaits {@code FENCED} has sent nothing, and will find all in its outbox. */

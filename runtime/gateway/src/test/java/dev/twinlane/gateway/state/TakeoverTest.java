@@ -152,6 +152,13 @@ class TakeoverTest implements Effects {
   }
 
   @Test
+  void aRefusalDiesWithAnEarlierOrder() {
+    submit(1, 2);
+    apply(cancel(3, 1), new Input.Withdraw(A, 0, 4));
+    assertThat(reports()).as("reports behind a dead order").containsExactly(Report.Type.FENCED);
+  }
+
+  @Test
   void aStrategyHasUnansweredOrdersOnOneLoginAtATime() {
     submit(1, 1);
     accept(1);

@@ -1,0 +1,63 @@
+package dev.twinlane.gateway.state;
+
+import dev.twinlane.wire.Order;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** One strategy's intents that have no number yet. They leave in the order in which they came. */
+final class IntentQueue {
+  /** An intent may spend one part in this of its age limit on waiting for answers. */
+  private static final long PATIENCE = 10;
+
+  private final ArrayDeque<Queued> intents = new ArrayDeque<>();
+  private long pressedAtNs = Long.MAX_VALUE;
+
+  record Queued(byte[] intent, long sinceNs) {}
+
+  record Saved(List<Queued> intents, long pressedAtNs) {}
+
+  IntentQueue() {}
+
+  IntentQueue(Saved saved) {
+    intents.addAll(saved.intents);
+    pressedAtNs = saved.pressedAtNs;
+  }
+
+  Saved saved() {
+    return new Saved(List.copyOf(intents), pressedAtNs);
+  }
+
+  boolean isEmpty() {
+    return intents.isEmpty();
+  }
+
+  byte[] first() {
+    return intents.element().intent;
+  }
+
+  long waitedNs(long timeNs) {
+    return isEmpty() ? 0 : timeNs - intents.element().sinceNs;
+  }
+
+  /** Returns whether an intent has run out of patience since the queue was last empty. */
+  boolean isPressed(long timeNs) {
+    return timeNs >= pressedAtNs;
+  }
+
+  void add(Order intent, byte[] bytes, long timeNs) {
+    intents.add(new Queued(bytes, timeNs));
+    pressedAtNs = Math.min(pressedAtNs, timeNs + intent.maxAgeNs / PATIENCE);
+  }
+
+  void removeFirst() {
+    intents.remove();
+    if (isEmpty()) {
+      clear();
+    }
+  }
+
+  void clear() {
+    intents.clear();
+    pressedAtNs = Long.MAX_VALUE;
+  }
+}
