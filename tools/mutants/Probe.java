@@ -10,8 +10,9 @@ import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
 import org.junit.platform.launcher.listeners.TestExecutionSummary;
 
 /**
- * Runs {@code test CLASS#METHOD} or {@code sim FIRST LAST}. Its last line is {@code result:} and
- * the message of the check that failed, if one did. Any other trouble ends it with an exception.
+ * Runs {@code test CLASS#METHOD} or {@code sim VENUE FIRST LAST}. Its last line is {@code result:}
+ * and the message of the check that failed, if one did. Any other trouble ends it with an
+ * exception.
  */
 public final class Probe {
   private Probe() {}
@@ -20,7 +21,10 @@ public final class Probe {
     String failure =
         arguments[0].equals("test")
             ? test(arguments[1].split("#"))
-            : simulate(Long.parseLong(arguments[1]), Long.parseLong(arguments[2]));
+            : simulate(
+                Sim.Venue.valueOf(arguments[1]),
+                Long.parseLong(arguments[2]),
+                Long.parseLong(arguments[3]));
     System.out.printf("%nresult: %s%n", failure.replaceAll("\\s+", " "));
   }
 
@@ -57,9 +61,10 @@ public final class Probe {
     return "line " + line + ": " + failure.getMessage();
   }
 
-  private static String simulate(long first, long last) {
+  private static String simulate(Sim.Venue venue, long first, long last) {
     ByteArrayOutputStream printed = new ByteArrayOutputStream();
-    if (Sim.run(first, last, false, new PrintStream(printed, true, StandardCharsets.UTF_8))) {
+    if (Sim.run(
+        first, last, venue, false, new PrintStream(printed, true, StandardCharsets.UTF_8))) {
       return "";
     }
     return printed

@@ -43,6 +43,7 @@ class Mutant:
     """One dropped rule. `test_says` and `sim_says` match the failures that count as catching it."""
 
     name: str
+    venue: str
     rule: str
     edits: tuple[Edit, ...]
     test: str
@@ -92,7 +93,7 @@ def load() -> list[Mutant]:
                 table["edits"] = tuple(Edit(**edit) for edit in table.get("edits", ()))
                 for key in table.keys() & {"test_says", "sim_says"}:
                     table[key] = re.compile(table[key])
-                mutants.append(Mutant(name, **table))
+                mutants.append(Mutant(name, "FIX" if group == "gateway" else "EXCHANGE", **table))
                 mutants[-1].check()
             except (CatalogError, OSError, TypeError, re.error) as error:
                 problems.append(f"{path.name}: {name}: {error}")

@@ -76,11 +76,11 @@ def _simulate(mutant: Mutant, classes: Path, seeds: range, threads: int) -> Verd
     passed_over: list[str] = []
     while first <= last:
         limit_s = TEST_LIMIT_S + SEED_LIMIT_S * (last - first)
-        failure = _probe(["sim", str(first), str(last)], classes, threads, limit_s)
+        failure = _probe(["sim", mutant.venue, str(first), str(last)], classes, threads, limit_s)
         found = re.match(r"seed (\d+) ", failure)
         if not found:
             break
-        if _probe(["sim", found[1], found[1]], None, 1, TEST_LIMIT_S):
+        if _probe(["sim", mutant.venue, found[1], found[1]], None, 1, TEST_LIMIT_S):
             passed_over.append(f"seed {found[1]} fails unmutated too")
         elif mutant.sim_says.search(failure):
             return Verdict(True, failure)

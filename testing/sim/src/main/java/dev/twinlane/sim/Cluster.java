@@ -1,13 +1,12 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.exchange.Exchange;
 import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
+import dev.twinlane.gateway.Passwords;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
-import dev.twinlane.market.Market;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerSeat;
 import dev.twinlane.node.lane.feed.RecentFeed;
@@ -31,20 +30,30 @@ public final class Cluster {
   private final Map<String, WorkerLoad> loads = new HashMap<>();
   private final Map<List<String>, Long> delaysNs = new HashMap<>();
   private final List<FakeNode> nodes;
+  private final List<String> adminEndpoints;
 
-  Cluster(World world, Plan plan, Checks checks) {
+  /** {@code venue} makes the agent of the exchange's node. */
+  Cluster(World world, Plan plan, Checks checks, FakeEndpoint.Factory<Agent> venue) {
     this.world = world;
     this.plan = plan;
     Topology topology = plan.topology();
-    Market market = plan.exchange().loadMarket();
-    start(Names.EXCHANGE, env -> new Exchange(env, plan.exchange(), market, checks.orders()));
+    FixPlan fix = plan.fix();
+    start(Names.EXCHANGE, venue);
     start(Names.WITNESS, env -> Nodes.witness(env, topology));
     for (Site site : Site.values()) {
       for (int lane = 0; lane < topology.lanes(); lane++) {
         startLane(site, lane, checks);
       }
     }
-    nodes = world.nodes();
+    adminEndpoints = endpoints.stream().skip(1).map(FakeEndpoint::name).toList();
+    if (fix != null) {
+      for (Site site : Site.values()) {
+        start(
+            topology.gatewayEndpoint(site),
+            env -> Nodes.gateway(env, topology, site, fix.settings(), Passwords.NONE));
+      }
+    }
+    nodes = world.nodes().stream().filter(node -> !endpoints(node).isEmpty()).toList();
     drawSpeeds(new Dice(world.random()));
   }
 
@@ -60,9 +69,9 @@ public final class Cluster {
     return endpoints.stream().filter(endpoint -> endpoint.node() == node).toList();
   }
 
-  /** Returns every endpoint but the exchange. */
+  /** Returns every endpoint but the exchange and the gateway. */
   List<String> adminEndpoints() {
-    return endpoints.stream().skip(1).map(FakeEndpoint::name).toList();
+    return adminEndpoints;
   }
 
   /** Returns a site's log node and workers. */
@@ -104,8 +113,9 @@ public final class Cluster {
     String log = Names.endpoint(Names.logNode(site), lane);
     // It starts with only the workers that have strategies. Any others join it.
     int known = plan.deployments().stream().mapToInt(Deployment::worker).max().orElse(1);
-    Topology first =
+    Topology fewer =
         new Topology(topology.clusterId(), known, topology.preferredLeaders(), topology.settings());
+    Topology first = topology.hasGateway() ? fewer.withGateway() : fewer;
     RecentFeed recent = feeds.computeIfAbsent(site, any -> new RecentFeed(topology.settings()));
     start(log, env -> Nodes.logLane(env, first, site, lane, recent, checks.lane(lane).hooks(log)));
     for (int worker = 1; worker <= topology.workersPerSite(); worker++) {

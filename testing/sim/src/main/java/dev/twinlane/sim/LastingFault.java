@@ -121,6 +121,14 @@ final class LastingFault {
   void followRunbook() {
     var statuses = stage.operator.survey();
     statuses.lanes().forEach((endpoint, lane) -> vouchIfAsked(endpoint, lane.member()));
+    statuses
+        .gateways()
+        .forEach(
+            (endpoint, gateway) -> {
+              if (has(gateway.member(), Trouble.Kind.UNVOUCHED)) {
+                stage.operator.vouchForGateway(endpoint);
+              }
+            });
     if (statuses.witness() == null) {
       return;
     }

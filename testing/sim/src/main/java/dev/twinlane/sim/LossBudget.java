@@ -1,6 +1,7 @@
 package dev.twinlane.sim;
 
 import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.MemberStatus;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The fault model's limit on lost data: one log member at a time, one of two twins, and the
@@ -122,7 +122,7 @@ final class LossBudget {
       return true;
     } else if (Names.workerOf(name) == 0) {
       return stage.cluster.endpoints(loss.node).stream()
-          .allMatch(endpoint -> caughtUp(stage.operator.statuses().get(endpoint.name()), loss));
+          .allMatch(endpoint -> caughtUp(endpoint.name(), loss));
     }
     Site site = stage.siteNear(loss.node);
     int worker = Names.workerOf(name);
@@ -133,7 +133,12 @@ final class LossBudget {
         .allMatch(d -> facts.newestSnapshot(site, worker, d.strategy()) > needed(loss, d.lane()));
   }
 
-  private boolean caughtUp(@Nullable AdminMessage status, Loss loss) {
+  private boolean caughtUp(String endpoint, Loss loss) {
+    AdminMessage status = stage.operator.statuses().get(endpoint);
+    if (status == null) {
+      GatewayControl.Status gateway = stage.operator.survey().gateways().get(endpoint);
+      return gateway != null && gateway.current() && recovered(gateway.member());
+    }
     if (status instanceof AdminMessage.LaneStatus lane) {
       return recovered(lane.member())
           && lane.retention().lackingFiles().isEmpty()

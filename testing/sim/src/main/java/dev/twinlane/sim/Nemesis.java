@@ -65,6 +65,7 @@ final class Nemesis {
     ChangeFaults changeFaults = new ChangeFaults(stage);
     all.addAll(changeFaults.all());
     all.addAll(new HaltFaults(stage).all());
+    stage.venueFaults.stream().filter(fault -> dice.oneIn(2)).forEach(enabled::add);
     if (dice.oneIn(4)) {
       enabled.add(named(all, HaltFaults.HALT));
     }

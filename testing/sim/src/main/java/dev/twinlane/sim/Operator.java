@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Deploys, gives commands and reads statuses, through the same messages as a real operator. */
@@ -36,7 +37,7 @@ final class Operator implements Agent {
   private final Map<String, AdminLine<DataMessage>> dataLines = new LinkedHashMap<>();
   private final Map<String, AdminMessage> statuses = new TreeMap<>();
   private final List<AdminLine<?>> lines = new ArrayList<>();
-  private final AdminLine<ExchangeControl> exchange;
+  private final VenueLine venue;
 
   /** The lane of each strategy that it has begun to deploy. */
   private final Map<Integer, Integer> deployments = new TreeMap<>();
@@ -44,21 +45,22 @@ final class Operator implements Agent {
   private int archivesLost;
   private boolean archiveSpoiled;
   private Runnable wake = () -> {};
-  private ExchangeControl.@Nullable Status exchangeStatus;
 
-  private Operator(World world, Environment environment, List<String> endpoints) {
+  private Operator(World world, Environment environment, List<String> endpoints, VenueLine venue) {
     this.world = world;
     this.environment = environment;
-    exchange =
-        new AdminLine<>(
-            environment, Names.EXCHANGE, ExchangeControl.SERVICE, ExchangeControl.CODEC);
-    lines.add(exchange);
+    this.venue = venue;
     endpoints.forEach(endpoint -> statusLines.put(endpoint, line(endpoint)));
   }
 
   static Operator start(World world, List<String> endpoints) {
+    return start(world, endpoints, ExchangeLine::new);
+  }
+
+  static Operator start(
+      World world, List<String> endpoints, Function<Environment, VenueLine> venue) {
     FakeEndpoint<Operator> endpoint =
-        world.start(Names.OPERATOR, environment -> new Operator(world, environment, endpoints));
+        world.start(Names.OPERATOR, env -> new Operator(world, env, endpoints, venue.apply(env)));
     endpoint.agent().wake = () -> endpoint.call(agent -> {});
     return endpoint.agent();
   }
@@ -188,18 +190,17 @@ final class Operator implements Agent {
   }
 
   void openMarket() {
-    exchange.ask(new ExchangeControl.Open(), status -> {});
-    wake.run();
+    askExchange(new ExchangeControl.Open(), status -> {});
   }
 
   /** Has the exchange do something, and tells of its answer. */
   void askExchange(ExchangeControl request, Consumer<ExchangeControl.Status> done) {
-    exchange.ask(
-        request,
-        status -> {
-          exchangeStatus = null;
-          done.accept((ExchangeControl.Status) status);
-        });
+    venue.ask(request, done);
+    wake.run();
+  }
+
+  void vouchForGateway(String endpoint) {
+    venue.vouch(endpoint);
     wake.run();
   }
 
@@ -211,11 +212,7 @@ final class Operator implements Agent {
             line.ask(new AdminMessage.GetStatus(true), status -> statuses.put(endpoint, status));
           }
         });
-    if (exchange.idle()) {
-      exchange.ask(
-          new ExchangeControl.GetStatus(true),
-          status -> exchangeStatus = (ExchangeControl.Status) status);
-    }
+    venue.refresh();
     wake.run();
   }
 
@@ -223,6 +220,7 @@ final class Operator implements Agent {
   void refreshAll() {
     statusLines.values().stream().filter(line -> !line.idle()).forEach(AdminLine::hangUp);
     statuses.clear();
+    venue.forgetGateways();
     refresh();
   }
 
@@ -247,11 +245,15 @@ final class Operator implements Agent {
       }
     }
     return new Survey(
-        lanes, workers, (AdminMessage.WitnessStatus) statuses.get(Names.WITNESS), unreachable);
+        lanes,
+        workers,
+        (AdminMessage.WitnessStatus) statuses.get(Names.WITNESS),
+        unreachable,
+        new TreeMap<>(venue.gateways()));
   }
 
   ExchangeControl.@Nullable Status exchangeStatus() {
-    return exchangeStatus;
+    return venue.status();
   }
 
   void forget(FakeNode stopped) {
@@ -265,16 +267,13 @@ final class Operator implements Agent {
             }
           });
     }
-    if (stopped.name().equals(Names.EXCHANGE)) {
-      exchangeStatus = null;
-      exchange.hangUp();
-    }
+    venue.onStopped(stopped.name());
     wake.run();
   }
 
   @Override
   public long poll(long nowNs) {
-    long deadlineNs = Long.MAX_VALUE;
+    long deadlineNs = venue.poll(nowNs);
     for (int i = 0; i < lines.size(); i++) {
       deadlineNs = Math.min(deadlineNs, lines.get(i).poll(nowNs));
     }

@@ -12,15 +12,22 @@ import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.Topology;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster and workload that a seed draws. Sizes are tiny, so that a few seconds see trimming,
  * archiving and the witness's quota.
  *
+ * @param exchange at a FIX venue, only its days, delays and rejections count
  * @param faultsNs how long faults go on
+ * @param fix null at the simulated exchange
  */
 public record Plan(
-    Topology topology, List<Deployment> deployments, ExchangeConfig exchange, long faultsNs) {
+    Topology topology,
+    List<Deployment> deployments,
+    ExchangeConfig exchange,
+    long faultsNs,
+    @Nullable FixPlan fix) {
   static final int SYMBOLS = 6;
 
   static Plan draw(Dice dice) {
@@ -79,7 +86,12 @@ public record Plan(
             days,
             nightNs,
             ExchangeConfig.ENDLESS);
-    return new Plan(topology, deployments, exchange, faultsNs);
+    return new Plan(topology, deployments, exchange, faultsNs, null);
+  }
+
+  /** Returns the same cluster and workload at a FIX venue. */
+  Plan at(FixPlan venue) {
+    return new Plan(topology.withGateway(), deployments, exchange, faultsNs, venue);
   }
 
   public long timeoutNs() {

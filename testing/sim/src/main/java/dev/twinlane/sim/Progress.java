@@ -2,6 +2,7 @@ package dev.twinlane.sim;
 
 import dev.twinlane.exchange.ExchangeControl;
 import dev.twinlane.fakes.FakeEndpoint;
+import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.AdminMessage;
@@ -9,6 +10,7 @@ import dev.twinlane.node.admin.Emission;
 import dev.twinlane.sim.check.JournalCheck;
 import dev.twinlane.wire.Deployment;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -30,7 +32,7 @@ final class Progress {
         return endpoint + " is not healthy: " + status;
       }
     }
-    return "";
+    return stage.plan.fix() == null ? "" : gateway();
   }
 
   /** Besides, the market has closed, every intent has its outcome, and all positions agree. */
@@ -45,6 +47,7 @@ final class Progress {
             stage.checks.replicas()::diverged,
             this::strays,
             this::journal,
+            () -> exchange.restingOrders() == 0 ? "" : "P8: orders rest after the close",
             () -> inputs(exchange),
             () -> positions(exchange))
         .map(Supplier::get)
@@ -92,8 +95,24 @@ final class Progress {
     return "";
   }
 
+  private String gateway() {
+    Collection<GatewayControl.Status> members = stage.operator.survey().gateways().values();
+    long serving =
+        members.stream()
+            .filter(member -> member.current() && member.member().waiting().isEmpty())
+            .filter(member -> member.logins().stream().allMatch(Progress::isOpenOrSpare))
+            .count();
+    return serving == Site.values().length ? "" : "the gateway is not healthy: " + members;
+  }
+
+  private static boolean isOpenOrSpare(GatewayControl.LoginStatus login) {
+    return login.forData() || login.stage() == GatewayControl.LoginStage.OPEN;
+  }
+
   private String journal() {
-    if (stage.checks.journalHasOneCopy()) {
+    if (stage.plan.fix() != null) {
+      return "";
+    } else if (stage.checks.journalHasOneCopy()) {
       return "the exchange says that its journal has one copy";
     }
     FakeEndpoint<?> exchange = stage.cluster.endpoints(stage.world.node(Names.EXCHANGE)).get(0);

@@ -14,7 +14,14 @@ import org.jspecify.annotations.Nullable;
 public final class Sim {
   private static final long PROGRESS_SEEDS = 5_000;
 
+  /** Where a cluster trades. */
+  public enum Venue {
+    EXCHANGE,
+    FIX
+  }
+
   private final long last;
+  private final Venue venue;
   private final boolean trace;
   private final PrintStream out;
   private final AtomicLong next;
@@ -23,7 +30,8 @@ public final class Sim {
   private long passed;
   private long simulatedNs;
 
-  private Sim(long first, long last, boolean trace, PrintStream out) {
+  private Sim(long first, long last, Venue venue, boolean trace, PrintStream out) {
+    this.venue = venue;
     this.last = last;
     this.trace = trace;
     this.out = out;
@@ -36,11 +44,11 @@ public final class Sim {
    *
    * @param trace whether to print each seed's events, which takes one thread
    */
-  public static boolean run(long first, long last, boolean trace, PrintStream out) {
+  public static boolean run(long first, long last, Venue venue, boolean trace, PrintStream out) {
     if (first < 0 || last < first) {
       throw new BadInputException("--seeds: need 0 <= A <= B, not " + first + ".." + last);
     }
-    Sim sim = new Sim(first, last, trace, out);
+    Sim sim = new Sim(first, last, venue, trace, out);
     int threads = trace ? 1 : Runtime.getRuntime().availableProcessors();
     IntStream.range(0, threads).parallel().forEach(thread -> sim.work());
     return sim.report();
@@ -53,7 +61,7 @@ public final class Sim {
       if (seed < 0 || seed > last) {
         return;
       }
-      add(Trial.run(seed, trace ? out : null));
+      add(Trial.run(seed, venue, trace ? out : null));
     }
   }
 
@@ -87,7 +95,9 @@ public final class Sim {
     }
     long seed = failed.seed();
     out.printf("seed %d failed at %.6f s: %s%n", seed, failed.endNs() / 1e9, failure.getMessage());
-    out.printf("replay it with: ./twinlane sim --seeds %d..%d --trace%n", seed, seed);
+    out.printf(
+        "replay it with: ./twinlane sim --seeds %d..%d%s --trace%n",
+        seed, seed, venue == Venue.FIX ? " --fix" : "");
     return false;
   }
 

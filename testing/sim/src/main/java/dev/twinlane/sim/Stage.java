@@ -1,10 +1,13 @@
 package dev.twinlane.sim;
 
+import dev.twinlane.exchange.Exchange;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.market.Market;
 import dev.twinlane.sim.check.Checks;
+import dev.twinlane.sim.check.FixCheck;
 import dev.twinlane.sim.check.LogCheck;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +26,9 @@ final class Stage {
   final Cluster cluster;
   final Operator operator;
 
+  /** The faults that only this kind of venue has. */
+  final List<Fault> venueFaults;
+
   private final Map<String, Long> downUntilNs = new HashMap<>();
   private int unmended;
   private int timed;
@@ -34,8 +40,26 @@ final class Stage {
     this.events = events;
     checks = new Checks(world, plan, events);
     world.observe(checks);
-    cluster = new Cluster(world, plan, checks);
-    operator = Operator.start(world, cluster.adminEndpoints());
+    if (plan.fix() == null) {
+      Market market = plan.exchange().loadMarket();
+      cluster =
+          new Cluster(
+              world,
+              plan,
+              checks,
+              env -> new Exchange(env, plan.exchange(), market, checks.orders()));
+      operator = Operator.start(world, cluster.adminEndpoints());
+      venueFaults = List.of();
+    } else {
+      FixVenueNode fix =
+          new FixVenueNode(
+              world, plan.exchange(), plan.fix(), new FixCheck(events, checks.orders()));
+      cluster = new Cluster(world, plan, checks, fix::start);
+      operator =
+          Operator.start(
+              world, cluster.adminEndpoints(), env -> new GatewayLine(env, plan, fix, events));
+      venueFaults = new FixFaults(this, plan.fix(), fix.venue).all();
+    }
     checks.whenStopped(this::onStop);
   }
 

@@ -164,7 +164,7 @@ final class TimedTrial {
             0,
             ExchangeConfig.ENDLESS);
     Topology topology = new Topology(7, 1, Topology.crossedLanes(2), settings);
-    return new Plan(topology, deployments, exchange, Ailment.DURATION_NS);
+    return new Plan(topology, deployments, exchange, Ailment.DURATION_NS, null);
   }
 
   private static Deployment deployment(int strategy) {

@@ -7,6 +7,7 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Settings;
 import java.io.PrintStream;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,22 +43,26 @@ final class Trial {
     events = new Events(world, trace);
   }
 
-  static Outcome run(long seed, @Nullable PrintStream trace) {
+  static Outcome run(long seed, Sim.Venue venue, @Nullable PrintStream trace) {
     Trial trial = new Trial(seed, trace);
     try {
-      long digest = trial.run();
+      long digest = trial.run(venue);
       return new Outcome(seed, null, trial.world.nowNs(), digest, trial.events.counts());
     } catch (AssertionError | RuntimeException failure) {
       return new Outcome(seed, failure, trial.world.nowNs(), 0, Map.of());
     }
   }
 
-  private long run() {
+  private long run(Sim.Venue venue) {
     boolean smallDisks = dice.oneIn(4);
     boolean lasts = dice.oneIn(3);
-    Plan plan = Plan.draw(dice, smallDisks ? dice.between(1, 3) : 1);
+    // A login takes a second or more to change hands, so faults at a FIX venue go on for longer.
+    Plan plan =
+        venue == Sim.Venue.FIX
+            ? Plan.draw(dice, dice.between(1, 3)).at(FixPlan.draw(dice))
+            : Plan.draw(dice, smallDisks ? dice.between(1, 3) : 1);
     events.trace("plan", plan.topology());
-    events.trace("plan", plan.exchange());
+    events.trace("plan", plan.exchange(), Objects.toString(plan.fix(), ""));
     plan.deployments().forEach(deployment -> events.trace("plan", deployment));
     Stage stage = new Stage(world, dice, plan, events);
     Progress progress = new Progress(stage);
@@ -144,6 +149,7 @@ final class Trial {
     for (String problem = obstacle.get(); !problem.isEmpty(); problem = obstacle.get()) {
       if (world.nowNs() > endNs) {
         stage.operator.statuses().forEach(events::trace);
+        stage.operator.survey().gateways().forEach(events::trace);
         throw Events.violation("no progress to", goal + ":", problem);
       }
       stage.operator.refresh();

@@ -100,7 +100,7 @@ final class Setting {
             days,
             nightNs,
             journalKeptNs);
-    return new Plan(new Topology(7, workers, leaders, settings), deployments, exchange, 0);
+    return new Plan(new Topology(7, workers, leaders, settings), deployments, exchange, 0, null);
   }
 
   private Deployment deployment(int strategy) {

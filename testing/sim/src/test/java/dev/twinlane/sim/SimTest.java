@@ -8,6 +8,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SimTest {
   private final ByteArrayOutputStream printed = new ByteArrayOutputStream();
@@ -15,7 +17,7 @@ class SimTest {
 
   @Test
   void promisesHoldUnderDrawnFaults() {
-    boolean held = Sim.run(1, 48, false, out);
+    boolean held = Sim.run(1, 48, Sim.Venue.EXCHANGE, false, out);
     assertThat(text())
         .doesNotContain("failed at")
         .contains("all 48 seeds held", "election", "cancelled", "log trimmed", "order accepted")
@@ -24,20 +26,29 @@ class SimTest {
   }
 
   @Test
-  void seedReplaysExactlyWithOrWithoutItsTrace() {
+  void promisesHoldAtAFixVenue() {
+    boolean held = Sim.run(1, 12, Sim.Venue.FIX, false, out);
+    assertThat(text()).contains("all 12 seeds held", "order consumed", "order sent again");
+    assertThat(held).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Sim.Venue.class)
+  void seedReplaysExactlyWithOrWithoutItsTrace(Sim.Venue venue) {
     for (long seed = 1; seed <= 3; seed++) {
-      Trial.Outcome outcome = Trial.run(seed, out);
+      Trial.Outcome outcome = Trial.run(seed, venue, out);
       String trace = text();
-      assertThat(Trial.run(seed, out)).isEqualTo(outcome);
+      assertThat(Trial.run(seed, venue, out)).isEqualTo(outcome);
       assertThat(text()).isEqualTo(trace).contains("reached settled");
-      assertThat(Trial.run(seed, null)).isEqualTo(outcome);
-      assertThat(Trial.run(seed + 10, null).digest()).isNotEqualTo(outcome.digest());
+      assertThat(Trial.run(seed, venue, null)).isEqualTo(outcome);
+      assertThat(Trial.run(seed + 10, venue, null).digest()).isNotEqualTo(outcome.digest());
     }
   }
 
   @Test
   void reversedRangeIsRefused() {
-    assertThatThrownBy(() -> Sim.run(2, 1, false, out)).isInstanceOf(BadInputException.class);
+    assertThatThrownBy(() -> Sim.run(2, 1, Sim.Venue.EXCHANGE, false, out))
+        .isInstanceOf(BadInputException.class);
   }
 
   private String text() {

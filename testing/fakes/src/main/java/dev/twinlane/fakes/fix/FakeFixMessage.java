@@ -2,8 +2,12 @@ package dev.twinlane.fakes.fix;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Locale;
 
@@ -23,6 +27,16 @@ public record FakeFixMessage(String text) {
 
   public long whole(int tag) {
     return Long.parseLong(get(tag));
+  }
+
+  /** Reads a timestamp with any number of decimals. */
+  public long timeNs(int tag) {
+    String text = get(tag);
+    LocalDateTime time =
+        LocalDateTime.of(
+            LocalDate.parse(text.substring(0, 8), DateTimeFormatter.BASIC_ISO_DATE),
+            LocalTime.parse(text.substring(9)));
+    return ChronoUnit.NANOS.between(Instant.EPOCH, time.toInstant(ZoneOffset.UTC));
   }
 
   public String type() {

@@ -39,6 +39,12 @@ public final class FakeFixVenue implements Agent, ByteStream.Handler {
         login, name -> new FakeFixSession(environment, name, market::consume));
   }
 
+  /** Its process has restarted, with all that it had stored. */
+  public void forgetConnections() {
+    lines.values().forEach(line -> line.closed = true);
+    lines.clear();
+  }
+
   @Override
   public long poll(long nowNs) {
     market.poll(nowNs);

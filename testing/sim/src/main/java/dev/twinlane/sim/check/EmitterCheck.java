@@ -45,7 +45,9 @@ public final class EmitterCheck {
   /** The clock of the exchange's life that each emitter is connected to. A restart may jump. */
   private final Map<String, ExchangeClock> clocks = new HashMap<>();
 
-  private ExchangeClock exchangeClock = new ExchangeClock();
+  /** By node, the clock of the present life of the exchange or of a member of the gateway. */
+  private final Map<String, ExchangeClock> presentClocks = new HashMap<>();
+
   private final SplitCheck split;
 
   EmitterCheck(World world, Plan plan, Events events, LogFacts facts, OrderCheck orders) {
@@ -69,8 +71,10 @@ public final class EmitterCheck {
     }
     if (tag == echoTag) {
       var echo = (VenueMessage.Echo) VenueMessage.CODEC.decode(buffer, offset, length);
-      exchangeClock.offsetNs = echo.timeNs() - world.nowNs();
-      clocks.put(route.to(), exchangeClock);
+      ExchangeClock clock =
+          presentClocks.computeIfAbsent(Names.nodeOf(route.from()), any -> new ExchangeClock());
+      clock.offsetNs = echo.timeNs() - world.nowNs();
+      clocks.put(route.to(), clock);
     } else if (tag == fenceTag) {
       var fence = (VenueMessage.Fence) VenueMessage.CODEC.decode(buffer, offset, length);
       if (fence.series() != plan.deployments().get(fence.strategy()).series()) {
@@ -85,9 +89,7 @@ public final class EmitterCheck {
   }
 
   void onStop(FakeNode node) {
-    if (node.name().equals(Names.EXCHANGE)) {
-      exchangeClock = new ExchangeClock();
-    }
+    presentClocks.remove(node.name());
     review();
   }
 

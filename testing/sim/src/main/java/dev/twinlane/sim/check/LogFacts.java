@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads each committed batch once: checks that its inputs are whole, and keeps what others ask. */
 public final class LogFacts {
+  final boolean hasGateway;
   private final Events events;
   private final long[] positions;
   private final long[] nextFeedSequences;
@@ -54,10 +55,12 @@ public final class LogFacts {
   private final HaltCheck halts;
   private final LimitCheck limits;
   private final Report report = new Report();
+  private long lastOpenNs;
   private IntConsumer moved = strategy -> {};
 
   public LogFacts(Plan plan, Events events) {
     this.events = events;
+    hasGateway = plan.topology().hasGateway();
     changes = new ChangeCheck(plan, events);
     reductions = new ReductionCheck(plan, events);
     halts = new HaltCheck(plan, events, this::leaseNs);
@@ -78,6 +81,11 @@ public final class LogFacts {
   /** Returns the highest position that any site has applied. */
   public long position(int lane) {
     return positions[lane];
+  }
+
+  /** Returns the time of the latest open that ended an earlier day, or 0. */
+  long lastOpenNs() {
+    return lastOpenNs;
   }
 
   /** Returns the position of the latest grant. */
@@ -182,7 +190,10 @@ public final class LogFacts {
 
   public void readEntry(int lane, String endpoint, long position, Entry entry) {
     checkFeed(lane, position, entry);
-    if (entry instanceof Entry.Session) {
+    if (entry instanceof Entry.Session session) {
+      if (session.open() && Sequences.day(session.feedSequence()) > 1) {
+        lastOpenNs = Math.max(lastOpenNs, session.timeNs());
+      }
       events.reach(Events.Moment.DAY, endpoint);
     }
     if (entry instanceof Entry.SiteGone declared) {

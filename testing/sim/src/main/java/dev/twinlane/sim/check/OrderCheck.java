@@ -12,6 +12,7 @@ import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +25,14 @@ public final class OrderCheck implements Observer {
   private final LogFacts facts;
   private final Map<Integer, Book> books = new TreeMap<>();
   private final OrderWaits waits = new OrderWaits();
+  private final boolean hasGateway;
   private long seenEntry = -1;
   private long dayEndedNs;
 
   public OrderCheck(Events events, LogFacts facts) {
     this.events = events;
     this.facts = facts;
+    hasGateway = facts.hasGateway;
   }
 
   public OrderWaits waits() {
@@ -105,14 +108,66 @@ public final class OrderCheck implements Observer {
 
   private void checkFate(Intent intent, Order order, Report.Type outcome) {
     boolean cancelled = outcome == Report.Type.CANCELLED_UNSENT;
-    boolean early = cancelled && order.causeTimeNs >= dayEndedNs && !facts.halts().mayCancel(order);
-    if (cancelled == intent.taken) {
+    boolean early =
+        cancelled
+            && order.causeTimeNs >= (hasGateway ? facts.lastOpenNs() : dayEndedNs)
+            && !facts.halts().mayCancel(order);
+    if (cancelled == intent.taken && !isRefusedByGateway(intent, outcome)) {
       throw violation("P1:", describe(order), "is", outcome, "but taken is", intent.taken);
     } else if (early && intent.first.taken) {
       throw violation("a leg is left alone: its partner", describe(order), "was cancelled");
     } else if (early && intent.first.order.maxAgeNs == Order.NEVER_EXPIRES) {
       throw violation("P1: the must-send", describe(order), "was cancelled");
     }
+  }
+
+  /** The gateway itself refuses an order of a day that is over, and a change to a finished one. */
+  private boolean isRefusedByGateway(Intent intent, Report.Type outcome) {
+    Order order = intent.order;
+    boolean refused =
+        hasGateway
+            && outcome == Report.Type.REJECTED
+            && (order.kind != Order.Kind.NEW || order.causeTimeNs < facts.lastOpenNs());
+    events.count("order refused by the gateway", refused && intent.outcome == null ? 1 : 0);
+    return refused;
+  }
+
+  /**
+   * A FIX venue has consumed an intent that was written at some time. Returns that intent, unless
+   * its ID may stand for two.
+   */
+  Optional<Order> onConsumed(int strategy, long id, long writtenNs) {
+    Book book = book(strategy);
+    Order order = new Order();
+    order.strategy = strategy;
+    order.id = id;
+    Intent intent = book.intents.get(id);
+    if (id == book.lastTakenId || (intent != null && intent.taken)) {
+      throw violation("P2:", describe(order), "reached the venue twice");
+    } else if (id < book.lastTakenId) {
+      throw violation("P3:", describe(order), "is out of order");
+    } else if (isAmbiguous(order)) {
+      book.lastTakenId = id;
+      return Optional.empty();
+    } else if (intent == null) {
+      throw violation("P1: the venue has", describe(order), "which was never saved");
+    } else if (intent.first == intent
+        && writtenNs - intent.order.causeTimeNs > intent.order.maxAgeNs) {
+      throw violation("P7:", describe(order), "was written past its age limit");
+    }
+    take(intent);
+    return Optional.of(intent.order);
+  }
+
+  private void take(Intent intent) {
+    Order order = intent.order;
+    if (intent.outcome != null) {
+      throw violation("P1:", describe(order), "was taken after it was", intent.outcome);
+    } else if (intent.first != intent && !intent.first.taken) {
+      throw violation("a leg is left alone:", describe(order), "was taken without its first");
+    }
+    intent.taken = true;
+    book(order.strategy).lastTakenId = order.id;
   }
 
   /** An emitter sends an order. Returns how old it may be. */
@@ -165,19 +220,14 @@ public final class OrderCheck implements Observer {
       return;
     } else if (cameTooLate(intent, order, timeNs, result)) {
       return;
-    } else if (intent.outcome != null) {
-      throw violation("P1:", describe(order), "was taken after it was", intent.outcome);
-    } else if (intent.first != intent && !intent.first.taken) {
-      throw violation("a leg is left alone:", describe(order), "was taken without its first");
     } else if (order.causeTimeNs < dayEndedNs) {
       if (result == Result.ACCEPTED) {
         throw violation("P7:", describe(order), "was accepted after its day had ended");
       }
       events.count("order rejected as its day ended");
     }
-    intent.taken = true;
+    take(intent);
     waits.onArrived(intent.order, events.nowNs(), timeNs);
-    book.lastTakenId = order.id;
   }
 
   /** The exchange refuses exactly what is past its limit, and the later legs of that. */
@@ -266,12 +316,11 @@ public final class OrderCheck implements Observer {
   }
 
   public static String describe(Order order) {
-    return "intent "
-        + order.strategy
-        + ":"
-        + OrderIds.position(order.id)
-        + "."
-        + OrderIds.ordinal(order.id);
+    return describe(order.strategy, order.id);
+  }
+
+  static String describe(int strategy, long id) {
+    return "intent " + strategy + ":" + OrderIds.position(id) + "." + OrderIds.ordinal(id);
   }
 
   /** A restarted exchange shows its whole journal again. */

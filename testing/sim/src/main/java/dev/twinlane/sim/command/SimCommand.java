@@ -29,6 +29,11 @@ public final class SimCommand implements Callable<Integer> {
   boolean trace;
 
   @Option(
+      names = "--fix",
+      description = "Trades through the gateway, at a FIX venue that never deduplicates.")
+  boolean fix;
+
+  @Option(
       names = "--slow",
       arity = "0..1",
       paramLabel = "WORDS",
@@ -50,11 +55,14 @@ public final class SimCommand implements Callable<Integer> {
       throw new BadInputException(
           "--seeds: '" + seeds + "' is not a range of seeds such as 1..100");
     }
+    if (fix && slow != null) {
+      throw new BadInputException("--slow times the simulated exchange only, so leave out --fix");
+    }
     long first = Long.parseLong(range.group(1));
     long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
     boolean held =
         slow == null
-            ? Sim.run(first, last, trace, out)
+            ? Sim.run(first, last, fix ? Sim.Venue.FIX : Sim.Venue.EXCHANGE, trace, out)
             : SlowSweep.run(first, last, slow, trace, out);
     return held ? 0 : 1;
   }

@@ -1,0 +1,77 @@
+package dev.twinlane.sim;
+
+import dev.twinlane.exchange.ExchangeConfig;
+import dev.twinlane.exchange.ExchangeControl;
+import dev.twinlane.fakes.FakeStreams;
+import dev.twinlane.fakes.World;
+import dev.twinlane.fakes.fix.FakeFixMessage;
+import dev.twinlane.fakes.fix.FakeFixVenue;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.Environment;
+import dev.twinlane.sim.check.FixCheck;
+import dev.twinlane.wire.OrderIds;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A FIX venue in the exchange's place. Its numbers, books and clock are on a machine that no fault
+ * reaches, so a crash of its node ends its connections and loses nothing.
+ */
+final class FixVenueNode {
+  private static final String STORE = "venue.store";
+
+  final FakeFixVenue venue;
+  private final Environment store;
+  private final FixCheck check;
+  private int checked;
+
+  FixVenueNode(World world, ExchangeConfig market, FixPlan plan, FixCheck check) {
+    this.check = check;
+    store = world.start(STORE, Store::new).agent().environment;
+    venue = new FakeFixVenue(store);
+    venue.oneLineOnly = plan.oneLineOnly();
+    venue.market.sessionRejectRatio = plan.sessionRejectRatio();
+    venue.market.rejectRatio = market.rejectRatio();
+    venue.market.longestDelayNs = Math.max(1, market.reportDelayNs());
+    venue.market.quoteRatio = 0.1;
+  }
+
+  /** Begins a life of the node. */
+  Agent start(Environment environment) {
+    venue.forgetConnections();
+    FakeStreams.listen(environment, FakeFixVenue.PORT, venue);
+    return nowNs -> {
+      List<FakeFixMessage> consumed = venue.market.consumed;
+      while (checked < consumed.size()) {
+        check.onConsumed(consumed.get(checked++));
+      }
+      return nowNs + venue.poll(store.nowNs()) - store.nowNs();
+    };
+  }
+
+  /** Returns the net of the fills by the venue's own record. */
+  List<ExchangeControl.Position> positions() {
+    Map<List<Integer>, Long> net = new HashMap<>();
+    for (FakeFixMessage order : venue.market.consumed) {
+      Long filled = venue.market.filled.get(order.get(11));
+      if (filled != null) {
+        int strategy = OrderIds.parse(order.get(11)).strategy();
+        net.merge(List.of(strategy, (int) order.whole(55)), filled, Long::sum);
+      }
+    }
+    return net.entrySet().stream()
+        .map(
+            one ->
+                new ExchangeControl.Position(
+                    one.getKey().get(0), one.getKey().get(1), one.getValue()))
+        .toList();
+  }
+
+  private record Store(Environment environment) implements Agent {
+    @Override
+    public long poll(long nowNs) {
+      return Long.MAX_VALUE;
+    }
+  }
+}
