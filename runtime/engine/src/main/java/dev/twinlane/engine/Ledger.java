@@ -14,6 +14,7 @@ import dev.twinlane.engine.orders.Positions;
 import dev.twinlane.engine.orders.RecentFills;
 import dev.twinlane.state.Memory;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Entry;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -175,10 +176,11 @@ public final class Ledger {
   }
 
   /**
-   * Makes these the positions with which the day began, and unless {@code alone} every other zero.
-   * While the market is closed they are for the day to come, which has no fills yet.
+   * Makes these the positions with which the day began, and the others as the action says. While
+   * the market is closed they are for the day to come, which has no fills yet.
    */
-  void setStartOfDay(List<Deployment.Carried> typed, boolean alone) {
+  void setStartOfDay(List<Deployment.Carried> typed, Entry.Change.Action action) {
+    boolean alone = action.setsOnlyNamedPositions();
     boolean open = fields.get(ReplicaFields.Field.MARKET_OPEN) != 0;
     if (open && fields.get(ReplicaFields.Field.DAYS_FILLS_UNKNOWN) != 0) {
       throw new IllegalStateException(
@@ -197,8 +199,7 @@ public final class Ledger {
         positions.foldFills(symbol, prices.last(symbol));
       }
       long before = positions.held(symbol);
-      if (fields.follows(Rule.SPLITS_BOOKED)
-          && positions.isSplit(symbol, held.quantity(), held.price())) {
+      if (action == Entry.Change.Action.SPLIT_POSITIONS) {
         bookSplit(symbol, held, open);
       } else {
         positions.setStartOfDay(symbol, held.quantity(), held.price());
@@ -219,7 +220,16 @@ public final class Ledger {
    */
   private void bookSplit(int symbol, Deployment.Carried held, boolean open) {
     long mark = positions.markAtOpen(symbol);
-    long splitMark = Math.round((double) mark * positions.startShares(symbol) / held.quantity());
+    long before = positions.startShares(symbol);
+    if (Long.signum(before) * Long.signum(held.quantity()) <= 0) {
+      throw new IllegalArgumentException(
+          "no split turns " + before + " shares into " + held.quantity());
+    }
+    if (mark == 0 || before == held.quantity()) {
+      positions.setStartOfDay(symbol, held.quantity(), held.price());
+      return;
+    }
+    long splitMark = Math.round((double) mark * before / held.quantity());
     long last = prices.last(symbol);
     positions.forgetMarkAtOpen(symbol);
     positions.setStartOfDay(symbol, held.quantity(), held.price());

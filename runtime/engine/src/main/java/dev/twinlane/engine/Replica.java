@@ -327,7 +327,7 @@ public final class Replica implements Stateful {
     switch (change.action()) {
       case PAUSE -> ledger.restraints.pause();
       case CANCEL_ORDERS -> runner.cancelOrders();
-      case REVISE, RESUME, SET_POSITIONS, CORRECT_POSITIONS, UPGRADE, ROLLBACK -> {
+      case REVISE, RESUME, SET_POSITIONS, CORRECT_POSITIONS, SPLIT_POSITIONS, UPGRADE, ROLLBACK -> {
         stoppedBy = change;
         ReplayCursor cursor = runner.cursor();
         runner.standAt(cursor.position - 1);

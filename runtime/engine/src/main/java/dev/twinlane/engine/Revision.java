@@ -136,8 +136,7 @@ final class Revision {
             made.ledger().carry(old.deployment().carried(), next.carried());
           } else if (setsPositions()) {
             step = "setting positions";
-            made.ledger()
-                .setStartOfDay(next.carried(), action == Entry.Change.Action.CORRECT_POSITIONS);
+            made.ledger().setStartOfDay(next.carried(), action);
           }
           step = hook;
           if (!started) {

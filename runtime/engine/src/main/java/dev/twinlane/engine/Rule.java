@@ -69,8 +69,6 @@ public enum Rule {
   ONLY_HEDGES_PASS(3),
   /** A callback throws if it reads a parameter of which it would drop a part. */
   EXACT_PARAMETERS(3),
-  /** A split that is booked by setting positions is no part of the day's profit. */
-  SPLITS_BOOKED(3),
   /** An intent that only one of two differing replicas made, or sent, is cancelled in both. */
   ONE_SIDED_INTENTS_END(3),
   ;

@@ -198,10 +198,16 @@ public sealed interface Entry
       /** Like {@link #REVISE}, and leaves no earlier code to return to. */
       ROLLBACK,
       /** Like {@link #SET_POSITIONS}, but the symbols that it does not name stay as they are. */
-      CORRECT_POSITIONS;
+      CORRECT_POSITIONS,
+      /** Like {@link #CORRECT_POSITIONS}, for positions that are the old ones in other shares. */
+      SPLIT_POSITIONS;
 
       public boolean setsPositions() {
-        return this == SET_POSITIONS || this == CORRECT_POSITIONS;
+        return this == SET_POSITIONS || setsOnlyNamedPositions();
+      }
+
+      public boolean setsOnlyNamedPositions() {
+        return this == CORRECT_POSITIONS || this == SPLIT_POSITIONS;
       }
 
       /** Returns whether it takes up its deployment, which can fail. The others ignore theirs. */

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param only whether the symbols that {@code positions} does not name stay as they are
  * @param clearOthers whether those may be zeroed. With neither, it is refused if that would erase
  *     any
+ * @param split whether the positions are the old ones after a split. The others then stay
  * @param rollback whether to go back to the code before the last upgrade
  */
 public record Edit(
@@ -45,6 +46,7 @@ public record Edit(
     @JsonSetter(nulls = Nulls.SET, contentNulls = Nulls.FAIL) @Nullable List<String> positions,
     boolean only,
     boolean clearOthers,
+    boolean split,
     boolean rollback) {
   private static final Pattern POSITION =
       Pattern.compile("(.+)=([-+]?\\d{1,10})(?:\\.0*)?@(\\d{1,9}(?:\\.\\d{1,4})?)");
@@ -65,9 +67,11 @@ public record Edit(
     require(
         !setsPositions || positions != null,
         "set-positions needs positions; an empty list with clearOthers zeroes all");
-    require(!only || !clearOthers, "the other positions can stay or be cleared, not both");
     require(
-        setsPositions || !(only || clearOthers), "only set-positions takes only or clearOthers");
+        !(only || split) || !clearOthers, "the other positions can stay or be cleared, not both");
+    require(
+        setsPositions || !(only || clearOthers || split),
+        "only set-positions takes only, clearOthers or split");
     require(
         setsPositions || positions == null || positions.isEmpty(),
         "only set-positions takes positions");
@@ -88,6 +92,7 @@ public record Edit(
         setsPositions ? positions : null,
         only,
         clearOthers,
+        split,
         action.equals("rollback"));
   }
 
@@ -105,6 +110,9 @@ public record Edit(
     }
     if (positions == null) {
       return Entry.Change.Action.REVISE;
+    }
+    if (split) {
+      return Entry.Change.Action.SPLIT_POSITIONS;
     }
     return only ? Entry.Change.Action.CORRECT_POSITIONS : Entry.Change.Action.SET_POSITIONS;
   }

@@ -31,6 +31,7 @@ abstract class ReviseCommand extends RolloutCommand {
     List<String> positions = List.of();
     boolean only;
     boolean clearOthers;
+    boolean split;
     boolean rollback;
   }
 
@@ -59,6 +60,7 @@ abstract class ReviseCommand extends RolloutCommand {
             parts.positions,
             parts.only,
             parts.clearOthers,
+            parts.split,
             parts.rollback);
     FleetRoutes.Change change = change(null, edit, dryRun, parts.data.uploads);
     ApiClient desk = desks.best();

@@ -108,6 +108,12 @@ public final class ReviseCommands {
     @Option(names = "--clear-others", description = "Zeroes its other start-of-day positions.")
     boolean clearOthers;
 
+    @Option(
+        names = "--split",
+        description =
+            "Books a split, which is no part of the day's profit. Its other positions stay.")
+    boolean split;
+
     public Positions(PrintStream out) {
       super(out, "set-positions");
     }
@@ -118,6 +124,7 @@ public final class ReviseCommands {
       parts.positions = positions;
       parts.only = only;
       parts.clearOthers = clearOthers;
+      parts.split = split;
     }
   }
 

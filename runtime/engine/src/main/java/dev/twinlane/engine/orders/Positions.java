@@ -4,7 +4,6 @@ import dev.twinlane.api.Side;
 import dev.twinlane.engine.Region;
 import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.engine.Rule;
-import java.util.function.LongPredicate;
 
 /**
  * For each symbol, the shares held, the profit on them, and the most that could still fill on each
@@ -32,9 +31,6 @@ public final class Positions {
 
   private static final int MARK_AT_OPEN = 6;
   private static final int TAIL_ROW_WORDS = 7;
-
-  /** Covers a split's odd shares and rounded price, as a part of what its new shares would cost. */
-  private static final double SPLIT_SLACK = 0.05;
 
   private final Region words;
   private final Region tail;
@@ -121,26 +117,6 @@ public final class Positions {
     long at = tailRow(symbol);
     leaveOutOfToday(symbol, tail.get(at + START_COST) - startShares(symbol) * markAtOpen(symbol));
     tail.update(at + MARK_AT_OPEN, 0);
-  }
-
-  /**
-   * Returns whether a new start-of-day position is the old one in other shares: its quantity has
-   * changed, but hardly its cost, or its value at the mark. One that is typed at the old cost price
-   * or at the mark is a correction, whatever it adds up to.
-   */
-  public boolean isSplit(int symbol, long shares, long price) {
-    long before = startShares(symbol);
-    double oldCost = (double) tail.get(tailRow(symbol) + START_COST);
-    double oldValue = (double) before * markAtOpen(symbol);
-    double slack = SPLIT_SLACK * Math.abs((double) (shares - before) * price);
-    LongPredicate addsUp =
-        count ->
-            Math.abs((double) count * price - oldCost) < slack
-                || Math.abs((double) count * price - oldValue) < slack;
-    return markAtOpen(symbol) != 0
-        && Long.signum(shares) * Long.signum(before) > 0
-        && addsUp.test(shares)
-        && !addsUp.test(before);
   }
 
   private void leaveOutOfToday(int symbol, long gain) {

@@ -55,7 +55,13 @@ public final class ChangeCheck {
         switch (change.action()) {
           case PAUSE -> true;
           case RESUME -> false;
-          case REVISE, CANCEL_ORDERS, SET_POSITIONS, CORRECT_POSITIONS, UPGRADE, ROLLBACK ->
+          case REVISE,
+              CANCEL_ORDERS,
+              SET_POSITIONS,
+              CORRECT_POSITIONS,
+              SPLIT_POSITIONS,
+              UPGRADE,
+              ROLLBACK ->
               before.paused;
         };
     histories

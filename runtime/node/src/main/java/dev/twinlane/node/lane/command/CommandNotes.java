@@ -38,7 +38,13 @@ public record CommandNotes(Environment environment, BooleanSupplier leading) {
     switch (change.action()) {
       case PAUSE -> tell(Event.Kind.PAUSE, text);
       case RESUME -> tell(Event.Kind.RESUME, text);
-      case REVISE, CANCEL_ORDERS, SET_POSITIONS, CORRECT_POSITIONS, UPGRADE, ROLLBACK ->
+      case REVISE,
+          CANCEL_ORDERS,
+          SET_POSITIONS,
+          CORRECT_POSITIONS,
+          SPLIT_POSITIONS,
+          UPGRADE,
+          ROLLBACK ->
           environment.note(text);
     }
   }
