@@ -45,6 +45,7 @@ public final class Host implements AutoCloseable {
 
   private boolean urgent = true;
   private @Nullable HostJobPool pool;
+  private @Nullable Spinner spinner;
 
   private Host(HostConfig config, AgentMaker maker) {
     this.config = config;
@@ -150,6 +151,7 @@ public final class Host implements AutoCloseable {
       }
       Agent agent = maker.make(this);
       OwnCores.moveTo(config.endpoint());
+      spinner = config.spin() ? new Spinner() : null;
       long dueNs = 0;
       while (isRunning()) {
         dueNs = round(agent, dueNs);
@@ -167,11 +169,12 @@ public final class Host implements AutoCloseable {
     long startNs = nowNs();
     if (dueNs <= startNs) {
       loop.runNow();
-    } else if (config.spin() && urgent) {
+    } else if (spinner != null && urgent) {
       while (loop.runNow() == 0 && !woken && nowNs() < dueNs) {
-        OwnCores.relax();
+        spinner.idle();
         Thread.yield(); // to a background thread that shares the core
       }
+      spinner.stop();
     } else {
       loop.run(dueNs - startNs);
     }

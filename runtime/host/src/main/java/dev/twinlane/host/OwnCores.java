@@ -15,7 +15,6 @@ import java.util.stream.Stream;
  */
 public final class OwnCores {
   private static final String PROPERTY = "twinlane.cores";
-  private static final int PAUSES = 64;
   private static final Map<String, Integer> BY_THREAD =
       Stream.of(System.getProperty(PROPERTY, "").split(",", -1))
           .filter(pair -> !pair.isEmpty())
@@ -78,13 +77,6 @@ public final class OwnCores {
   /** Moves the calling thread off the core that it has inherited from its maker. */
   public static void leave() {
     moveTo("");
-  }
-
-  /** Idles for a microsecond or two, and leaves the core's other hardware thread its units. */
-  public static void relax() {
-    for (int i = 0; i < PAUSES; i++) {
-      Thread.onSpinWait();
-    }
   }
 
   private static BitSet clearOwnCores() {

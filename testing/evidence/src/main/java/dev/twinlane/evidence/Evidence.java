@@ -17,6 +17,7 @@ public final class Evidence {
   public static List<String> files() {
     return Stream.of(
             Arrays.stream(Table.values()).map(table -> table.file).toList(),
+            Arrays.stream(MeterTable.values()).map(table -> table.file).toList(),
             List.of(Json.RUN, Json.REPORT, Stages.FILE),
             ReportFiles.NAMES)
         .flatMap(List::stream)

@@ -27,27 +27,34 @@ public final class Stages {
 
   private final Span window;
   private final Map<String, LongArrayList> nanosByColumn = new LinkedHashMap<>();
+  private final LongArrayList causesNs = new LongArrayList();
   private final LongArrayList totalsNs = new LongArrayList();
 
   private Stages(Span window) {
     this.window = window;
   }
 
-  /** No promise rests on the file, so one that is absent or malformed costs only these figures. */
+  /**
+   * No promise rests on these files, so one that is absent or malformed costs only these figures.
+   */
   static void writeTo(ObjectNode report, Path directory, Span window) throws IOException {
     report.putNull("stages_us").putNull("traced_us").putNull("stages_problem");
-    if (!Files.exists(directory.resolve(FILE))) {
-      return;
-    }
+    report.putNull("busy_cores").putNull("collections_us").putNull("slow_orders");
     Stages stages = new Stages(window);
     try {
-      Row.read(directory, FILE, stages::findStages, stages::add);
+      if (Files.exists(directory.resolve(FILE))) {
+        Row.read(directory, FILE, stages::findStages, stages::add);
+      }
+      if (!stages.totalsNs.isEmpty()) {
+        stages.writeFigures(report);
+      }
+      if (Files.exists(directory.resolve(MeterTable.BUSY.file))) {
+        BusyTime.writeTo(report, directory, window);
+        List<String> names = stages.nanosByColumn.keySet().stream().map(Stages::name).toList();
+        new SlowOrders(directory, window).writeTo(report, stages.traced(), names);
+      }
     } catch (BadInputException e) {
       report.put("stages_problem", e.getMessage());
-      return;
-    }
-    if (!stages.totalsNs.isEmpty()) {
-      stages.writeFigures(report);
     }
   }
 
@@ -77,7 +84,38 @@ public final class Stages {
         totalNs += nanos;
       }
       totalsNs.addLong(totalNs);
+      causesNs.addLong(row.number(CAUSE_TIME));
     }
+  }
+
+  private static String name(String column) {
+    return column.substring(0, column.length() - UNIT.length());
+  }
+
+  private List<SlowOrders.Traced> traced() {
+    int count = totalsNs.size();
+    String[] worst = new String[count];
+    long[] excessNs = new long[count];
+    Arrays.fill(excessNs, Long.MIN_VALUE);
+    nanosByColumn.forEach(
+        (column, nanos) -> {
+          long medianNs =
+              Arrays.stream(nanos.toLongArray()).sorted().skip(count / 2).findFirst().orElse(0);
+          String stage = name(column);
+          for (int i = 0; i < count; i++) {
+            if (nanos.getLong(i) - medianNs > excessNs[i]) {
+              excessNs[i] = nanos.getLong(i) - medianNs;
+              worst[i] = stage;
+            }
+          }
+        });
+    return IntStream.range(0, count)
+        .mapToObj(
+            i ->
+                new SlowOrders.Traced(
+                    new Span(causesNs.getLong(i), causesNs.getLong(i) + totalsNs.getLong(i)),
+                    worst[i]))
+        .toList();
   }
 
   private void writeFigures(ObjectNode report) {
@@ -91,11 +129,7 @@ public final class Stages {
             .toArray();
     ObjectNode stages = report.putObject("stages_us");
     nanosByColumn.forEach(
-        (column, nanos) ->
-            describe(
-                stages.putObject(column.substring(0, column.length() - UNIT.length())),
-                nanos.toLongArray(),
-                tail));
+        (column, nanos) -> describe(stages.putObject(name(column)), nanos.toLongArray(), tail));
     describe(report.putObject("traced_us").put("count", count), totalsNs.toLongArray(), tail);
   }
 

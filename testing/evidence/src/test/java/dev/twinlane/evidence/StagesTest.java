@@ -64,6 +64,53 @@ class StagesTest {
     assertThat(report().get("stages_us").isNull()).isTrue();
   }
 
+  @Test
+  void aSlowOrderIsBlamedOnTheFirstThingThatItMetAndOnItsWorstStage() throws IOException {
+    Files.writeString(directory.resolve(MeterTable.BUSY.file), MeterTable.BUSY.header);
+    Files.writeString(
+        directory.resolve(MeterTable.DISTURBANCES.file),
+        """
+        from_ns,to_ns,kind,process
+        12000000,14000000,sync,north.log
+        13000000,15500000,collection,north.worker1
+        20000000,29000000,collection,north.desk
+        31000000,39000000,collection,exchange
+        """);
+    Judgement judgement =
+        judge(
+            HEADER
+                + "maker,1,12000000,1000000,1000000\n".repeat(97)
+                + "maker,2,10000000,2200000,1000000\n"
+                + "maker,3,20000000,1000000,2200000\nmaker,4,30000000,1000000,2600000\n");
+    assertThat(report().at("/slow_orders/0").toString().replace("\"", ""))
+        .isEqualTo(
+            "{over_us:3000,share:0.03,by_cause:{burst:0.0,collection:0.01,safepoint:0.0,sync:0.0,"
+                + "lab:0.01,rest:0.01},by_stage:{feed:0.01,commit:0.02}}");
+    assertThat(report().at("/slow_orders/1/share").asDouble()).isEqualTo(0.01);
+    assertThat(report().at("/collections_us/max").asDouble()).isEqualTo(2500);
+    assertThat(judgement.summary()).anyMatch(line -> line.startsWith("The lab itself fell behind"));
+  }
+
+  @Test
+  void busyCoresAreTheProductsWithinTheWindow() throws IOException {
+    s.measureFromMs = 100;
+    s.processes.put("exchange", new Conditions.Usage(1, 1));
+    Files.writeString(
+        directory.resolve(MeterTable.DISTURBANCES.file), MeterTable.DISTURBANCES.header);
+    Files.writeString(
+        directory.resolve(MeterTable.BUSY.file),
+        """
+        from_ns,to_ns,process,thread,busy_ns
+        0,100000000,witness,witness,90000000
+        100000000,200000000,witness,witness,20000000
+        100000000,200000000,witness,others,10000000
+        100000000,200000000,exchange,exchange,50000000
+        """);
+    s.judge(directory);
+    assertThat(report().get("busy_cores").asDouble()).isEqualTo(0.3);
+    assertThat(report().at("/processes/witness/busy_cpu_seconds").asDouble()).isEqualTo(0.12);
+  }
+
   private Judgement judge(String stages) throws IOException {
     Files.writeString(directory.resolve(Stages.FILE), stages);
     return s.judge(directory);

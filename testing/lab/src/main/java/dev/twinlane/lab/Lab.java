@@ -11,6 +11,7 @@ import dev.twinlane.lab.rig.Rig;
 import dev.twinlane.lab.rig.Workspace;
 import dev.twinlane.lab.scenario.Scenario;
 import dev.twinlane.lab.scenario.Workload;
+import dev.twinlane.lab.stages.MeterTables;
 import dev.twinlane.lab.stages.StageTable;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -91,6 +92,12 @@ public final class Lab {
       new StageTable(
               space.traces(), run.openNs(), run.conditions().logNodes(), workload.deployments())
           .write(space.root());
+      MeterTables.write(
+          space.traces(),
+          space.root(),
+          space.openNanoTime(),
+          workload.scenario().venue().market().bursts(),
+          durationNs);
       return judge(run, space, console, keep) ? 0 : 1;
     } catch (IOException | InterruptedException e) {
       return failed(e);

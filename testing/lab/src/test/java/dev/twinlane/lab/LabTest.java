@@ -63,6 +63,8 @@ class LabTest {
     assertThat(Files.readAllLines(out.resolve("exchange.csv")))
         .anyMatch(row -> row.matches("\\d+,fence,market-maker-\\d,\\d+,south,.*"));
     assertThat(out.resolve("status.csv")).content().contains("south.worker1/0", "leader");
+    assertThat(out.resolve("report.json")).content().contains("busy_cpu_seconds", "by_cause");
+    assertThat(out.resolve("disturbances.csv")).content().contains("collection,south.worker1");
     assertThat(out.resolve("data")).doesNotExist();
     assertThat(ProcessHandle.current().descendants()).isEmpty();
   }

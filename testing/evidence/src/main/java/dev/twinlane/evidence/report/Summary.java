@@ -9,11 +9,18 @@ import dev.twinlane.output.Spelling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Puts the main figures of a report into words. */
 public final class Summary {
   private static final String STAGE_ROW = "%-32s %8s %8s %8s %8s %11s";
+
+  private static final double LAB_FULL_SHARE = 0.85;
+  private static final double SHAPER_LATE_US = 500;
+
+  /** A quarter of the orders that decide p99. */
+  private static final double LAB_DELAYED_SHARE = 0.0025;
 
   private Summary() {}
 
@@ -32,6 +39,7 @@ public final class Summary {
               floor.asDouble() > 0 ? " The floor is " + Words.waited(floor) + "." : ""));
     }
     lines.addAll(stages(report));
+    lines.addAll(slowOrders(report));
     lines.addAll(faults(report));
     lines.addAll(warnings(report));
     lines.add("Plots and more figures are in " + ReportFiles.PAGE + ".");
@@ -59,10 +67,65 @@ public final class Summary {
               + Table.STRATEGIES.file
               + ".");
     }
+    lines.addAll(labBehind(report));
     if (report.hasNonNull("stages_problem")) {
       lines.add("There is no breakdown by stage: " + report.path("stages_problem").asText());
     }
     return lines;
+  }
+
+  private static List<String> labBehind(JsonNode report) {
+    List<String> signs = new ArrayList<>();
+    JsonNode busy = report.at("/processes/exchange/busy_threads/exchange");
+    if (busy.asDouble() > LAB_FULL_SHARE) {
+      signs.add("its exchange was " + percent(busy) + "% busy");
+    }
+    JsonNode late = report.at("/shaper_error_us/p99");
+    if (late.asDouble() > SHAPER_LATE_US) {
+      signs.add("its shaper was " + Words.waited(late) + " late at p99");
+    }
+    JsonNode delayed = report.at("/slow_orders/0/by_cause/lab");
+    if (delayed.asDouble() > LAB_DELAYED_SHARE) {
+      signs.add("its stalls met " + percent(delayed) + "% of the orders");
+    }
+    return signs.isEmpty()
+        ? List.of()
+        : List.of("The lab itself fell behind: " + String.join("; ", signs) + ".");
+  }
+
+  private static List<String> slowOrders(JsonNode report) {
+    List<String> lines = new ArrayList<>();
+    for (JsonNode row : report.path("slow_orders")) {
+      // A time that most orders exceed singles none out.
+      if (row.path("share").asDouble() > 0 && row.path("share").asDouble() < 0.5) {
+        lines.add(
+            "Over %s: %s%% of the orders (%s)."
+                .formatted(
+                    Words.waited(row.path("over_us")),
+                    percent(row.path("share")),
+                    row.path("by_cause")
+                        .propertyStream()
+                        .filter(cause -> cause.getValue().asDouble() > 0)
+                        .map(cause -> cause.getKey() + " " + percent(cause.getValue()))
+                        .collect(Collectors.joining(", "))));
+      }
+    }
+    if (report.hasNonNull("busy_cores")) {
+      JsonNode longest = report.at("/collections_us/max");
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "The nodes kept %.1f cores busy. %s",
+              report.path("busy_cores").asDouble(),
+              longest.isNumber()
+                  ? "The longest pause for a collection was " + Words.waited(longest) + "."
+                  : "None paused for a collection."));
+    }
+    return lines;
+  }
+
+  private static String percent(JsonNode share) {
+    return String.format(Locale.ROOT, "%.2f", 100 * share.asDouble());
   }
 
   private static List<String> faults(JsonNode report) {

@@ -70,7 +70,16 @@ record AilingDisk(Disk real, DiskHabits habits) implements Disk {
     return real.toString();
   }
 
-  private record AilingFile(DiskFile real, DiskHabits habits) implements DiskFile {
+  private static final class AilingFile implements DiskFile {
+    private final DiskFile real;
+    private final DiskHabits habits;
+    private long lastWriteNs;
+
+    AilingFile(DiskFile real, DiskHabits habits) {
+      this.real = real;
+      this.habits = habits;
+    }
+
     @Override
     public int read(long position, ByteBuffer into) throws IOException {
       return real.read(position, into);
@@ -83,8 +92,10 @@ record AilingDisk(Disk real, DiskHabits habits) implements Disk {
 
     @Override
     public void write(long position, ByteBuffer from) throws IOException {
+      long startNs = System.nanoTime();
       habits.beforeWrite();
       real.write(position, from);
+      lastWriteNs = System.nanoTime() - startNs;
     }
 
     @Override
@@ -99,9 +110,11 @@ record AilingDisk(Disk real, DiskHabits habits) implements Disk {
 
     @Override
     public void sync() throws IOException {
+      long startNs = System.nanoTime();
       if (habits.admitsSync()) {
         real.sync();
       }
+      habits.afterSync(lastWriteNs + System.nanoTime() - startNs);
     }
 
     @Override

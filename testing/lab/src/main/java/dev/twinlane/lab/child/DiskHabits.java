@@ -10,6 +10,9 @@ interface DiskHabits {
   /** May wait. Returns whether the sync is then done. */
   boolean admitsSync();
 
+  /** Hears how long a file's last write and its sync took together. */
+  default void afterSync(long tookNs) {}
+
   /** Returns whether even files that ask for direct I/O go through the page cache. */
   default boolean cachesAll() {
     return false;

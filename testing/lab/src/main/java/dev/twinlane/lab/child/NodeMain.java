@@ -2,6 +2,7 @@ package dev.twinlane.lab.child;
 
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
+import dev.twinlane.io.Names;
 import dev.twinlane.lab.stages.Trace;
 import dev.twinlane.server.NodeProcess;
 import java.io.IOException;
@@ -38,6 +39,9 @@ public final class NodeMain extends HashingNode {
 
   @Override
   public Agent agent(String endpoint, Agent real) {
+    if (endpoint.equals(Names.EXCHANGE)) {
+      return patient.watched(real);
+    }
     return isWorker() ? nowNs -> patient.pollSlowly(real, nowNs) : real;
   }
 }

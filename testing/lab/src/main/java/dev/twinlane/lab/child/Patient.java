@@ -1,6 +1,9 @@
 package dev.twinlane.lab.child;
 
+import dev.twinlane.evidence.Disturbance;
+import dev.twinlane.host.Host;
 import dev.twinlane.io.Agent;
+import dev.twinlane.io.Names;
 import dev.twinlane.wire.Submission;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -10,10 +13,13 @@ import org.agrona.DirectBuffer;
 
 /** Holds a node's current {@link Control.Ailments}, and makes its threads suffer them. */
 final class Patient implements DiskHabits {
+  private static final long SLOW_SYNC_NS = 700_000;
+  private static final long LATE_NS = 500_000;
   private static final long RECHECK_NS = 1_000_000;
   private static final long ANNOUNCE_EVERY_NS = 10_000_000;
 
   private volatile Control.Ailments ailments = (Control.Ailments) Control.next();
+  private final Meter meter = Meter.start();
   private volatile boolean losingOrders;
   private volatile boolean lostOrder;
 
@@ -69,6 +75,18 @@ final class Patient implements DiskHabits {
     return nextNs;
   }
 
+  /** Returns an agent of the lab's that notes when it ends a poll well after that was due. */
+  Agent watched(Agent agent) {
+    long[] dueNs = {Long.MAX_VALUE};
+    return nowNs -> {
+      long nextNs = agent.poll(nowNs);
+      long endNs = Host.nowNs();
+      meter.note(Disturbance.LAB, endNs - Math.min(nowNs, dueNs[0]), LATE_NS);
+      dueNs[0] = Math.max(nextNs, endNs);
+      return nextNs;
+    };
+  }
+
   /** Returns whether an order that is being sent never arrives. */
   boolean losesOrder(DirectBuffer buffer, int offset, int length) {
     if (!losingOrders) {
@@ -110,6 +128,16 @@ final class Patient implements DiskHabits {
       leftNs = startNs + ailments.addedToSyncNs() - System.nanoTime();
     }
     return true;
+  }
+
+  @Override
+  public void afterSync(long tookNs) {
+    String thread = Thread.currentThread().getName();
+    if (tookNs > SLOW_SYNC_NS
+        && thread.endsWith("writer")
+        && Names.isLogNode(Names.nodeOf(thread))) {
+      meter.note(Disturbance.SYNC, tookNs, SLOW_SYNC_NS);
+    }
   }
 
   private void waitOutStall() {

@@ -14,6 +14,7 @@ public final class ShaperMain {
           failure.printStackTrace();
           Runtime.getRuntime().halt(1);
         });
+    Meter.start();
     try (Shaper shaper = new Shaper(((Control.Start) Control.next()).plan())) {
       Control.event("listening");
       while (true) {

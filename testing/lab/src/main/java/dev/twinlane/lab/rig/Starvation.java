@@ -23,7 +23,7 @@ public final class Starvation {
   private static final Pattern BYSTANDER =
       Pattern.compile(
           "C[12] Compiler|Sweeper|Service Thread|Monitor Defl|VM Periodic|Notification|Finalizer"
-              + "|Reference Hand|(Common-|JNA )?Cleaner|console|addresses|hash-log|trace");
+              + "|Reference Hand|(Common-|JNA )?Cleaner|console|addresses|hash-log|trace|meter|AsyncLog");
 
   private final Path proc;
   private Map<Path, Long> waitedNs = Map.of();

@@ -1,6 +1,7 @@
 package dev.twinlane.lab.shaper;
 
 import dev.twinlane.host.OwnCores;
+import dev.twinlane.host.Spinner;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -49,6 +50,7 @@ final class Relay implements Runnable {
   private final Consumer<SelectionKey> onReady = this::onReady;
   private long blindSinceNs;
   private boolean asleep;
+  private boolean worked;
   private volatile boolean stopped;
 
   Relay(boolean spin, long seed) throws IOException {
@@ -74,10 +76,15 @@ final class Relay implements Runnable {
   @Override
   public void run() {
     OwnCores.moveTo(Thread.currentThread().getName());
+    Spinner spinner = new Spinner();
     try (selector) {
       long lookedNs = System.nanoTime();
       while (!stopped) {
         long nextNs = pollConnections();
+        if (worked) {
+          worked = false;
+          spinner.stop();
+        }
         blindSinceNs = lookedNs;
         long waitNs = spin ? 0 : nextNs - System.nanoTime();
         asleep = waitNs >= MILLISECOND_NS;
@@ -88,7 +95,7 @@ final class Relay implements Runnable {
           if (!spin) {
             LockSupport.parkNanos(Math.min(waitNs, NAP_NS));
           } else if (nextNs - System.nanoTime() > IMMINENT_NS) {
-            OwnCores.relax();
+            spinner.idle();
           }
           lookedNs = System.nanoTime();
           selector.selectNow(onReady);
@@ -117,6 +124,7 @@ final class Relay implements Runnable {
   }
 
   void recordError(long lateNs) {
+    worked = true;
     errors.recordValue(Math.min(lateNs, MAX_ERROR_NS));
   }
 
@@ -150,6 +158,7 @@ final class Relay implements Runnable {
   }
 
   private void onReady(SelectionKey key) {
+    worked = true;
     if (asleep) {
       asleep = false;
       blindSinceNs = System.nanoTime();
